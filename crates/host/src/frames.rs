@@ -1,0 +1,73 @@
+//! Splits a reply into frames, each preceded by its length as four little-endian bytes.
+
+use bytes::{Buf, Bytes, BytesMut};
+use futures::StreamExt;
+
+use crate::{NetError, Reply};
+
+const PREFIX_BYTES: usize = 4;
+
+/// Reads frames from a reply, copying only those that span chunks.
+pub struct Frames {
+    reply: Reply,
+    frame_bytes_max: usize,
+    chunk: Bytes,
+    partial: BytesMut,
+}
+
+impl Frames {
+    /// Reads `reply`, refusing any frame over `frame_bytes_max`.
+    pub fn new(reply: Reply, frame_bytes_max: usize) -> Self {
+        Self { reply, frame_bytes_max, chunk: Bytes::new(), partial: BytesMut::new() }
+    }
+
+    /// The next frame without its prefix, or `None` at a clean end. Safe to cancel.
+    pub async fn next(&mut self) -> Result<Option<Bytes>, NetError> {
+        Ok(self.next_prefixed().await?.map(|frame| frame.slice(PREFIX_BYTES..)))
+    }
+
+    /// The next frame with its prefix, ready to be passed on. Safe to cancel.
+    pub async fn next_prefixed(&mut self) -> Result<Option<Bytes>, NetError> {
+        loop {
+            if let Some(frame) = self.take()? {
+                return Ok(Some(frame));
+            }
+            match self.reply.next().await {
+                Some(chunk) => self.chunk = chunk?,
+                None if self.partial.is_empty() => return Ok(None),
+                None => return Err(NetError::Broken("the reply ended inside a frame".into())),
+            }
+        }
+    }
+
+    /// Returns a whole frame, or leaves `chunk` empty.
+    fn take(&mut self) -> Result<Option<Bytes>, NetError> {
+        if self.partial.is_empty()
+            && let Some(size) = self.frame_size(&self.chunk)?
+            && size <= self.chunk.len()
+        {
+            return Ok(Some(self.chunk.split_to(size)));
+        }
+        loop {
+            let size = self.frame_size(&self.partial)?;
+            if size == Some(self.partial.len()) {
+                return Ok(Some(std::mem::take(&mut self.partial).freeze()));
+            }
+            if self.chunk.is_empty() {
+                return Ok(None);
+            }
+            let missing = size.unwrap_or(PREFIX_BYTES) - self.partial.len();
+            let count = missing.min(self.chunk.len());
+            self.partial.reserve(missing);
+            self.partial.extend_from_slice(&self.chunk[..count]);
+            self.chunk.advance(count);
+        }
+    }
+
+    fn frame_size(&self, bytes: &[u8]) -> Result<Option<usize>, NetError> {
+        match bytes.first_chunk().map(|prefix| u32::from_le_bytes(*prefix) as usize) {
+            Some(size) if size > self.frame_bytes_max => Err(NetError::Oversized(size)),
+            size => Ok(size.map(|size| size + PREFIX_BYTES)),
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! Everything that Guildhall asks of the machine it runs on.
+//!
+//! The server and the client reach sockets, files, the wall clock, randomness and threads only
+//! through these interfaces, so a simulation can run them unchanged. Timers and monotonic time
+//! come from `tokio::time`, which a simulation controls.
+
+mod disk;
+mod frames;
+mod net;
+mod system;
+mod threads;
+
+use std::sync::Arc;
+
+pub use disk::{Disk, File, SystemDisk};
+pub use frames::Frames;
+pub use net::{Call, Handler, Incoming, Lane, Net, NetError, Reply, Response, Route, ServerKey};
+pub use system::{Clock, Random, SystemClock, SystemRandom};
+pub use threads::{InlineThreads, Task, Threads};
+
+/// One process's view of the world.
+#[derive(Clone)]
+pub struct Host {
+    /// Calls to other processes.
+    pub net: Arc<dyn Net>,
+    /// Files.
+    pub disk: Arc<dyn Disk>,
+    /// The wall clock, which may be wrong.
+    pub clock: Arc<dyn Clock>,
+    /// Unpredictable bytes.
+    pub random: Arc<dyn Random>,
+    /// Places to run work that must stay off the live threads.
+    pub threads: Arc<dyn Threads>,
+}

@@ -1,0 +1,108 @@
+//! Calls between processes: one request, answered by a stream of bytes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+
+/// A server's Ed25519 public key, which its TLS handshake proves.
+pub type ServerKey = [u8; 32];
+
+/// Who a request is meant to come from. Each route has its own request format and size limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum Route {
+    /// Anyone: a client, or a home that passes a client's request on.
+    Client,
+    /// Another server, which proved its key.
+    Server,
+    /// A fellow replica, which proved this server's own key.
+    Replica,
+}
+
+impl Route {
+    /// The largest request body that the route accepts.
+    pub const fn request_bytes_max(self) -> usize {
+        match self {
+            Self::Client | Self::Server => 1 << 20,
+            Self::Replica => 256 << 20,
+        }
+    }
+}
+
+/// Lanes never share a connection, so bulk transfers cannot delay a join or a vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum Lane {
+    /// Joins, writes and tails.
+    Live,
+    /// Pages and copies, served by low-priority threads.
+    History,
+    /// Consensus between replicas.
+    Log,
+}
+
+/// An outgoing request.
+#[derive(Clone, Debug)]
+pub struct Call {
+    /// The key that the other end must prove before anything is sent.
+    pub server: ServerKey,
+    /// `host:port`.
+    pub address: Arc<str>,
+    /// Which connection carries the call.
+    pub lane: Lane,
+    /// Which request format `body` has.
+    pub route: Route,
+    /// The whole request.
+    pub body: Bytes,
+}
+
+/// A received request.
+#[derive(Clone, Debug)]
+pub struct Incoming {
+    /// The server key that the caller proved, if any. Always set on [`Route::Server`], and always
+    /// this server's own on [`Route::Replica`].
+    pub caller: Option<ServerKey>,
+    /// Which request format `body` has.
+    pub route: Route,
+    /// The whole request.
+    pub body: Bytes,
+}
+
+/// A response as its sender makes it. It is polled only as fast as the caller reads, and dropped
+/// when the caller goes away. Chunk boundaries carry no meaning.
+pub type Response = BoxStream<'static, Bytes>;
+
+/// A response as its caller reads it. Dropping it cancels the call.
+pub type Reply = BoxStream<'static, Result<Bytes, NetError>>;
+
+/// Why a call failed. The request may or may not have arrived.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NetError {
+    /// No connection could be made.
+    #[error("cannot connect: {0}")]
+    Unreachable(String),
+    /// The other end proved another key than the one asked for.
+    #[error("the server at that address has another key")]
+    WrongKey,
+    /// The operator does not allow calls to this address.
+    #[error("the address is private, and this server may not call private addresses")]
+    Forbidden,
+    /// The call ended early.
+    #[error("connection lost: {0}")]
+    Broken(String),
+    /// A frame was longer than the reader allows.
+    #[error("a frame of {0} bytes is over the limit")]
+    Oversized(usize),
+}
+
+/// Makes calls, over connections that it opens on demand and keeps warm.
+pub trait Net: Send + Sync + 'static {
+    /// Sends a request. Callers set their own time limits.
+    fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>>;
+}
+
+/// Answers calls.
+pub trait Handler: Send + Sync + 'static {
+    /// Starts the response to a request. The work happens as the response is polled.
+    fn handle(self: Arc<Self>, request: Incoming) -> Response;
+}

@@ -1,0 +1,87 @@
+//! Where work runs.
+
+use futures::future::BoxFuture;
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+
+/// Threads beside the live ones, which `tokio::spawn` reaches.
+pub trait Threads: Send + Sync + 'static {
+    /// Runs a short job that a commit waits for and that blocks, such as an fsync.
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
+
+    /// Runs a long blocking job at low priority, such as a checkpoint.
+    fn spawn_background(&self, job: Box<dyn FnOnce() + Send>);
+
+    /// Runs a task on the history lane's low-priority threads, where it may read the disk.
+    fn spawn_history(&self, task: BoxFuture<'static, ()>) -> JoinHandle<()>;
+}
+
+impl dyn Threads {
+    /// Awaits the result of [`Threads::spawn_blocking`].
+    pub async fn blocking<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let (sender, result) = oneshot::channel();
+        self.spawn_blocking(Box::new(move || drop(sender.send(job()))));
+        finished(result).await
+    }
+
+    /// Awaits the result of [`Threads::spawn_background`].
+    pub async fn background<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (sender, result) = oneshot::channel();
+        self.spawn_background(Box::new(move || drop(sender.send(job()))));
+        finished(result).await
+    }
+
+    /// Awaits the result of [`Threads::spawn_history`]. Dropping the future cancels the task.
+    pub async fn history<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        let (sender, result) = oneshot::channel();
+        let _task = Task(self.spawn_history(Box::pin(async { drop(sender.send(task.await)) })));
+        finished(result).await
+    }
+}
+
+/// A job vanishes only while the process ends, by a panic or a shutdown.
+async fn finished<T>(result: oneshot::Receiver<T>) -> T {
+    match result.await {
+        Ok(value) => value,
+        Err(_) => std::future::pending().await,
+    }
+}
+
+/// Runs everything on the current runtime, in a repeatable order. For tests and simulations.
+pub struct InlineThreads;
+
+impl Threads for InlineThreads {
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        tokio::spawn(async { job() });
+    }
+
+    fn spawn_background(&self, job: Box<dyn FnOnce() + Send>) {
+        self.spawn_blocking(job);
+    }
+
+    fn spawn_history(&self, task: BoxFuture<'static, ()>) -> JoinHandle<()> {
+        tokio::spawn(task)
+    }
+}
+
+/// A spawned task that is cancelled when its owner drops it.
+pub struct Task(pub JoinHandle<()>);
+
+impl Task {
+    /// Spawns `task` on the current runtime.
+    pub fn spawn(task: impl Future<Output = ()> + Send + 'static) -> Self {
+        Self(tokio::spawn(task))
+    }
+}
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}

@@ -1,0 +1,46 @@
+//! What a log drives.
+
+use std::io;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+
+/// A deterministic state machine. Its methods never block: slow work is in the futures and
+/// closures that they return, which run while commands keep being applied.
+pub trait Machine: Send + 'static {
+    /// What a command's proposer learns.
+    type Outcome: Send + 'static;
+    /// A peer's state, fetched but not yet installed.
+    type Staged: Send + 'static;
+
+    /// The mark of the checkpoint that this machine was opened from.
+    fn opened_mark(&self) -> Option<Vec<u8>>;
+
+    /// Applies a committed command. A proposal may be applied more than once.
+    /// `time` is in Unix seconds, is the same on every replica, and never falls.
+    fn apply(&mut self, time: u32, command: Bytes) -> Self::Outcome;
+
+    /// Shows readers all that was applied. Called before any proposer or reader is woken.
+    fn publish(&mut self);
+
+    /// Whether a checkpoint is due. Asked after applying, and about once a second.
+    fn wants_checkpoint(&self) -> bool;
+
+    /// Captures the state now, and saves it durably together with `mark`, the log's own record
+    /// of how far it had applied. One checkpoint runs at a time.
+    fn checkpoint(&mut self, mark: Vec<u8>) -> BoxFuture<'static, io::Result<()>>;
+
+    /// The last checkpoint succeeded, so what it saved may leave memory.
+    fn checkpoint_saved(&mut self);
+
+    /// Captures a description of the state now, from which a peer can fetch the rest.
+    fn manifest(&self) -> Box<dyn FnOnce() -> Bytes + Send>;
+
+    /// Fetches what this replica lacks of `manifest` from replica `from`. This may take minutes,
+    /// may fail or be dropped, and changes nothing that readers see.
+    fn fetch(&self, manifest: Bytes, from: usize) -> BoxFuture<'static, io::Result<Self::Staged>>;
+
+    /// Replaces the state. Never called while a checkpoint runs. It is durable only once the
+    /// next checkpoint has been saved.
+    fn install(&mut self, staged: Self::Staged);
+}

@@ -1,0 +1,73 @@
+//! Checksummed values on disk, written in atomic batches and erased on request.
+
+use std::io;
+
+use bytes::Bytes;
+
+/// A family of values that are numbered densely from 0, such as one stream's blocks.
+pub type Space = [u8; 16];
+
+/// Names a value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct Key {
+    /// The value's family.
+    pub space: Space,
+    /// Its number within the family.
+    pub index: u64,
+}
+
+/// How long a value is expected to stay as it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Life {
+    /// Replaced soon, such as current state.
+    Changing,
+    /// Rarely replaced. Kept in the directory for sealed history.
+    Sealed,
+}
+
+/// Changes that become durable together or not at all. Removals apply before `puts`.
+#[derive(Debug, Default)]
+pub struct Batch {
+    /// Spaces to remove, with all their values.
+    pub removals: Vec<Space>,
+    /// Values to write. The last one for a key wins.
+    pub puts: Vec<(Key, Life, Bytes)>,
+}
+
+/// Why the store failed.
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    /// One value fails its checksum or is cut off. Putting it again repairs it.
+    #[error("a stored value is damaged")]
+    DamagedValue(Key),
+    /// The store cannot tell what it holds, and must be refilled.
+    #[error("the store is damaged: {0}")]
+    Damaged(String),
+    /// The files are from a later release. They must be left alone.
+    #[error("the store has format version {0}, which this release cannot read")]
+    Version(u32),
+    /// The disk refused. Nothing changed, and the call may be repeated.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// A durable map. Every call may block, and reads never wait for a write's disk access.
+pub trait Store: Send + Sync + 'static {
+    /// The value at `key`.
+    fn get(&self, key: Key) -> Result<Option<Bytes>, StoreError>;
+
+    /// Every space that holds a value, sorted.
+    fn spaces(&self) -> Vec<Space>;
+
+    /// Applies `batch` durably.
+    fn commit(&self, batch: Batch) -> Result<(), StoreError>;
+
+    /// Rewrites files until no replaced or removed value is left in any of them.
+    fn erase(&self) -> Result<(), StoreError>;
+
+    /// Does what rewriting is worth its cost: merges small files and frees mostly dead ones.
+    fn tidy(&self) -> Result<(), StoreError>;
+
+    /// Reads every value, and returns the keys of the damaged ones.
+    fn check(&self) -> Result<Vec<Key>, StoreError>;
+}
