@@ -1,0 +1,332 @@
+//! A disk that forgets what was not synced, fills up, and fails.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use guildhall_host::{Disk, File};
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::SeededRandom;
+
+/// A disk in memory. Directories are durable as soon as they are made; files and their names follow
+/// the rules of [`Disk`].
+#[derive(Clone)]
+pub struct MemoryDisk(Arc<Mutex<State>>);
+
+/// A copy of all that a disk held, like a backup.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Image {
+    directories: BTreeSet<PathBuf>,
+    /// Every file's contents.
+    pub files: BTreeMap<PathBuf, Vec<u8>>,
+}
+
+/// How a change to the disk fails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WriteFault {
+    /// It reports an error, and did not happen.
+    Lost,
+    /// It reports an error, but happened.
+    Kept,
+}
+
+struct State {
+    random: SeededRandom,
+    directories: BTreeSet<PathBuf>,
+    names: BTreeMap<PathBuf, Inode>,
+    synced_names: BTreeMap<PathBuf, Inode>,
+    /// Handles from earlier mounts belong to processes that have ended.
+    mount: u64,
+    full: bool,
+    /// The fault, how many changes pass before it, and how many it then fails.
+    fault: Option<(WriteFault, u64, u64)>,
+    changes: u64,
+}
+
+type Inode = Arc<Mutex<Contents>>;
+
+#[derive(Default)]
+struct Contents {
+    bytes: Vec<u8>,
+    /// This much of `bytes` is durable.
+    synced_bytes: usize,
+    /// What follows that part on the platter, if a truncation has not been synced.
+    cut_off: Vec<u8>,
+}
+
+impl MemoryDisk {
+    /// An empty disk. `seed` decides what each power loss keeps.
+    pub fn new(seed: u64) -> Self {
+        Self(Arc::new(Mutex::new(State {
+            random: SeededRandom::new(seed),
+            directories: BTreeSet::new(),
+            names: BTreeMap::new(),
+            synced_names: BTreeMap::new(),
+            mount: 0,
+            full: false,
+            fault: None,
+            changes: 0,
+        })))
+    }
+
+    /// A process's access to the disk. It works until the next power loss, restore or kill.
+    pub fn mount(&self) -> Arc<dyn Disk> {
+        Arc::new(Mount { disk: self.clone(), number: self.0.lock().mount })
+    }
+
+    pub(crate) fn unmount(&self) {
+        self.0.lock().mount += 1;
+    }
+
+    /// Each unsynced name reverts or not, and each file keeps none, some or all of its unsynced end.
+    pub fn power_loss(&self) {
+        let state = &mut *self.0.lock();
+        state.mount += 1;
+        let directories: BTreeSet<_> =
+            state.names.keys().chain(state.synced_names.keys()).map(|path| parent(path)).collect();
+        for directory in directories {
+            // A directory's changes are kept or lost together, so that a rename stays atomic.
+            if state.random.below(3) == 0 {
+                state.sync_names(&directory);
+            }
+        }
+        state.names = state.synced_names.clone();
+        for inode in state.names.values() {
+            let contents = &mut *inode.lock();
+            let unsynced = contents.bytes.len() - contents.synced_bytes;
+            match state.random.below(4) {
+                0 => {}
+                1 => {
+                    let lost = state.random.below(unsynced as u64 + 1) as usize;
+                    contents.bytes.truncate(contents.bytes.len() - lost);
+                }
+                _ => {
+                    contents.bytes.truncate(contents.synced_bytes);
+                    contents.bytes.append(&mut contents.cut_off);
+                }
+            }
+            contents.sync();
+        }
+    }
+
+    /// Copies the disk as a reader sees it now.
+    pub fn image(&self) -> Image {
+        let state = self.0.lock();
+        let files =
+            state.names.iter().map(|(path, file)| (path.clone(), file.lock().bytes.clone()));
+        Image { directories: state.directories.clone(), files: files.collect() }
+    }
+
+    /// Replaces everything with `image`. Edit its files first to cut or remove some.
+    pub fn restore(&self, image: &Image) {
+        let state = &mut *self.0.lock();
+        let inode = |bytes: &Vec<u8>| {
+            let contents =
+                Contents { bytes: bytes.clone(), synced_bytes: bytes.len(), cut_off: Vec::new() };
+            Arc::new(Mutex::new(contents))
+        };
+        state.mount += 1;
+        state.directories = image.directories.clone();
+        state.names =
+            image.files.iter().map(|(path, bytes)| (path.clone(), inode(bytes))).collect();
+        state.synced_names = state.names.clone();
+    }
+
+    /// Empties the disk.
+    pub fn wipe(&self) {
+        self.restore(&Image::default());
+    }
+
+    /// Flips one bit of a file, also under a running process. Panics if there is no such bit.
+    pub fn flip_bit(&self, path: &Path, bit: u64) {
+        self.0.lock().names[path].lock().bytes[(bit / 8) as usize] ^= 1 << (bit % 8);
+    }
+
+    /// While the disk is full, an append writes only a random prefix, and no file can be created.
+    pub fn set_full(&self, full: bool) {
+        self.0.lock().full = full;
+    }
+
+    /// Lets `after` more changes pass, then fails `count` of them. Syncs count as changes.
+    pub fn fail_writes(&self, fault: WriteFault, after: u64, count: u64) {
+        self.0.lock().fault = Some((fault, after, count));
+    }
+
+    /// Ends a full disk and any planned failures.
+    pub fn mend(&self) {
+        let mut state = self.0.lock();
+        (state.full, state.fault) = (false, None);
+    }
+
+    /// How many changes were asked of this disk, for a test that fails each in turn.
+    pub fn changes(&self) -> u64 {
+        self.0.lock().changes
+    }
+}
+
+fn parent(path: &Path) -> PathBuf {
+    path.parent().unwrap_or(path).to_owned()
+}
+
+impl State {
+    fn sync_names(&mut self, directory: &Path) {
+        self.synced_names.retain(|path, _| path.parent() != Some(directory));
+        let names = self.names.iter().filter(|(path, _)| path.parent() == Some(directory));
+        self.synced_names.extend(names.map(|(path, inode)| (path.clone(), inode.clone())));
+    }
+
+    fn next_fault(&mut self) -> Option<WriteFault> {
+        self.changes += 1;
+        let (fault, after, count) = self.fault.as_mut()?;
+        if *after > 0 {
+            *after -= 1;
+            return None;
+        }
+        *count = count.checked_sub(1)?;
+        Some(*fault)
+    }
+
+    fn require_directory(&self, path: &Path) -> io::Result<()> {
+        if self.directories.contains(path) { Ok(()) } else { Err(ErrorKind::NotFound.into()) }
+    }
+}
+
+impl Contents {
+    fn sync(&mut self) {
+        self.synced_bytes = self.bytes.len();
+        self.cut_off = Vec::new();
+    }
+}
+
+#[derive(Clone)]
+struct Mount {
+    disk: MemoryDisk,
+    number: u64,
+}
+
+impl Mount {
+    fn state(&self) -> io::Result<MutexGuard<'_, State>> {
+        let state = self.disk.0.lock();
+        if state.mount == self.number { Ok(state) } else { Err(io::Error::other("unmounted")) }
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut State) -> io::Result<T>) -> io::Result<T> {
+        let mut state = self.state()?;
+        match state.next_fault() {
+            None => return change(&mut state),
+            Some(WriteFault::Kept) => drop(change(&mut state)),
+            Some(WriteFault::Lost) => {}
+        }
+        Err(io::Error::other("planned write failure"))
+    }
+
+    fn handle(&self, inode: Inode) -> Arc<dyn File> {
+        Arc::new(Handle { mount: self.clone(), inode })
+    }
+}
+
+impl Disk for Mount {
+    fn create_dir(&self, path: &Path) -> io::Result<()> {
+        self.change(|state| {
+            state.directories.extend(path.ancestors().map(Path::to_owned));
+            Ok(())
+        })
+    }
+
+    fn list(&self, path: &Path) -> io::Result<Vec<String>> {
+        let state = self.state()?;
+        state.require_directory(path)?;
+        let paths = state.names.keys().chain(&state.directories);
+        let names =
+            paths.filter(|child| child.parent() == Some(path)).filter_map(|p| p.file_name());
+        let mut names: Vec<_> = names.map(|name| name.to_string_lossy().into_owned()).collect();
+        names.sort();
+        Ok(names)
+    }
+
+    fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        self.change(|state| {
+            state.require_directory(&parent(path))?;
+            if state.names.contains_key(path) {
+                return Err(ErrorKind::AlreadyExists.into());
+            }
+            if state.full {
+                return Err(ErrorKind::StorageFull.into());
+            }
+            Ok(self.handle(state.names.entry(path.to_owned()).or_default().clone()))
+        })
+    }
+
+    fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        Ok(self.handle(self.state()?.names.get(path).ok_or(ErrorKind::NotFound)?.clone()))
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.change(|state| {
+            let inode = state.names.remove(from).ok_or(ErrorKind::NotFound)?;
+            state.names.insert(to.to_owned(), inode);
+            Ok(())
+        })
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.change(|state| state.names.remove(path).map(drop).ok_or(ErrorKind::NotFound.into()))
+    }
+
+    fn sync_dir(&self, path: &Path) -> io::Result<()> {
+        self.change(|state| state.require_directory(path).map(|()| state.sync_names(path)))
+    }
+}
+
+struct Handle {
+    mount: Mount,
+    inode: Inode,
+}
+
+impl File for Handle {
+    fn size(&self) -> io::Result<u64> {
+        self.mount.state().map(|_| self.inode.lock().bytes.len() as u64)
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let _state = self.mount.state()?;
+        let contents = self.inode.lock();
+        let bytes = contents.bytes.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
+        buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    fn append(&self, bytes: &[u8]) -> io::Result<()> {
+        self.mount.change(|state| {
+            let count = if state.full {
+                state.random.below(bytes.len() as u64) as usize
+            } else {
+                bytes.len()
+            };
+            self.inode.lock().bytes.extend_from_slice(&bytes[..count]);
+            if count < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+        })
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.mount.change(|_| {
+            let (contents, size) = (&mut *self.inode.lock(), size as usize);
+            if size < contents.synced_bytes {
+                let cut = contents.bytes[size..contents.synced_bytes].iter().copied();
+                contents.cut_off.splice(..0, cut);
+                contents.synced_bytes = size;
+            }
+            contents.bytes.resize(size, 0);
+            Ok(())
+        })
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.mount.change(|_| {
+            self.inode.lock().sync();
+            Ok(())
+        })
+    }
+}

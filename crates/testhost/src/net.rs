@@ -1,0 +1,104 @@
+//! Calls between the processes of a world.
+
+use std::pin::pin;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, Either, select};
+use futures::{StreamExt, stream};
+use guildhall_host::{Call, Incoming, Net, NetError, Reply, Response, Route};
+use tokio::sync::{mpsc, watch};
+
+use crate::node::{Process, ended};
+
+/// How far a response runs ahead of its reader.
+const WINDOW_CHUNKS: usize = 16;
+
+/// `None` is the response's clean end.
+type Chunk = Option<Bytes>;
+
+impl Net for Process {
+    fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
+        let process = self.clone();
+        Box::pin(async move {
+            let (from, to) = (process.node.state.address.clone(), call.address.clone());
+            let world = process.node.world.clone();
+            world.travel(&from, &to).await;
+            let accepted = process.deliver(call);
+            world.until(|links| links.carries(&to, &from)).await;
+            Ok(reply(accepted?))
+        })
+    }
+}
+
+impl Process {
+    fn deliver(&self, call: Call) -> Result<mpsc::Receiver<Chunk>, NetError> {
+        if self.alive.has_changed().is_err() {
+            return Err(NetError::Unreachable("this process has ended".into()));
+        }
+        let listener = self.node.world.existing(&call.address).and_then(|node| {
+            let running = node.running.lock();
+            let running = running.as_ref()?;
+            Some((running.key, running.handler.clone()?, running.alive.subscribe()))
+        });
+        let (key, handler, callee_alive) =
+            listener.ok_or_else(|| NetError::Unreachable("connection refused".into()))?;
+        if key != Some(call.server) {
+            return Err(NetError::WrongKey);
+        }
+        let allowed = match call.route {
+            Route::Client => true,
+            Route::Server => self.key.is_some(),
+            Route::Replica => self.key == key,
+        };
+        if !allowed || call.body.len() > call.route.request_bytes_max() {
+            return Err(NetError::Broken("the request was refused".into()));
+        }
+        let incoming = Incoming { caller: self.key, route: call.route, body: call.body };
+        let response = handler.handle(incoming);
+        let (sender, receiver) = mpsc::channel(WINDOW_CHUNKS);
+        tokio::spawn(self.clone().carry(call.address, callee_alive, response, sender));
+        Ok(receiver)
+    }
+
+    /// Moves a response to its caller, until either process ends or the caller loses interest.
+    async fn carry(
+        self,
+        callee: std::sync::Arc<str>,
+        callee_alive: watch::Receiver<()>,
+        response: Response,
+        sender: mpsc::Sender<Chunk>,
+    ) {
+        let (world, caller) = (&self.node.world, self.node.address());
+        let moving = pin!(async {
+            let chunks = response.map(Some).chain(stream::iter([None]));
+            let mut bursts = chunks.ready_chunks(WINDOW_CHUNKS);
+            while let Some(burst) = bursts.next().await {
+                world.travel(&callee, caller).await;
+                for chunk in burst {
+                    let _ = sender.send(chunk).await;
+                }
+            }
+        });
+        let caller_gone = select(Box::pin(ended(self.alive.clone())), Box::pin(sender.closed()));
+        let callee_gone = pin!(ended(callee_alive));
+        if let Either::Left((Either::Left(_), _)) =
+            select(select(callee_gone, caller_gone), moving).await
+        {
+            // The caller learns of the end only when the reset can reach it.
+            let reset = pin!(world.until(|links| links.carries(&callee, caller)));
+            select(reset, pin!(sender.closed())).await;
+        }
+    }
+}
+
+fn reply(receiver: mpsc::Receiver<Chunk>) -> Reply {
+    stream::unfold(Some(receiver), |receiver| async {
+        let mut receiver = receiver?;
+        match receiver.recv().await {
+            Some(chunk) => Some((Ok(chunk?), Some(receiver))),
+            None => Some((Err(NetError::Broken("the other process ended".into())), None)),
+        }
+    })
+    .fuse()
+    .boxed()
+}
