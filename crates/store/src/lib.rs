@@ -1,8 +1,25 @@
 //! Checksummed values on disk, written in atomic batches and erased on request.
+//!
+//! [`PackStore`] keeps values in immutable *packs*. One small *manifest* lists the packs and the
+//! dead values in each, and replacing it is the only step that changes what the store holds.
+
+mod envelope;
+mod files;
+mod index;
+mod ledger;
+mod manifest;
+mod pack;
+mod pack_store;
+mod plan;
 
 use std::io;
 
 use bytes::Bytes;
+
+pub use pack_store::{Limits, PackStore};
+
+/// The largest value. A batch with a larger one is refused.
+pub const VALUE_BYTES_MAX: usize = 1 << 30;
 
 /// A family of values that are numbered densely from 0, such as one stream's blocks.
 pub type Space = [u8; 16];
@@ -46,7 +63,8 @@ pub enum StoreError {
     /// The files are from a later release. They must be left alone.
     #[error("the store has format version {0}, which this release cannot read")]
     Version(u32),
-    /// The disk refused. Nothing changed, and the call may be repeated.
+    /// The disk refused. Nothing changed, and the call may be repeated. If the disk also refuses
+    /// to undo a commit, a restart before the next successful write may find its whole batch.
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -62,7 +80,7 @@ pub trait Store: Send + Sync + 'static {
     /// Applies `batch` durably.
     fn commit(&self, batch: Batch) -> Result<(), StoreError>;
 
-    /// Rewrites files until no replaced or removed value is left in any of them.
+    /// Rewrites files until no value replaced or removed before this call is left in any of them.
     fn erase(&self) -> Result<(), StoreError>;
 
     /// Does what rewriting is worth its cost: merges small files and frees mostly dead ones.

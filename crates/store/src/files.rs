@@ -1,0 +1,205 @@
+//! The store's two directories, and a bounded cache of open packs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use guildhall_host::{Disk, File};
+use parking_lot::Mutex;
+
+use crate::manifest::Manifest;
+use crate::pack::PackId;
+use crate::{Life, StoreError};
+
+const MANIFEST: &str = "manifest";
+const MANIFEST_DRAFT: &str = "manifest.draft";
+/// Room for 60 million dead values.
+const MANIFEST_BYTES_MAX: u64 = 1 << 28;
+
+/// Names, opens and removes the store's files. It leaves files with other names alone.
+pub struct Files {
+    disk: Arc<dyn Disk>,
+    /// The main directory, then the one for sealed packs if that is another.
+    directories: Vec<PathBuf>,
+    open_files_max: usize,
+    /// Never held across a disk access.
+    cache: Mutex<Cache>,
+}
+
+#[derive(Default)]
+struct Cache {
+    uses: u64,
+    /// Each file with the value of `uses` when it was last asked for.
+    files: BTreeMap<PackId, (u64, Arc<dyn File>)>,
+    /// Counts removals, so that a file opened just before its removal is not cached after it.
+    removals: u64,
+}
+
+impl Files {
+    /// Creates the directories if they are absent.
+    pub fn new(
+        disk: Arc<dyn Disk>,
+        directory: &Path,
+        sealed_directory: &Path,
+        open_files_max: usize,
+    ) -> io::Result<Self> {
+        let mut directories = vec![directory.to_owned(), sealed_directory.to_owned()];
+        directories.dedup();
+        for directory in &directories {
+            disk.create_dir(directory)?;
+            if disk.list(directory)?.is_empty() {
+                sync_ancestors(&*disk, directory)?;
+            }
+        }
+        Ok(Self { disk, directories, open_files_max, cache: Mutex::default() })
+    }
+
+    /// Where new packs of this life go.
+    pub fn home(&self, life: Life) -> &Path {
+        match life {
+            Life::Changing => &self.directories[0],
+            Life::Sealed => &self.directories[self.directories.len() - 1],
+        }
+    }
+
+    pub fn sync_directory(&self, directory: &Path) -> io::Result<()> {
+        self.disk.sync_dir(directory)
+    }
+
+    pub fn sync_directories(&self) -> io::Result<()> {
+        self.directories.iter().try_for_each(|directory| self.disk.sync_dir(directory))
+    }
+
+    pub fn list_packs(&self) -> io::Result<BTreeSet<PackId>> {
+        let mut packs = BTreeSet::new();
+        for directory in &self.directories {
+            let names = self.disk.list(directory)?;
+            packs.extend(names.iter().filter_map(|name| PackId::from_file_name(name)));
+        }
+        Ok(packs)
+    }
+
+    pub fn create_pack(&self, id: PackId) -> io::Result<Arc<dyn File>> {
+        self.disk.create(&self.home(id.life()).join(id.file_name()))
+    }
+
+    /// Opens a pack afresh. It may be in either directory, so a sealed directory can be added to
+    /// a store that already holds history.
+    pub fn open_pack(&self, id: PackId) -> io::Result<Option<Arc<dyn File>>> {
+        let home = self.home(id.life());
+        let others = self.directories.iter().map(PathBuf::as_path).filter(|path| *path != home);
+        for directory in [home].into_iter().chain(others) {
+            if let Some(file) = if_found(self.disk.open(&directory.join(id.file_name())))? {
+                return Ok(Some(file));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Like `open_pack`, but keeps the most recently used files open.
+    pub fn cached_pack(&self, id: PackId) -> io::Result<Option<Arc<dyn File>>> {
+        let (uses, removals) = {
+            let cache = &mut *self.cache.lock();
+            cache.uses += 1;
+            if let Some((last_use, file)) = cache.files.get_mut(&id) {
+                *last_use = cache.uses;
+                return Ok(Some(file.clone()));
+            }
+            (cache.uses, cache.removals)
+        };
+        let Some(file) = self.open_pack(id)? else { return Ok(None) };
+        let mut cache = self.cache.lock();
+        if cache.removals == removals {
+            cache.files.entry(id).or_insert_with(|| (uses, file.clone()));
+        }
+        if cache.files.len() > self.open_files_max {
+            let oldest = cache.files.iter().min_by_key(|(_, (last_use, _))| *last_use);
+            let evicted = oldest.map(|(id, _)| *id).and_then(|id| cache.files.remove(&id));
+            drop(cache);
+            drop(evicted);
+        }
+        Ok(Some(file))
+    }
+
+    /// Removes a pack from both directories and closes it, since an open file keeps its bytes.
+    pub fn remove_pack(&self, id: PackId) -> io::Result<()> {
+        for directory in &self.directories {
+            if_found(self.disk.remove(&directory.join(id.file_name())))?;
+        }
+        let mut cache = self.cache.lock();
+        cache.removals += 1;
+        let file = cache.files.remove(&id);
+        // The last close of a removed file frees its blocks, which readers must not wait for.
+        drop(cache);
+        drop(file);
+        Ok(())
+    }
+
+    pub fn read_manifest(&self) -> Result<Option<Manifest>, StoreError> {
+        let Some(file) = if_found(self.disk.open(&self.path(MANIFEST)))? else { return Ok(None) };
+        let size = file.size()?;
+        if size > MANIFEST_BYTES_MAX {
+            return Err(StoreError::Damaged("the manifest is too large".into()));
+        }
+        let mut bytes = vec![0; size as usize];
+        file.read_at(0, &mut bytes)?;
+        Manifest::decode(&bytes).map(Some)
+    }
+
+    /// Writes the next manifest beside the present one. This changes nothing yet.
+    pub fn draft_manifest(&self, manifest: &Manifest) -> io::Result<()> {
+        let bytes = manifest.encode()?;
+        if bytes.len() as u64 > MANIFEST_BYTES_MAX {
+            return Err(ErrorKind::FileTooLarge.into());
+        }
+        self.remove_draft()?;
+        let file = self.disk.create(&self.path(MANIFEST_DRAFT))?;
+        file.append(&bytes)?;
+        file.sync()
+    }
+
+    /// Makes the draft the manifest. After an error either one may be in force.
+    pub fn adopt_draft(&self) -> io::Result<()> {
+        self.disk.rename(&self.path(MANIFEST_DRAFT), &self.path(MANIFEST))?;
+        self.disk.sync_dir(&self.directories[0])
+    }
+
+    pub fn remove_draft(&self) -> io::Result<()> {
+        if_found(self.disk.remove(&self.path(MANIFEST_DRAFT))).map(drop)
+    }
+
+    pub fn remove_manifest(&self) -> io::Result<()> {
+        if_found(self.disk.remove(&self.path(MANIFEST)))?;
+        self.disk.sync_dir(&self.directories[0])
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.directories[0].join(name)
+    }
+}
+
+fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+/// Makes the path to a new directory durable. An ancestor that we may not read, or that cannot be
+/// synced at all, is not one that we made.
+fn sync_ancestors(disk: &dyn Disk, directory: &Path) -> io::Result<()> {
+    use ErrorKind::{InvalidInput, NotFound, PermissionDenied, ReadOnlyFilesystem};
+    for ancestor in directory.ancestors().skip(1) {
+        let ancestor = if ancestor.as_os_str().is_empty() { Path::new(".") } else { ancestor };
+        if let Err(error) = disk.sync_dir(ancestor)
+            && !matches!(
+                error.kind(),
+                InvalidInput | NotFound | PermissionDenied | ReadOnlyFilesystem
+            )
+        {
+            return Err(error);
+        }
+    }
+    Ok(())
+}

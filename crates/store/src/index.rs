@@ -1,0 +1,93 @@
+//! Where each live value lies, in memory: 24 bytes a value.
+
+use std::collections::BTreeMap;
+
+use crate::pack::{PackId, Place};
+use crate::{Key, Space};
+
+/// For each space that has any, its values' indexes and places, sorted by index.
+#[derive(Default)]
+pub struct Index {
+    spaces: BTreeMap<Space, Vec<(u64, Place)>>,
+}
+
+impl Index {
+    pub fn get(&self, key: Key) -> Option<Place> {
+        let slots = self.spaces.get(&key.space)?;
+        let at = slots.binary_search_by_key(&key.index, |(index, _)| *index).ok()?;
+        Some(slots[at].1)
+    }
+
+    pub fn spaces(&self) -> Vec<Space> {
+        self.spaces.keys().copied().collect()
+    }
+
+    pub fn places_in_space(&self, space: &Space) -> impl Iterator<Item = Place> {
+        self.spaces.get(space).into_iter().flatten().map(|(_, place)| *place)
+    }
+
+    /// The live values of `packs`, which is sorted, in key order. This scans the whole index,
+    /// which is quick beside copying a pack and works even if the pack's own table is damaged.
+    pub fn entries_in_packs(&self, packs: &[PackId]) -> Vec<(Key, Place)> {
+        let mut entries = Vec::new();
+        for (&space, slots) in &self.spaces {
+            let inside = slots.iter().filter(|(_, place)| packs.binary_search(&place.pack).is_ok());
+            entries.extend(inside.map(|&(index, place)| (Key { space, index }, place)));
+        }
+        entries
+    }
+
+    pub fn remove_space(&mut self, space: &Space) {
+        self.spaces.remove(space);
+    }
+
+    /// Adds or moves values. `entries` is sorted by key.
+    pub fn put(&mut self, entries: &[(Key, Place)]) {
+        for run in entries.chunk_by(|(a, _), (b, _)| a.space == b.space) {
+            let slots = self.spaces.entry(run[0].0.space).or_default();
+            let known = slots.len();
+            for &(key, place) in run {
+                match slots[..known].binary_search_by_key(&key.index, |(index, _)| *index) {
+                    Ok(at) => slots[at].1 = place,
+                    Err(_) => push_sparingly(slots, (key.index, place)),
+                }
+            }
+            if !slots[known.saturating_sub(1)..].is_sorted() {
+                // Two sorted runs, which the stable sort merges in one pass.
+                slots.sort();
+            }
+        }
+    }
+}
+
+/// Grows by an eighth, since doubling would leave up to half of the index's memory unused.
+fn push_sparingly<T>(items: &mut Vec<T>, item: T) {
+    if items.len() == items.capacity() {
+        items.reserve_exact(items.len() / 8 + 1);
+    }
+    items.push(item);
+}
+
+/// Collects packs in any order, and sorts once.
+#[derive(Default)]
+pub struct IndexBuilder(Index);
+
+impl IndexBuilder {
+    pub fn add(&mut self, entries: &[(Key, Place)]) {
+        for run in entries.chunk_by(|(a, _), (b, _)| a.space == b.space) {
+            let slots = self.0.spaces.entry(run[0].0.space).or_default();
+            run.iter().for_each(|&(key, place)| push_sparingly(slots, (key.index, place)));
+        }
+    }
+
+    /// `None` if a key came twice.
+    pub fn finish(mut self) -> Option<Index> {
+        for slots in self.0.spaces.values_mut() {
+            slots.sort();
+            if !slots.is_sorted_by(|a, b| a.0 < b.0) {
+                return None;
+            }
+        }
+        Some(self.0)
+    }
+}

@@ -1,0 +1,80 @@
+//! Replacing the manifest, and removing packs only once no manifest on disk can name them.
+
+use std::io;
+
+use crate::StoreError;
+use crate::files::Files;
+use crate::manifest::Manifest;
+use crate::pack::PackId;
+
+/// The manifest in force, and the files that wait to be removed.
+pub struct Ledger {
+    manifest: Manifest,
+    /// The disk may hold another manifest, because the step that adopts one failed.
+    in_doubt: bool,
+    /// Packs that `manifest` does not list, and that nobody is writing.
+    garbage: Vec<PackId>,
+}
+
+impl Ledger {
+    /// Reads the manifest, or starts an empty one. Whatever it does not list becomes garbage.
+    pub fn open(files: &Files) -> Result<Self, StoreError> {
+        let found = files.list_packs()?;
+        let manifest = match files.read_manifest()? {
+            Some(manifest) => {
+                // A killed process may have renamed it into place and no more. It must be
+                // durable before anything is read or removed on its word.
+                files.sync_directories()?;
+                manifest
+            }
+            // The first manifest is durable before the first pack is made.
+            None if !found.is_empty() => {
+                return Err(StoreError::Damaged("the manifest is missing".into()));
+            }
+            None => {
+                files.draft_manifest(&Manifest::default())?;
+                files.adopt_draft()?;
+                Manifest::default()
+            }
+        };
+        let garbage = found.into_iter().filter(|id| !manifest.packs.contains_key(id)).collect();
+        Ok(Self { manifest, in_doubt: false, garbage })
+    }
+
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// Puts `next` in force durably. The packs that it drops become garbage.
+    pub fn replace(&mut self, files: &Files, next: Manifest) -> io::Result<()> {
+        files.draft_manifest(&next)?;
+        self.in_doubt = true;
+        files.adopt_draft()?;
+        self.in_doubt = false;
+        self.garbage.extend(self.manifest.packs.keys().filter(|id| !next.packs.contains_key(id)));
+        self.manifest = next;
+        Ok(())
+    }
+
+    /// Writes the manifest in force over whatever the disk holds.
+    pub fn restate(&mut self, files: &Files) -> io::Result<()> {
+        self.replace(files, self.manifest.clone())
+    }
+
+    /// Turns those of these new packs that did not get listed into garbage.
+    pub fn abandon_unlisted(&mut self, packs: &[PackId]) {
+        self.garbage.extend(packs.iter().filter(|id| !self.manifest.packs.contains_key(id)));
+    }
+
+    /// Removes the garbage. A power loss may bring it back, until the next open removes it again.
+    pub fn sweep(&mut self, files: &Files) -> io::Result<()> {
+        if self.in_doubt {
+            self.restate(files)?;
+        }
+        while let Some(&id) = self.garbage.last() {
+            files.remove_pack(id)?;
+            self.garbage.pop();
+        }
+        Ok(())
+    }
+}

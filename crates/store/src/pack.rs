@@ -1,0 +1,216 @@
+//! The format of a pack: a table of keys and lengths, then each value followed by its CRC-32.
+//!
+//! The table comes first so that a file that is cut off loses only the values past the cut.
+
+use std::io::{self, BufWriter, ErrorKind, Write};
+
+use bytes::Bytes;
+use guildhall_host::File;
+use serde::{Deserialize, Serialize};
+
+use crate::{Key, Life, Space, StoreError, envelope};
+
+const MAGIC: &envelope::Magic = b"GHPACKED";
+const WRITE_BUFFER_BYTES: usize = 1 << 20;
+
+/// What a value takes in a pack beyond its own length and its line in the table.
+pub const CHECKSUM_BYTES: u32 = 4;
+
+/// Names a pack: a serial number, with the life of its values in the lowest bit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PackId(u64);
+
+impl PackId {
+    pub fn new(number: u64, life: Life) -> Self {
+        Self(number << 1 | u64::from(life == Life::Sealed))
+    }
+
+    pub fn number(self) -> u64 {
+        self.0 >> 1
+    }
+
+    pub fn life(self) -> Life {
+        if self.0 & 1 == 1 { Life::Sealed } else { Life::Changing }
+    }
+
+    pub fn file_name(self) -> String {
+        let life = match self.life() {
+            Life::Changing => "changing",
+            Life::Sealed => "sealed",
+        };
+        format!("{:012}-{life}.pack", self.number())
+    }
+
+    /// The pack that a file name stands for, unless the file is someone else's.
+    pub fn from_file_name(name: &str) -> Option<Self> {
+        let number = name.split_once('-')?.0.parse().ok()?;
+        let candidates = [Life::Changing, Life::Sealed].map(|life| Self::new(number, life));
+        candidates.into_iter().find(|id| id.file_name() == name)
+    }
+}
+
+/// Where one copy of a value lies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    pub pack: PackId,
+    pub offset: u32,
+    pub length: u32,
+}
+
+impl Place {
+    /// The length with the checksum, which is never zero.
+    pub fn stored_bytes(self) -> u32 {
+        self.length + CHECKSUM_BYTES
+    }
+}
+
+/// The sizes of a pack's two parts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shape {
+    pub table_bytes: u32,
+    pub values_bytes: u32,
+}
+
+/// A pack that is complete on disk.
+pub struct Written {
+    pub id: PackId,
+    pub shape: Shape,
+    /// Sorted by key.
+    pub entries: Vec<(Key, Place)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Table {
+    id: PackId,
+    runs: Vec<Run>,
+}
+
+/// Values with consecutive keys.
+#[derive(Serialize, Deserialize)]
+struct Run {
+    space: Space,
+    first_index: u64,
+    lengths: Vec<u32>,
+}
+
+impl Table {
+    fn new(id: PackId, lengths: &[(Key, u32)]) -> Self {
+        let runs = lengths
+            .chunk_by(|(a, _), (b, _)| a.space == b.space && a.index + 1 == b.index)
+            .map(|run| Run {
+                space: run[0].0.space,
+                first_index: run[0].0.index,
+                lengths: run.iter().map(|(_, length)| *length).collect(),
+            })
+            .collect();
+        Self { id, runs }
+    }
+
+    /// `None` if a number overflows.
+    fn entries(&self, table_bytes: u32) -> Option<Vec<(Key, Place)>> {
+        let mut entries = Vec::new();
+        let mut offset = table_bytes;
+        for run in &self.runs {
+            for (step, &length) in (0..).zip(&run.lengths) {
+                let key = Key { space: run.space, index: run.first_index.checked_add(step)? };
+                entries.push((key, Place { pack: self.id, offset, length }));
+                offset = offset.checked_add(length)?.checked_add(CHECKSUM_BYTES)?;
+            }
+        }
+        Some(entries)
+    }
+}
+
+/// Covers the key and the pack too, so sound bytes in the wrong place do not pass.
+fn checksum(pack: PackId, key: Key, value: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    for part in [&pack.0.to_le_bytes()[..], &key.space, &key.index.to_le_bytes(), value] {
+        hasher.update(part);
+    }
+    hasher.finalize()
+}
+
+struct Appender<'a>(&'a dyn File);
+
+impl Write for Appender<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.append(bytes).map(|()| bytes.len()).map_err(|error| match error.kind() {
+            // `write_all` would repeat the append, although a part of it may be in the file.
+            ErrorKind::Interrupted => io::Error::other(error),
+            _ => error,
+        })
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Fills the empty `file` and syncs it. `lengths` is sorted by key, and `values` yields a value
+/// for each of its lines. `None` stands for a damaged value, and is stored so that it stays one.
+pub fn write(
+    file: &dyn File,
+    id: PackId,
+    lengths: &[(Key, u32)],
+    values: impl Iterator<Item = io::Result<Option<Bytes>>>,
+) -> io::Result<Written> {
+    let table = Table::new(id, lengths);
+    let table_frame = envelope::encode(MAGIC, &table)?;
+    let table_bytes = u32::try_from(table_frame.len()).map_err(io::Error::other)?;
+    let entries = table.entries(table_bytes).ok_or(ErrorKind::FileTooLarge)?;
+    let values_bytes = entries.iter().map(|(_, place)| place.stored_bytes()).sum();
+
+    let mut output = BufWriter::with_capacity(WRITE_BUFFER_BYTES, Appender(file));
+    output.write_all(&table_frame)?;
+    for (&(key, length), value) in lengths.iter().zip(values) {
+        let (value, spoiler) = match value? {
+            Some(value) => (value, 0),
+            None => (vec![0; length as usize].into(), u32::MAX),
+        };
+        output.write_all(&value)?;
+        output.write_all(&(checksum(id, key, &value) ^ spoiler).to_le_bytes())?;
+    }
+    output.flush()?;
+    file.sync()?;
+    Ok(Written { id, shape: Shape { table_bytes, values_bytes }, entries })
+}
+
+/// `None` if the file ends too early.
+fn read_range(file: &dyn File, offset: u32, length: u32) -> io::Result<Option<Vec<u8>>> {
+    let mut bytes = vec![0; length as usize];
+    match file.read_at(offset.into(), &mut bytes) {
+        Ok(()) => Ok(Some(bytes)),
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+/// Every value in the pack, live or dead, sorted by key.
+pub fn read_table(
+    file: &dyn File,
+    id: PackId,
+    shape: Shape,
+) -> Result<Vec<(Key, Place)>, StoreError> {
+    let name = id.file_name();
+    let frame = read_range(file, 0, shape.table_bytes)?.unwrap_or_default();
+    let table: Table = envelope::decode(MAGIC, &frame, &name)?;
+    table
+        .entries(shape.table_bytes)
+        .filter(|entries| {
+            let values_bytes: u32 = entries.iter().map(|(_, place)| place.stored_bytes()).sum();
+            table.id == id && values_bytes == shape.values_bytes
+        })
+        .ok_or_else(|| {
+            StoreError::Damaged(format!("{name} is not the pack that the manifest lists"))
+        })
+}
+
+/// The value at `place`, or `None` if it is damaged.
+pub fn read_value(file: &dyn File, key: Key, place: Place) -> io::Result<Option<Bytes>> {
+    Ok(read_range(file, place.offset, place.stored_bytes())?.and_then(|mut bytes| {
+        let (value, stored) = bytes.split_at(place.length as usize);
+        let sound = stored == checksum(place.pack, key, value).to_le_bytes();
+        bytes.truncate(place.length as usize);
+        sound.then(|| bytes.into())
+    }))
+}

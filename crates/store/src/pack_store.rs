@@ -1,0 +1,322 @@
+//! The store's operations, and the locks between them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use guildhall_host::Disk;
+use parking_lot::{Mutex, RwLock};
+
+use crate::files::Files;
+use crate::index::{Index, IndexBuilder};
+use crate::ledger::Ledger;
+use crate::manifest::Manifest;
+use crate::pack::{self, CHECKSUM_BYTES, PackId, Place, Shape, Written};
+use crate::{Batch, Key, Life, Space, Store, StoreError, VALUE_BYTES_MAX, plan};
+
+/// Sizes that may differ from one open of a store to the next.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The most that a pack holds, unless it has one value only. Erasing a value copies the rest
+    /// of its pack, and opening the store reads a little of every pack.
+    pub pack_bytes: u32,
+    /// How many packs are kept open for reading.
+    pub open_files: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { pack_bytes: 16 << 20, open_files: 128 }
+    }
+}
+
+/// A [`Store`] of files that never change once written, so hard links can clone it.
+///
+/// Only one `PackStore` at a time may use a directory. Locks are taken in the order of the fields.
+pub struct PackStore {
+    /// Held through a whole `erase`, `tidy` or `check`. Otherwise a merge could carry a dead value
+    /// into a new pack that a running `erase` knows nothing of.
+    rewriting: Mutex<()>,
+    /// Held while the manifest is replaced, but not while packs are written.
+    ledger: Mutex<Ledger>,
+    /// Changes only under `ledger`, and is never locked for writing across a disk access.
+    index: RwLock<Index>,
+    next_number: AtomicU64,
+    files: Files,
+    pack_bytes: u32,
+}
+
+impl PackStore {
+    /// Opens a store, or starts an empty one, and removes what a crashed write left behind.
+    /// [`Life::Sealed`] values go in `sealed_directory`, which may be the same as `directory`.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        directory: &Path,
+        sealed_directory: &Path,
+    ) -> Result<Self, StoreError> {
+        Self::open_with_limits(disk, directory, sealed_directory, Limits::default())
+    }
+
+    /// Like [`PackStore::open`].
+    pub fn open_with_limits(
+        disk: Arc<dyn Disk>,
+        directory: &Path,
+        sealed_directory: &Path,
+        limits: Limits,
+    ) -> Result<Self, StoreError> {
+        let files = Files::new(disk, directory, sealed_directory, limits.open_files)?;
+        let mut ledger = Ledger::open(&files)?;
+        let index = load_index(&files, ledger.manifest())?;
+        // Only now, so that a store found damaged is left as it was.
+        ledger.sweep(&files)?;
+        files.remove_draft()?;
+        Ok(Self {
+            rewriting: Mutex::new(()),
+            next_number: AtomicU64::new(ledger.manifest().next_number),
+            ledger: Mutex::new(ledger),
+            index: RwLock::new(index),
+            files,
+            pack_bytes: limits.pack_bytes,
+        })
+    }
+
+    /// Removes a store that is not open, so that it opens empty. This needs no free space. After a
+    /// crash or an error the store is as it was, empty, or [`StoreError::Damaged`]: never a part
+    /// of itself. A later release's store is refused.
+    pub fn discard(
+        disk: Arc<dyn Disk>,
+        directory: &Path,
+        sealed_directory: &Path,
+    ) -> Result<(), StoreError> {
+        let files = Files::new(disk, directory, sealed_directory, 0)?;
+        if let Err(error @ StoreError::Version(_)) = files.read_manifest() {
+            return Err(error);
+        }
+        files.remove_manifest()?;
+        files.remove_draft()?;
+        files.list_packs()?.into_iter().try_for_each(|id| files.remove_pack(id))?;
+        Ok(files.sync_directories()?)
+    }
+
+    fn new_pack_id(&self, life: Life) -> PackId {
+        PackId::new(self.next_number.fetch_add(1, Ordering::Relaxed), life)
+    }
+
+    /// `None` if the value is damaged or its pack is gone.
+    fn read(&self, key: Key, place: Place) -> io::Result<Option<Bytes>> {
+        let Some(file) = self.files.cached_pack(place.pack)? else { return Ok(None) };
+        pack::read_value(&*file, key, place)
+    }
+
+    /// Writes a batch's packs, and then lists them.
+    fn write_batch(
+        &self,
+        removals: Vec<Space>,
+        packs: &[(PackId, &[(Key, Bytes)])],
+    ) -> io::Result<()> {
+        let mut written = Vec::new();
+        for &(id, puts) in packs {
+            let lengths: Vec<_> =
+                puts.iter().map(|(key, value)| (*key, value.len() as u32)).collect();
+            let values = puts.iter().map(|(_, value)| Ok(Some(value.clone())));
+            written.push(pack::write(&*self.files.create_pack(id)?, id, &lengths, values)?);
+        }
+        let homes: BTreeSet<_> = packs.iter().map(|(id, _)| self.files.home(id.life())).collect();
+        homes.into_iter().try_for_each(|home| self.files.sync_directory(home))?;
+
+        let removals = BTreeSet::from_iter(removals);
+        let mut ledger = self.ledger.lock();
+        let mut next = ledger.manifest().clone();
+        {
+            let index = self.index.read();
+            let removed = removals.iter().flat_map(|space| index.places_in_space(space));
+            let keys = written.iter().flat_map(|pack| &pack.entries).map(|(key, _)| *key);
+            let replaced =
+                keys.filter(|key| !removals.contains(&key.space)).filter_map(|key| index.get(key));
+            removed.chain(replaced).for_each(|place| next.kill(place));
+        }
+        written.iter().for_each(|pack| next.add(pack.id, pack.shape));
+        ledger.replace(&self.files, next)?;
+
+        let mut index = self.index.write();
+        removals.iter().for_each(|space| index.remove_space(space));
+        written.iter().for_each(|pack| index.put(&pack.entries));
+        Ok(())
+    }
+
+    /// Ends a write, failed or not, by removing the packs that it left unlisted.
+    fn clean_up(&self, new_packs: &[PackId]) {
+        let mut ledger = self.ledger.lock();
+        ledger.abandon_unlisted(new_packs);
+        if let Err(error) = ledger.sweep(&self.files) {
+            tracing::warn!(%error, "could not remove unused packs; the next write tries again");
+        }
+    }
+
+    /// The live values of `packs`, in key order.
+    fn live_entries(&self, packs: &[PackId]) -> Vec<(Key, Place)> {
+        // A writer that queued for the index during the scan would hold up every reader.
+        let _no_writers = self.ledger.lock();
+        self.index.read().entries_in_packs(packs)
+    }
+
+    /// Rewrites each group that `choose` picks as one pack, a group at a time, so this needs
+    /// little free space and keeps its progress through a crash.
+    fn rewrite(&self, choose: fn(&Manifest, u32) -> Vec<Vec<PackId>>) -> io::Result<()> {
+        let _alone = self.rewriting.lock();
+        let groups = choose(self.ledger.lock().manifest(), self.pack_bytes);
+        for group in groups {
+            let entries = self.live_entries(&group);
+            if !entries.is_empty() {
+                let id = self.new_pack_id(group[0].life());
+                let moved =
+                    self.copy(id, &entries).and_then(|copy| self.adopt_copy(&entries, copy));
+                self.clean_up(&[id]);
+                moved?;
+            }
+        }
+        self.ledger.lock().sweep(&self.files)
+    }
+
+    fn copy(&self, id: PackId, entries: &[(Key, Place)]) -> io::Result<Written> {
+        let lengths: Vec<_> = entries.iter().map(|(key, place)| (*key, place.length)).collect();
+        let values = entries.iter().map(|&(key, place)| self.read(key, place));
+        let written = pack::write(&*self.files.create_pack(id)?, id, &lengths, values)?;
+        self.files.sync_directory(self.files.home(id.life()))?;
+        Ok(written)
+    }
+
+    /// Moves values to their copies, except those that a commit replaced or removed meanwhile.
+    fn adopt_copy(&self, originals: &[(Key, Place)], copy: Written) -> io::Result<()> {
+        let mut ledger = self.ledger.lock();
+        let mut next = ledger.manifest().clone();
+        next.add(copy.id, copy.shape);
+        let mut moved = Vec::new();
+        let index = self.index.read();
+        for (&(key, original), (_, copied)) in originals.iter().zip(copy.entries) {
+            if index.get(key) == Some(original) {
+                next.kill(original);
+                moved.push((key, copied));
+            } else {
+                next.kill(copied);
+            }
+        }
+        drop(index);
+        ledger.replace(&self.files, next)?;
+        self.index.write().put(&moved);
+        Ok(())
+    }
+
+    /// A pack whose table is damaged would stop the next open. All its values then count as
+    /// damaged, because putting them again is what gets rid of it.
+    fn check_pack(&self, id: PackId, shape: Shape) -> Result<Vec<Key>, StoreError> {
+        let file = self.files.open_pack(id)?;
+        let sound_file = match file.as_deref().map(|file| pack::read_table(file, id, shape)) {
+            Some(Ok(_)) => file,
+            Some(Err(error @ StoreError::Io(_))) => return Err(error),
+            _ => None,
+        };
+        let mut damaged = Vec::new();
+        for (key, place) in self.live_entries(&[id]) {
+            let value = sound_file.as_deref().map(|file| pack::read_value(file, key, place));
+            if value.transpose()?.flatten().is_none() {
+                damaged.push(key);
+            }
+        }
+        Ok(damaged)
+    }
+}
+
+fn load_index(files: &Files, manifest: &Manifest) -> Result<Index, StoreError> {
+    let mut builder = IndexBuilder::default();
+    for (&id, listing) in &manifest.packs {
+        let missing = || StoreError::Damaged(format!("{} is missing", id.file_name()));
+        let mut entries =
+            pack::read_table(&*files.open_pack(id)?.ok_or_else(missing)?, id, listing.shape)?;
+        let dead = BTreeSet::from_iter(&listing.dead_offsets);
+        entries.retain(|(_, place)| !dead.contains(&place.offset));
+        builder.add(&entries);
+    }
+    builder.finish().ok_or_else(|| StoreError::Damaged("two packs hold the same key".into()))
+}
+
+/// The last put of each key, sorted by key and parted by life.
+fn sort_puts(puts: Vec<(Key, Life, Bytes)>) -> [(Life, Vec<(Key, Bytes)>); 2] {
+    let mut last = BTreeMap::new();
+    for (key, life, value) in puts {
+        last.insert(key, (life, value));
+    }
+    [Life::Sealed, Life::Changing].map(|wanted| {
+        let puts = last.iter().filter(|(_, (life, _))| *life == wanted);
+        (wanted, puts.map(|(key, (_, value))| (*key, value.clone())).collect())
+    })
+}
+
+impl Store for PackStore {
+    fn get(&self, key: Key) -> Result<Option<Bytes>, StoreError> {
+        let mut failed = None;
+        loop {
+            let Some(place) = self.index.read().get(key) else { return Ok(None) };
+            // A pack may be removed between the look-up and the read, but only after the index
+            // has stopped naming it.
+            if failed.replace(place) == Some(place) {
+                return Err(StoreError::DamagedValue(key));
+            }
+            if let Some(value) = self.read(key, place)? {
+                return Ok(Some(value));
+            }
+        }
+    }
+
+    fn spaces(&self) -> Vec<Space> {
+        self.index.read().spaces()
+    }
+
+    fn commit(&self, batch: Batch) -> Result<(), StoreError> {
+        if batch.puts.iter().any(|(_, _, value)| value.len() > VALUE_BYTES_MAX) {
+            return Err(
+                io::Error::new(ErrorKind::InvalidInput, "a value is larger than 1 GiB").into()
+            );
+        }
+        let puts = sort_puts(batch.puts);
+        let weight = |(_, value): &(Key, Bytes)| value.len() as u64 + u64::from(CHECKSUM_BYTES);
+        let mut packs = Vec::new();
+        for (life, puts) in &puts {
+            let runs = plan::runs(puts, self.pack_bytes, weight);
+            packs.extend(runs.into_iter().map(|run| (self.new_pack_id(*life), run)));
+        }
+        let result = self.write_batch(batch.removals, &packs);
+        self.clean_up(&packs.iter().map(|(id, _)| *id).collect::<Vec<_>>());
+        Ok(result?)
+    }
+
+    fn erase(&self) -> Result<(), StoreError> {
+        self.rewrite(plan::erase)?;
+        Ok(self.files.sync_directories()?)
+    }
+
+    fn tidy(&self) -> Result<(), StoreError> {
+        Ok(self.rewrite(plan::tidy)?)
+    }
+
+    fn check(&self) -> Result<Vec<Key>, StoreError> {
+        let _alone = self.rewriting.lock();
+        let manifest = {
+            let mut ledger = self.ledger.lock();
+            if self.files.read_manifest().ok().flatten().as_ref() != Some(ledger.manifest()) {
+                tracing::warn!("the store's manifest does not read back; writing it again");
+                ledger.restate(&self.files)?;
+            }
+            ledger.manifest().clone()
+        };
+        let mut damaged = Vec::new();
+        for (&id, listing) in &manifest.packs {
+            damaged.extend(self.check_pack(id, listing.shape)?);
+        }
+        damaged.sort();
+        Ok(damaged)
+    }
+}
