@@ -1,0 +1,120 @@
+//! Opens an outgoing connection.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::{FuturesUnordered, StreamExt};
+use guildhall_host::{Lane, NetError, ServerKey};
+use h2::client::{Connection, SendRequest};
+use rustls::ClientConnection;
+use rustls::pki_types::ServerName;
+use tokio::net::TcpStream;
+use tokio::time::{Duration, sleep};
+
+use crate::drive::{FRAME_BYTES_MAX, HEADER_BYTES_MAX, SERVER_CALLS_MAX, STREAM_ERRORS_MAX};
+use crate::link::{ByteStream, Link, Session};
+use crate::{Identity, NetOptions, address, lane_name};
+
+/// The largest that HTTP/2 allows, so that unread replies leave room for the others.
+const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
+/// Calls sent before the server has stated its limit. No server's is lower.
+const FIRST_CALLS_MAX: usize = 100;
+/// How long one of a name's addresses is tried alone before the next joins it.
+const HEAD_START: Duration = Duration::from_millis(250);
+
+/// Supplies the byte stream under TLS, for example to delay, throttle or count it.
+pub trait Dial: Send + Sync + 'static {
+    /// Connects to an address that is already resolved and allowed. See [`connect_tcp`].
+    fn dial(
+        &self,
+        address: SocketAddr,
+        lane: Lane,
+    ) -> BoxFuture<'static, io::Result<Box<dyn ByteStream>>>;
+}
+
+/// The connection that is made when there is no [`Dial`].
+pub async fn connect_tcp(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = TcpStream::connect(address).await?;
+    socket.set_nodelay(true)?;
+    Ok(socket)
+}
+
+/// What calls must have in common to share a connection.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) struct Target {
+    pub(crate) server: ServerKey,
+    pub(crate) address: Arc<str>,
+    pub(crate) lane: Lane,
+    /// A connection opened for replicas must not carry a hinted call to a private address.
+    pub(crate) allow_private: bool,
+}
+
+pub(crate) async fn connect(
+    target: &Target,
+    options: &NetOptions,
+) -> Result<(SendRequest<Bytes>, Connection<Link>, Link), NetError> {
+    let candidates = address::resolve(&target.address, target.allow_private).await?;
+    let mut socket = dial_any(candidates, target.lane, options).await.map_err(unreachable)?;
+    let name = ServerName::try_from(lane_name(target.lane)).map_err(unreachable)?;
+    let config = Identity::calling(options.identity.as_ref());
+    let tls = ClientConnection::new(config, name).map_err(unreachable)?;
+    let session = Session::handshake(tls.into(), socket.as_mut()).await.map_err(unreachable)?;
+    if session.peer_key() != Some(target.server) {
+        return Err(NetError::WrongKey);
+    }
+    let link = Link::new(session, socket);
+    let (sender, connection) = h2::client::Builder::new()
+        .enable_push(false)
+        .initial_window_size(reply_window_bytes(target.lane))
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .initial_max_send_streams(FIRST_CALLS_MAX)
+        .max_frame_size(FRAME_BYTES_MAX)
+        .max_header_list_size(HEADER_BYTES_MAX)
+        .max_concurrent_reset_streams(SERVER_CALLS_MAX as usize)
+        .max_local_error_reset_streams(Some(STREAM_ERRORS_MAX))
+        .handshake(link.clone())
+        .await
+        .map_err(unreachable)?;
+    Ok((sender, connection, link))
+}
+
+/// The most that an unread reply holds, and that a reply moves in one round trip.
+const fn reply_window_bytes(lane: Lane) -> u32 {
+    match lane {
+        Lane::Live => 1 << 20,
+        Lane::History | Lane::Log => 16 << 20,
+    }
+}
+
+async fn dial_any(
+    candidates: Vec<SocketAddr>,
+    lane: Lane,
+    options: &NetOptions,
+) -> io::Result<Box<dyn ByteStream>> {
+    let dial = async |address| match &options.dial {
+        Some(dial) => dial.dial(address, lane).await,
+        None => Ok(Box::new(connect_tcp(address).await?) as Box<dyn ByteStream>),
+    };
+    let mut attempts = FuturesUnordered::new();
+    let mut candidates = candidates.into_iter();
+    loop {
+        attempts.extend(candidates.next().map(dial));
+        let more = candidates.len() > 0;
+        tokio::select! {
+            Some(result) = attempts.next() => {
+                if result.is_ok() || (!more && attempts.is_empty()) {
+                    return result;
+                }
+            }
+            () = sleep(HEAD_START), if more => {}
+            else => return Err(io::ErrorKind::AddrNotAvailable.into()),
+        }
+    }
+}
+
+fn unreachable(error: impl ToString) -> NetError {
+    NetError::Unreachable(error.to_string())
+}

@@ -1,0 +1,133 @@
+//! Runs either end of an HTTP/2 connection, and ends it when it is dead or idle.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
+
+use futures::task::AtomicWaker;
+use h2::{Ping, PingPong};
+use tokio::time::{Instant, sleep};
+
+use crate::link::Link;
+
+/// Silence is counted in checks, not by the clock, so a pause of this process blames no peer.
+const SILENT_CHECKS_MAX: u32 = 6;
+/// A connection that keeps finding work lets other tasks run after this many rounds.
+const ROUNDS_MAX: usize = 4;
+
+/// Data frames this large make bulk transfers cheaper.
+pub(crate) const FRAME_BYTES_MAX: u32 = 64 << 10;
+pub(crate) const HEADER_BYTES_MAX: u32 = 8 << 10;
+/// Calls that one server may have open on one connection to another.
+pub(crate) const SERVER_CALLS_MAX: u32 = 1 << 18;
+/// The library ends a connection after this many stream errors in its whole life. Data that
+/// crosses a cancellation can count as one, so its default of 1,024 is too few between servers.
+pub(crate) const STREAM_ERRORS_MAX: usize = 1 << 20;
+
+/// One end of a connection.
+pub(crate) trait Endpoint {
+    /// Does what can be done now. Ready when the connection has ended.
+    fn poll_work(&mut self, context: &mut Context) -> Poll<()>;
+    fn has_calls(&self) -> bool;
+}
+
+/// How long a connection may go without a sign of life from its peer.
+#[derive(Clone, Copy)]
+pub(crate) struct Patience {
+    /// While calls are open, despite a ping.
+    pub(crate) dead_after: Duration,
+    /// While none is.
+    pub(crate) idle_after: Duration,
+}
+
+/// Runs `endpoint` until it ends, fails or outlasts `patience`.
+pub(crate) async fn drive(
+    endpoint: &mut impl Endpoint,
+    link: Link,
+    pings: Option<PingPong>,
+    patience: Patience,
+) {
+    let period = patience.dead_after / SILENT_CHECKS_MAX;
+    let mut watch = Watch { pings, ping_is_out: false, silent_checks: 0, idle: Duration::ZERO };
+    let mut timer = pin!(sleep(period));
+    let wakes = Arc::new(Wakes::default());
+    let waker = Waker::from(wakes.clone());
+    std::future::poll_fn(|task| {
+        wakes.task.register(task.waker());
+        let context = &mut Context::from_waker(&waker);
+        for _ in 0..ROUNDS_MAX {
+            wakes.state.swap(WORKING, Ordering::AcqRel);
+            if endpoint.poll_work(context).is_ready() {
+                return Poll::Ready(());
+            }
+            if wakes.state.load(Ordering::Acquire) == WORKING {
+                break;
+            }
+        }
+        if let Poll::Ready(Err(_)) = link.poll_send(context) {
+            return Poll::Ready(());
+        }
+        while timer.as_mut().poll(context).is_ready() {
+            watch.check(link.take_activity(), endpoint.has_calls(), period);
+            if watch.silent_checks >= SILENT_CHECKS_MAX || watch.idle >= patience.idle_after {
+                return Poll::Ready(());
+            }
+            timer.as_mut().reset(Instant::now() + period);
+        }
+        if wakes.state.swap(WAITING, Ordering::AcqRel) == WOKEN {
+            task.waker().wake_by_ref();
+        }
+        Poll::Pending
+    })
+    .await;
+}
+
+struct Watch {
+    pings: Option<PingPong>,
+    ping_is_out: bool,
+    silent_checks: u32,
+    idle: Duration,
+}
+
+impl Watch {
+    /// Any byte counts as life, so a pong that is queued behind data raises no alarm.
+    fn check(&mut self, peer_was_active: bool, has_calls: bool, period: Duration) {
+        (self.silent_checks, self.idle) = match (peer_was_active, has_calls) {
+            (true, _) => (0, Duration::ZERO),
+            (false, true) => (self.silent_checks + 1, Duration::ZERO),
+            (false, false) => (self.silent_checks, self.idle + period),
+        };
+        let Some(pings) = self.pings.as_mut().filter(|_| self.silent_checks > 0) else { return };
+        // The pong needs no wake-up: the link sees its bytes.
+        if !self.ping_is_out || pings.poll_pong(&mut Context::from_waker(Waker::noop())).is_ready()
+        {
+            self.ping_is_out = pings.send_ping(Ping::opaque()).is_ok();
+        }
+    }
+}
+
+const WAITING: u8 = 0;
+const WORKING: u8 = 1;
+const WOKEN: u8 = 2;
+
+/// Notes wake-ups that arrive while the driver works. It answers them with another round before
+/// it sends, where the scheduler would have sent twice and roused another thread.
+#[derive(Default)]
+struct Wakes {
+    state: AtomicU8,
+    task: AtomicWaker,
+}
+
+impl Wake for Wakes {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        if self.state.swap(WOKEN, Ordering::AcqRel) == WAITING {
+            self.task.wake();
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Decides which requests reach the handler, and bounds what they hold on the way.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt};
+use guildhall_host::{Handler, Incoming, Response, Route, ServerKey};
+use http::request::Parts;
+use http::{Method, StatusCode, header};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::time::timeout;
+
+use crate::{listen, path};
+
+/// Requests this small are not counted, so a flood of large ones cannot shut out joins.
+const SMALL_REQUEST_BYTES: usize = 4 << 10;
+const REPLICA_REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// What one listener allows. Fellow replicas are exempt from the shared caps on calls and bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Further connections are closed at once. By default 200,000, or seven eighths of the
+    /// process's limit on open files if that is less.
+    pub connections_max: usize,
+    /// Further calls get 503.
+    pub calls_max: usize,
+    /// Open calls on one connection whose caller proved no key. At least 100.
+    pub anonymous_calls_max: u32,
+    /// Bytes of requests that are still arriving, past each one's first 4 KiB. More get 503.
+    pub request_buffer_bytes_max: usize,
+    /// The time for TLS and the start of HTTP.
+    pub handshake_timeout: Duration,
+    /// The time for a request's body to arrive. A slower one gets 408.
+    pub request_timeout: Duration,
+    /// A response is dropped when its reader has taken nothing for this long.
+    pub stall_timeout: Duration,
+    /// A connection is closed after this long without a sign of life. Servers that have no call
+    /// open get ten times as long.
+    pub silence_timeout: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            connections_max: (listen::open_files_max() / 8 * 7).min(200_000),
+            calls_max: 500_000,
+            anonymous_calls_max: 256,
+            request_buffer_bytes_max: 256 << 20,
+            handshake_timeout: Duration::from_secs(10),
+            request_timeout: Duration::from_secs(10),
+            stall_timeout: Duration::from_secs(30),
+            silence_timeout: Duration::from_secs(120),
+        }
+    }
+}
+
+/// The way from one listener to the handler.
+pub(crate) struct Gate {
+    pub(crate) limits: Limits,
+    own_key: Option<ServerKey>,
+    handler: Arc<dyn Handler>,
+    calls: Arc<Semaphore>,
+    request_bytes: Semaphore,
+}
+
+/// A response, and its place among the open calls.
+pub(crate) struct Admitted {
+    pub(crate) response: Response,
+    _place: Option<OwnedSemaphorePermit>,
+}
+
+impl Gate {
+    pub(crate) fn new(
+        limits: Limits,
+        own_key: Option<ServerKey>,
+        handler: Arc<dyn Handler>,
+    ) -> Self {
+        let permits = |count: usize| Semaphore::new(count.min(Semaphore::MAX_PERMITS));
+        let calls = Arc::new(permits(limits.calls_max));
+        let request_bytes = permits(limits.request_buffer_bytes_max);
+        Self { limits, own_key, handler, calls, request_bytes }
+    }
+
+    pub(crate) fn is_replica(&self, caller: Option<ServerKey>) -> bool {
+        caller.is_some() && caller == self.own_key
+    }
+
+    /// Checks a request, reads its body and starts its response.
+    pub(crate) async fn admit<E>(
+        &self,
+        caller: Option<ServerKey>,
+        head: Parts,
+        body: impl Stream<Item = Result<Bytes, E>>,
+    ) -> Result<Admitted, StatusCode> {
+        let route = self.route(caller, &head)?;
+        drop(head);
+        let trusted = self.is_replica(caller);
+        let (place, time_limit) = if trusted {
+            (None, REPLICA_REQUEST_TIMEOUT)
+        } else {
+            let place = self.calls.clone().try_acquire_owned().map_err(overloaded)?;
+            (Some(place), self.limits.request_timeout)
+        };
+        let reading = timeout(time_limit, self.read(route, trusted, body));
+        let body = reading.await.map_err(|_| StatusCode::REQUEST_TIMEOUT)??;
+        let response = self.handler.clone().handle(Incoming { caller, route, body });
+        Ok(Admitted { response, _place: place })
+    }
+
+    fn route(&self, caller: Option<ServerKey>, head: &Parts) -> Result<Route, StatusCode> {
+        let route = [Route::Client, Route::Server, Route::Replica]
+            .into_iter()
+            .find(|route| path(*route) == head.uri.path())
+            .ok_or(StatusCode::NOT_FOUND)?;
+        let allowed = match route {
+            Route::Client => true,
+            Route::Server => caller.is_some(),
+            Route::Replica => self.is_replica(caller),
+        };
+        let declared_bytes = head.headers.get(header::CONTENT_LENGTH);
+        let declared_bytes = declared_bytes.and_then(|value| value.to_str().ok()?.parse().ok());
+        if !allowed {
+            Err(StatusCode::FORBIDDEN)
+        } else if head.method != Method::POST {
+            Err(StatusCode::METHOD_NOT_ALLOWED)
+        } else if declared_bytes > Some(route.request_bytes_max()) {
+            Err(StatusCode::PAYLOAD_TOO_LARGE)
+        } else {
+            Ok(route)
+        }
+    }
+
+    /// Counts bytes as they arrive, so that a declared length reserves nothing. The body is a
+    /// copy, because a slice that the handler kept would pin the connection's whole read buffer.
+    async fn read<E>(
+        &self,
+        route: Route,
+        trusted: bool,
+        chunks: impl Stream<Item = Result<Bytes, E>>,
+    ) -> Result<Bytes, StatusCode> {
+        let mut chunks = pin!(chunks);
+        let mut body = Vec::new();
+        let mut held: Option<SemaphorePermit> = None;
+        while let Some(chunk) = chunks.next().await {
+            let chunk = chunk.map_err(|_| StatusCode::BAD_REQUEST)?;
+            let size = body.len() + chunk.len();
+            if size > route.request_bytes_max() {
+                return Err(StatusCode::PAYLOAD_TOO_LARGE);
+            }
+            if !trusted && size > SMALL_REQUEST_BYTES {
+                let count = (size - body.len().max(SMALL_REQUEST_BYTES)) as u32;
+                let more = self.request_bytes.try_acquire_many(count).map_err(overloaded)?;
+                match &mut held {
+                    Some(held) => held.merge(more),
+                    None => held = Some(more),
+                }
+            }
+            body.extend_from_slice(&chunk);
+        }
+        Ok(body.into_boxed_slice().into())
+    }
+}
+
+fn overloaded<E>(_: E) -> StatusCode {
+    StatusCode::SERVICE_UNAVAILABLE
+}

@@ -1,0 +1,67 @@
+//! The real network and threads behind [`guildhall_host`].
+//!
+//! A call is `POST /v1/client`, `/v1/server` or `/v1/replica` over HTTP/2 and TLS 1.3. Its body is
+//! the request, and a status of 200 is followed by the streamed response. A server is known by the
+//! Ed25519 key that its handshake proves; names and dates in certificates are ignored.
+//!
+//! [`HttpNet`] makes calls, [`serve`] answers them, and [`serve_web`] answers browsers.
+
+mod address;
+mod answer;
+mod client;
+mod connect;
+mod drive;
+mod gate;
+mod identity;
+mod link;
+mod listen;
+mod server;
+mod threads;
+mod web;
+
+use std::sync::Arc;
+
+use guildhall_host::{Host, Lane, Route, SystemClock, SystemDisk, SystemRandom, Threads};
+
+pub use client::{HttpNet, NetOptions};
+pub use connect::{Dial, connect_tcp};
+pub use gate::Limits;
+pub use identity::Identity;
+pub use link::ByteStream;
+pub use listen::{listen, raise_open_file_limit};
+pub use server::{ServeOptions, serve};
+pub use threads::SystemThreads;
+pub use web::{StaticFile, WebCertificate, WebError, WebOptions, serve_web};
+
+/// The real machine. The current runtime becomes its live threads.
+///
+/// # Panics
+/// Outside a tokio runtime.
+pub fn system_host(mut options: NetOptions) -> Host {
+    let threads: Arc<dyn Threads> =
+        options.threads.get_or_insert_with(|| Arc::new(SystemThreads::new())).clone();
+    Host {
+        net: Arc::new(HttpNet::new(options)),
+        disk: Arc::new(SystemDisk),
+        clock: Arc::new(SystemClock),
+        random: Arc::new(SystemRandom),
+        threads,
+    }
+}
+
+const fn path(route: Route) -> &'static str {
+    match route {
+        Route::Client => "/v1/client",
+        Route::Server => "/v1/server",
+        Route::Replica => "/v1/replica",
+    }
+}
+
+/// The name sent in the TLS handshake and in each request. Servers treat any other as live.
+const fn lane_name(lane: Lane) -> &'static str {
+    match lane {
+        Lane::Live => "live.invalid",
+        Lane::History => "history.invalid",
+        Lane::Log => "log.invalid",
+    }
+}

@@ -1,0 +1,171 @@
+//! The listener for callers that pin this server's key.
+
+use std::io;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use guildhall_host::{Handler, Lane, ServerKey, Task, Threads};
+use rustls::ServerConnection;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+
+use crate::answer::answer;
+use crate::drive::{self, Endpoint, Patience, drive};
+use crate::gate::{Gate, Limits};
+use crate::link::{Link, Session};
+use crate::listen::accept_all;
+use crate::{Identity, lane_name};
+
+/// One connection in this many is kept for fellow replicas.
+const REPLICA_SHARE: usize = 64;
+/// Longer than servers keep their own idle connections, so that the caller is the one to close.
+const SERVER_IDLE_FACTOR: u32 = 10;
+
+/// How [`serve`] works.
+#[derive(Clone)]
+pub struct ServeOptions {
+    /// Runs history connections, their handlers included.
+    pub threads: Arc<dyn Threads>,
+    /// What callers may use.
+    pub limits: Limits,
+}
+
+impl ServeOptions {
+    /// The default limits.
+    pub fn new(threads: Arc<dyn Threads>) -> Self {
+        Self { threads, limits: Limits::default() }
+    }
+}
+
+struct Server {
+    identity: Identity,
+    threads: Arc<dyn Threads>,
+    gate: Arc<Gate>,
+}
+
+/// Answers calls until the future is dropped, which closes every connection. It never returns.
+///
+/// On the history lane the handler runs on the history threads, and so does whatever it passes
+/// to `tokio::spawn`.
+pub async fn serve(
+    listener: TcpListener,
+    identity: Identity,
+    options: ServeOptions,
+    handler: Arc<dyn Handler>,
+) {
+    let gate = Arc::new(Gate::new(options.limits, Some(identity.key()), handler));
+    let server = Arc::new(Server { identity, threads: options.threads, gate });
+    let run = |socket, room| {
+        let server = server.clone();
+        async move {
+            match Box::pin(server.accept(socket, room)).await {
+                Ok(connection) => connection.await,
+                Err(error) => tracing::debug!(%error, "a handshake failed"),
+            }
+        }
+    };
+    match accept_all(listener, options.limits.connections_max, run).await {}
+}
+
+impl Server {
+    /// Shakes hands, and returns the rest of the connection's life.
+    async fn accept(
+        &self,
+        mut socket: TcpStream,
+        room: usize,
+    ) -> io::Result<BoxFuture<'static, ()>> {
+        let gate = self.gate.clone();
+        let tls = ServerConnection::new(self.identity.serving()).map_err(io::Error::other)?;
+        let handshake = Session::handshake(tls.into(), &mut socket);
+        let session = timeout(gate.limits.handshake_timeout, handshake).await??;
+        let caller = session.peer_key();
+        if room < gate.limits.connections_max / REPLICA_SHARE && !gate.is_replica(caller) {
+            return Err(io::Error::other("too many connections"));
+        }
+        if session.server_name() != Some(lane_name(Lane::History)) {
+            return Ok(Box::pin(converse(gate, caller, Link::new(session, Box::new(socket)))));
+        }
+        // The socket moves too, or live threads would still handle its readiness.
+        let (socket, session) = (socket.into_std()?, Box::new(session));
+        let mut task = Task(self.threads.spawn_history(Box::pin(async move {
+            if let Ok(socket) = TcpStream::from_std(socket) {
+                converse(gate, caller, Link::new(*session, Box::new(socket))).await;
+            }
+        })));
+        Ok(Box::pin(async move { drop((&mut task.0).await) }))
+    }
+}
+
+async fn converse(gate: Arc<Gate>, caller: Option<ServerKey>, link: Link) {
+    let limits = gate.limits;
+    let mut answering = {
+        let start = settings(caller, &limits).handshake(link.clone());
+        let Ok(Ok(http)) = Box::pin(timeout(limits.handshake_timeout, start)).await else { return };
+        Box::new(Answering { http, gate, caller, calls: FuturesUnordered::new() })
+    };
+    let factor = if caller.is_some() { SERVER_IDLE_FACTOR } else { 1 };
+    let silence = limits.silence_timeout;
+    let patience = Patience { dead_after: silence, idle_after: silence * factor };
+    let pings = answering.http.ping_pong();
+    drive(&mut *answering, link, pings, patience).await;
+}
+
+fn settings(caller: Option<ServerKey>, limits: &Limits) -> h2::server::Builder {
+    let mut settings = h2::server::Builder::new();
+    let (calls_max, window_bytes, unsent_bytes_max) = match caller {
+        None => (limits.anonymous_calls_max, 1 << 20, 64 << 10),
+        Some(_) => {
+            settings.max_frame_size(drive::FRAME_BYTES_MAX);
+            settings.max_local_error_reset_streams(Some(drive::STREAM_ERRORS_MAX));
+            (drive::SERVER_CALLS_MAX, 16 << 20, 256 << 10)
+        }
+    };
+    settings
+        .max_concurrent_streams(calls_max)
+        // Cancelling every open call at once is fair use, not a flood.
+        .max_pending_accept_reset_streams(calls_max as usize)
+        .initial_window_size(window_bytes)
+        .initial_connection_window_size(window_bytes)
+        .max_send_buffer_size(unsent_bytes_max)
+        .max_header_list_size(drive::HEADER_BYTES_MAX);
+    settings
+}
+
+struct Answering {
+    http: h2::server::Connection<Link, Bytes>,
+    gate: Arc<Gate>,
+    caller: Option<ServerKey>,
+    /// A user's few calls run inside the connection's task, so their frames cross no threads.
+    /// A server's many calls get a task each, and use every core.
+    calls: FuturesUnordered<BoxFuture<'static, ()>>,
+}
+
+impl Endpoint for Answering {
+    fn poll_work(&mut self, context: &mut Context) -> Poll<()> {
+        loop {
+            while let Poll::Ready(Some(())) = self.calls.poll_next_unpin(context) {}
+            let mut started = false;
+            while let Poll::Ready(next) = self.http.poll_accept(context) {
+                let Some(Ok((request, respond))) = next else { return Poll::Ready(()) };
+                let call = answer(self.gate.clone(), self.caller, Box::new(request), respond);
+                if self.caller.is_some() {
+                    tokio::spawn(call);
+                } else {
+                    self.calls.push(Box::pin(call));
+                    started = true;
+                }
+            }
+            if !started {
+                return Poll::Pending;
+            }
+        }
+    }
+
+    fn has_calls(&self) -> bool {
+        self.http.has_streams()
+    }
+}

@@ -1,0 +1,104 @@
+//! The operating system's threads.
+
+use std::cell::Cell;
+use std::num::NonZero;
+use std::sync::OnceLock;
+
+use futures::future::BoxFuture;
+use guildhall_host::Threads;
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::task::JoinHandle;
+
+const HISTORY_THREADS_MAX: usize = 8;
+const BACKGROUND_THREADS_MAX: usize = 4;
+
+thread_local! {
+    static IS_LOW_PRIORITY: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Thread pools that start when they are first used. On Linux, history and background threads
+/// get about a tenth of a core that a live thread wants too.
+pub struct SystemThreads {
+    live: Handle,
+    cores: usize,
+    history: OnceLock<Runtime>,
+    /// Only its pool for blocking jobs is used.
+    background: OnceLock<Runtime>,
+}
+
+impl SystemThreads {
+    /// Pools sized for the cores that this process may use, beside the current runtime.
+    ///
+    /// # Panics
+    /// Outside a tokio runtime.
+    #[expect(clippy::new_without_default, reason = "it depends on the current runtime")]
+    pub fn new() -> Self {
+        Self::with_cores(std::thread::available_parallelism().map_or(1, NonZero::get))
+    }
+
+    /// Like [`SystemThreads::new`], for a process that should use only `cores` cores.
+    pub fn with_cores(cores: usize) -> Self {
+        let (history, background) = Default::default();
+        Self { live: Handle::current(), cores, history, background }
+    }
+}
+
+impl Threads for SystemThreads {
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        // A new thread inherits its creator's priority for good, so a live thread must create it.
+        if IS_LOW_PRIORITY.get() {
+            self.live.spawn(async { drop(tokio::task::spawn_blocking(job)) });
+        } else {
+            self.live.spawn_blocking(job);
+        }
+    }
+
+    fn spawn_background(&self, job: Box<dyn FnOnce() + Send>) {
+        let pool = self.background.get_or_init(|| {
+            let count = self.cores.clamp(2, BACKGROUND_THREADS_MAX);
+            start(Builder::new_current_thread().max_blocking_threads(count), "background")
+        });
+        pool.spawn_blocking(job);
+    }
+
+    fn spawn_history(&self, task: BoxFuture<'static, ()>) -> JoinHandle<()> {
+        let pool = self.history.get_or_init(|| {
+            // Two at least, because one may be waiting for the disk.
+            let count = self.cores.clamp(2, HISTORY_THREADS_MAX);
+            start(Builder::new_multi_thread().worker_threads(count).enable_all(), "history")
+        });
+        pool.spawn(task)
+    }
+}
+
+impl Drop for SystemThreads {
+    fn drop(&mut self) {
+        // The last owner may be a task, which must not wait for threads to end.
+        let pools = [self.history.take(), self.background.take()];
+        pools.into_iter().flatten().for_each(Runtime::shutdown_background);
+    }
+}
+
+fn start(builder: &mut Builder, name: &str) -> Runtime {
+    builder
+        .thread_name(name)
+        .on_thread_start(lower_priority)
+        .build()
+        .expect("the system has no room for another thread pool")
+}
+
+fn lower_priority() {
+    IS_LOW_PRIORITY.set(true);
+    // Elsewhere, niceness belongs to the whole process.
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::process::{getpid, getpriority_process, setpriority_process};
+        // The lowest priority would starve a handoff's copy, and any lock that it holds.
+        const NICENESS: i32 = 10;
+        let lowered = getpriority_process(Some(getpid()))
+            .and_then(|live| setpriority_process(Some(rustix::thread::gettid()), live + NICENESS));
+        if let Err(error) = lowered {
+            tracing::warn!(%error, "cannot lower a thread's priority");
+        }
+    }
+}

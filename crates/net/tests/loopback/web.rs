@@ -1,0 +1,123 @@
+//! The listener for browsers.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use guildhall_host::Task;
+use guildhall_net::{
+    Limits, StaticFile, WebCertificate, WebError, WebOptions, connect_tcp, listen, serve_web,
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+
+use crate::fixture::*;
+
+fn start(mut options: WebOptions) -> Server {
+    let page = StaticFile { content_type: "text/html", body: "<p>hall</p>".into() };
+    options.files.insert("/".into(), page);
+    let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let (address, script) = (listener.local_addr().unwrap(), Arc::<Script>::default());
+    let task = Task::spawn(serve_web(listener, options, script.clone()).unwrap());
+    Server { address, script, task }
+}
+
+async fn send(address: SocketAddr, line: &str, body: &str) -> TcpStream {
+    let mut socket = connect_tcp(address).await.unwrap();
+    let headers = format!("host: here\r\nconnection: close\r\ncontent-length: {}", body.len());
+    socket
+        .write_all(format!("{line} HTTP/1.1\r\n{headers}\r\n\r\n{body}").as_bytes())
+        .await
+        .unwrap();
+    socket
+}
+
+#[tokio::test]
+async fn plain_http_serves_files_and_the_client_route_only() {
+    let server = start(WebOptions::default());
+    let open = "access-control-allow-origin: *";
+    for (line, body, expected) in [
+        ("GET /?from=mail", "", &["200 OK", "default-src 'none'", "nosniff", "<p>hall</p>"][..]),
+        ("HEAD /", "", &["200 OK", "content-length: 11"]),
+        ("GET /../Cargo.toml", "", &["404"]),
+        ("OPTIONS /v1/client", "", &["200 OK", open, "allow-methods: POST"]),
+        ("POST /v1/client", "echo me", &["200 OK", open, "echo me"]),
+        ("GET /v1/client", "", &["405", open]),
+        ("POST /v1/server", "", &["404"]),
+        ("POST /v1/replica", "", &["404"]),
+    ] {
+        let mut response = String::new();
+        soon(send(server.address, line, body).await.read_to_string(&mut response)).await.unwrap();
+        assert!(expected.iter().all(|part| response.contains(part)), "{line}: {response}");
+    }
+}
+
+#[tokio::test]
+async fn a_browser_that_leaves_or_stops_reading_is_dropped() {
+    let limits = Limits { stall_timeout: Duration::from_millis(300), ..Limits::default() };
+    let server = start(WebOptions { limits, ..WebOptions::default() });
+    let mut leaving = send(server.address, "POST /v1/client", "hold").await;
+    leaving.read_u8().await.unwrap();
+    assert_eq!(server.script.open_responses(), 1);
+    drop(leaving);
+    until(|| server.script.open_responses() == 0).await;
+
+    let mut stalled = send(server.address, "POST /v1/client", "flood").await;
+    stalled.read_u8().await.unwrap();
+    until(|| server.script.open_responses() == 0).await;
+    let mut rest = Vec::new();
+    let _ = soon(stalled.read_to_end(&mut rest)).await;
+    assert!(!rest.ends_with(b"0\r\n\r\n"), "a cut-off response looked whole");
+}
+
+#[tokio::test]
+async fn a_connection_that_sends_no_request_is_closed() {
+    let limits = Limits { handshake_timeout: Duration::from_millis(100), ..Limits::default() };
+    let server = start(WebOptions { limits, ..WebOptions::default() });
+    let mut socket = connect_tcp(server.address).await.unwrap();
+    assert_eq!(soon(socket.read(&mut [0])).await.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn plain_http_is_refused_beyond_loopback() {
+    // Never bound or listening, so its address is the unspecified one and nothing can reach it.
+    let unbound = std::os::fd::AsFd::as_fd(&TcpSocket::new_v4().unwrap()).try_clone_to_owned();
+    let listener = std::net::TcpListener::from(unbound.unwrap()).try_into().unwrap();
+    let refused = serve_web(listener, WebOptions::default(), Arc::<Script>::default());
+    assert!(matches!(refused, Err(WebError::NeedsCertificate)));
+}
+
+#[tokio::test]
+async fn a_certificate_from_files_serves_http2() {
+    let directory = tempfile::tempdir().unwrap();
+    let (chain, key) = (directory.path().join("chain.pem"), directory.path().join("key.pem"));
+    let issued = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    std::fs::write(&chain, issued.cert.pem()).unwrap();
+    std::fs::write(&key, rcgen::KeyPair::generate().unwrap().serialize_pem()).unwrap();
+    assert!(matches!(WebCertificate::from_pem_files(&key, &key), Err(WebError::Pem(..))));
+    assert!(matches!(WebCertificate::from_pem_files(&chain, &key), Err(WebError::Certificate(_))));
+    std::fs::write(&key, issued.signing_key.serialize_pem()).unwrap();
+    let certificate = Some(WebCertificate::from_pem_files(&chain, &key).unwrap());
+    let server = start(WebOptions { certificate, ..WebOptions::default() });
+
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(issued.cert.der().clone()).unwrap();
+    let mut config = rustls::ClientConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    config.alpn_protocols = vec![b"h2".into()];
+    let socket = connect_tcp(server.address).await.unwrap();
+    let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
+    let tls = connector.connect("localhost".try_into().unwrap(), socket).await.unwrap();
+    let (mut sender, connection) = h2::client::handshake(tls).await.unwrap();
+    tokio::spawn(connection);
+    let request = http::Request::post("https://localhost/v1/client").body(()).unwrap();
+    let (response, mut body) = sender.send_request(request, false).unwrap();
+    body.send_data("hold".into(), true).unwrap();
+    let mut reply = soon(response).await.unwrap().into_body();
+    assert_eq!(soon(reply.data()).await.unwrap().unwrap(), "held");
+    drop((reply, body));
+    until(|| server.script.open_responses() == 0).await;
+}
