@@ -1,0 +1,178 @@
+//! Damaged files are reported, and never read as other, older or absent values.
+
+use std::path::{Path, PathBuf};
+
+use guildhall_store::{Key, Life, PackStore, Store, StoreError};
+use guildhall_testhost::{Image, MemoryDisk};
+
+use crate::fixture::*;
+
+/// The keys that read as damaged. Every other key must read as `model` says.
+fn damaged_keys(store: &PackStore, model: &Model) -> Vec<Key> {
+    let is_damaged = |key: &Key| match store.get(*key) {
+        Err(StoreError::DamagedValue(reported)) if reported == *key => true,
+        found => {
+            assert_eq!(found.unwrap().as_ref(), model.0.get(key));
+            false
+        }
+    };
+    model.0.keys().copied().filter(is_damaged).collect()
+}
+
+fn repair(store: &PackStore, model: &Model, keys: &[Key]) {
+    let puts: Vec<_> = keys.iter().map(|key| (*key, Life::Sealed, model.0[key].clone())).collect();
+    store.commit(batch(&[], &puts)).unwrap();
+}
+
+/// Opens `image` and follows any damage through a rewrite, a restart and its repair. Returns
+/// whether any was reported.
+fn reports_damage(image: &Image, model: &Model) -> bool {
+    let disk = MemoryDisk::new(0);
+    disk.restore(image);
+    let store = match open(&disk) {
+        Err(StoreError::Damaged(_)) => {
+            assert!(disk.image() == *image, "a damaged store was changed");
+            discard(&disk).unwrap();
+            assert_eq!(contents(&open(&disk).unwrap()), Model::default());
+            return true;
+        }
+        other => other.unwrap(),
+    };
+    let damaged = damaged_keys(&store, model);
+    assert_eq!(store.check().unwrap(), damaged);
+
+    store.tidy().unwrap();
+    store.erase().unwrap();
+    assert!(!on_disk(&disk, b"dead"));
+    let store = open(&disk).unwrap();
+    assert_eq!(damaged_keys(&store, model), damaged);
+
+    repair(&store, model, &damaged);
+    assert_eq!(&contents(&store), model);
+    assert_eq!(store.check().unwrap(), []);
+    !damaged.is_empty()
+}
+
+/// A store with dead values, in which damage may be harmless, and then one without.
+fn images() -> [(Image, Model, bool); 2] {
+    let disk = MemoryDisk::new(0);
+    let (store, model) = used_store(&disk, SEALED);
+    let used = disk.image();
+    store.erase().unwrap();
+    [(used, model.clone(), false), (disk.image(), model, true)]
+}
+
+/// Replaces each file in turn with each of its `variants`, where `None` removes it.
+fn damage_each_file(variants: impl Fn(&[u8]) -> Vec<Option<Vec<u8>>>) {
+    for (image, model, all_live) in images() {
+        assert!(!reports_damage(&image, &model));
+        for (path, bytes) in &image.files {
+            for (number, variant) in variants(bytes).into_iter().enumerate() {
+                let mut image = image.clone();
+                image.files.remove(path);
+                image.files.extend(variant.map(|bytes| (path.clone(), bytes)));
+                assert!(reports_damage(&image, &model) || !all_live, "{path:?}, variant {number}");
+            }
+        }
+    }
+}
+
+#[test]
+fn every_flipped_bit_is_reported() {
+    damage_each_file(|bytes| {
+        let flipped = |bit: usize| {
+            let mut bytes = bytes.to_vec();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            Some(bytes)
+        };
+        (0..bytes.len() * 8).map(flipped).collect()
+    });
+}
+
+#[test]
+fn every_cut_is_reported() {
+    damage_each_file(|bytes| (0..bytes.len()).map(|end| Some(bytes[..end].to_vec())).collect());
+}
+
+#[test]
+fn every_missing_or_zeroed_file_is_reported() {
+    damage_each_file(|bytes| vec![None, Some(vec![0; bytes.len()])]);
+}
+
+#[test]
+fn a_lost_directory_is_reported() {
+    let [(image, model, _), _] = images();
+    for directory in [MAIN, SEALED] {
+        let mut image = image.clone();
+        image.files.retain(|path, _| !path.starts_with(directory));
+        assert!(reports_damage(&image, &model));
+    }
+}
+
+#[test]
+fn an_older_pack_of_the_same_shape_does_not_pass_for_a_newer_one() {
+    let disk = MemoryDisk::new(0);
+    let mut model = Model::default();
+    let mut sealed_file = |text| {
+        let store = open(&disk).unwrap();
+        model.commit(&store, batch(&[0], &[]));
+        model.commit(&store, batch(&[], &[sealed(0, 0, text)]));
+        disk.image().files.into_iter().find(|(path, _)| path.starts_with(SEALED)).unwrap()
+    };
+    let ((_, old_bytes), (new_path, _)) = (sealed_file("old"), sealed_file("new"));
+    let mut image = disk.image();
+    image.files.insert(new_path, old_bytes);
+    assert!(reports_damage(&image, &model));
+}
+
+#[test]
+fn check_finds_damage_to_an_open_store_in_time_for_the_next_start() {
+    let [_, (image, model, _)] = images();
+    for (path, bytes) in &image.files {
+        // `None` removes the file.
+        for byte in (0..bytes.len() as u64).map(Some).chain([None]) {
+            let disk = MemoryDisk::new(0);
+            disk.restore(&image);
+            let store = open(&disk).unwrap();
+            match byte {
+                Some(byte) => disk.flip_bit(path, byte * 8),
+                None => disk.mount().remove(path).unwrap(),
+            }
+            let damaged = store.check().unwrap();
+            assert!(damaged_keys(&store, &model).iter().all(|key| damaged.contains(key)));
+            if !path.ends_with("manifest") {
+                assert!(!damaged.is_empty(), "{path:?}, byte {byte:?}");
+                repair(&store, &model, &damaged);
+            }
+            disk.power_loss();
+            assert_eq!(contents(&open(&disk).unwrap()), model);
+        }
+    }
+}
+
+#[test]
+fn a_later_format_is_left_alone() {
+    let [(mut image, ..), _] = images();
+    let manifest = image.files.get_mut(&Path::new(MAIN).join("manifest")).unwrap();
+    manifest.truncate(8);
+    manifest.extend(2u32.to_le_bytes());
+    manifest.extend(crc32fast::hash(manifest).to_le_bytes());
+    let disk = MemoryDisk::new(0);
+    disk.restore(&image);
+    assert!(matches!(open(&disk), Err(StoreError::Version(2))));
+    assert!(matches!(discard(&disk), Err(StoreError::Version(2))));
+    assert!(disk.image() == image);
+}
+
+#[test]
+fn other_files_in_the_directories_are_left_alone() {
+    let [(mut image, model, _), _] = images();
+    let others =
+        ["/main/key.pem", "/sealed/1-sealed.pack", "/sealed/notes-1.pack"].map(PathBuf::from);
+    image.files.extend(others.clone().map(|path| (path, vec![1])));
+    let disk = MemoryDisk::new(0);
+    disk.restore(&image);
+    assert_eq!(contents(&open(&disk).unwrap()), model);
+    discard(&disk).unwrap();
+    assert!(disk.image().files.keys().eq(&others));
+}
