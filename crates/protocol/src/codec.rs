@@ -1,0 +1,132 @@
+//! Canonical encoding (BCS) and domain-tagged hashing.
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::Hash;
+
+/// The format version of everything in this crate.
+pub const VERSION: u8 = 1;
+
+/// No format nests deeper than this.
+const DEPTH_MAX: usize = 16;
+
+/// Bytes that are not the canonical encoding of the expected type.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    /// The bytes do not parse.
+    #[error("malformed bytes: {0}")]
+    Malformed(String),
+    /// The bytes are in another release's format.
+    #[error("format version {0} is not supported; this release speaks version {VERSION}")]
+    Version(u8),
+}
+
+/// The canonical encoding of `value`.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(256);
+    encode_into(&mut bytes, value);
+    bytes
+}
+
+pub(crate) fn encode_into<T: Serialize + ?Sized>(bytes: &mut Vec<u8>, value: &T) {
+    bcs::serialize_into(bytes, value).expect("protocol types hold nothing that BCS refuses");
+}
+
+/// Decodes all of `bytes`, refusing any encoding but the canonical one.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    bcs::from_bytes_with_limit(bytes, DEPTH_MAX)
+        .map_err(|error| DecodeError::Malformed(error.to_string()))
+}
+
+/// Decodes a value that is preceded by its format version.
+pub(crate) fn decode_versioned<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    match bytes.split_first() {
+        Some((&VERSION, rest)) => decode(rest),
+        Some((&version, _)) => Err(DecodeError::Version(version)),
+        None => Err(DecodeError::Malformed("no bytes".into())),
+    }
+}
+
+/// The first byte of every hashed input, which keeps different kinds of input apart.
+#[allow(missing_docs)]
+#[derive(Clone, Copy, Debug)]
+pub enum Tag {
+    Entry = 1,
+    SignedEntry = 2,
+    Salt = 3,
+    Author = 4,
+    Commit = 5,
+    TreeNode = 6,
+    TreeRoot = 7,
+    MapPath = 8,
+    MapLeaf = 9,
+    MapBranch = 10,
+    Settings = 11,
+    State = 12,
+    Circle = 13,
+    Admission = 14,
+    Record = 15,
+    Charter = 16,
+    Founding = 17,
+    Order = 18,
+    Succession = 19,
+    Release = 20,
+    OwnerChange = 21,
+    Card = 22,
+    Statement = 23,
+    Ask = 24,
+    Submit = 25,
+    Lookup = 26,
+    Registration = 27,
+    Link = 28,
+    Batch = 29,
+    Witness = 30,
+    /// Used between and inside servers, and never seen by a client.
+    Server = 31,
+}
+
+/// SHA-256 of `tag` followed by the encoding of `value`.
+pub fn hash<T: Serialize + ?Sized>(tag: Tag, value: &T) -> Hash {
+    struct Sink(Sha256);
+    impl std::io::Write for Sink {
+        fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+            self.0.update(bytes);
+            Ok(bytes.len())
+        }
+        fn flush(&mut self) -> std::io::Result<()> {
+            Ok(())
+        }
+    }
+    let mut sink = Sink(Sha256::new_with_prefix([tag as u8]));
+    bcs::serialize_into(&mut sink, value).expect("protocol types hold nothing that BCS refuses");
+    Hash(sink.0.finalize().into())
+}
+
+/// The same as hashing the tuple `(left, right)`, for the inner nodes of trees.
+pub(crate) fn hash_pair(tag: Tag, left: &Hash, right: &Hash) -> Hash {
+    let mut input = [tag as u8; 65];
+    input[1..33].copy_from_slice(&left.0);
+    input[33..].copy_from_slice(&right.0);
+    Hash(Sha256::digest(input).into())
+}
+
+/// A type with a domain tag of its own, so that it can be signed.
+pub trait Tagged: Serialize {
+    /// The type's tag.
+    const TAG: Tag;
+
+    /// The tagged hash of this value.
+    fn digest(&self) -> Hash {
+        hash(Self::TAG, self)
+    }
+}
+
+macro_rules! tagged {
+    ($($type:ident => $tag:ident),*) => {$(
+        impl crate::Tagged for $type {
+            const TAG: crate::Tag = crate::Tag::$tag;
+        }
+    )*};
+}
+pub(crate) use tagged;

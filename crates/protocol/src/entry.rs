@@ -1,0 +1,275 @@
+//! What authors sign.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Claim, CommitId, GroupId, Hash, InviteTerms, OwnerChange, Policy, Profile, PublicKey, Role,
+    SecretKey, Setting, Signature, Signed, StreamId, Tag, Time, VERSION, hash,
+};
+
+/// Random bytes that make an entry unique, and its hash unguessable once it is purged.
+pub type Salt = [u8; 16];
+
+/// Stream positions from `start` up to, not including, `end`.
+pub type Positions = Range<u64>;
+
+/// What an entry says.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Content {
+    /// Opaque bytes, which the fold ignores.
+    Message { content_type: String, body: Bytes },
+    /// Position 0 of a stream. The author becomes its owner.
+    Create { name: String, history: Policy, profile: Profile },
+    /// Admits the author. `proof` is the invite's signature over group, stream and author.
+    Join { invite: PublicKey, proof: Signature, profile: Profile },
+    /// A circle's moderator admits a member of the group.
+    Add { user: PublicKey },
+    /// The author leaves.
+    Leave,
+    /// A moderator removes someone of lower rank.
+    Kick { user: PublicKey },
+    /// As a kick, and the user cannot return. Works on non-members too.
+    Ban { user: PublicKey },
+    /// Lifts a ban.
+    Unban { user: PublicKey },
+    /// The owner makes someone a moderator or a plain member.
+    SetRole { user: PublicKey, role: Role },
+    /// The author changes their name or home. Group-wide stream only.
+    SetProfile(Profile),
+    /// Changes one setting.
+    Set(Setting),
+    /// A moderator publishes the public half of an invite.
+    Invite { key: PublicKey, terms: InviteTerms },
+    /// A moderator withdraws an invite.
+    Revoke { key: PublicKey },
+    /// An author purges their own message, by opening its slot's author hash.
+    Retract { position: u64, salt_hash: Hash },
+    /// A moderator purges the messages in ascending, disjoint ranges.
+    Purge { ranges: Vec<Positions> },
+    /// The owner steps down to moderator. In the group-wide stream it carries the chain record.
+    PassOwnership { user: PublicKey, record: Option<Signed<OwnerChange>> },
+    /// By the authority: `user` is out of the group, and so of this circle.
+    Removal { user: PublicKey },
+    /// By the authority: the messages before `before` are older than the retention setting.
+    Expire { before: u64, retention_s: u32 },
+    /// By the authority: the last commit of its tenure. `server` governs from here.
+    Seal { position: u64, previous: CommitId, server: PublicKey },
+    /// By the authority: a handoff was abandoned after `server` may have received a copy.
+    HandoffAborted { server: PublicKey },
+}
+
+/// The part of an entry's kind that its commit id shows even after a purge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Class {
+    /// The only class that can be withheld.
+    Message,
+    /// Withholds messages. Counted with them, so that a light tail cannot skip one.
+    Purge,
+    /// Membership, settings, invites and notices.
+    State,
+    /// Ends a tenure.
+    Seal,
+}
+
+impl Content {
+    /// The content's class.
+    pub fn class(&self) -> Class {
+        match self {
+            Self::Message { .. } => Class::Message,
+            Self::Retract { .. } | Self::Purge { .. } | Self::Expire { .. } => Class::Purge,
+            Self::Seal { .. } => Class::Seal,
+            _ => Class::State,
+        }
+    }
+
+    /// Whether the tenure key signs this, rather than a member.
+    pub fn is_by_authority(&self) -> bool {
+        matches!(
+            self,
+            Self::Removal { .. }
+                | Self::Expire { .. }
+                | Self::Seal { .. }
+                | Self::HandoffAborted { .. }
+        )
+    }
+
+    /// The earlier position whose [`crate::Facts`] the fold needs to judge this content.
+    pub fn cites(&self) -> Option<u64> {
+        match self {
+            Self::Retract { position, .. } => Some(*position),
+            Self::Expire { before, .. } => before.checked_sub(1),
+            _ => None,
+        }
+    }
+
+    /// The ascending ranges whose messages this content purges.
+    pub fn purged(&self) -> std::borrow::Cow<'_, [Positions]> {
+        let one = |range| std::iter::once(range).collect::<Vec<_>>().into();
+        match self {
+            Self::Retract { position, .. } => one(*position..position.saturating_add(1)),
+            Self::Expire { before, .. } => one(0..*before),
+            Self::Purge { ranges } => ranges.into(),
+            _ => (&[]).into(),
+        }
+    }
+
+    /// Whether this content purges a message at `position`.
+    pub fn purges(&self, position: u64) -> bool {
+        let ranges = self.purged();
+        let next = ranges.partition_point(|range| range.end <= position);
+        ranges.get(next).is_some_and(|range| range.contains(&position))
+    }
+
+    /// The join of `joiner` to `stream` with `invite`.
+    pub fn join(
+        group: GroupId,
+        stream: StreamId,
+        invite: &SecretKey,
+        joiner: PublicKey,
+        profile: Profile,
+    ) -> Self {
+        let proof = invite.sign_digest(&admission(group, stream, joiner));
+        Self::Join { invite: invite.public(), proof, profile }
+    }
+}
+
+fn admission(group: GroupId, stream: StreamId, joiner: PublicKey) -> Hash {
+    hash(Tag::Admission, &(group, stream, joiner))
+}
+
+/// A signed entry. Its group and stream are signed too, but travel beside it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The format version.
+    pub version: u8,
+    /// A member, or a tenure key.
+    pub author: PublicKey,
+    /// See [`Salt`].
+    pub salt: Salt,
+    /// The last time at which it may be committed.
+    pub deadline: Time,
+    /// What it says.
+    pub content: Content,
+    /// The author's signature.
+    pub signature: Signature,
+}
+
+/// The hashes that follow from an entry and its place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryHashes {
+    /// What the author signed.
+    pub digest: Hash,
+    /// Covers the signature too. Identifies the entry for retries.
+    pub entry: Hash,
+    /// Hides the author until they open it.
+    pub author: Hash,
+}
+
+impl Entry {
+    /// Signs `content`. For a circle's creation, `stream` is ignored.
+    pub fn sign(
+        author: &SecretKey,
+        group: GroupId,
+        stream: StreamId,
+        salt: Salt,
+        deadline: Time,
+        content: Content,
+    ) -> Self {
+        let mut entry = Self {
+            version: VERSION,
+            author: author.public(),
+            salt,
+            deadline,
+            content,
+            signature: Signature::ZERO,
+        };
+        entry.signature = author.sign_digest(&entry.digest(group, stream));
+        entry
+    }
+
+    /// What the author signs. A circle is named after its creation, which so names no stream.
+    fn digest(&self, group: GroupId, stream: StreamId) -> Hash {
+        let creates_circle =
+            matches!(self.content, Content::Create { .. }) && stream != group.stream();
+        let stream = if creates_circle { StreamId::ZERO } else { stream };
+        let Self { version, author, salt, deadline, content, .. } = self;
+        hash(Tag::Entry, &(group, stream, version, author, salt, deadline, content))
+    }
+
+    /// The entry's hashes in `stream`.
+    pub fn hashes(&self, group: GroupId, stream: StreamId) -> EntryHashes {
+        let digest = self.digest(group, stream);
+        let entry = hash(Tag::SignedEntry, &(digest, self.signature));
+        EntryHashes { digest, entry, author: Self::author_hash(self.author, self.salt_hash()) }
+    }
+
+    /// What a [`Content::Retract`] of this entry reveals.
+    pub fn salt_hash(&self) -> Hash {
+        hash(Tag::Salt, &self.salt)
+    }
+
+    /// The author hash that `salt_hash` opens.
+    pub fn author_hash(author: PublicKey, salt_hash: Hash) -> Hash {
+        hash(Tag::Author, &(author, salt_hash))
+    }
+
+    /// The circle that this entry creates, if it is a [`Content::Create`].
+    pub fn circle(&self, group: GroupId) -> StreamId {
+        StreamId(hash(Tag::Circle, &self.digest(group, StreamId::ZERO)).0)
+    }
+
+    /// The author's signature, to be checked.
+    pub fn author_claim(&self, hashes: &EntryHashes) -> Claim {
+        Claim { key: self.author, digest: hashes.digest, signature: self.signature }
+    }
+
+    /// Every signature in the entry. The fold assumes that they all hold.
+    pub fn claims(
+        &self,
+        group: GroupId,
+        stream: StreamId,
+        hashes: &EntryHashes,
+    ) -> impl Iterator<Item = Claim> + use<> {
+        let inner = match &self.content {
+            &Content::Join { invite: key, proof: signature, .. } => {
+                Some(Claim { key, digest: admission(group, stream, self.author), signature })
+            }
+            Content::PassOwnership { record: Some(record), .. } => Some(record.claim(self.author)),
+            _ => None,
+        };
+        std::iter::once(self.author_claim(hashes)).chain(inner)
+    }
+
+    /// Who this entry takes out of its stream, if they were in it.
+    pub fn removes(&self) -> Option<PublicKey> {
+        match self.content {
+            Content::Leave => Some(self.author),
+            Content::Kick { user } | Content::Ban { user } | Content::Removal { user } => {
+                Some(user)
+            }
+            _ => None,
+        }
+    }
+
+    /// Who this entry puts into its stream.
+    pub fn admits(&self) -> Option<PublicKey> {
+        match self.content {
+            Content::Create { .. } | Content::Join { .. } => Some(self.author),
+            Content::Add { user } => Some(user),
+            _ => None,
+        }
+    }
+}
+
+/// An entry with the stream that it is for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Addressed {
+    /// The stream.
+    pub stream: StreamId,
+    /// The entry.
+    pub entry: Entry,
+}

@@ -1,0 +1,79 @@
+//! Portable proof that an authority signed two histories.
+
+use serde::{Deserialize, Serialize};
+
+use crate::verify::check_statement;
+use crate::{Addressed, Chain, Content, Head, Signed, Statement, StreamId};
+
+/// Two things that an honest authority never both signs. Checking it needs no network.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Evidence {
+    /// Different ids for one position.
+    Fork { chain: Chain, statements: [Signed<Statement>; 2] },
+    /// A head beyond its own tenure's seal.
+    BeyondSeal { chain: Chain, statement: Signed<Statement>, seal: Addressed },
+}
+
+/// What checked evidence proves.
+#[allow(missing_docs)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Finding {
+    pub stream: StreamId,
+    pub position: u64,
+    /// The signers, which may be one tenure twice.
+    pub tenures: [u32; 2],
+}
+
+/// The evidence proves nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EvidenceError {
+    /// A signature is not by the tenure named.
+    #[error("a signature in the evidence is not the authority's")]
+    Signature,
+    /// Both things can be true.
+    #[error("the signed heads do not conflict")]
+    NoConflict,
+}
+
+impl Evidence {
+    /// The chain that names the signers.
+    pub fn chain(&self) -> &Chain {
+        match self {
+            Self::Fork { chain, .. } | Self::BeyondSeal { chain, .. } => chain,
+        }
+    }
+
+    /// What it proves.
+    pub fn check(&self) -> Result<Finding, EvidenceError> {
+        let chain = self.chain();
+        let signed =
+            |statement| check_statement(chain, statement).or(Err(EvidenceError::Signature));
+        let (head, tenures) = match self {
+            Self::Fork { statements: [first, second], .. } => {
+                let (first, second) = (signed(first)?, signed(second)?);
+                let others: Vec<Head> = second.commits().collect();
+                let rival = |head: &Head| {
+                    let place = |head: &Head| (head.stream, head.position);
+                    others.iter().any(|other| place(other) == place(head) && other.id != head.id)
+                };
+                (first.commits().find(rival), [first.tenure, second.tenure])
+            }
+            Self::BeyondSeal { statement, seal: Addressed { stream, entry }, .. } => {
+                let statement = signed(statement)?;
+                let claim = entry.author_claim(&entry.hashes(chain.group(), *stream));
+                let key = chain.tenure(statement.tenure).map(|tenure| tenure.key);
+                if key != Some(entry.author) || !claim.holds() {
+                    return Err(EvidenceError::Signature);
+                }
+                let beyond = |head: &Head| {
+                    head.stream == *stream
+                        && matches!(entry.content, Content::Seal { position, .. } if head.position > position)
+                };
+                (statement.commits().find(beyond), [statement.tenure; 2])
+            }
+        };
+        let Head { stream, position, .. } = head.ok_or(EvidenceError::NoConflict)?;
+        Ok(Finding { stream, position, tenures })
+    }
+}

@@ -1,0 +1,255 @@
+//! What servers send. Nothing here is to be believed until [`crate::verify`] has checked it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{encode_into, tagged};
+use crate::{
+    ChainPart, CommitId, GroupId, Hash, Header, InviteTerms, MapProof, Member, Opening, Refusal,
+    Roots, Settings, Signed, Slots, StreamId, Time,
+};
+
+/// One piece of a response.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Frame {
+    /// The answer to a chain request or a founding, a redirect, or news of a handoff in a tail.
+    Chain(ChainPart),
+    /// The verdict on each submitted entry, or the one verdict on an ask that gets nothing else.
+    Verdicts(Signed<Statement>),
+    /// One part for each head of the statement, in order.
+    Snapshot { statement: Signed<Statement>, streams: Vec<StreamSnapshot> },
+    /// Rows of a map under the statement's one head, up to the hashed key `through`.
+    Listing {
+        statement: Signed<Statement>,
+        header: Header,
+        roots: Roots,
+        through: Hash,
+        rows: Listing,
+    },
+    /// More of one stream.
+    Tail(TailFrame),
+    /// Ends a tail: the reader should resume at once, and will get a new snapshot.
+    Renew,
+    /// A registration or a witness was taken.
+    Done,
+    /// Ends any response.
+    Problem(Problem),
+}
+
+impl Frame {
+    /// The frame preceded by its length as four little-endian bytes.
+    pub fn to_bytes(&self) -> Bytes {
+        Self::prefixed(self, self.size_hint())
+    }
+
+    /// Frames any value as [`Frame::to_bytes`] does. Servers use it among themselves.
+    pub fn prefixed<T: Serialize>(value: &T, size_hint: usize) -> Bytes {
+        let mut bytes = Vec::with_capacity(size_hint + 4);
+        bytes.extend([0; 4]);
+        encode_into(&mut bytes, value);
+        let size = (bytes.len() - 4) as u32;
+        bytes[..4].copy_from_slice(&size.to_le_bytes());
+        bytes.into()
+    }
+
+    fn size_hint(&self) -> usize {
+        let part = |part: &StreamSnapshot| 4096 + part.page.as_ref().map_or(0, Page::size_hint);
+        let step =
+            |step: &Step| if let Step::Slots(slots) = step { slots.0.len() + 8 } else { 1024 };
+        256 + match self {
+            Self::Snapshot { streams, .. } => streams.iter().map(part).sum(),
+            Self::Tail(frame) => frame.steps.iter().map(step).sum(),
+            _ => 0,
+        }
+    }
+}
+
+/// An unsigned answer. It is advice from whoever was asked, and says nothing about the group.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Problem {
+    /// A limit on load fired before anything was done.
+    #[error("the server is busy; retry in {retry_after_ms} ms")]
+    Busy { retry_after_ms: u32 },
+    /// This replica cannot answer now, and another may. A write may or may not have happened.
+    #[error("the replica is starting, or cannot reach a quorum or the authority")]
+    Unavailable,
+    /// The server does not govern the group at that tenure, and knows of no later one.
+    #[error("the server does not know the group at that tenure")]
+    UnknownGroup,
+    /// The home has no account for the user.
+    #[error("the user is not registered at this server")]
+    NotRegistered,
+    /// The handle belongs to another key, or the key has another handle.
+    #[error("the handle is taken, or the key already has another")]
+    HandleTaken,
+    /// The operator's policy forbids it.
+    #[error("the server's operator does not allow this")]
+    NotAllowed,
+    /// The request breaks the protocol.
+    #[error("bad request: {0:?}")]
+    BadRequest(String),
+}
+
+/// A stream's commit at one position.
+#[allow(missing_docs)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Head {
+    pub stream: StreamId,
+    pub position: u64,
+    pub id: CommitId,
+}
+
+/// The one thing that a tenure key signs for readers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statement {
+    /// The group.
+    pub group: GroupId,
+    /// The signer.
+    pub tenure: u32,
+    /// The authority's time.
+    pub time: Time,
+    /// The digest of the request answered, which covers its sender and nonce. `None` in a tail.
+    pub request: Option<Hash>,
+    /// The heads of one cut, the group-wide stream first.
+    pub heads: Vec<Head>,
+    /// What became of each entry of the request, or of the request itself.
+    pub verdicts: Vec<Verdict>,
+}
+
+tagged!(Statement => Statement);
+
+impl Statement {
+    /// Every commit that the statement vouches for.
+    pub fn commits(&self) -> impl Iterator<Item = Head> {
+        let receipts = self.verdicts.iter().filter_map(|verdict| match verdict {
+            Verdict::Committed(header) => Some(header.head()),
+            _ => None,
+        });
+        self.heads.iter().copied().chain(receipts)
+    }
+}
+
+/// See [`Statement::verdicts`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// The entry is saved. The header opens its commit id.
+    Committed(Header),
+    /// The join took effect, now or earlier. The snapshot shows whether it still holds.
+    Joined,
+    /// Nothing was done.
+    Refused(Refusal),
+    /// How a handoff ended.
+    Handoff(HandoffOutcome),
+}
+
+/// See [`Verdict::Handoff`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum HandoffOutcome {
+    /// The target's operator does not take this group.
+    #[error("the target server declined the group")]
+    Declined,
+    /// The target did not answer, or stopped making progress.
+    #[error("the target server could not be reached, or stalled")]
+    Stalled,
+    /// The target's copy did not verify.
+    #[error("the target server's copy did not verify")]
+    CopyFailed,
+}
+
+/// Consecutive slots that can be checked alone against a head.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    /// Where they start.
+    pub opening: Opening,
+    /// At least one.
+    pub slots: Slots,
+    /// See [`crate::tree::closing`].
+    pub closing: Vec<Hash>,
+}
+
+/// A span with the reasons for its withheld slots.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    /// The slots.
+    pub span: Span,
+    /// A span of one slot for each purge that they name and do not contain.
+    pub purges: Vec<Span>,
+}
+
+impl Page {
+    /// Roughly its encoded size.
+    pub fn size_hint(&self) -> usize {
+        self.purges.iter().chain([&self.span]).map(|span| span.slots.0.len() + 1536).sum()
+    }
+}
+
+/// Proof that an id, which the reader holds, is at a position under a head.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inclusion {
+    /// The peaks before the position.
+    pub peaks: Vec<Hash>,
+    /// The closing after it.
+    pub closing: Vec<Hash>,
+}
+
+/// One stream in a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamSnapshot {
+    /// Opens the head's id.
+    pub header: Header,
+    /// Open the header's tree root.
+    pub peaks: Vec<Hash>,
+    /// Open the header's state root.
+    pub roots: Roots,
+    /// Open the settings root.
+    pub settings: Arc<Settings>,
+    /// The reader's row, with their floor.
+    pub membership: MapProof<Member>,
+    /// The seal that the settings name. Left out of a [`crate::Operation::Read`].
+    pub seal: Option<Span>,
+    /// For [`crate::Want::known`], if it is readable.
+    pub known: Option<Inclusion>,
+    /// For [`crate::Want::window`], unless no readable slot is in it.
+    pub page: Option<Page>,
+}
+
+/// Proven rows of one of a stream's maps.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Listing {
+    Roster(MapProof<Member>),
+    Bans(MapProof<u64>),
+    Invites(MapProof<InviteTerms>),
+}
+
+/// The next commits of a stream, under a head that is signed once for all readers. With no
+/// steps it is a heartbeat. A withheld slot's purge is in the same frame.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TailFrame {
+    /// Has one head: where the steps end.
+    pub statement: Signed<Statement>,
+    /// The way there from the reader's last head.
+    pub steps: Vec<Step>,
+}
+
+/// See [`TailFrame`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Step {
+    /// Commits that are delivered.
+    Slots(Slots),
+    /// Commits that a light tail leaves out.
+    Skip {
+        /// The subtrees from the reader's tip up to the last of them.
+        subtrees: Vec<Hash>,
+        /// The last of them.
+        header: Box<Header>,
+        /// The roots after it.
+        roots: Roots,
+        /// The settings after it, if they changed.
+        settings: Option<Arc<Settings>>,
+    },
+}

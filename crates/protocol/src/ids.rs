@@ -1,0 +1,101 @@
+//! Fixed-size values. They are raw bytes on the wire and hexadecimal in text.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+/// Whole seconds since the Unix epoch.
+pub type Time = u32;
+
+/// Text that is not an id.
+#[derive(Debug, thiserror::Error)]
+#[error("expected {0} hexadecimal digits")]
+pub struct ParseIdError(usize);
+
+macro_rules! fixed_bytes {
+    ($(#[$doc:meta] $name:ident($size:literal) as $wire:ty;)*) => {$(
+        #[$doc]
+        #[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
+        pub struct $name(pub [u8; $size]);
+
+        impl $name {
+            /// All zeros, which stands for "none" where a format says so.
+            pub const ZERO: Self = Self([0; $size]);
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(formatter, "{self:.12}")
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = ParseIdError;
+
+            fn from_str(text: &str) -> Result<Self, ParseIdError> {
+                let mut bytes = [0; $size];
+                hex::decode_to_slice(text.trim(), &mut bytes).map_err(|_| ParseIdError(2 * $size))?;
+                Ok(Self(bytes))
+            }
+        }
+
+        // Sixteen bytes at a time: a little-endian u128 has the same encoding as its bytes.
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() {
+                    return serializer.collect_str(self);
+                }
+                let (chunks, _) = self.0.as_chunks();
+                let words: $wire = std::array::from_fn(|index| u128::from_le_bytes(chunks[index]));
+                words.serialize(serializer)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if deserializer.is_human_readable() {
+                    return String::deserialize(deserializer)?.parse().map_err(de::Error::custom);
+                }
+                let mut bytes = [0; $size];
+                let words = <$wire>::deserialize(deserializer)?;
+                bytes.copy_from_slice(words.map(u128::to_le_bytes).as_flattened());
+                Ok(Self(bytes))
+            }
+        }
+    )*};
+}
+
+fixed_bytes! {
+    /// A SHA-256 digest.
+    Hash(32) as [u128; 2];
+    /// The hash of a group's genesis.
+    GroupId(32) as [u128; 2];
+    /// The group's id for its group-wide stream, or the hash of a circle's creation entry.
+    StreamId(32) as [u128; 2];
+    /// The hash of a commit's header.
+    CommitId(32) as [u128; 2];
+    /// An Ed25519 public key: a user, a server, a tenure or an invite.
+    PublicKey(32) as [u128; 2];
+    /// An Ed25519 signature.
+    Signature(64) as [u128; 4];
+}
+
+impl GroupId {
+    /// The group-wide stream.
+    pub fn stream(self) -> StreamId {
+        StreamId(self.0)
+    }
+}
+
+impl From<CommitId> for Hash {
+    fn from(id: CommitId) -> Self {
+        Self(id.0)
+    }
+}

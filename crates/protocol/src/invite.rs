@@ -1,0 +1,126 @@
+//! Invite links.
+
+use std::fmt;
+use std::str::FromStr;
+
+use data_encoding::BASE64URL_NOPAD;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::decode_versioned;
+use crate::limits::{ADDRESS_BYTES_MAX, ADDRESSES_MAX, ENTRIES_MAX, HINTS_MAX};
+use crate::{DecodeError, GroupId, PublicKey, SecretKey, StreamId, Tag, VERSION, encode, hash};
+
+const SCHEME: &str = "guildhall:";
+const CHECK_BYTES: usize = 4;
+const LINK_BYTES_MAX: usize = 64 << 10;
+
+/// Where a server was once said to be. In text: `KEY@host:port,host:port`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hint {
+    /// The key that TLS is pinned to.
+    pub server: PublicKey,
+    /// `host:port` of each replica.
+    pub addresses: Vec<String>,
+}
+
+impl Hint {
+    /// Whether it has a sane number of sane addresses.
+    pub fn within_limits(&self) -> bool {
+        let sane = |address: &String| {
+            address.len() <= ADDRESS_BYTES_MAX
+                && address.bytes().all(|byte| byte.is_ascii_graphic())
+                && address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok())
+        };
+        (1..=ADDRESSES_MAX).contains(&self.addresses.len()) && self.addresses.iter().all(sane)
+    }
+}
+
+impl fmt::Display for Hint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}@{}", self.server, self.addresses.join(","))
+    }
+}
+
+impl FromStr for Hint {
+    type Err = LinkError;
+
+    fn from_str(text: &str) -> Result<Self, LinkError> {
+        let (key, addresses) = text.split_once('@').ok_or(LinkError::Hint)?;
+        let addresses = addresses.split(',').map(|address| address.trim().to_owned()).collect();
+        let hint = Self { server: key.parse().map_err(|_| LinkError::Hint)?, addresses };
+        hint.within_limits().then_some(hint).ok_or(LinkError::Hint)
+    }
+}
+
+/// What a joiner is given. Only `group` is trusted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InviteLink {
+    /// The group.
+    pub group: GroupId,
+    /// The tenure when the link was made. An older chain is not good enough.
+    pub tenure: u32,
+    /// Servers that may know the chain.
+    pub hints: Vec<Hint>,
+    /// The secret half of an invite for each stream, the group-wide one first if it is there.
+    pub invites: Vec<(StreamId, SecretKey)>,
+}
+
+/// Text that is not an invite link or a server's address.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LinkError {
+    /// The scheme is missing.
+    #[error("an invite link starts with \"{SCHEME}\"")]
+    Scheme,
+    /// The checksum fails.
+    #[error("the invite link is cut short or mistyped; ask for it again")]
+    Damaged,
+    /// A limit is broken.
+    #[error("an invite link holds at most {HINTS_MAX} hints and {ENTRIES_MAX} invites")]
+    TooLarge,
+    /// The contents do not parse.
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    /// A [`Hint`] does not parse.
+    #[error("expected KEY@host:port, with a 64-digit key and up to {ADDRESSES_MAX} addresses")]
+    Hint,
+}
+
+fn check(bytes: &[u8]) -> [u8; CHECK_BYTES] {
+    std::array::from_fn({
+        let digest = hash(Tag::Link, bytes);
+        move |index| digest.0[index]
+    })
+}
+
+impl fmt::Display for InviteLink {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut bytes = encode(&(VERSION, self));
+        bytes.extend(check(&bytes));
+        write!(formatter, "{SCHEME}{}", BASE64URL_NOPAD.encode(&bytes))
+    }
+}
+
+/// Accepts a link as people paste it: after other text or a web address, wrapped over lines,
+/// or inside quotes or brackets.
+impl FromStr for InviteLink {
+    type Err = LinkError;
+
+    fn from_str(text: &str) -> Result<Self, LinkError> {
+        if text.len() > LINK_BYTES_MAX {
+            return Err(LinkError::TooLarge);
+        }
+        let start = text.to_ascii_lowercase().rfind(SCHEME).ok_or(LinkError::Scheme)?;
+        let digits: String = text[start + SCHEME.len()..]
+            .chars()
+            .filter(|&digit| !digit.is_whitespace() && !matches!(digit, '\u{200b}' | '\u{feff}'))
+            .take_while(|&digit| digit.is_ascii_alphanumeric() || matches!(digit, '-' | '_'))
+            .collect();
+        let bytes = BASE64URL_NOPAD.decode(digits.as_bytes()).map_err(|_| LinkError::Damaged)?;
+        let checked = bytes.split_last_chunk().filter(|(body, sum)| check(body) == **sum);
+        let link: Self = decode_versioned(checked.ok_or(LinkError::Damaged)?.0)?;
+        let fits = link.hints.len() <= HINTS_MAX
+            && link.hints.iter().all(Hint::within_limits)
+            && link.invites.len() <= ENTRIES_MAX;
+        fits.then_some(link).ok_or(LinkError::TooLarge)
+    }
+}

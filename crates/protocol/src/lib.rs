@@ -1,0 +1,54 @@
+//! Guildhall's formats, hashes, proofs, fold and verifier. Nothing here does I/O.
+//!
+//! - What is written: [`Entry`], [`Slot`], [`Header`], and the authority [`Chain`].
+//! - What it adds up to: [`State`], by the fold. A [`Ledger`] pairs it with a stream's [`Tip`].
+//! - What is sent: [`Request`] and [`Frame`]. A frame is only a claim.
+//! - What a reader may believe: the types in [`verify`], which only its checks can make.
+
+mod chain;
+mod codec;
+mod entry;
+mod evidence;
+mod fold;
+mod frame;
+mod ids;
+mod invite;
+mod keys;
+mod ledger;
+pub mod limits;
+mod map;
+mod owed;
+mod refusal;
+mod request;
+mod slot;
+mod state;
+mod tip;
+pub mod tree;
+pub mod verify;
+
+pub use chain::{
+    Card, Chain, ChainError, ChainPart, Charter, Genesis, Handoff, Order, OwnerChange, Record,
+    Succession, Tenure,
+};
+pub use codec::{DecodeError, Tag, Tagged, VERSION, decode, encode, hash};
+pub use entry::{Addressed, Class, Content, Entry, EntryHashes, Positions, Salt};
+pub use evidence::{Evidence, EvidenceError, Finding};
+pub use fold::{Facts, Setting};
+pub use frame::{
+    Frame, HandoffOutcome, Head, Inclusion, Listing, Page, Problem, Span, Statement, Step,
+    StreamSnapshot, TailFrame, Verdict,
+};
+pub use ids::{CommitId, GroupId, Hash, ParseIdError, PublicKey, Signature, StreamId, Time};
+pub use invite::{Hint, InviteLink, LinkError};
+pub use keys::{Claim, SecretKey, Signed};
+pub use ledger::{Ledger, ReplayError};
+pub use map::{MapProof, MapProofError, MerkleMap, Token};
+pub use owed::Owed;
+pub use refusal::Refusal;
+pub use request::{
+    Ask, Lookup, MapName, Nonce, Open, Operation, Registration, Request, Submit, TailMode, Want,
+    Window,
+};
+pub use slot::{Header, Slot, Slots};
+pub use state::{InviteTerms, Member, Policy, Profile, Role, RootChange, Roots, Settings, State};
+pub use tip::{LinkFault, Opening, Tip};

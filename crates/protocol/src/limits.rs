@@ -1,0 +1,40 @@
+//! Every limit that both ends of the protocol know.
+
+/// How far past the authority's time an entry's deadline or a request's expiry may lie.
+pub const DEADLINE_S_MAX: u32 = 300;
+/// A message's body.
+pub const MESSAGE_BYTES_MAX: usize = 32 << 10;
+/// A content type, a member's or server's name, a handle, or an application key.
+pub const LABEL_BYTES_MAX: usize = 64;
+/// A stream's name.
+pub const NAME_BYTES_MAX: usize = 200;
+/// A stream's topic, or one application value.
+pub const VALUE_BYTES_MAX: usize = 1024;
+/// Application keys in one stream.
+pub const KEYS_MAX: usize = 128;
+/// Application keys and values of one stream, added up.
+pub const KEYS_BYTES_MAX: usize = 8 << 10;
+/// Ranges in one purge.
+pub const PURGE_RANGES_MAX: usize = 256;
+/// Records in an authority chain.
+pub const CHAIN_RECORDS_MAX: usize = 1024;
+/// Addresses of one server.
+pub const ADDRESSES_MAX: usize = 8;
+/// One address.
+pub const ADDRESS_BYTES_MAX: usize = 255;
+/// Hints in an invite or a lookup.
+pub const HINTS_MAX: usize = 8;
+/// Entries in one request.
+pub const ENTRIES_MAX: usize = 256;
+/// A member in this many circles cannot create or join another.
+pub const CIRCLES_MAX: usize = 1024;
+/// Streams in a snapshot. Others can add a member to more; those joined first are listed.
+pub const SNAPSHOT_STREAMS_MAX: usize = 2048;
+/// Slots in a page.
+pub const PAGE_SLOTS_MAX: u32 = 4096;
+/// Rows in a page of a roster, of bans or of invites.
+pub const LISTING_ROWS_MAX: u32 = 4096;
+/// One frame of a response.
+pub const FRAME_BYTES_MAX: usize = 48 << 20;
+/// An idle tail gets a freshly signed head this often.
+pub const HEARTBEAT_S: u64 = 3;

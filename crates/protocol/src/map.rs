@@ -1,0 +1,338 @@
+//! A persistent Merkle map from public keys, with proofs for any range of hashed keys.
+//!
+//! It is a binary trie on the bits of each key's hash. A leaf sits at the shortest prefix that
+//! is its own, so the shape, and thus the root, depends only on the contents.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser::SerializeSeq};
+
+use crate::codec::hash_pair;
+use crate::{Hash, PublicKey, Tag, hash};
+
+const LAST_PATH: Hash = Hash([0xff; 32]);
+
+#[derive(Clone, Debug, Default)]
+enum Link<V> {
+    #[default]
+    Empty,
+    Leaf(Arc<Leaf<V>>),
+    Branch(Arc<Branch<V>>),
+}
+
+#[derive(Debug)]
+struct Leaf<V> {
+    hash: Hash,
+    key: PublicKey,
+    value: V,
+}
+
+#[derive(Clone, Debug)]
+struct Branch<V> {
+    hash: Hash,
+    children: [Link<V>; 2],
+}
+
+fn path_of(key: &PublicKey) -> Hash {
+    hash(Tag::MapPath, key)
+}
+
+fn leaf_hash<V: Serialize>(key: &PublicKey, value: &V) -> Hash {
+    hash(Tag::MapLeaf, &(key, value))
+}
+
+fn bit(path: &Hash, depth: usize) -> usize {
+    usize::from(path.0[depth / 8] >> (7 - depth % 8) & 1)
+}
+
+/// The paths under one node.
+#[derive(Clone, Copy)]
+struct Region {
+    depth: usize,
+    first: Hash,
+    last: Hash,
+}
+
+impl Region {
+    const ALL: Self = Self { depth: 0, first: Hash::ZERO, last: LAST_PATH };
+
+    fn halves(self) -> [Self; 2] {
+        let mut halves = [Self { depth: self.depth + 1, ..self }; 2];
+        let mask = 0x80 >> (self.depth % 8);
+        halves[0].last.0[self.depth / 8] &= !mask;
+        halves[1].first.0[self.depth / 8] |= mask;
+        halves
+    }
+
+    fn meets(&self, paths: &RangeInclusive<Hash>) -> bool {
+        self.first <= *paths.end() && *paths.start() <= self.last
+    }
+}
+
+impl<V: Clone + Serialize> Link<V> {
+    fn hash(&self) -> Hash {
+        match self {
+            Self::Empty => Hash::ZERO,
+            Self::Leaf(leaf) => leaf.hash,
+            Self::Branch(branch) => branch.hash,
+        }
+    }
+
+    fn leaf(key: PublicKey, value: V) -> Self {
+        Self::Leaf(Arc::new(Leaf { hash: leaf_hash(&key, &value), key, value }))
+    }
+
+    /// The subtree of `leaves`, which are sorted by path and distinct.
+    fn build(leaves: &[(Hash, Self)], depth: usize) -> Self {
+        match leaves {
+            [] => Self::Empty,
+            [(_, leaf)] => leaf.clone(),
+            _ => {
+                let (left, right) =
+                    leaves.split_at(leaves.partition_point(|(path, _)| bit(path, depth) == 0));
+                let children = [left, right].map(|half| Self::build(half, depth + 1));
+                let hash = hash_pair(Tag::MapBranch, &children[0].hash(), &children[1].hash());
+                Self::Branch(Arc::new(Branch { hash, children }))
+            }
+        }
+    }
+
+    /// Puts `new`, a leaf or nothing, in the place of `key`. Returns whether `key` was there.
+    fn replace(&mut self, key: &PublicKey, path: &Hash, depth: usize, new: Self) -> bool {
+        match self {
+            Self::Leaf(other) if other.key != *key => {
+                if matches!(new, Self::Leaf(_)) {
+                    let mut pair = [(path_of(&other.key), self.clone()), (*path, new)];
+                    pair.sort_by_key(|(path, _)| *path);
+                    *self = Self::build(&pair, depth);
+                }
+                false
+            }
+            Self::Empty | Self::Leaf(_) => matches!(std::mem::replace(self, new), Self::Leaf(_)),
+            Self::Branch(branch) => {
+                let branch = Arc::make_mut(branch);
+                let found = branch.children[bit(path, depth)].replace(key, path, depth + 1, new);
+                match &branch.children {
+                    [Self::Empty, only @ Self::Leaf(_)] | [only @ Self::Leaf(_), Self::Empty] => {
+                        *self = only.clone();
+                    }
+                    [left, right] => {
+                        branch.hash = hash_pair(Tag::MapBranch, &left.hash(), &right.hash())
+                    }
+                }
+                found
+            }
+        }
+    }
+
+    /// Reveals the paths from `paths.start()`, and lowers `paths.end()` once `rows` run out.
+    fn prove(
+        &self,
+        region: Region,
+        paths: &mut RangeInclusive<Hash>,
+        rows: &mut u32,
+        tokens: &mut Vec<Token<V>>,
+    ) {
+        match self {
+            Self::Empty => tokens.push(Token::Empty),
+            _ if !region.meets(paths) => tokens.push(Token::Pruned(self.hash())),
+            Self::Leaf(leaf) => {
+                tokens.push(Token::Leaf(leaf.key, leaf.value.clone()));
+                let path = path_of(&leaf.key);
+                if paths.contains(&path) {
+                    *rows = rows.saturating_sub(1);
+                    if *rows == 0 {
+                        *paths = *paths.start()..=path;
+                    }
+                }
+            }
+            Self::Branch(branch) => {
+                tokens.push(Token::Branch);
+                for (child, half) in branch.children.iter().zip(region.halves()) {
+                    child.prove(half, paths, rows, tokens);
+                }
+            }
+        }
+    }
+}
+
+/// See the module. Cloning is cheap, and the clone never changes.
+#[derive(Clone, Debug)]
+pub struct MerkleMap<V> {
+    root: Link<V>,
+    len: u64,
+}
+
+impl<V> Default for MerkleMap<V> {
+    fn default() -> Self {
+        Self { root: Link::Empty, len: 0 }
+    }
+}
+
+impl<V: Clone + Serialize> MerkleMap<V> {
+    /// The root hash, which is zero for an empty map.
+    pub fn root(&self) -> Hash {
+        self.root.hash()
+    }
+
+    /// The number of rows.
+    pub fn len(&self) -> u64 {
+        self.len
+    }
+
+    /// Whether there are no rows.
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// The value of `key`.
+    pub fn get(&self, key: &PublicKey) -> Option<&V> {
+        let path = path_of(key);
+        let (mut link, mut depth) = (&self.root, 0);
+        loop {
+            match link {
+                Link::Empty => return None,
+                Link::Leaf(leaf) => return (leaf.key == *key).then_some(&leaf.value),
+                Link::Branch(branch) => link = &branch.children[bit(&path, depth)],
+            }
+            depth += 1;
+        }
+    }
+
+    /// Sets the value of `key`.
+    pub fn insert(&mut self, key: PublicKey, value: V) {
+        self.len += u64::from(!self.root.replace(&key, &path_of(&key), 0, Link::leaf(key, value)));
+    }
+
+    /// Changes the value of `key`, if it has one.
+    pub fn update(&mut self, key: &PublicKey, change: impl FnOnce(&mut V)) {
+        if let Some(mut value) = self.get(key).cloned() {
+            change(&mut value);
+            self.insert(*key, value);
+        }
+    }
+
+    /// Removes `key`, if it is there.
+    pub fn remove(&mut self, key: &PublicKey) {
+        self.len -= u64::from(self.root.replace(key, &path_of(key), 0, Link::Empty));
+    }
+
+    /// Every row, in the order of the keys' hashes.
+    pub fn iter(&self) -> impl Iterator<Item = (&PublicKey, &V)> {
+        let mut stack = vec![&self.root];
+        std::iter::from_fn(move || {
+            loop {
+                match stack.pop()? {
+                    Link::Empty => {}
+                    Link::Leaf(leaf) => return Some((&leaf.key, &leaf.value)),
+                    Link::Branch(branch) => stack.extend(branch.children.iter().rev()),
+                }
+            }
+        })
+    }
+
+    /// Proves the value of `key`, or that it has none.
+    pub fn prove(&self, key: &PublicKey) -> MapProof<V> {
+        let path = path_of(key);
+        self.prove_paths(path..=path, 1).0
+    }
+
+    /// Proves up to `rows` rows whose hashed keys start at `from`. Also returns the last hashed
+    /// key that the proof covers.
+    pub fn prove_from(&self, from: Hash, rows: u32) -> (MapProof<V>, Hash) {
+        self.prove_paths(from..=LAST_PATH, rows)
+    }
+
+    fn prove_paths(&self, mut paths: RangeInclusive<Hash>, mut rows: u32) -> (MapProof<V>, Hash) {
+        let mut tokens = Vec::with_capacity(48);
+        self.root.prove(Region::ALL, &mut paths, &mut rows, &mut tokens);
+        (MapProof(tokens), *paths.end())
+    }
+}
+
+impl<V: Clone + Serialize> Serialize for MerkleMap<V> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut rows = serializer.serialize_seq(Some(self.len as usize))?;
+        self.iter().try_for_each(|row| rows.serialize_element(&row))?;
+        rows.end()
+    }
+}
+
+impl<'de, V: Clone + Serialize + Deserialize<'de>> Deserialize<'de> for MerkleMap<V> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let rows = Vec::<(PublicKey, V)>::deserialize(deserializer)?.into_iter();
+        let leaves: Vec<_> =
+            rows.map(|(key, value)| (path_of(&key), Link::leaf(key, value))).collect();
+        if !leaves.is_sorted_by(|left, right| left.0 < right.0) {
+            return Err(de::Error::custom("map rows are out of order"));
+        }
+        Ok(Self { root: Link::build(&leaves, 0), len: leaves.len() as u64 })
+    }
+}
+
+/// One node of a [`MapProof`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Token<V> {
+    /// A subtree with no rows.
+    Empty,
+    /// A subtree with one row.
+    Leaf(PublicKey, V),
+    /// A subtree whose two halves follow.
+    Branch,
+    /// The hash of a subtree outside the range.
+    Pruned(Hash),
+}
+
+/// A trie in pre-order, with what lies outside a range pruned away.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapProof<V>(pub Vec<Token<V>>);
+
+/// The proof is malformed, hides part of the range, or has another root.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a map proof does not match its root")]
+pub struct MapProofError;
+
+impl<V: Clone + Serialize> MapProof<V> {
+    /// The proven value of `key`, or its proven absence.
+    pub fn value(&self, root: Hash, key: &PublicKey) -> Result<Option<V>, MapProofError> {
+        let path = path_of(key);
+        Ok(self.rows(root, path..=path)?.pop().map(|(_, value)| value))
+    }
+
+    /// All the rows whose hashed keys are in `paths`.
+    pub fn rows(
+        &self,
+        root: Hash,
+        paths: RangeInclusive<Hash>,
+    ) -> Result<Vec<(PublicKey, V)>, MapProofError> {
+        let (mut tokens, mut rows) = (self.0.iter(), Vec::new());
+        let found = Self::rebuild(&mut tokens, Region::ALL, &paths, &mut rows);
+        (found == Some(root) && tokens.next().is_none()).then_some(rows).ok_or(MapProofError)
+    }
+
+    fn rebuild(
+        tokens: &mut std::slice::Iter<'_, Token<V>>,
+        region: Region,
+        paths: &RangeInclusive<Hash>,
+        rows: &mut Vec<(PublicKey, V)>,
+    ) -> Option<Hash> {
+        match tokens.next()? {
+            Token::Empty => Some(Hash::ZERO),
+            Token::Pruned(hash) => (!region.meets(paths)).then_some(*hash),
+            Token::Leaf(key, value) => {
+                let path = path_of(key);
+                if paths.contains(&path) {
+                    rows.push((*key, value.clone()));
+                }
+                region.meets(&(path..=path)).then(|| leaf_hash(key, value))
+            }
+            Token::Branch if region.depth == 256 => None,
+            Token::Branch => {
+                let [left, right] = region.halves();
+                let left = Self::rebuild(tokens, left, paths, rows)?;
+                Some(hash_pair(Tag::MapBranch, &left, &Self::rebuild(tokens, right, paths, rows)?))
+            }
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! Why the authority says no.
+
+use serde::{Deserialize, Serialize};
+
+/// A final answer, signed by the authority. A refused request changed nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The one answer for a stream that is absent, hidden, or no longer the asker's.
+    #[error("there is no such stream, or you are not in it")]
+    NoAccess,
+    /// Also the one answer for any failed join to a circle.
+    #[error("the invite is not valid: it is unknown, expired, revoked or used up")]
+    InviteInvalid,
+    /// The joiner or the added user is banned.
+    #[error("the user is banned")]
+    Banned,
+    /// The joiner or the added user is in the stream already.
+    #[error("the user is already a member")]
+    AlreadyMember,
+    /// The author's role is too low.
+    #[error("your role does not allow this")]
+    NotAllowed,
+    /// The entry names a member, ban, invite or position that does not exist.
+    #[error("there is no such member, ban, invite or message")]
+    NoSuchTarget,
+    /// The entry breaks a size limit.
+    #[error("a size limit would be exceeded")]
+    TooLarge,
+    /// The entry makes no sense in this stream or at this position.
+    #[error("this kind of entry is not valid here")]
+    Misplaced,
+    /// The owner would leave the group without one.
+    #[error("the owner must pass ownership on before leaving")]
+    OwnerMustStay,
+    /// An earlier copy of the entry may have been committed.
+    #[error("the deadline has passed, so the outcome is unknown: read the stream")]
+    DeadlinePassed,
+    /// The sender's clock is ahead. The statement carries the authority's time.
+    #[error("the deadline is too far ahead of the authority's time")]
+    DeadlineTooFar,
+    /// A signature in the entry or request is not valid.
+    #[error("a signature is not valid")]
+    BadSignature,
+    /// The request came through a server that is not the member's home in this group.
+    #[error("that server is not your home in this group")]
+    WrongHome,
+    /// The order or owner change does not follow the chain's last record.
+    #[error("the authority chain has moved on; fetch it and try again")]
+    StaleChain,
+    /// Handoffs run one at a time, and ownership stays put during one.
+    #[error("a handoff is under way")]
+    HandoffUnderWay,
+}

@@ -1,0 +1,244 @@
+//! What clients send.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{decode_versioned, tagged};
+use crate::limits::*;
+use crate::{
+    Addressed, ChainPart, Charter, Content, DecodeError, GroupId, Hash, Hint, Order, Positions,
+    PublicKey, Refusal, Signed, Statement, StreamId, Time, VERSION, encode,
+};
+
+/// Random bytes that tie an answer to one request.
+pub type Nonce = [u8; 16];
+
+/// The body of a call.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// To anyone: the chain after its first `known` records, as far as the server knows it.
+    Chain { group: GroupId, known: u32 },
+    /// To the user's home: the same, but the home may ask other servers.
+    Lookup(Signed<Lookup>),
+    /// To the authority, directly or through a home: entries to commit.
+    Submit(Submit),
+    /// To the authority, directly or through a home: anything that depends on who asks.
+    Ask(Signed<Ask>),
+    /// To a home: claims a handle.
+    Register(Signed<Registration>),
+    /// To a server that may govern: founds a group, whose owner then submits its creation entry.
+    Found(Signed<Charter>),
+    /// To a server that seems to be behind: a longer chain, or a head that it signed and lacks.
+    Witness { group: GroupId, chain: ChainPart, statement: Option<Signed<Statement>> },
+}
+
+/// A user's request that their home find a group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lookup {
+    /// The signer.
+    pub user: PublicKey,
+    /// The home that is asked.
+    pub home: PublicKey,
+    /// The group.
+    pub group: GroupId,
+    /// How many records the user has.
+    pub known: u32,
+    /// A chain that has not reached this tenure is of no use.
+    pub tenure: u32,
+    /// Whom the home may ask.
+    pub hints: Vec<Hint>,
+}
+
+/// A user's claim to a handle at a home.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registration {
+    pub user: PublicKey,
+    pub home: PublicKey,
+    pub handle: String,
+}
+
+/// Entries of any authors, each judged on its own and in order. They need no further signature.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Submit {
+    pub group: GroupId,
+    pub tenure: u32,
+    pub nonce: Nonce,
+    pub entries: Vec<Addressed>,
+}
+
+/// A request that is good for one tenure, one route and a short time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ask {
+    /// The group.
+    pub group: GroupId,
+    /// The tenure that may answer.
+    pub tenure: u32,
+    /// The signer.
+    pub user: PublicKey,
+    /// The home that passes it on, if any.
+    pub via: Option<PublicKey>,
+    /// See [`Nonce`].
+    pub nonce: Nonce,
+    /// The last time, by the authority's clock, at which it may be answered.
+    pub expires: Time,
+    /// What is asked.
+    pub operation: Operation,
+}
+
+tagged!(Lookup => Lookup, Registration => Registration, Submit => Submit, Ask => Ask);
+
+/// See [`Ask`].
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    /// A snapshot of all the user's streams, after any joins, and then perhaps a tail.
+    Open(Open),
+    /// A snapshot of one stream, for its page. Served in the history lane.
+    Read(Want),
+    /// Up to `rows` rows of a map, from the hashed key `from`. Served in the history lane.
+    List { stream: StreamId, map: MapName, from: Hash, rows: u32 },
+    /// By the owner: hand the group to the server at `target`. Answered when the attempt ends.
+    HandOff { order: Signed<Order>, target: Hint },
+}
+
+/// See [`Operation::Open`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Open {
+    /// The user's own join entries, the group-wide one first.
+    pub joins: Vec<Addressed>,
+    /// Pages and proofs for particular streams, each named once.
+    pub wants: Vec<Want>,
+    /// Whether and how the response goes on.
+    pub tail: Option<TailMode>,
+}
+
+/// What a reader wants of one stream beside its head and state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Want {
+    /// The stream.
+    pub stream: StreamId,
+    /// A position whose id the reader holds, and that the head must be proven to descend from.
+    pub known: Option<u64>,
+    /// The slots to send.
+    pub window: Window,
+}
+
+/// Up to `count` slots, forwards from a position or backwards from one.
+#[allow(missing_docs)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Window {
+    From { start: u64, count: u32 },
+    Before { end: u64, count: u32 },
+}
+
+impl Window {
+    /// No slots.
+    pub const NONE: Self = Self::newest(0);
+
+    /// The newest `count` slots.
+    pub const fn newest(count: u32) -> Self {
+        Self::Before { end: u64::MAX, count }
+    }
+
+    /// The positions meant, of those in `readable`. A page may leave some out at the far end.
+    pub fn within(self, readable: Positions) -> Positions {
+        let clamp = |position: u64| position.max(readable.start).min(readable.end);
+        let most = |count: u32| u64::from(count.min(PAGE_SLOTS_MAX));
+        match self {
+            Self::From { start, count } => clamp(start)..clamp(clamp(start) + most(count)),
+            Self::Before { end, count } => {
+                clamp(clamp(end).saturating_sub(most(count)))..clamp(end)
+            }
+        }
+    }
+}
+
+/// Which commits a tail delivers. What it leaves out is skipped with proof.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TailMode {
+    /// Every commit.
+    Full,
+    /// Every message and purge, but not other people's comings and goings.
+    Messages,
+    /// Only how far each stream has got.
+    Heads,
+}
+
+/// One of a stream's large maps.
+#[allow(missing_docs)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MapName {
+    Roster,
+    Bans,
+    Invites,
+}
+
+pub(crate) fn check_deadline(deadline: Time, now: Time) -> Result<(), Refusal> {
+    match deadline.checked_sub(now) {
+        None => Err(Refusal::DeadlinePassed),
+        Some(left) if left > DEADLINE_S_MAX => Err(Refusal::DeadlineTooFar),
+        Some(_) => Ok(()),
+    }
+}
+
+impl Ask {
+    /// Whether the request may be answered at `now`.
+    pub fn check_expiry(&self, now: Time) -> Result<(), Refusal> {
+        check_deadline(self.expires, now)
+    }
+}
+
+impl Request {
+    /// The body of the call.
+    pub fn to_bytes(&self) -> Bytes {
+        encode(&(VERSION, self)).into()
+    }
+
+    /// Decodes a body, and checks the limits on its counts and shapes.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let request: Self = decode_versioned(bytes)?;
+        match request.broken_rule() {
+            Some(rule) => Err(DecodeError::Malformed(rule)),
+            None => Ok(request),
+        }
+    }
+
+    fn broken_rule(&self) -> Option<String> {
+        let over = |count: usize, most: usize, what: &str| {
+            (count > most).then(|| format!("{count} {what}, but the limit is {most}"))
+        };
+        let addresses = |hints: &[Hint]| {
+            (!hints.iter().all(Hint::within_limits)).then(|| "a hint's addresses".to_owned())
+        };
+        match self {
+            Self::Lookup(Signed { value: Lookup { hints, .. }, .. }) => {
+                over(hints.len(), HINTS_MAX, "hints").or_else(|| addresses(hints))
+            }
+            Self::Submit(submit) => over(submit.entries.len(), ENTRIES_MAX, "entries"),
+            Self::Register(Signed { value, .. }) => {
+                over(value.handle.len(), LABEL_BYTES_MAX, "bytes of handle")
+            }
+            Self::Ask(Signed {
+                value: Ask { operation: Operation::Open(open), user, .. }, ..
+            }) => {
+                let own_join = |Addressed { entry, .. }: &Addressed| {
+                    entry.author == *user && matches!(entry.content, Content::Join { .. })
+                };
+                over(open.joins.len(), ENTRIES_MAX, "joins")
+                    .or_else(|| over(open.wants.len(), SNAPSHOT_STREAMS_MAX, "wanted streams"))
+                    .or_else(|| {
+                        let foreign = !open.joins.iter().all(own_join);
+                        foreign.then(|| "an entry that is not the asker's own join".to_owned())
+                    })
+            }
+            Self::Ask(Signed {
+                value: Ask { operation: Operation::HandOff { target, .. }, .. },
+                ..
+            }) => addresses(std::slice::from_ref(target)),
+            _ => None,
+        }
+    }
+}

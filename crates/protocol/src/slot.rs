@@ -1,0 +1,185 @@
+//! A stream's positions: what is sent for each, and what its id is the hash of.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{encode_into, tagged};
+use crate::{
+    Class, CommitId, DecodeError, Entry, Facts, GroupId, Hash, Head, RootChange, StreamId, Tagged,
+    Time, decode,
+};
+
+/// What cannot be recomputed of one position.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Slot {
+    /// A commit with its entry.
+    Full {
+        /// When it was committed.
+        time: Time,
+        /// What was committed.
+        entry: Entry,
+        /// The parts of the state root that it changed.
+        changes: Vec<RootChange>,
+    },
+    /// A message that has been purged.
+    Withheld {
+        /// When it was committed.
+        time: Time,
+        /// Its author hash.
+        author: Hash,
+        /// Its entry hash.
+        entry: Hash,
+        /// The position of a purge that covers it.
+        purge: u64,
+    },
+}
+
+impl Slot {
+    /// When it was committed.
+    pub fn time(&self) -> Time {
+        match self {
+            Self::Full { time, .. } | Self::Withheld { time, .. } => *time,
+        }
+    }
+
+    /// The entry, unless it is withheld.
+    pub fn entry(&self) -> Option<&Entry> {
+        match self {
+            Self::Full { entry, .. } => Some(entry),
+            Self::Withheld { .. } => None,
+        }
+    }
+
+    /// What a purge that cites this slot is judged by.
+    pub fn facts(&self) -> Facts {
+        match self {
+            Self::Full { time, entry, .. } => {
+                let author = Entry::author_hash(entry.author, entry.salt_hash());
+                Facts { class: entry.content.class(), time: *time, author }
+            }
+            &Self::Withheld { time, author, .. } => Facts { class: Class::Message, time, author },
+        }
+    }
+
+    /// This slot as `purge` leaves it, if it holds a message.
+    pub fn withheld(&self, group: GroupId, stream: StreamId, purge: u64) -> Option<Self> {
+        let entry = self.entry().filter(|entry| entry.content.class() == Class::Message)?;
+        let hashes = entry.hashes(group, stream);
+        Some(Self::Withheld {
+            time: self.time(),
+            author: hashes.author,
+            entry: hashes.entry,
+            purge,
+        })
+    }
+
+    /// The purge that an encoded slot names, if it is withheld. Cheaper than decoding it.
+    pub fn purge_of(encoded: &[u8]) -> Option<u64> {
+        const WITHHELD: u8 = 1;
+        let purge = encoded.last_chunk().filter(|_| encoded[0] == WITHHELD)?;
+        Some(u64::from_le_bytes(*purge))
+    }
+}
+
+/// Consecutive slots, each preceded by its length as two little-endian bytes. Servers store,
+/// cut and send them in this form without decoding them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slots(pub Bytes);
+
+impl Slots {
+    /// Appends `slot`, which is within the protocol's size limits, to `packed`.
+    pub fn pack(packed: &mut Vec<u8>, slot: &Slot) {
+        let start = packed.len();
+        packed.extend([0; 2]);
+        encode_into(packed, slot);
+        let size = u16::try_from(packed.len() - start - 2).expect("a valid slot is under 64 KiB");
+        packed[start..start + 2].copy_from_slice(&size.to_le_bytes());
+    }
+
+    /// Each slot's bytes without its length. Bytes that are cut short end in an empty item,
+    /// which does not decode.
+    pub fn encoded(&self) -> impl Iterator<Item = &[u8]> {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || {
+            rest.first()?;
+            let split = rest.split_first_chunk().and_then(|(size, rest)| {
+                rest.split_at_checked(usize::from(u16::from_le_bytes(*size)))
+            });
+            let slot;
+            (slot, rest) = split.unwrap_or_default();
+            Some(slot)
+        })
+    }
+
+    /// Each slot.
+    pub fn iter(&self) -> impl Iterator<Item = Result<Slot, DecodeError>> {
+        self.encoded().map(decode)
+    }
+
+    /// How many slots there are.
+    pub fn count(&self) -> u64 {
+        self.encoded().count() as u64
+    }
+
+    /// The slots after the first `skip`, at most `take` of them, without copying.
+    pub fn slice(&self, skip: u64, take: u64) -> Self {
+        let mut sizes = self.encoded().map(|slot| slot.len() + 2);
+        let start: usize = sizes.by_ref().take(skip as usize).sum();
+        let size: usize = sizes.take(take as usize).sum();
+        Self(self.0.slice(start.min(self.0.len())..(start + size).min(self.0.len())))
+    }
+}
+
+impl<'a> FromIterator<&'a Slot> for Slots {
+    fn from_iter<I: IntoIterator<Item = &'a Slot>>(slots: I) -> Self {
+        let mut packed = Vec::new();
+        slots.into_iter().for_each(|slot| Self::pack(&mut packed, slot));
+        Self(packed.into())
+    }
+}
+
+/// Everything that a commit id covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    /// The stream.
+    pub stream: StreamId,
+    /// The position, from 0.
+    pub position: u64,
+    /// The id at the position before, or zero.
+    pub previous: CommitId,
+    /// The root of the tree over all earlier ids.
+    pub tree: Hash,
+    /// The tenure that made the commit.
+    pub tenure: u32,
+    /// Never less than the time before it.
+    pub time: Time,
+    /// The entry's class.
+    pub class: Class,
+    /// Messages and purges so far, this commit included.
+    pub messages: u64,
+    /// The state root after this commit.
+    pub state: Hash,
+    /// The entry's author hash.
+    pub author: Hash,
+    /// The entry's hash.
+    pub entry: Hash,
+}
+
+tagged!(Header => Commit);
+
+impl Header {
+    /// The commit id.
+    pub fn id(&self) -> CommitId {
+        CommitId(self.digest().0)
+    }
+
+    /// This commit as a head.
+    pub fn head(&self) -> Head {
+        Head { stream: self.stream, position: self.position, id: self.id() }
+    }
+
+    /// The tenure of the commit after this one.
+    pub fn next_tenure(&self) -> u32 {
+        self.tenure.saturating_add(u32::from(self.class == Class::Seal))
+    }
+}

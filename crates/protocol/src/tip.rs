@@ -1,0 +1,199 @@
+//! The end of a stream as far as it has been read: all that is needed to compute the next id.
+
+use serde::{Deserialize, Serialize};
+
+use crate::tree::Frontier;
+use crate::{
+    Class, CommitId, EntryHashes, Facts, GroupId, Hash, Header, RootChange, Roots, Slot, State,
+    StreamId, Tagged, Time,
+};
+
+/// A [`Tip`] as it is sent and stored. The ids computed from it show whether it is true.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opening {
+    /// The next position.
+    pub position: u64,
+    /// The id before it, or zero.
+    pub previous: CommitId,
+    /// The peaks of the tree over all ids before it.
+    pub peaks: Vec<Hash>,
+    /// The roots before it.
+    pub roots: Roots,
+    /// Messages and purges before it.
+    pub messages: u64,
+    /// The tenure that it belongs to.
+    pub tenure: u32,
+    /// The time before it, or zero.
+    pub time: Time,
+}
+
+/// A slot cannot follow the one before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LinkFault {
+    /// The peaks do not fit the position, or do not give the header's tree root.
+    #[error("the tree's peaks are wrong")]
+    Peaks,
+    /// The roots do not give the header's state root, or a slot lists changes that it cannot make.
+    #[error("the state roots are wrong")]
+    Roots,
+    /// Time fell.
+    #[error("a slot is earlier than the one before it")]
+    Time,
+}
+
+/// See the module.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tip {
+    group: GroupId,
+    stream: StreamId,
+    previous: CommitId,
+    tree: Frontier,
+    roots: Roots,
+    state: Hash,
+    messages: u64,
+    tenure: u32,
+    time: Time,
+}
+
+impl Tip {
+    /// Before position 0 of a stream that begins in `tenure`.
+    pub fn start(group: GroupId, stream: StreamId, tenure: u32) -> Self {
+        let roots = State::default().roots();
+        let (previous, tree, state) = (CommitId::ZERO, Frontier::default(), roots.digest());
+        Self { group, stream, previous, tree, roots, state, messages: 0, tenure, time: 0 }
+    }
+
+    /// The tip that `opening` describes.
+    pub fn open(group: GroupId, stream: StreamId, opening: &Opening) -> Result<Self, LinkFault> {
+        let Opening { position, previous, ref peaks, roots, messages, tenure, time } = *opening;
+        let tree = Frontier::from_peaks(position, peaks).ok_or(LinkFault::Peaks)?;
+        let state = roots.digest();
+        Ok(Self { group, stream, previous, tree, roots, state, messages, tenure, time })
+    }
+
+    /// Just after `header`, given the tree before it and the roots after it.
+    pub fn after(
+        group: GroupId,
+        header: &Header,
+        mut tree: Frontier,
+        roots: Roots,
+    ) -> Result<Self, LinkFault> {
+        if (tree.size(), tree.root()) != (header.position, header.tree) {
+            return Err(LinkFault::Peaks);
+        }
+        if roots.digest() != header.state {
+            return Err(LinkFault::Roots);
+        }
+        let Header { stream, state, messages, time, .. } = *header;
+        let (previous, tenure) = (header.id(), header.next_tenure());
+        tree.push(previous);
+        Ok(Self { group, stream, previous, tree, roots, state, messages, tenure, time })
+    }
+
+    /// This tip as it is sent and stored.
+    pub fn opening(&self) -> Opening {
+        let Self { previous, roots, messages, tenure, time, .. } = *self;
+        let (position, peaks) = (self.size(), self.tree.peaks());
+        Opening { position, previous, peaks, roots, messages, tenure, time }
+    }
+
+    /// Moves past `slot`. Returns its header, and its entry's hashes unless it is withheld.
+    pub fn append(&mut self, slot: &Slot) -> Result<(Header, Option<EntryHashes>), LinkFault> {
+        if slot.time() < self.time {
+            return Err(LinkFault::Time);
+        }
+        match slot {
+            Slot::Withheld { entry, .. } => Ok((self.push(slot.facts(), *entry, &[]), None)),
+            Slot::Full { time, entry, changes } => {
+                let class = entry.content.class();
+                let possible = changes.is_empty()
+                    || matches!(class, Class::State | Class::Seal)
+                        && self.roots.with(changes).changes_from(&self.roots) == *changes;
+                if !possible {
+                    return Err(LinkFault::Roots);
+                }
+                let hashes = entry.hashes(self.group, self.stream);
+                let facts = Facts { class, time: *time, author: hashes.author };
+                Ok((self.push(facts, hashes.entry, changes), Some(hashes)))
+            }
+        }
+    }
+
+    pub(crate) fn push(&mut self, facts: Facts, entry: Hash, changes: &[RootChange]) -> Header {
+        let Facts { class, time, author } = facts;
+        if !changes.is_empty() {
+            self.roots = self.roots.with(changes);
+            self.state = self.roots.digest();
+        }
+        let counted = matches!(class, Class::Message | Class::Purge);
+        self.messages = self.messages.saturating_add(u64::from(counted));
+        let Self { stream, previous, tenure, messages, state, .. } = *self;
+        let (position, tree) = (self.size(), self.tree.root());
+        let header = Header {
+            stream,
+            position,
+            previous,
+            tree,
+            tenure,
+            time,
+            class,
+            messages,
+            state,
+            author,
+            entry,
+        };
+        (self.previous, self.tenure, self.time) = (header.id(), header.next_tenure(), time);
+        self.tree.push(self.previous);
+        header
+    }
+
+    /// The group.
+    pub fn group(&self) -> GroupId {
+        self.group
+    }
+
+    /// The stream.
+    pub fn stream(&self) -> StreamId {
+        self.stream
+    }
+
+    /// Whether the stream is not a circle.
+    pub fn is_group_wide(&self) -> bool {
+        self.stream == self.group.stream()
+    }
+
+    /// The next position.
+    pub fn size(&self) -> u64 {
+        self.tree.size()
+    }
+
+    /// The last id, or zero.
+    pub fn previous(&self) -> CommitId {
+        self.previous
+    }
+
+    /// The tree over all ids so far.
+    pub fn tree(&self) -> &Frontier {
+        &self.tree
+    }
+
+    /// The roots after the last commit.
+    pub fn roots(&self) -> &Roots {
+        &self.roots
+    }
+
+    /// Messages and purges so far.
+    pub fn messages(&self) -> u64 {
+        self.messages
+    }
+
+    /// The tenure that the next commit belongs to.
+    pub fn tenure(&self) -> u32 {
+        self.tenure
+    }
+
+    /// The last commit's time.
+    pub fn time(&self) -> Time {
+        self.time
+    }
+}

@@ -1,0 +1,174 @@
+//! Runs of slots: their links, their authors and the reasons for what is withheld.
+
+use super::{Lie, Verifier, ensure};
+use crate::limits::PAGE_SLOTS_MAX;
+use crate::{
+    Claim, CommitId, Content, Entry, Header, Page, Slot, Slots, Span, Tenure, Tip, VERSION,
+};
+
+/// Checks the signatures of entries' authors.
+pub trait AuthorCheck: Send + Sync {
+    /// Whether all of `claims` hold.
+    fn check(&self, claims: &[Claim]) -> bool;
+}
+
+/// Checks every signature.
+pub struct CheckAll;
+
+impl AuthorCheck for CheckAll {
+    fn check(&self, claims: &[Claim]) -> bool {
+        Claim::all_hold(claims)
+    }
+}
+
+/// A commit that links to a signed head, with a valid author or a valid reason for having none.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Commit {
+    id: CommitId,
+    header: Header,
+    slot: Slot,
+}
+
+impl Commit {
+    /// Its id.
+    pub fn id(&self) -> CommitId {
+        self.id
+    }
+
+    /// Its position.
+    pub fn position(&self) -> u64 {
+        self.header.position
+    }
+
+    /// Its header.
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    /// Its slot, which names the purge if it is withheld.
+    pub fn slot(&self) -> &Slot {
+        &self.slot
+    }
+
+    /// Its entry, unless it is withheld.
+    pub fn entry(&self) -> Option<&Entry> {
+        self.slot.entry()
+    }
+
+    /// Whether `purge` is a good reason for this commit to be withheld.
+    fn is_purged_by(&self, purge: &Self) -> bool {
+        let Some(entry) = purge.entry() else { return false };
+        let entitled = match entry.content {
+            Content::Retract { salt_hash, .. } => {
+                Entry::author_hash(entry.author, salt_hash) == self.header.author
+            }
+            Content::Expire { retention_s, .. } => {
+                self.header.time.saturating_add(retention_s) <= purge.header.time
+            }
+            _ => true,
+        };
+        entitled && purge.position() > self.position() && entry.content.purges(self.position())
+    }
+}
+
+/// Commits that have been linked, whose signatures are still to be checked.
+#[derive(Default)]
+pub(super) struct Linked {
+    pub commits: Vec<Commit>,
+    pub claims: Vec<Claim>,
+}
+
+/// Checks that every withheld commit has its purge in `commits` or `purges`, both ascending.
+pub(super) fn check_withheld(commits: &[Commit], purges: &[Commit]) -> Result<(), Lie> {
+    fn at(commits: &[Commit], position: u64) -> Option<&Commit> {
+        commits.binary_search_by_key(&position, Commit::position).ok().map(|index| &commits[index])
+    }
+    for commit in commits {
+        if let Slot::Withheld { purge, .. } = commit.slot {
+            let purge = at(commits, purge).or_else(|| at(purges, purge));
+            let justified = purge.is_some_and(|purge| commit.is_purged_by(purge));
+            ensure(justified, Lie::Withheld(commit.position()))?;
+        }
+    }
+    Ok(())
+}
+
+impl Verifier<'_> {
+    /// Moves `tip` past `slots`.
+    pub(super) fn link(
+        &self,
+        tip: &mut Tip,
+        slots: &Slots,
+        linked: &mut Linked,
+    ) -> Result<(), Lie> {
+        let count = slots.count();
+        ensure(
+            count > 0 && count + linked.commits.len() as u64 <= PAGE_SLOTS_MAX.into(),
+            Lie::Range,
+        )?;
+        linked.commits.reserve(count as usize);
+        for slot in slots.iter() {
+            let slot = slot?;
+            let (header, hashes) = tip.append(&slot)?;
+            let tenure = self.chain.tenure(header.tenure).ok_or(Lie::Tenure)?;
+            if let (Some(entry), Some(hashes)) = (slot.entry(), hashes) {
+                self.check_entry(entry, &header, tenure)?;
+                linked.claims.push(entry.author_claim(&hashes));
+            }
+            linked.commits.push(Commit { id: tip.previous(), header, slot });
+        }
+        Ok(())
+    }
+
+    fn check_entry(&self, entry: &Entry, header: &Header, tenure: &Tenure) -> Result<(), Lie> {
+        ensure(entry.version == VERSION, crate::DecodeError::Version(entry.version).into())?;
+        ensure(!entry.content.is_by_authority() || entry.author == tenure.key, Lie::Author)?;
+        if let Content::Seal { position, previous, server } = entry.content {
+            // A tail meets a seal before it hears of the record that follows it.
+            let next = self.chain.tenure(header.next_tenure());
+            let placed = (position, previous) == (header.position, header.previous);
+            ensure(placed && next.is_none_or(|next| next.server == server), Lie::Seal)?;
+        }
+        Ok(())
+    }
+
+    /// Links `span` to `head`. Returns its commits, and adds their signatures to `claims`.
+    pub(super) fn span(
+        &self,
+        head: &Tip,
+        span: &Span,
+        claims: &mut Vec<Claim>,
+    ) -> Result<Vec<Commit>, Lie> {
+        let mut tip = Tip::open(head.group(), head.stream(), &span.opening)?;
+        let mut linked = Linked::default();
+        self.link(&mut tip, &span.slots, &mut linked)?;
+        ensure(head.tree().descends_from(tip.tree().clone(), &span.closing), Lie::Head)?;
+        claims.append(&mut linked.claims);
+        Ok(linked.commits)
+    }
+
+    /// As [`Self::span`], for a span of one slot.
+    pub(super) fn single(
+        &self,
+        head: &Tip,
+        span: &Span,
+        claims: &mut Vec<Claim>,
+    ) -> Result<Commit, Lie> {
+        let [commit] = self.span(head, span, claims)?.try_into().or(Err(Lie::Shape))?;
+        Ok(commit)
+    }
+
+    /// As [`Self::span`], with the reasons for withheld slots.
+    pub(super) fn page(
+        &self,
+        head: &Tip,
+        page: &Page,
+        claims: &mut Vec<Claim>,
+    ) -> Result<Vec<Commit>, Lie> {
+        let commits = self.span(head, &page.span, claims)?;
+        ensure(page.purges.len() <= commits.len(), Lie::Shape)?;
+        let purges = page.purges.iter().map(|span| self.single(head, span, claims));
+        check_withheld(&commits, &purges.collect::<Result<Vec<_>, _>>()?)?;
+        Ok(commits)
+    }
+}

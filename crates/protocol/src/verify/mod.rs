@@ -1,0 +1,31 @@
+//! A reader's checks. Each returns a type that nothing else can make, so holding one is proof
+//! that the checks were passed.
+
+mod commits;
+mod lie;
+mod listing;
+mod snapshot;
+mod statement;
+mod tail;
+
+pub use commits::{AuthorCheck, CheckAll, Commit};
+pub use lie::Lie;
+pub use listing::{Rows, VerifiedListing};
+pub use snapshot::{VerifiedSnapshot, VerifiedStream};
+pub use statement::{Receipt, VerifiedVerdicts, check_statement};
+pub use tail::{Follower, TailUpdate};
+
+use crate::Chain;
+
+/// What every check starts from.
+#[derive(Clone, Copy)]
+pub struct Verifier<'a> {
+    /// The longest chain that the reader has verified.
+    pub chain: &'a Chain,
+    /// How authors' signatures are checked.
+    pub authors: &'a dyn AuthorCheck,
+}
+
+fn ensure(condition: bool, lie: Lie) -> Result<(), Lie> {
+    if condition { Ok(()) } else { Err(lie) }
+}

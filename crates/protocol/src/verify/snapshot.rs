@@ -1,0 +1,237 @@
+//! Snapshots: heads, state, floors, seals and pages under one statement.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use super::{Commit, Lie, Verifier, ensure};
+use crate::limits::SNAPSHOT_STREAMS_MAX;
+use crate::tree::Frontier;
+use crate::{
+    Ask, Claim, Class, Head, Header, Inclusion, LinkFault, Member, Operation, Positions, Refusal,
+    Settings, Signed, Statement, StreamId, StreamSnapshot, Tagged, Time, Tip, Verdict, Want,
+    Window,
+};
+
+/// One stream's state at a signed head, as one member may see it.
+#[derive(Clone, Debug)]
+pub struct VerifiedStream {
+    header: Header,
+    tip: Tip,
+    settings: Arc<Settings>,
+    member: Member,
+    seal: Option<Commit>,
+    page: Vec<Commit>,
+}
+
+impl VerifiedStream {
+    /// The stream.
+    pub fn id(&self) -> StreamId {
+        self.header.stream
+    }
+
+    /// The head.
+    pub fn head(&self) -> Head {
+        Head { stream: self.id(), position: self.header.position, id: self.tip.previous() }
+    }
+
+    /// The head's header.
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    /// The tip after the head, with the roots and the number of members.
+    pub fn tip(&self) -> &Tip {
+        &self.tip
+    }
+
+    /// The settings at the head.
+    pub fn settings(&self) -> &Arc<Settings> {
+        &self.settings
+    }
+
+    /// The reader's own row.
+    pub fn member(&self) -> &Member {
+        &self.member
+    }
+
+    /// From the reader's floor to the head.
+    pub fn readable(&self) -> Positions {
+        self.member.floor..self.tip.size()
+    }
+
+    /// The latest seal, if the stream has been handed off and the request was an open.
+    pub fn seal(&self) -> Option<&Commit> {
+        self.seal.as_ref()
+    }
+
+    /// The commits of the window asked for, ascending. They reach its near end, and may stop
+    /// short of its far end.
+    pub fn page(&self) -> &[Commit] {
+        &self.page
+    }
+
+    /// Takes the page out.
+    pub fn take_page(&mut self) -> Vec<Commit> {
+        std::mem::take(&mut self.page)
+    }
+}
+
+/// A cut over streams that the current authority made for one request.
+#[derive(Clone, Debug)]
+pub struct VerifiedSnapshot {
+    statement: Signed<Statement>,
+    streams: Vec<VerifiedStream>,
+}
+
+impl VerifiedSnapshot {
+    /// The signed statement, to keep as evidence.
+    pub fn statement(&self) -> &Signed<Statement> {
+        &self.statement
+    }
+
+    /// The authority's time.
+    pub fn time(&self) -> Time {
+        self.statement.value.time
+    }
+
+    /// For each join entry sent, why it was refused, if it was.
+    pub fn refusals(&self) -> impl Iterator<Item = Option<Refusal>> {
+        self.statement.value.verdicts.iter().map(|verdict| match verdict {
+            Verdict::Refused(refusal) => Some(*refusal),
+            _ => None,
+        })
+    }
+
+    /// The streams, the group-wide one first. None if the reader is not a member.
+    pub fn streams(&self) -> &[VerifiedStream] {
+        &self.streams
+    }
+
+    /// The streams, to take their pages.
+    pub fn streams_mut(&mut self) -> &mut [VerifiedStream] {
+        &mut self.streams
+    }
+
+    /// One stream.
+    pub fn stream(&self, id: StreamId) -> Option<&VerifiedStream> {
+        self.streams.iter().find(|stream| stream.id() == id)
+    }
+}
+
+impl Verifier<'_> {
+    /// Checks the answer to an open or a read. `known` holds the head behind each
+    /// [`Want::known`] of the request.
+    pub fn snapshot(
+        &self,
+        ask: &Ask,
+        known: &[Head],
+        statement: Signed<Statement>,
+        parts: &[StreamSnapshot],
+    ) -> Result<VerifiedSnapshot, Lie> {
+        let Statement { heads, verdicts, .. } = self.answer(ask.digest(), &statement)?;
+        let (wants, joins, first) = match &ask.operation {
+            Operation::Open(open) => (&open.wants[..], open.joins.len(), ask.group.stream()),
+            Operation::Read(want) if heads.len() == 1 => {
+                (std::slice::from_ref(want), 0, want.stream)
+            }
+            _ => return Err(Lie::Shape),
+        };
+        let distinct: BTreeSet<_> = heads.iter().map(|head| head.stream).collect();
+        let shaped = verdicts.len() == joins
+            && verdicts
+                .iter()
+                .all(|verdict| matches!(verdict, Verdict::Joined | Verdict::Refused(_)))
+            && heads.len() <= SNAPSHOT_STREAMS_MAX
+            && [parts.len(), distinct.len()] == [heads.len(); 2]
+            && heads.first().is_none_or(|head| head.stream == first);
+        ensure(shaped, Lie::Shape)?;
+
+        let windows: BTreeMap<_, _> =
+            wants.iter().map(|Want { stream, window, .. }| (stream, *window)).collect();
+        let known: BTreeMap<_, _> = known.iter().map(|head| (head.stream, head)).collect();
+        let mut claims = Vec::new();
+        let mut streams = Vec::with_capacity(parts.len());
+        for (head, part) in heads.iter().zip(parts) {
+            let mut stream = self.state(ask, head, part)?;
+            if matches!(ask.operation, Operation::Open(_)) {
+                stream.seal = self.seal(&stream, part, &mut claims)?;
+            }
+            if let Some(known) = known.get(&head.stream) {
+                check_descent(&stream, known, part.known.as_ref())?;
+            }
+            let window = windows.get(&head.stream).copied().unwrap_or(Window::NONE);
+            if let Some(page) = &part.page {
+                stream.page = self.page(&stream.tip, page, &mut claims)?;
+            }
+            check_range(&stream, window)?;
+            streams.push(stream);
+        }
+        ensure(self.authors.check(&claims), Lie::Author)?;
+        Ok(VerifiedSnapshot { statement, streams })
+    }
+
+    fn state(&self, ask: &Ask, head: &Head, part: &StreamSnapshot) -> Result<VerifiedStream, Lie> {
+        let header = part.header;
+        ensure(header.head() == *head, Lie::Head)?;
+        ensure(header.next_tenure() == self.chain.current().number, Lie::Tenure)?;
+        let tree = Frontier::from_peaks(header.position, &part.peaks).ok_or(LinkFault::Peaks)?;
+        let tip = Tip::after(ask.group, &header, tree, part.roots)?;
+        ensure(part.settings.digest() == part.roots.settings, Lie::Settings)?;
+        let member = part.membership.value(part.roots.roster, &ask.user).ok().flatten();
+        let placed =
+            |member: &Member| member.floor <= member.joined && member.joined <= head.position;
+        let member = member.filter(placed).ok_or(Lie::Membership)?;
+        let settings = part.settings.clone();
+        Ok(VerifiedStream { header, tip, settings, member, seal: None, page: Vec::new() })
+    }
+
+    /// A stream that has a seal must continue from the previous tenure's. The group-wide stream
+    /// has one after any handoff; a circle may be younger.
+    fn seal(
+        &self,
+        stream: &VerifiedStream,
+        part: &StreamSnapshot,
+        claims: &mut Vec<Claim>,
+    ) -> Result<Option<Commit>, Lie> {
+        let tenure = self.chain.current().number;
+        let seal =
+            part.seal.as_ref().map(|span| self.single(&stream.tip, span, claims)).transpose()?;
+        let right = match seal.as_ref().map(Commit::header) {
+            Some(header) => header.class == Class::Seal && header.next_tenure() == tenure,
+            None => tenure == 0 || !stream.tip.is_group_wide(),
+        };
+        ensure(right && seal.as_ref().map(Commit::position) == stream.settings.seal, Lie::Seal)?;
+        Ok(seal)
+    }
+}
+
+fn check_descent(
+    stream: &VerifiedStream,
+    known: &Head,
+    proof: Option<&Inclusion>,
+) -> Result<(), Lie> {
+    ensure(known.position < stream.tip.size(), Lie::Rollback)?;
+    if known.position < stream.member.floor {
+        // The reader left and came back, and may no longer see that part of the tree.
+        return Ok(());
+    }
+    let proof = proof.ok_or(Lie::Fork)?;
+    let mut prefix = Frontier::from_peaks(known.position, &proof.peaks).ok_or(Lie::Fork)?;
+    prefix.push(known.id);
+    ensure(stream.tip.tree().descends_from(prefix, &proof.closing), Lie::Fork)
+}
+
+fn check_range(stream: &VerifiedStream, window: Window) -> Result<(), Lie> {
+    let wanted = window.within(stream.readable());
+    let right = match (stream.page.first(), stream.page.last()) {
+        (Some(first), Some(last)) => {
+            let (start, end) = (first.position(), last.position() + 1);
+            match window {
+                Window::From { .. } => start == wanted.start && end <= wanted.end,
+                Window::Before { .. } => start >= wanted.start && end == wanted.end,
+            }
+        }
+        _ => wanted.is_empty(),
+    };
+    ensure(right, Lie::Range)
+}

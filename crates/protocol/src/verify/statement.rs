@@ -1,0 +1,107 @@
+//! Statements, and the receipts and refusals in them.
+
+use super::{Lie, Verifier, ensure};
+use crate::{
+    Addressed, Ask, Chain, CommitId, Hash, Header, Refusal, Signed, Statement, Submit, Tagged,
+    Time, Verdict,
+};
+
+/// The statement, if the tenure that it names signed it.
+pub fn check_statement<'a>(
+    chain: &Chain,
+    signed: &'a Signed<Statement>,
+) -> Result<&'a Statement, Lie> {
+    let tenure = chain.tenure(signed.value.tenure).ok_or(Lie::Tenure)?;
+    ensure(
+        signed.value.group == chain.group() && signed.claim(tenure.key).holds(),
+        Lie::Signature,
+    )?;
+    Ok(&signed.value)
+}
+
+/// Proof that an entry is saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Receipt(Header);
+
+impl Receipt {
+    /// The commit's header.
+    pub fn header(&self) -> &Header {
+        &self.0
+    }
+
+    /// The commit's position.
+    pub fn position(&self) -> u64 {
+        self.0.position
+    }
+
+    /// The commit's id.
+    pub fn id(&self) -> CommitId {
+        self.0.id()
+    }
+}
+
+/// The authority's answer to a [`Submit`].
+#[derive(Clone, Debug)]
+pub struct VerifiedVerdicts {
+    time: Time,
+    results: Vec<Result<Receipt, Refusal>>,
+}
+
+impl VerifiedVerdicts {
+    /// The authority's time.
+    pub fn time(&self) -> Time {
+        self.time
+    }
+
+    /// What became of each entry, in order.
+    pub fn results(&self) -> &[Result<Receipt, Refusal>] {
+        &self.results
+    }
+}
+
+impl Verifier<'_> {
+    /// The statement, if the current tenure made it for the request with this digest.
+    pub(super) fn answer<'a>(
+        &self,
+        request: Hash,
+        signed: &'a Signed<Statement>,
+    ) -> Result<&'a Statement, Lie> {
+        ensure(signed.value.tenure == self.chain.current().number, Lie::Tenure)?;
+        let statement = check_statement(self.chain, signed)?;
+        ensure(statement.request == Some(request), Lie::OtherRequest)?;
+        Ok(statement)
+    }
+
+    /// Checks the answer to `submit`.
+    pub fn verdicts(
+        &self,
+        submit: &Submit,
+        signed: &Signed<Statement>,
+    ) -> Result<VerifiedVerdicts, Lie> {
+        let statement = self.answer(submit.digest(), signed)?;
+        ensure(statement.verdicts.len() == submit.entries.len(), Lie::Shape)?;
+        let result = |(Addressed { stream, entry }, verdict): (&Addressed, &Verdict)| match verdict
+        {
+            Verdict::Committed(header) => {
+                let sent = (*stream, entry.hashes(submit.group, *stream).entry);
+                ensure((header.stream, header.entry) == sent, Lie::Receipt)?;
+                Ok(Ok(Receipt(*header)))
+            }
+            Verdict::Refused(refusal) => Ok(Err(*refusal)),
+            _ => Err(Lie::Shape),
+        };
+        let results = submit.entries.iter().zip(&statement.verdicts).map(result);
+        Ok(VerifiedVerdicts { time: statement.time, results: results.collect::<Result<_, _>>()? })
+    }
+
+    /// Checks the one verdict on an ask that got nothing else. Also returns the authority's time.
+    pub fn verdict(&self, ask: &Ask, signed: &Signed<Statement>) -> Result<(Verdict, Time), Lie> {
+        let statement = self.answer(ask.digest(), signed)?;
+        match (&statement.heads[..], &statement.verdicts[..]) {
+            ([], [verdict @ (Verdict::Refused(_) | Verdict::Handoff(_))]) => {
+                Ok((verdict.clone(), statement.time))
+            }
+            _ => Err(Lie::Shape),
+        }
+    }
+}

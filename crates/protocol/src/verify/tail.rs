@@ -1,0 +1,134 @@
+//! Following a stream from a verified head, with no gap.
+
+use std::sync::Arc;
+
+use super::commits::{Linked, check_withheld};
+use super::{Commit, Lie, VerifiedStream, Verifier, check_statement, ensure};
+use crate::{Head, LinkFault, Settings, Step, Tagged, TailFrame, TailMode, Time, Tip};
+
+/// A reader's place in one stream's tail.
+#[derive(Clone, Debug)]
+pub struct Follower {
+    mode: TailMode,
+    tip: Tip,
+    settings: Arc<Settings>,
+}
+
+/// What one tail frame brought.
+#[derive(Clone, Debug)]
+pub struct TailUpdate {
+    time: Time,
+    tenure: u32,
+    commits: Vec<Commit>,
+}
+
+impl TailUpdate {
+    /// The time that the authority signed. A relay that repeats an old heartbeat cannot raise it.
+    pub fn time(&self) -> Time {
+        self.time
+    }
+
+    /// The tenure that signed.
+    pub fn tenure(&self) -> u32 {
+        self.tenure
+    }
+
+    /// The commits delivered, ascending. In a full tail they are consecutive.
+    pub fn commits(&self) -> &[Commit] {
+        &self.commits
+    }
+
+    /// Takes the commits.
+    pub fn into_commits(self) -> Vec<Commit> {
+        self.commits
+    }
+}
+
+impl Follower {
+    /// Starts after the head of a snapshot.
+    pub fn new(stream: &VerifiedStream, mode: TailMode) -> Self {
+        Self { mode, tip: stream.tip().clone(), settings: stream.settings().clone() }
+    }
+
+    /// The last verified commit.
+    pub fn head(&self) -> Head {
+        Head { stream: self.tip.stream(), position: self.tip.size() - 1, id: self.tip.previous() }
+    }
+
+    /// The tip after it, with the roots and the number of members.
+    pub fn tip(&self) -> &Tip {
+        &self.tip
+    }
+
+    /// The settings after it.
+    pub fn settings(&self) -> &Arc<Settings> {
+        &self.settings
+    }
+
+    /// Checks the stream's next frame and moves past it. An error leaves the follower as it was.
+    pub fn advance(
+        &mut self,
+        verifier: Verifier<'_>,
+        frame: &TailFrame,
+    ) -> Result<TailUpdate, Lie> {
+        let statement = check_statement(verifier.chain, &frame.statement)?;
+        ensure(statement.request.is_none(), Lie::OtherRequest)?;
+        let mut next = self.clone();
+        let mut linked = Linked::default();
+        for step in &frame.steps {
+            next.step(verifier, step, &mut linked)?;
+        }
+        ensure(statement.heads == [next.head()], Lie::Head)?;
+        // A tenure signs nothing beyond its seal, and no heartbeat once it has sealed.
+        let ends_at_seal =
+            !frame.steps.is_empty() && next.settings.seal == Some(next.head().position);
+        let least = next.tip.tenure().saturating_sub(u32::from(ends_at_seal));
+        ensure(statement.tenure >= least, Lie::Tenure)?;
+        check_withheld(&linked.commits, &[])?;
+        ensure(verifier.authors.check(&linked.claims), Lie::Author)?;
+        *self = next;
+        Ok(TailUpdate { time: statement.time, tenure: statement.tenure, commits: linked.commits })
+    }
+
+    fn step(
+        &mut self,
+        verifier: Verifier<'_>,
+        step: &Step,
+        linked: &mut Linked,
+    ) -> Result<(), Lie> {
+        let (settings, settings_root) = (self.settings.clone(), self.tip.roots().settings);
+        match step {
+            Step::Slots(slots) => {
+                let first = linked.commits.len();
+                verifier.link(&mut self.tip, slots, linked)?;
+                for commit in &linked.commits[first..] {
+                    let content = commit.entry().map(|entry| &entry.content);
+                    let after =
+                        content.and_then(|content| self.settings.after(content, commit.position()));
+                    if let Some(after) = after {
+                        self.settings = Arc::new(after);
+                    }
+                }
+            }
+            Step::Skip { subtrees, header, roots, settings } => {
+                let allowed = match self.mode {
+                    TailMode::Full => false,
+                    TailMode::Messages => header.messages == self.tip.messages(),
+                    TailMode::Heads => true,
+                };
+                ensure(allowed, Lie::Skipped)?;
+                ensure(header.stream == self.tip.stream(), Lie::Head)?;
+                ensure(header.tenure >= self.tip.tenure(), Lie::Tenure)?;
+                let tree = self.tip.tree().clone().filled(header.position, subtrees);
+                self.tip =
+                    Tip::after(self.tip.group(), header, tree.ok_or(LinkFault::Peaks)?, *roots)?;
+                if let Some(settings) = settings {
+                    self.settings = settings.clone();
+                }
+            }
+        }
+        let unchanged = Arc::ptr_eq(&settings, &self.settings);
+        let expected = if unchanged { settings_root } else { self.settings.digest() };
+        ensure(self.tip.roots().settings == expected, Lie::Settings)
+    }
+}
