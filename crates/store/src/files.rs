@@ -170,8 +170,7 @@ impl Files {
     }
 
     pub fn remove_manifest(&self) -> io::Result<()> {
-        if_found(self.disk.remove(&self.path(MANIFEST)))?;
-        self.disk.sync_dir(&self.directories[0])
+        if_found(self.disk.remove(&self.path(MANIFEST))).map(drop)
     }
 
     fn path(&self, name: &str) -> PathBuf {

@@ -54,7 +54,7 @@ pub struct Batch {
 /// Why the store failed.
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
-    /// One value fails its checksum or is cut off. Putting it again repairs it.
+    /// One value fails its checksum, is cut off or is unreadable. Putting it again repairs it.
     #[error("a stored value is damaged")]
     DamagedValue(Key),
     /// The store cannot tell what it holds, and must be refilled.

@@ -12,6 +12,8 @@ use crate::{Key, Life, Space, StoreError, envelope};
 
 const MAGIC: &envelope::Magic = b"GHPACKED";
 const WRITE_BUFFER_BYTES: usize = 1 << 20;
+/// `EIO`, which is how a bad sector shows.
+const DEVICE_ERROR: i32 = 5;
 
 /// What a value takes in a pack beyond its own length and its line in the table.
 pub const CHECKSUM_BYTES: u32 = 4;
@@ -207,10 +209,62 @@ pub fn read_table(
 
 /// The value at `place`, or `None` if it is damaged.
 pub fn read_value(file: &dyn File, key: Key, place: Place) -> io::Result<Option<Bytes>> {
-    Ok(read_range(file, place.offset, place.stored_bytes())?.and_then(|mut bytes| {
+    let read = || read_range(file, place.offset, place.stored_bytes());
+    let bytes = match read().or_else(|_| read()) {
+        // As a mere error, one bad sector would stop every `erase` and never be repaired.
+        Err(error) if error.raw_os_error() == Some(DEVICE_ERROR) => None,
+        other => other?,
+    };
+    Ok(bytes.and_then(|mut bytes| {
         let (value, stored) = bytes.split_at(place.length as usize);
         let sound = stored == checksum(place.pack, key, value).to_le_bytes();
         bytes.truncate(place.length as usize);
         sound.then(|| bytes.into())
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    /// A file of `bytes` whose first reads fail with these error numbers.
+    struct Failing {
+        bytes: Vec<u8>,
+        errors: Mutex<Vec<i32>>,
+    }
+
+    impl File for Failing {
+        fn read_at(&self, _: u64, buffer: &mut [u8]) -> io::Result<()> {
+            buffer.copy_from_slice(&self.bytes);
+            self.errors.lock().pop().map_or(Ok(()), |code| Err(io::Error::from_raw_os_error(code)))
+        }
+        fn size(&self) -> io::Result<u64> {
+            Ok(self.bytes.len() as u64)
+        }
+        fn append(&self, _: &[u8]) -> io::Result<()> {
+            Err(ErrorKind::Unsupported.into())
+        }
+        fn truncate(&self, _: u64) -> io::Result<()> {
+            Err(ErrorKind::Unsupported.into())
+        }
+        fn sync(&self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn only_a_lasting_device_error_counts_as_damage() {
+        const OUT_OF_MEMORY: i32 = 12;
+        let key = Key { space: [1; 16], index: 0 };
+        let place = Place { pack: PackId::new(0, Life::Sealed), offset: 0, length: 4 };
+        let read = |errors: &[i32]| {
+            let bytes = [*b"text", checksum(place.pack, key, b"text").to_le_bytes()].concat();
+            read_value(&Failing { bytes, errors: errors.to_vec().into() }, key, place)
+        };
+        assert_eq!(read(&[DEVICE_ERROR]).unwrap().unwrap(), "text");
+        assert_eq!(read(&[DEVICE_ERROR; 2]).unwrap(), None);
+        assert!(read(&[OUT_OF_MEMORY; 2]).is_err());
+    }
 }
