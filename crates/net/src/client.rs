@@ -1,6 +1,7 @@
 //! Outgoing calls, over a pool of connections.
 
 use std::collections::HashMap;
+use std::net::IpAddr;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
@@ -47,7 +48,9 @@ pub struct NetOptions {
     pub connections_max: usize,
     /// Runs history connections. Without it they run with the others.
     pub threads: Option<Arc<dyn Threads>>,
-    /// Replaces plain TCP.
+    /// The local address that connections come from, if the system should not choose.
+    pub source_ip: Option<IpAddr>,
+    /// Replaces plain TCP, and `source_ip` with it.
     pub dial: Option<Arc<dyn Dial>>,
 }
 
@@ -62,6 +65,7 @@ impl NetOptions {
             idle_after: Duration::from_secs(60),
             connections_max: 256,
             threads: None,
+            source_ip: None,
             dial: None,
         }
     }
@@ -129,7 +133,9 @@ impl Pool {
         let mut retried = false;
         let (response, connection) = loop {
             let connection = self.connection(&target, call.route)?;
-            match send(connection.opened.clone().await.map_err(broken)??, &call) {
+            let opened = connection.opened.clone().await;
+            let sender = opened.inspect_err(|_| self.retire(&target, &connection));
+            match send(sender.map_err(broken)??, &call) {
                 Ok(response) => break (response, connection),
                 Err(error) if retried => return Err(broken(error)),
                 // The connection is closing and nothing was sent, so a new one is safe to try.

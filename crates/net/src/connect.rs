@@ -1,7 +1,7 @@
 //! Opens an outgoing connection.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -16,6 +16,7 @@ use tokio::time::{Duration, sleep};
 
 use crate::drive::{FRAME_BYTES_MAX, HEADER_BYTES_MAX, SERVER_CALLS_MAX, STREAM_ERRORS_MAX};
 use crate::link::{ByteStream, Link, Session};
+use crate::listen::socket_for;
 use crate::{Identity, NetOptions, address, lane_name};
 
 /// The largest that HTTP/2 allows, so that unread replies leave room for the others.
@@ -37,9 +38,16 @@ pub trait Dial: Send + Sync + 'static {
 
 /// The connection that is made when there is no [`Dial`].
 pub async fn connect_tcp(address: SocketAddr) -> io::Result<TcpStream> {
-    let socket = TcpStream::connect(address).await?;
+    connect_from(None, address).await
+}
+
+async fn connect_from(source: Option<IpAddr>, address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = socket_for(address)?;
     socket.set_nodelay(true)?;
-    Ok(socket)
+    if let Some(source) = source {
+        socket.bind(SocketAddr::new(source, 0))?;
+    }
+    socket.connect(address).await
 }
 
 /// What calls must have in common to share a connection.
@@ -96,7 +104,9 @@ async fn dial_any(
 ) -> io::Result<Box<dyn ByteStream>> {
     let dial = async |address| match &options.dial {
         Some(dial) => dial.dial(address, lane).await,
-        None => Ok(Box::new(connect_tcp(address).await?) as Box<dyn ByteStream>),
+        None => {
+            Ok(Box::new(connect_from(options.source_ip, address).await?) as Box<dyn ByteStream>)
+        }
     };
     let mut attempts = FuturesUnordered::new();
     let mut candidates = candidates.into_iter();

@@ -99,6 +99,7 @@ fn server_config(certified: Arc<SingleCertAndKey>) -> Arc<ServerConfig> {
     config.alpn_protocols = vec![b"h2".to_vec()];
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
+    config.ignore_client_order = true;
     Arc::new(config)
 }
 

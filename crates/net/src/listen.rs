@@ -16,10 +16,14 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 /// Binds a listener that can take a rush of connections, and can be bound again at once after a
 /// restart. Needs a tokio runtime.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = socket_for(address)?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
+}
+
+pub(crate) fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
+    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
 }
 
 /// Raises this process's limit on open files as far as it may, and returns the limit in force.

@@ -151,3 +151,16 @@ async fn an_idle_connection_closes_and_the_next_call_opens_another() {
     assert!(fetch(&net, server.call("second")).await.is_ok());
     assert_eq!(tap.dialled(), 2);
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn connections_come_from_the_chosen_address() {
+    let server = Server::start(Limits::default());
+    let listener = guildhall_net::listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = listener.local_addr().unwrap().to_string().into();
+    let source_ip = Some([127, 0, 0, 9].into());
+    let net = HttpNet::new(NetOptions { source_ip, ..NetOptions::user() });
+    let seen = async { listener.accept().await.unwrap().1.ip() };
+    let (_, seen) = tokio::join!(fetch(&net, Call { address, ..server.call("") }), soon(seen));
+    assert_eq!(Some(seen), source_ip);
+}
