@@ -1,0 +1,5 @@
+//! The Guildhall client library.
+
+mod link;
+
+pub use link::{CallError, Link, problem};

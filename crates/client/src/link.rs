@@ -1,0 +1,260 @@
+//! Calls to a server, by way of whichever of its replicas works.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use guildhall_host::{Call, Frames, Lane, Net, NetError, Random, Route};
+use guildhall_protocol::limits::{ADDRESSES_MAX, FRAME_BYTES_MAX};
+use guildhall_protocol::{Frame, Hint, Problem, PublicKey, decode};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+/// How long a replica may be silent before the next one is asked too.
+const PATIENCE: Duration = Duration::from_millis(250);
+/// A first call also pays for two handshakes: three round trips in all, 240 ms on an 80 ms link.
+const PATIENCE_FIRST: Duration = Duration::from_millis(350);
+/// History is served at low priority, so silence there says less.
+const PATIENCE_HISTORY: Duration = Duration::from_secs(1);
+/// Patience follows the replies' usual delay up to this.
+const PATIENCE_MAX: Duration = Duration::from_secs(2);
+/// A replica that answers other callers gets this many times the patience.
+const WORKING_FACTOR: u32 = 4;
+/// The first byte of a [`Frame::Problem`].
+const PROBLEM_TAG: u8 = 7;
+pub(crate) const PREFIX_BYTES: usize = 4;
+
+/// Why no replica answered. The request may or may not have taken effect.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    /// At least one replica is running, and said that it cannot answer now.
+    #[error("no replica can answer now")]
+    Unavailable,
+    /// The last replica's failure.
+    #[error(transparent)]
+    Net(#[from] NetError),
+}
+
+/// One server's key and addresses, with what its callers have learned of its replicas.
+///
+/// A link starts at a random replica and stays with it while it works. When a replica fails the
+/// next is asked at once, and when it stays silent the next is asked as well. So a request may
+/// arrive more than once, and must be safe to repeat.
+pub struct Link {
+    server: PublicKey,
+    addresses: Vec<Arc<str>>,
+    net: Arc<dyn Net>,
+    health: Mutex<Health>,
+}
+
+struct Health {
+    preferred: usize,
+    /// When each replica last answered anyone.
+    heard: [Option<Instant>; ADDRESSES_MAX],
+    /// A moving average of the time to a live answer.
+    delay: Duration,
+    sent: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Asked {
+    Not,
+    Waiting,
+    Failed,
+}
+
+impl Link {
+    /// A link to `server`. It opens nothing yet.
+    pub fn new(server: &Hint, net: Arc<dyn Net>, random: &(dyn Random + 'static)) -> Self {
+        let addresses = server.addresses.iter().take(ADDRESSES_MAX);
+        let addresses: Vec<Arc<str>> = addresses.map(|address| address.as_str().into()).collect();
+        let preferred = random.below(addresses.len() as u64) as usize;
+        let health = Health { preferred, heard: [None; _], delay: Duration::ZERO, sent: 0 };
+        Self { server: server.server, addresses, net, health: Mutex::new(health) }
+    }
+
+    /// The key that every call is pinned to.
+    pub fn server(&self) -> PublicKey {
+        self.server
+    }
+
+    /// Whether this link was made from `hint`.
+    pub fn is_to(&self, hint: &Hint) -> bool {
+        let ours = self.addresses.iter().map(|address| &**address);
+        self.server == hint.server && ours.eq(hint.addresses.iter().map(String::as_str))
+    }
+
+    /// How many requests have been sent, counting each replica asked.
+    pub fn sent(&self) -> u64 {
+        self.health.lock().sent
+    }
+
+    /// The replica that calls go to first. Just after a call, the one that answered it.
+    pub fn replica(&self) -> usize {
+        self.health.lock().preferred
+    }
+
+    /// Stops preferring `replica`, for a caller whose reply from it broke off or stalled.
+    pub fn avoid(&self, replica: usize) {
+        let mut health = self.health.lock();
+        if health.preferred == replica {
+            health.preferred = (replica + 1) % self.addresses.len().max(1);
+        }
+    }
+
+    /// Sends `body`. Returns the first frame with its prefix, and the rest of that reply.
+    ///
+    /// Any frame but [`Problem::Unavailable`] is an answer, so obeying [`Problem::Busy`] is up to
+    /// the caller. The call fails once every replica has failed. While one stays silent it goes
+    /// on trying the others, so callers set their own time limit.
+    pub async fn call(
+        &self,
+        route: Route,
+        lane: Lane,
+        body: Bytes,
+    ) -> Result<(Bytes, Frames), CallError> {
+        let began = Instant::now();
+        let progress = Arc::new(AtomicBool::new(false));
+        let mut asked = [Asked::Not; ADDRESSES_MAX];
+        let asked = &mut asked[..self.addresses.len()];
+        let mut attempts = FuturesUnordered::new();
+        let mut failure = CallError::Net(NetError::Unreachable("no address".into()));
+        let mut patience = self.patience(lane);
+        // The latest attempt, and when to start another.
+        let (mut latest, mut due) = (None, began);
+        let mut ask_next = true;
+        loop {
+            if ask_next {
+                match self.choose(asked) {
+                    Some(replica) => {
+                        attempts.push(self.attempt(replica, route, lane, &body, &progress));
+                        let now = Instant::now();
+                        (latest, due) = (Some((replica, now)), now + patience);
+                    }
+                    None if attempts.is_empty() => return Err(failure),
+                    None => {
+                        // Those that failed may be in an election, which a silent one has missed.
+                        let failed = asked.iter_mut().filter(|asked| **asked == Asked::Failed);
+                        failed.for_each(|asked| *asked = Asked::Not);
+                        (latest, due) = (None, Instant::now() + retry_pause(began.elapsed()));
+                    }
+                }
+            }
+            tokio::select! {
+                biased;
+                Some((replica, result)) = attempts.next() => match result {
+                    Ok(answer) => {
+                        let alone = asked.iter().filter(|asked| **asked != Asked::Not).count() == 1;
+                        self.answered(replica, (alone && lane == Lane::Live).then_some(began));
+                        return Ok(answer);
+                    }
+                    Err(error) => {
+                        asked[replica] = Asked::Failed;
+                        self.avoid(replica);
+                        if failure != CallError::Unavailable {
+                            failure = error;
+                        }
+                        ask_next = true;
+                    }
+                },
+                () = sleep_until(due) => {
+                    let later = match progress.swap(false, Ordering::Relaxed) {
+                        true => Some(Instant::now() + patience),
+                        false => latest.and_then(|latest| self.reprieve(latest, patience)),
+                    };
+                    ask_next = later.is_none();
+                    match (later, latest) {
+                        (Some(later), _) => due = later,
+                        (None, Some((replica, _))) => {
+                            self.avoid(replica);
+                            // Two silent replicas point to load, which more copies would add to.
+                            patience = (patience * WORKING_FACTOR).min(PATIENCE_MAX);
+                        }
+                        (None, None) => {}
+                    }
+                }
+            }
+        }
+    }
+
+    fn patience(&self, lane: Lane) -> Duration {
+        let health = self.health.lock();
+        let least = match (lane, health.heard[health.preferred]) {
+            (Lane::History, _) => PATIENCE_HISTORY,
+            (_, None) => PATIENCE_FIRST,
+            _ => PATIENCE,
+        };
+        (health.delay * 2).clamp(least, PATIENCE_MAX)
+    }
+
+    /// Marks and returns the next replica to ask.
+    fn choose(&self, asked: &mut [Asked]) -> Option<usize> {
+        let mut health = self.health.lock();
+        let mut order = (0..asked.len()).map(|step| (health.preferred + step) % asked.len());
+        let replica = order.find(|&replica| asked[replica] == Asked::Not)?;
+        asked[replica] = Asked::Waiting;
+        health.sent += 1;
+        Some(replica)
+    }
+
+    /// How much longer to wait for a replica that is slow, not silent: it answers other callers.
+    fn reprieve(&self, (replica, sent): (usize, Instant), patience: Duration) -> Option<Instant> {
+        let heard = self.health.lock().heard[replica]?;
+        let until = (heard + patience).min(sent + patience * WORKING_FACTOR);
+        (until > Instant::now()).then_some(until)
+    }
+
+    /// `timed` is the start of a call that shows the usual delay, because nothing went wrong.
+    fn answered(&self, replica: usize, timed: Option<Instant>) {
+        let now = Instant::now();
+        let mut health = self.health.lock();
+        health.heard[replica] = Some(now);
+        health.preferred = replica;
+        if let Some(began) = timed {
+            health.delay = (health.delay * 7 + (now - began).min(PATIENCE_MAX)) / 8;
+        }
+    }
+
+    async fn attempt(
+        &self,
+        replica: usize,
+        route: Route,
+        lane: Lane,
+        body: &Bytes,
+        progress: &Arc<AtomicBool>,
+    ) -> (usize, Result<(Bytes, Frames), CallError>) {
+        let (server, address) = (self.server.0, self.addresses[replica].clone());
+        let call = Call { server, address, lane, route, body: body.clone() };
+        let progress = progress.clone();
+        let result = async {
+            // A large frame on a slow link is late, but asking twice would only make it later.
+            let reply = self.net.call(call).await?;
+            let reply = reply.inspect(move |_| progress.store(true, Ordering::Relaxed));
+            let mut frames = Frames::new(reply.boxed(), FRAME_BYTES_MAX);
+            let first = frames.next_prefixed().await?;
+            let first = first.ok_or_else(|| NetError::Broken("the reply is empty".into()))?;
+            match problem(&first) {
+                Some(Problem::Unavailable) => Err(CallError::Unavailable),
+                _ => Ok((first, frames)),
+            }
+        };
+        (replica, result.await)
+    }
+}
+
+/// The problem in a frame with its prefix, if it is one. No other kind of frame is decoded.
+pub fn problem(frame: &[u8]) -> Option<Problem> {
+    match frame.get(PREFIX_BYTES..).filter(|body| body.first() == Some(&PROBLEM_TAG)).map(decode) {
+        Some(Ok(Frame::Problem(problem))) => Some(problem),
+        _ => None,
+    }
+}
+
+/// The wait before another try, after `elapsed` of trying. It delays a recovery by an eighth at
+/// most, and still thins the tries out in a long outage.
+pub(crate) fn retry_pause(elapsed: Duration) -> Duration {
+    (elapsed / 8).clamp(Duration::from_millis(20), Duration::from_secs(1))
+}
