@@ -1,7 +1,6 @@
 //! The listener for browsers, which cannot pin a key.
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -116,7 +115,7 @@ struct Site {
     gate: Gate,
 }
 
-type Body = StreamBody<BoxStream<'static, Result<Frame<Bytes>, Infallible>>>;
+type Body = StreamBody<BoxStream<'static, io::Result<Frame<Bytes>>>>;
 
 /// Held by each open call of a connection. Sending on it closes the connection.
 type Hangup = watch::Sender<()>;
@@ -201,11 +200,16 @@ impl Site {
             Err(status) => response.status(status).body(whole(Bytes::new())),
             Ok(admitted) => {
                 let (sender, mut pieces) = mpsc::channel(1);
-                tokio::spawn(self.relay(admitted, sender, hangup));
-                let frames = stream::poll_fn(move |context| pieces.poll_recv(context));
+                let relay = tokio::spawn(self.relay(admitted, sender, hangup));
+                // A handler that failed must not look like one that finished.
+                let failure =
+                    stream::once(relay).filter_map(async |end| Some(Err(end.err()?.into())));
+                let frames = stream::poll_fn(move |context| pieces.poll_recv(context))
+                    .map(|piece| Ok(Frame::data(piece)))
+                    .chain(failure);
                 response
                     .header(header::CONTENT_TYPE, "application/octet-stream")
-                    .body(StreamBody::new(frames.map(|piece| Ok(Frame::data(piece))).boxed()))
+                    .body(StreamBody::new(frames.boxed()))
             }
         }
     }

@@ -121,3 +121,14 @@ async fn a_certificate_from_files_serves_http2() {
     drop((reply, body));
     until(|| server.script.open_responses() == 0).await;
 }
+
+#[tokio::test]
+async fn a_failed_handler_leaves_the_response_unfinished() {
+    let server = start(WebOptions::default());
+    for (body, finished) in [("fine", true), ("panic", false)] {
+        let (mut socket, mut response) =
+            (send(server.address, "POST /v1/client", body).await, Vec::new());
+        let _ = soon(socket.read_to_end(&mut response)).await;
+        assert_eq!(response.ends_with(b"\r\n0\r\n\r\n"), finished);
+    }
+}
