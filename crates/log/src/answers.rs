@@ -1,0 +1,147 @@
+//! Answers to peers' requests.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, VoteRequest};
+use tokio::time::{Instant, timeout};
+
+use crate::applier::Order;
+use crate::entry::{Position, count_through};
+use crate::gate::Standing;
+use crate::raft::Types;
+use crate::replica::Replica;
+use crate::wal::Progress;
+use crate::wire::{Answer, Append, Letter, Purpose, Request, frame_prefix};
+
+/// How long a request waits for one that it overtook.
+const OVERTAKEN_WAIT: Duration = Duration::from_millis(100);
+/// A replica with more entries than this left to apply would be a slow leader.
+const BACKLOG_ENTRIES_MAX: u64 = 256;
+
+impl Replica {
+    /// The chunks of the response. A request that makes no sense gets none.
+    pub async fn respond(self: Arc<Self>, message: Bytes) -> Vec<Bytes> {
+        let Some(Letter::<Request> { from, to, nonce, clock, body }) = Letter::decode(&message)
+        else {
+            return Vec::new();
+        };
+        drop(message);
+        let peer = usize::from(from);
+        let is_ours =
+            usize::from(to) == self.config.replica && self.config.peers().any(|p| p == peer);
+        if !is_ours || !body.is_sound(from) || self.state.lock().stopped {
+            return Vec::new();
+        }
+        self.clocks.lock().hear(peer, clock);
+        let mut attachment = Vec::new();
+        let answer = self.answer(peer, body, &mut attachment).await.unwrap_or(Answer::Refused);
+        [vec![self.letter(peer, nonce, answer).to_frame()], attachment].concat()
+    }
+
+    async fn answer(
+        &self,
+        peer: usize,
+        request: Request,
+        attachment: &mut Vec<Bytes>,
+    ) -> Option<Answer> {
+        match request {
+            Request::Standing => Some(Answer::Standing(self.standing(peer).await)),
+            Request::Vote { ballot, last, handed_by, is_trial } => {
+                let request = VoteRequest {
+                    vote: ballot.into(),
+                    last_log_id: last.map(Into::into),
+                    leadership_transfer_from: handed_by.map(Into::into),
+                };
+                self.vote(request, is_trial).await
+            }
+            Request::Append(append) => self.append(peer, append).await,
+            Request::Transfer { ballot, to, last } => {
+                // The chosen replica campaigns, which it may not do while it is behind.
+                let is_chosen = usize::from(to) == self.config.replica;
+                let raft =
+                    self.raft().filter(|_| !is_chosen || self.state.lock().is_caught_up())?;
+                let request =
+                    TransferLeaderRequest::new(ballot.into(), to.into(), last.map(Into::into));
+                raft.handle_transfer_leader(request).await.ok()?.ok().map(|()| Answer::Done)
+            }
+            Request::Propose(batch) => self.commit_as_leader(batch).await.map(|()| Answer::Done),
+            Request::ReadIndex { term } => self.read_index_in(term).await.map(Answer::ReadIndex),
+            Request::Manifest => {
+                let (mark, build) = self.order(Order::Manifest).await?;
+                self.state.lock().followers[peer].begin_refill(count_through(mark.position));
+                let manifest = self.host.threads.background(build).await;
+                *attachment = vec![frame_prefix(manifest.len()).to_vec().into(), manifest];
+                Some(Answer::Manifest(mark))
+            }
+            Request::Ping => Some(Answer::Done),
+        }
+    }
+
+    /// Always answered, even while starting, but only once all that it covers is synced.
+    async fn standing(&self, peer: usize) -> Standing {
+        self.peer_started[peer].notify_one();
+        // The term is read last, so that it is no older than the last entry.
+        let standing = Standing { last: self.wal.progress().last, term: self.wal.ballot().term };
+        self.wal.sync().await;
+        standing
+    }
+
+    async fn vote(&self, request: VoteRequest<Types>, is_trial: bool) -> Option<Answer> {
+        let last = request.last_log_id.map(Position::from);
+        let raft = self.raft().filter(|_| self.state.lock().gate.may_vote_for(last))?;
+        let response = match is_trial {
+            true => raft.pre_vote(request).await.ok()?,
+            false => raft.vote(request).await.ok()?,
+        };
+        if response.vote_granted {
+            self.state.lock().leave_time_for_election();
+        }
+        Some(Answer::Vote {
+            ballot: response.vote.into(),
+            last: response.last_log_id.map(Into::into),
+            granted: response.vote_granted,
+        })
+    }
+
+    async fn append(&self, leader: usize, append: Append) -> Option<Answer> {
+        let Append { ballot, previous, entries, committed, purpose } = append;
+        let raft = self.raft()?;
+        // Noted before the entries are synced, so that a slow disk does not look like silence.
+        if ballot.term >= self.wal.ballot().term {
+            self.touch(Instant::now());
+        }
+        if purpose == Purpose::Pipelined {
+            let arrived = |held: &Progress| held.last >= previous;
+            let _ = timeout(OVERTAKEN_WAIT, self.wal.until(arrived)).await;
+        }
+        let request = AppendEntriesRequest {
+            vote: ballot.into(),
+            prev_log_id: previous.map(Into::into),
+            entries: entries.into_iter().map(Into::into).collect(),
+            leader_commit: committed.map(Into::into),
+        };
+        Some(match raft.append_entries(request).await.ok()? {
+            Ok(_) => Answer::Appended { would_lead: self.would_lead() },
+            Err(AppendError::HigherVote(vote)) => Answer::Outvoted(vote.into()),
+            Err(AppendError::Conflict { hint, .. }) => {
+                if purpose == Purpose::Oldest {
+                    self.lacking.send_replace(Some((leader, count_through(previous))));
+                }
+                let hints = hint.into_iter().flat_map(|hint| hint.log_ids);
+                Answer::Conflict { hints: hints.map(Into::into).collect() }
+            }
+        })
+    }
+
+    fn would_lead(&self) -> bool {
+        let committed = *self.committed.borrow();
+        let backlog = committed.saturating_sub(*self.applied.borrow());
+        let state = self.state.lock();
+        backlog < BACKLOG_ENTRIES_MAX
+            && state.is_caught_up()
+            && !state.has_resigned()
+            && state.checkpoint_error.is_none()
+    }
+}

@@ -1,0 +1,288 @@
+//! Owns the machine: applies committed entries, takes checkpoints, and installs a peer's state.
+
+use std::any::Any;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
+use guildhall_host::Task;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
+
+use crate::entry::{Entry, Mark, count_through};
+use crate::proposals::{Callers, Proposals};
+use crate::replica::Replica;
+use crate::{Machine, timing};
+
+const READ_WEIGHT: usize = 1 << 20;
+const TICK: Duration = Duration::from_secs(1);
+/// The applier gives way to other tasks after this much time, or this many commands.
+const TURN: Duration = Duration::from_millis(2);
+const TURN_COMMANDS: usize = 8192;
+/// A checkpoint is due after this much log, even if the machine does not ask.
+const CHECKPOINT_WEIGHT: usize = 128 << 20;
+/// After this much, it is no longer put off for a follower's refill.
+const CHECKPOINT_WEIGHT_MAX: usize = 512 << 20;
+
+/// A machine's `Staged`.
+pub type Staged = Box<dyn Any + Send>;
+type Answers<Outcome> = Vec<(Callers<Outcome>, Vec<Outcome>)>;
+type BuildManifest = Box<dyn FnOnce() -> Bytes + Send>;
+
+pub enum Order {
+    /// Save all that is applied.
+    Checkpoint(oneshot::Sender<Mark>),
+    Manifest(oneshot::Sender<(Mark, BuildManifest)>),
+    Fetch(Bytes, usize, oneshot::Sender<BoxFuture<'static, io::Result<Staged>>>),
+    /// Replace the state, and save it.
+    Install(Mark, Staged, oneshot::Sender<()>),
+    /// Finish the running checkpoint, and drop the machine.
+    Stop(oneshot::Sender<()>),
+}
+
+pub struct Applier<M: Machine> {
+    replica: Arc<Replica>,
+    proposals: Arc<Proposals<M::Outcome>>,
+    machine: M,
+    applied: Mark,
+    saved: Mark,
+    saving: Option<Saving>,
+    unsaved_weight: usize,
+    /// When to repeat a checkpoint that failed.
+    retry_at: Option<Instant>,
+    turn: (Instant, usize),
+}
+
+struct Saving {
+    mark: Mark,
+    result: oneshot::Receiver<io::Result<()>>,
+    _task: Task,
+}
+
+/// Without its machine a replica is of no use, also when the cause is a panic.
+impl<M: Machine> Drop for Applier<M> {
+    fn drop(&mut self) {
+        self.replica.stop();
+        self.proposals.close();
+    }
+}
+
+impl<M: Machine> Applier<M> {
+    pub fn new(
+        replica: Arc<Replica>,
+        proposals: Arc<Proposals<M::Outcome>>,
+        machine: M,
+        mark: Mark,
+    ) -> Self {
+        replica.plan_trim(mark);
+        Self {
+            replica,
+            proposals,
+            machine,
+            applied: mark,
+            saved: mark,
+            saving: None,
+            unsaved_weight: 0,
+            retry_at: None,
+            turn: (Instant::now(), 0),
+        }
+    }
+
+    pub async fn run(mut self, mut orders: mpsc::UnboundedReceiver<Order>) {
+        let replica = self.replica.clone();
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let next_index = count_through(self.applied.position);
+            tokio::select! {
+                           biased;
+                           Some(order) = orders.recv() => {
+                               if let Some(stopped) = self.obey(order).await {
+                                   drop(self);
+                                   let _ = stopped.send(());
+            return;
+                               }
+                           }
+                           Some(result) = outcome(&mut self.saving) => self.end_checkpoint(result),
+                           _ = ticks.tick() => self.consider_checkpoint(false),
+                           end_index = applicable(&replica, next_index) => {
+                               match replica.wal.read(next_index..end_index, READ_WEIGHT).await {
+                                   Ok(entries) if !entries.is_empty() => self.apply(entries).await,
+                                   // The start rule replaces what could not be read.
+                                   _ => sleep(timing::HEARTBEAT).await,
+                               }
+                               self.consider_checkpoint(false);
+                           }
+                       }
+        }
+    }
+
+    async fn apply(&mut self, entries: Vec<Entry>) {
+        let mut answers = Vec::new();
+        self.turn.0 = Instant::now();
+        for entry in entries {
+            self.unsaved_weight += entry.weight();
+            let mut gave_way = false;
+            if let Some(content) = entry.content {
+                self.applied.time = self.applied.time.max(content.time);
+                // No reader may see a command from a time that `now` has not reached.
+                self.replica.clocks.lock().reach(self.applied.time);
+                let callers = self.proposals.claim(&content.batch);
+                let mut outcomes = Vec::new();
+                for command in &content.batch.commands {
+                    let outcome = self.machine.apply(self.applied.time, command.clone());
+                    if callers.is_some() {
+                        outcomes.push(outcome);
+                    }
+                    gave_way |= self.give_way().await;
+                }
+                answers.extend(callers.map(|callers| (callers, outcomes)));
+            }
+            self.applied.position = Some(entry.position);
+            if gave_way {
+                self.publish(std::mem::take(&mut answers));
+            }
+        }
+        if *self.replica.applied.borrow() != count_through(self.applied.position) {
+            self.publish(answers);
+        }
+        // A backlog is always ready, so the loop above this would not yield by itself.
+        if *self.replica.committed.borrow() > count_through(self.applied.position) {
+            tokio::task::yield_now().await;
+        }
+    }
+
+    async fn give_way(&mut self) -> bool {
+        self.turn.1 += 1;
+        let (began, count) = self.turn;
+        let is_over = count >= TURN_COMMANDS || (count % 8 == 0 && began.elapsed() >= TURN);
+        if is_over {
+            tokio::task::yield_now().await;
+            self.turn = (Instant::now(), 0);
+        }
+        is_over
+    }
+
+    fn publish(&mut self, answers: Answers<M::Outcome>) {
+        self.machine.publish();
+        self.replica.applied.send_replace(count_through(self.applied.position));
+        answers.into_iter().for_each(|(callers, outcomes)| callers.tell(outcomes));
+    }
+
+    /// Returns whom to tell, if the order was to stop.
+    async fn obey(&mut self, order: Order) -> Option<oneshot::Sender<()>> {
+        match order {
+            Order::Checkpoint(done) => {
+                self.save_all().await;
+                let _ = done.send(self.saved);
+            }
+            Order::Manifest(done) => {
+                // A checkpoint at the manifest's own mark trims nothing that the follower needs.
+                self.consider_checkpoint(true);
+                let _ = done.send((self.applied, self.machine.manifest()));
+            }
+            Order::Fetch(manifest, from, done) => {
+                let fetch = self.machine.fetch(manifest, from);
+                let _ = done.send(fetch.map_ok(|staged| Box::new(staged) as Staged).boxed());
+            }
+            Order::Install(mark, staged, done) => {
+                self.finish_checkpoint().await;
+                if mark.position > self.applied.position {
+                    self.machine.install(*staged.downcast().expect("this machine staged it"));
+                    self.applied = mark;
+                    self.replica.clocks.lock().reach(mark.time);
+                    self.proposals.abandon();
+                    self.publish(Vec::new());
+                }
+                self.save_all().await;
+                let _ = done.send(());
+            }
+            Order::Stop(done) => {
+                self.finish_checkpoint().await;
+                return Some(done);
+            }
+        }
+        None
+    }
+
+    fn consider_checkpoint(&mut self, despite_refill: bool) {
+        let is_due = match self.retry_at {
+            _ if self.saving.is_some() || self.applied.position.is_none() => false,
+            Some(at) => Instant::now() >= at,
+            None => self.machine.wants_checkpoint() || self.unsaved_weight >= CHECKPOINT_WEIGHT,
+        };
+        let is_urgent = despite_refill || self.unsaved_weight >= CHECKPOINT_WEIGHT_MAX;
+        if is_due && (is_urgent || !self.replica.awaits_refill()) {
+            self.begin_checkpoint();
+        }
+    }
+
+    fn begin_checkpoint(&mut self) {
+        let (sender, result) = oneshot::channel();
+        let save = self.machine.checkpoint(self.applied.encode());
+        let _task = Task::spawn(save.map(|saved| _ = sender.send(saved)));
+        self.saving = Some(Saving { mark: self.applied, result, _task });
+        if self.retry_at.is_none() {
+            self.replica.wal.roll();
+        }
+        self.unsaved_weight = 0;
+    }
+
+    fn end_checkpoint(&mut self, result: io::Result<()>) {
+        let mark = self.saving.take().expect("a checkpoint was running").mark;
+        match &result {
+            Ok(()) => {
+                self.machine.checkpoint_saved();
+                (self.saved, self.retry_at) = (mark, None);
+                self.replica.plan_trim(mark);
+            }
+            Err(error) => {
+                tracing::error!(log = self.replica.config.number, %error, "cannot save a checkpoint");
+                self.retry_at = Some(Instant::now() + TICK / 2);
+            }
+        }
+        self.replica.state.lock().checkpoint_error = result.err().map(|error| error.to_string());
+    }
+
+    async fn finish_checkpoint(&mut self) {
+        if let Some(result) = outcome(&mut self.saving).await {
+            self.end_checkpoint(result);
+        }
+    }
+
+    async fn save_all(&mut self) {
+        self.finish_checkpoint().await;
+        while self.saved != self.applied {
+            if let Some(at) = self.retry_at {
+                sleep_until(at).await;
+            }
+            self.begin_checkpoint();
+            self.finish_checkpoint().await;
+        }
+    }
+}
+
+/// The running checkpoint's result, or `None` at once if there is none.
+async fn outcome(saving: &mut Option<Saving>) -> Option<io::Result<()>> {
+    let result = (&mut saving.as_mut()?.result).await;
+    Some(result.unwrap_or_else(|_| Err(io::Error::other("the checkpoint panicked"))))
+}
+
+/// Waits for entries from `next_index` on, and says where they end. Only synced entries are
+/// applied, so a checkpoint is never ahead of the log.
+async fn applicable(replica: &Replica, next_index: u64) -> u64 {
+    let mut committed = replica.committed.subscribe();
+    let _ = committed.wait_for(|count| *count > next_index).await;
+    let held = replica.wal.until(|held| count_through(held.synced) > next_index).await;
+    count_through(held.synced).min(*committed.borrow())
+}
+
+impl Replica {
+    fn plan_trim(&self, checkpoint: Mark) {
+        let wait = if self.config.is_alone() { Duration::ZERO } else { timing::TRIM_AFTER };
+        self.state.lock().trims.extend(checkpoint.position.map(|at| (Instant::now() + wait, at)));
+    }
+}

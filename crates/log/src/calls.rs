@@ -1,0 +1,93 @@
+//! Requests to peers.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use guildhall_host::{Call, Frames, Lane, NetError, Route};
+use tokio::time::timeout;
+
+use crate::entry::Mark;
+use crate::replica::Replica;
+use crate::wire::{Answer, Letter, Request};
+
+const ANSWER_BYTES_MAX: usize = 4 << 10;
+const MANIFEST_BYTES_MAX: usize = 1 << 30;
+
+#[derive(Debug, thiserror::Error)]
+pub enum CallError {
+    #[error(transparent)]
+    Net(#[from] NetError),
+    #[error("no answer in time")]
+    Silent,
+    #[error("the peer is starting, has disk trouble, or does not lead")]
+    Refused,
+    #[error("the answer does not fit the request; check the replicas' addresses and versions")]
+    Unfitting,
+    #[error("this replica's disk is in trouble")]
+    OwnDisk,
+    #[error("the peer lacks entries that were trimmed")]
+    NeedsRefill,
+}
+
+impl Replica {
+    pub fn letter<T>(&self, to: usize, nonce: u64, body: T) -> Letter<T> {
+        let clock = self.clocks.lock().reading(self.host.clock.wall());
+        Letter { from: self.config.replica as u8, to: to as u8, nonce, clock, body }
+    }
+
+    pub async fn call(
+        &self,
+        peer: usize,
+        request: Request,
+        limit: Duration,
+    ) -> Result<Answer, CallError> {
+        let exchange = async {
+            let (answer, mut rest) = self.begin(peer, Lane::Log, request, ANSWER_BYTES_MAX).await?;
+            // A reply dropped before its end would cost a stream reset.
+            let _ = rest.next().await;
+            Ok(answer)
+        };
+        timeout(limit, exchange).await.map_err(|_| CallError::Silent)?
+    }
+
+    /// A peer's current manifest, and how far it had applied. The caller sets the time limit.
+    pub async fn call_for_manifest(&self, peer: usize) -> Result<(Mark, Bytes), CallError> {
+        let (answer, mut rest) =
+            self.begin(peer, Lane::History, Request::Manifest, MANIFEST_BYTES_MAX).await?;
+        match (answer, rest.next().await?, rest.next().await?) {
+            (Answer::Manifest(mark), Some(manifest), None) => Ok((mark, manifest)),
+            _ => Err(CallError::Unfitting),
+        }
+    }
+
+    async fn begin(
+        &self,
+        peer: usize,
+        lane: Lane,
+        request: Request,
+        frame_bytes_max: usize,
+    ) -> Result<(Answer, Frames), CallError> {
+        let nonce = self.state.lock().gate.nonce();
+        let call = Call {
+            server: self.config.server,
+            address: self.config.addresses[peer].clone(),
+            lane,
+            route: Route::Replica,
+            body: self.letter(peer, nonce, request).to_request(self.config.number),
+        };
+        let mut frames = Frames::new(self.host.net.call(call).await?, frame_bytes_max);
+        let frame = frames.next().await?.ok_or(CallError::Unfitting)?;
+        let letter = Letter::<Answer>::decode(&frame).ok_or(CallError::Unfitting)?;
+        if usize::from(letter.from) != peer || letter.nonce != nonce {
+            return Err(CallError::Unfitting);
+        }
+        self.clocks.lock().hear(peer, letter.clock);
+        match letter.body {
+            Answer::Refused => {
+                let _ = frames.next().await;
+                Err(CallError::Refused)
+            }
+            answer => Ok((answer, frames)),
+        }
+    }
+}

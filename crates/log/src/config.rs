@@ -1,0 +1,94 @@
+//! What a log is opened with, and why that can fail.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use guildhall_host::ServerKey;
+
+/// Which replica of which log this is.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Which of the server's logs. It is the first byte of every request to a peer.
+    pub number: u8,
+    /// The key that all replicas prove.
+    pub server: ServerKey,
+    /// This replica's index in `addresses`.
+    pub replica: usize,
+    /// One address or three, by replica index. They may change between starts.
+    pub addresses: Vec<Arc<str>>,
+    /// Where this log alone keeps its entries.
+    pub directory: PathBuf,
+}
+
+impl Config {
+    pub(crate) fn check(&self) -> Result<(), OpenError> {
+        match self.addresses.len() {
+            count @ (1 | 3) if self.replica < count => Ok(()),
+            count => Err(OpenError::Replicas { replica: self.replica, count }),
+        }
+    }
+
+    pub(crate) fn is_alone(&self) -> bool {
+        self.addresses.len() == 1
+    }
+
+    pub(crate) fn peers(&self) -> impl Iterator<Item = usize> + use<> {
+        let replica = self.replica;
+        (0..self.addresses.len()).filter(move |peer| *peer != replica)
+    }
+
+    /// The replicas in the order in which they should lead, which differs from log to log.
+    pub(crate) fn succession(&self) -> impl Iterator<Item = usize> + use<> {
+        let (first, count) = (usize::from(self.number), self.addresses.len());
+        (0..count).map(move |step| (first + step) % count)
+    }
+}
+
+/// Why a log did not open. Its files are left as they were.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// The addresses or the index make no sense.
+    #[error(
+        "a log has 1 or 3 replicas, counted from 0; this would be replica {replica} of {count}"
+    )]
+    Replicas {
+        /// The configured index.
+        replica: usize,
+        /// How many addresses were given.
+        count: usize,
+    },
+    /// A later release wrote the files.
+    #[error("{} has format version {version}; run the newer release that wrote it", path.display())]
+    NewerFormat {
+        /// The file, or the log's directory if it was the checkpoint.
+        path: PathBuf,
+        /// The version found.
+        version: u32,
+    },
+    /// The files were made for another key, log number or number of replicas.
+    #[error(
+        "{} belongs to another server, log or number of replicas; check the configuration",
+        directory.display()
+    )]
+    Foreign {
+        /// The log's directory.
+        directory: PathBuf,
+    },
+    /// The files are damaged, and there is no peer to refill them from.
+    #[error("the log in {} is damaged: {damage}; restore it from a backup", directory.display())]
+    Damaged {
+        /// The log's directory.
+        directory: PathBuf,
+        /// What was found.
+        damage: String,
+    },
+    /// The files could not be read.
+    #[error("cannot read {}: {source}", path.display())]
+    Unreadable {
+        /// The file or directory.
+        path: PathBuf,
+        /// What the disk said.
+        source: io::Error,
+    },
+}

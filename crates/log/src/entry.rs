@@ -1,0 +1,108 @@
+//! What a log holds, in the form in which it is stored and sent.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// Names an entry. Of two logs, the one whose last position is less is behind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// How many entries there are up to and including `last`.
+pub fn count_through(last: Option<Position>) -> u64 {
+    last.map_or(0, |last| last.index + 1)
+}
+
+/// A replica's vote in its current term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ballot {
+    pub term: u64,
+    pub candidate: u8,
+    /// Whether the candidate is known to have won.
+    pub elected: bool,
+}
+
+impl Ballot {
+    /// A vote for nobody. It refuses every candidate of `term`, but follows that term's winner.
+    pub fn spent(term: u64) -> Self {
+        Self { term, candidate: u8::MAX, elected: false }
+    }
+
+    pub fn leader(self) -> Option<usize> {
+        self.elected.then_some(self.candidate.into())
+    }
+}
+
+/// The commands that one replica's callers proposed at about the same moment.
+#[derive(Serialize, Deserialize)]
+pub struct Batch {
+    /// Drawn at each start, so that only the proposing process takes the outcomes for its own.
+    pub origin: u64,
+    pub sequence: u64,
+    pub commands: Vec<Bytes>,
+}
+
+/// A batch with the time that its leader gave it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Stamped {
+    pub time: u32,
+    pub batch: Arc<Batch>,
+}
+
+/// Shows no command, because commands hold users' text and openraft logs its entries.
+impl fmt::Debug for Stamped {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} commands at {}", self.batch.commands.len(), self.time)
+    }
+}
+
+impl fmt::Display for Stamped {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(self, formatter)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub position: Position,
+    /// A new leader's first entry has none.
+    pub content: Option<Stamped>,
+}
+
+/// Roughly what a command takes in memory.
+pub fn command_weight(command: &Bytes) -> usize {
+    command.len() + size_of::<Bytes>()
+}
+
+impl Entry {
+    /// Roughly what the entry takes in memory, which is more than on disk.
+    pub fn weight(&self) -> usize {
+        let commands = self.content.iter().flat_map(|content| &content.batch.commands);
+        128 + commands.map(command_weight).sum::<usize>()
+    }
+}
+
+/// How far a machine has applied.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    pub position: Option<Position>,
+    pub time: u32,
+}
+
+impl Mark {
+    pub const VERSION: u8 = 1;
+
+    pub fn encode(self) -> Vec<u8> {
+        bcs::to_bytes(&(Self::VERSION, self)).expect("a mark has a fixed shape")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (version, mark): (u8, Self) = bcs::from_bytes(bytes).ok()?;
+        (version == Self::VERSION).then_some(mark)
+    }
+}

@@ -1,0 +1,134 @@
+//! The start rule's decisions, free of I/O.
+//!
+//! A replica cannot tell an old or empty disk from a good one. So at every start it learns from
+//! both peers the most that it could have promised, and behaves as if it had:
+//!
+//! 1. It draws a nonce, and counts only answers that echo it.
+//! 2. It asks both peers for their term and last position, before it votes or acknowledges.
+//! 3. It durably adopts the highest term, with its vote in that term spent.
+//! 4. It votes for no log that is behind the best reported, its own included.
+//! 5. It serves nobody until its synced log is not behind that. While it is behind and leaderless,
+//!    it starts again.
+//!
+//! The sixth step binds leaders, and is kept in `raft::network`.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::entry::Position;
+
+/// A replica's answer to a starting peer. All that it describes is synced.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    pub term: u64,
+    pub last: Option<Position>,
+}
+
+#[derive(Debug)]
+pub struct Gate {
+    nonce: u64,
+    answers: BTreeMap<usize, Option<Standing>>,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// Takes no part in Raft.
+    Asking,
+    /// Follows, and votes with care.
+    Behind,
+    /// An ordinary Raft replica.
+    Open,
+}
+
+impl Gate {
+    pub fn new(nonce: u64, peers: impl Iterator<Item = usize>) -> Self {
+        Self { nonce, answers: peers.map(|peer| (peer, None)).collect(), stage: Stage::Asking }
+    }
+
+    pub fn nonce(&self) -> u64 {
+        self.nonce
+    }
+
+    pub fn stage(&self) -> Stage {
+        self.stage
+    }
+
+    pub fn hear(&mut self, peer: usize, echo: u64, standing: Standing) {
+        if let Some(answer @ None) = self.answers.get_mut(&peer).filter(|_| echo == self.nonce) {
+            *answer = Some(standing);
+        }
+    }
+
+    pub fn waiting_for(&self) -> Vec<usize> {
+        self.answers.iter().filter(|(_, answer)| answer.is_none()).map(|(peer, _)| *peer).collect()
+    }
+
+    /// The term in which to spend this replica's vote, once both peers have answered.
+    pub fn term_to_adopt(&self, own_term: u64) -> Option<u64> {
+        self.answers.values().try_fold(own_term, |term, answer| Some(term.max((*answer)?.term)))
+    }
+
+    /// The spent vote is durable.
+    pub fn adopted(&mut self) {
+        assert!(self.waiting_for().is_empty(), "a term is adopted only after every answer");
+        self.stage = Stage::Behind;
+    }
+
+    /// This replica's log is synced up to `last`.
+    pub fn synced(&mut self, last: Option<Position>) {
+        if self.stage == Stage::Behind && last >= self.best() {
+            self.stage = Stage::Open;
+        }
+    }
+
+    /// Whether Raft may be asked to vote for another replica whose log ends at `last`.
+    pub fn may_vote_for(&self, last: Option<Position>) -> bool {
+        match self.stage {
+            Stage::Asking => false,
+            Stage::Behind => last >= self.best(),
+            Stage::Open => true,
+        }
+    }
+
+    pub fn best(&self) -> Option<Position> {
+        self.answers.values().flatten().filter_map(|standing| standing.last).max()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(term: u64, index: u64) -> Option<Position> {
+        Some(Position { term, index })
+    }
+
+    #[test]
+    fn needs_both_answers_to_this_start() {
+        let mut gate = Gate::new(7, [1, 2].into_iter());
+        gate.hear(1, 7, Standing { term: 4, last: None });
+        gate.hear(2, 6, Standing { term: 9, last: None });
+        gate.hear(0, 7, Standing { term: 9, last: None });
+        assert_eq!((gate.waiting_for(), gate.term_to_adopt(1)), (vec![2], None));
+        gate.synced(at(9, 9));
+        assert!(!gate.may_vote_for(at(9, 9)));
+        gate.hear(2, 7, Standing { term: 3, last: None });
+        assert_eq!((gate.term_to_adopt(1), gate.term_to_adopt(5)), (Some(4), Some(5)));
+    }
+
+    #[test]
+    fn holds_everyone_to_the_best_log_until_it_has_that_itself() {
+        let mut gate = Gate::new(7, [1, 2].into_iter());
+        gate.hear(1, 7, Standing { term: 3, last: at(2, 50) });
+        gate.hear(2, 7, Standing { term: 3, last: at(3, 10) });
+        gate.adopted();
+        assert!(!gate.may_vote_for(at(2, 50)) && !gate.may_vote_for(at(3, 9)));
+        assert!(gate.may_vote_for(at(3, 10)));
+        gate.synced(at(3, 9));
+        assert_eq!(gate.stage(), Stage::Behind);
+        gate.synced(at(4, 2));
+        assert_eq!(gate.stage(), Stage::Open);
+    }
+}

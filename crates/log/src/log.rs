@@ -1,0 +1,147 @@
+//! The handle that a server holds.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, stream};
+use guildhall_host::{Host, Response, Task};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::timeout;
+
+use crate::applier::{Applier, Order};
+use crate::entry::Mark;
+use crate::proposals::Proposals;
+use crate::reads::{READERS_MAX, Reader};
+use crate::replica::{Replica, Service};
+use crate::wal::{Opened, Wal};
+use crate::{Config, Machine, OpenError, Status, reads, refill, start, watchman};
+
+/// How long a shutdown waits for the disk.
+const SHUTDOWN_WAIT: Duration = Duration::from_secs(5);
+
+/// One replica of a log. Dropping the last clone stops it as a crash would.
+pub struct Log<M: Machine>(Arc<Inner<M>>);
+
+struct Inner<M: Machine> {
+    replica: Arc<Replica>,
+    proposals: Arc<Proposals<M::Outcome>>,
+    readers: mpsc::Sender<Reader>,
+    tasks: Mutex<Vec<Task>>,
+    /// The applier and the writer, which a shutdown lets finish.
+    disk_tasks: Mutex<Vec<Task>>,
+}
+
+/// This replica cannot serve the call now, though another may. A command that was refused may
+/// still be applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this replica has no leader, is catching up, has disk trouble or is overloaded")]
+pub struct Unavailable;
+
+impl<M: Machine> Clone for Log<M> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<M: Machine> Log<M> {
+    /// Reads the log's files and returns, without waiting for peers.
+    pub async fn open(host: Host, config: Config, machine: M) -> Result<Self, OpenError> {
+        config.check()?;
+        let mark = read_mark(&config, machine.opened_mark())?;
+        let Opened { wal, writer, damage } = Wal::open(&host, &config, mark.position).await?;
+        let proposals = Arc::new(Proposals::new(u64::from_le_bytes(host.random.bytes())));
+        let (orders, order_queue) = mpsc::unbounded_channel();
+        let (readers, reader_queue) = mpsc::channel(READERS_MAX);
+        let replica = Arc::new(Replica::new(host, config, wal, mark, orders));
+        replica.report_damage(damage);
+        let applier = Applier::new(replica.clone(), proposals.clone(), machine, mark);
+        let disk_tasks = Mutex::new(vec![writer, Task::spawn(applier.run(order_queue))]);
+        let tasks = Mutex::new(vec![
+            Task::spawn(start::run(replica.clone())),
+            Task::spawn(watchman::run(replica.clone())),
+            Task::spawn(proposals.clone().run(replica.clone())),
+            Task::spawn(reads::run(replica.clone(), reader_queue)),
+            Task::spawn(refill::run(replica.clone())),
+        ]);
+        Ok(Self(Arc::new(Inner { replica, proposals, readers, tasks, disk_tasks })))
+    }
+
+    /// Commits a command of at most [`COMMAND_BYTES_MAX`](crate::COMMAND_BYTES_MAX), and returns
+    /// its first outcome once this replica has published it. Across a change of leader it may be
+    /// applied more than once. Concurrent proposals are applied in no particular order.
+    pub async fn propose(&self, command: Bytes) -> Result<M::Outcome, Unavailable> {
+        self.admit()?;
+        self.0.proposals.add(command).ok_or(Unavailable)?.await.map_err(|_| Unavailable)
+    }
+
+    /// Waits until this replica has published every command that any replica had published when
+    /// the call began. It asks a quorum, and trusts no clock.
+    pub async fn confirm(&self) -> Result<(), Unavailable> {
+        self.admit()?;
+        let (reader, confirmed) = oneshot::channel();
+        self.0.readers.try_send(reader).map_err(|_| Unavailable)?;
+        confirmed.await.map_err(|_| Unavailable)
+    }
+
+    /// Unix seconds that two replicas' clocks have reached. It never falls, is never below the time
+    /// of a published command, and advances without entries. It is 0 until anything is known.
+    pub fn now(&self) -> u32 {
+        self.0.replica.now()
+    }
+
+    /// Whether this replica believes that it leads. Two may believe so for a moment.
+    pub fn leads(&self) -> watch::Receiver<bool> {
+        self.0.replica.leads.subscribe()
+    }
+
+    /// For the operator only, since indexes reveal how active a server is.
+    pub fn status(&self) -> Status {
+        self.0.replica.status()
+    }
+
+    /// Answers a peer's request, given without its first byte.
+    pub fn handle(&self, message: Bytes) -> Response {
+        self.0.replica.clone().respond(message).map(stream::iter).flatten_stream().boxed()
+    }
+
+    /// Passes leadership on if a follower can take it, and declines it for the next half minute.
+    pub async fn step_down(&self) {
+        self.0.replica.step_down().await;
+    }
+
+    /// Fails all calls, lets running writes finish, and drops the machine.
+    pub async fn shutdown(&self) {
+        let Inner { replica, proposals, tasks, disk_tasks, .. } = &*self.0;
+        let raft = replica.stop();
+        proposals.close();
+        tasks.lock().clear();
+        let finish = async {
+            if let Some(raft) = raft {
+                let _ = raft.shutdown().await;
+            }
+            if replica.order(Order::Stop).await.is_some() {
+                replica.wal.pin();
+                replica.wal.sync().await;
+            }
+        };
+        let _ = timeout(SHUTDOWN_WAIT, finish).await;
+        disk_tasks.lock().clear();
+    }
+
+    fn admit(&self) -> Result<(), Unavailable> {
+        if self.0.replica.service() == Service::Refusing { Err(Unavailable) } else { Ok(()) }
+    }
+}
+
+fn read_mark(config: &Config, bytes: Option<Vec<u8>>) -> Result<Mark, OpenError> {
+    let Some(bytes) = bytes else { return Ok(Mark::default()) };
+    let directory = config.directory.clone();
+    Mark::decode(&bytes).ok_or_else(|| match bytes.first() {
+        Some(&version) if version > Mark::VERSION => {
+            OpenError::NewerFormat { path: directory, version: version.into() }
+        }
+        _ => OpenError::Damaged { directory, damage: "the checkpoint's mark is unreadable".into() },
+    })
+}

@@ -1,0 +1,163 @@
+//! Gathers callers' commands into batches, and sees each batch through to this replica's machine.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+
+use crate::entry::{Batch, Stamped, command_weight};
+use crate::replica::{Replica, Route};
+use crate::timing;
+use crate::wire::{Answer, Request};
+
+/// The largest command that a log accepts.
+pub const COMMAND_BYTES_MAX: usize = 4 << 20;
+const QUEUE_WEIGHT_MAX: usize = 64 << 20;
+const QUEUE_COMMANDS_MAX: usize = 1 << 17;
+const BATCH_WEIGHT_MAX: usize = 2 << 20;
+const BATCH_COMMANDS_MAX: usize = 4096;
+/// While this many batches are on their way, commands gather. So batches grow with the load.
+const BATCHES_IN_FLIGHT_MAX: usize = 4;
+
+pub struct Proposals<Outcome> {
+    origin: u64,
+    queue: Mutex<Queue<Outcome>>,
+    queued: Notify,
+    in_flight: Mutex<BTreeMap<u64, Callers<Outcome>>>,
+}
+
+struct Queue<Outcome> {
+    commands: std::collections::VecDeque<(Bytes, oneshot::Sender<Outcome>)>,
+    weight: usize,
+    is_closed: bool,
+}
+
+/// Those who wait for one batch. Dropping this tells them that the log is unavailable.
+pub struct Callers<Outcome> {
+    senders: Vec<oneshot::Sender<Outcome>>,
+    _until_dropped: oneshot::Sender<()>,
+}
+
+impl<Outcome> Callers<Outcome> {
+    pub fn tell(self, outcomes: Vec<Outcome>) {
+        for (sender, outcome) in self.senders.into_iter().zip(outcomes) {
+            let _ = sender.send(outcome);
+        }
+    }
+}
+
+impl<Outcome> Proposals<Outcome> {
+    pub fn new(origin: u64) -> Self {
+        let queue = Mutex::new(Queue { commands: Default::default(), weight: 0, is_closed: false });
+        Self { origin, queue, queued: Notify::new(), in_flight: Mutex::default() }
+    }
+
+    /// Queues a command, unless it is too large or too many are waiting.
+    pub fn add(&self, command: Bytes) -> Option<oneshot::Receiver<Outcome>> {
+        let (sender, outcome) = oneshot::channel();
+        let mut queue = self.queue.lock();
+        let weight = queue.weight + command_weight(&command);
+        let is_full = weight > QUEUE_WEIGHT_MAX || queue.commands.len() >= QUEUE_COMMANDS_MAX;
+        if is_full || queue.is_closed || command.len() > COMMAND_BYTES_MAX {
+            return None;
+        }
+        queue.weight = weight;
+        queue.commands.push_back((command, sender));
+        if queue.commands.len() == 1 {
+            self.queued.notify_one();
+        }
+        Some(outcome)
+    }
+
+    /// The callers of `batch`, if it was proposed here and this is its first time.
+    pub fn claim(&self, batch: &Batch) -> Option<Callers<Outcome>> {
+        (batch.origin == self.origin).then(|| self.in_flight.lock().remove(&batch.sequence))?
+    }
+
+    /// Gives up on the batches on their way, whose outcomes will never be known here.
+    pub fn abandon(&self) {
+        self.in_flight.lock().clear();
+    }
+
+    pub fn close(&self) {
+        *self.queue.lock() = Queue { commands: Default::default(), weight: 0, is_closed: true };
+        self.abandon();
+    }
+
+    pub async fn run(self: Arc<Self>, replica: Arc<Replica>) {
+        let mut flights = FuturesUnordered::new();
+        let mut sequence = 0;
+        loop {
+            while flights.len() < BATCHES_IN_FLIGHT_MAX
+                && let Some((batch, settled)) = self.seal(sequence)
+            {
+                flights.push(self.see_through(&replica, batch, settled));
+                sequence += 1;
+            }
+            tokio::select! {
+                biased;
+                Some(()) = flights.next() => {}
+                () = self.queued.notified() => {}
+            }
+        }
+    }
+
+    fn seal(&self, sequence: u64) -> Option<(Arc<Batch>, oneshot::Receiver<()>)> {
+        let (mut commands, mut senders, mut weight) = (Vec::new(), Vec::new(), 0);
+        let mut queue = self.queue.lock();
+        while weight < BATCH_WEIGHT_MAX
+            && commands.len() < BATCH_COMMANDS_MAX
+            && let Some((command, sender)) = queue.commands.pop_front()
+        {
+            queue.weight -= command_weight(&command);
+            if !sender.is_closed() {
+                weight += command_weight(&command);
+                commands.push(command);
+                senders.push(sender);
+            }
+        }
+        if commands.is_empty() {
+            return None;
+        }
+        let (_until_dropped, settled) = oneshot::channel();
+        self.in_flight.lock().insert(sequence, Callers { senders, _until_dropped });
+        Some((Arc::new(Batch { origin: self.origin, sequence, commands }), settled))
+    }
+
+    async fn see_through(
+        &self,
+        replica: &Replica,
+        batch: Arc<Batch>,
+        settled: oneshot::Receiver<()>,
+    ) {
+        let submit = async |route: Route| {
+            if !self.in_flight.lock().contains_key(&batch.sequence) {
+                return Some(());
+            }
+            if route.leader == replica.config.replica {
+                return replica.commit_as_leader(batch.clone()).await;
+            }
+            let request = Request::Propose(batch.clone());
+            let answer = replica.call(route.leader, request, timing::REQUEST).await;
+            matches!(answer, Ok(Answer::Done)).then_some(())
+        };
+        let applied = async {
+            replica.through_leader(&submit).await;
+            settled.await.ok()
+        };
+        replica.while_serving(applied).await;
+        self.in_flight.lock().remove(&batch.sequence);
+    }
+}
+
+impl Replica {
+    /// Stamps a batch and waits until it is committed, if this replica leads.
+    pub async fn commit_as_leader(&self, batch: Arc<Batch>) -> Option<()> {
+        let stamped = Stamped { time: self.now(), batch };
+        self.raft()?.client_write(stamped).await.ok().map(drop)
+    }
+}

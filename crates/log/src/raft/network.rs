@@ -1,0 +1,224 @@
+//! openraft's requests to one peer.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use futures::future::{BoxFuture, ready};
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
+    TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::type_config::alias::{SnapshotOf, VoteOf};
+use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use tokio::time::{Instant, timeout};
+
+use super::{SnapshotData, Types};
+use crate::calls::CallError;
+use crate::entry::{Position, count_through};
+use crate::replica::Replica;
+use crate::timing::{DISK_CALL, SHORT_CALL};
+use crate::wire::{Answer, Append, Purpose, Request};
+
+/// So that new entries and news of a commit need not wait for the last request's round trip.
+const REQUESTS_IN_FLIGHT_MAX: usize = 3;
+
+pub struct Network(pub Arc<Replica>);
+
+pub struct Link {
+    replica: Arc<Replica>,
+    peer: usize,
+    is_for_heartbeats: bool,
+    in_flight: AtomicUsize,
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Link;
+
+    async fn new_client(&mut self, peer: u64, _: &EmptyNode) -> Link {
+        let (replica, peer) = (self.0.clone(), peer as usize);
+        Link { replica, peer, is_for_heartbeats: false, in_flight: AtomicUsize::new(0) }
+    }
+
+    async fn new_heartbeat_client(&mut self, peer: u64, node: &EmptyNode) -> Link {
+        Link { is_for_heartbeats: true, ..self.new_client(peer, node).await }
+    }
+}
+
+impl From<CallError> for RPCError<Types> {
+    fn from(error: CallError) -> Self {
+        Self::Unreachable(Unreachable::new(&error))
+    }
+}
+
+impl Link {
+    async fn replicate(
+        &self,
+        request: AppendEntriesRequest<Types>,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        // An error makes openraft drop its plan for this follower, and find that it needs a refill.
+        let previous = request.prev_log_id.map(Position::from);
+        if !self.is_for_heartbeats && previous < self.replica.wal.progress().trimmed {
+            return Err(CallError::NeedsRefill.into());
+        }
+        let is_first = self.in_flight.fetch_add(1, Ordering::Relaxed) == 0;
+        let result =
+            self.append(request, if is_first { Purpose::Plain } else { Purpose::Pipelined });
+        let result = result.await;
+        self.in_flight.fetch_sub(1, Ordering::Relaxed);
+        Ok(result?)
+    }
+
+    async fn append(
+        &self,
+        request: AppendEntriesRequest<Types>,
+        purpose: Purpose,
+    ) -> Result<AppendResult<Types>, CallError> {
+        let Self { replica, peer, .. } = self;
+        if replica.wal.trouble().is_some() {
+            return Err(CallError::OwnDisk);
+        }
+        let (previous, last) = (request.prev_log_id, request.last_log_id().map(Position::from));
+        let append = Append {
+            ballot: request.vote.into(),
+            previous: previous.map(Into::into),
+            entries: request.entries.into_iter().map(Into::into).collect(),
+            committed: request.leader_commit.map(Into::into),
+            purpose,
+        };
+        let (ballot, sent_at) = (append.ballot, Instant::now());
+        let limit = if self.is_for_heartbeats { SHORT_CALL } else { DISK_CALL };
+        let answer = replica.call(*peer, Request::Append(append), limit).await?;
+        let note = |note: &dyn Fn(&mut super::Follower)| {
+            let is_current = replica.state.lock().ballot == ballot;
+            if is_current {
+                note(&mut replica.state.lock().followers[*peer]);
+                replica.touch(sent_at);
+            }
+        };
+        match (answer, previous) {
+            (Answer::Outvoted(higher), _) => Ok(Err(AppendError::HigherVote(higher.into()))),
+            (Answer::Conflict { hints }, Some(log_id)) => {
+                note(&|follower| follower.rejected());
+                let hint = Some(ConflictHint::new(hints.into_iter().map(Into::into).collect()));
+                Ok(Err(AppendError::Conflict { log_id, hint }))
+            }
+            (Answer::Appended { would_lead }, _) => {
+                note(&|follower| follower.acknowledged(count_through(last), would_lead));
+                // Step 6 of the start rule. openraft would commit on the two followers' word alone.
+                let own_sync = replica.wal.until(|held| held.synced >= last);
+                timeout(DISK_CALL, own_sync).await.map_err(|_| CallError::OwnDisk)?;
+                Ok(Ok(last.map(Into::into)))
+            }
+            _ => Err(CallError::Unfitting),
+        }
+    }
+
+    async fn ask_for_vote(
+        &self,
+        request: VoteRequest<Types>,
+        is_trial: bool,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        let request = Request::Vote {
+            ballot: request.vote.into(),
+            last: request.last_log_id.map(Into::into),
+            handed_by: request.leadership_transfer_from.map(Into::into),
+            is_trial,
+        };
+        let limit = if is_trial { SHORT_CALL } else { DISK_CALL };
+        match self.replica.call(self.peer, request, limit).await? {
+            Answer::Vote { ballot, last, granted } => {
+                Ok(VoteResponse::new(VoteOf::<Types>::from(ballot), last.map(Into::into), granted))
+            }
+            _ => Err(CallError::Unfitting.into()),
+        }
+    }
+}
+
+type Results<'a> = BoxStream<'a, Result<AppendResult<Types>, RPCError<Types>>>;
+
+impl RaftNetworkV2<Types> for Link {
+    type SnapshotData = SnapshotData;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        self.replicate(request).await
+    }
+
+    fn stream_append<'a, S>(
+        &'a mut self,
+        requests: S,
+        _: RPCOption,
+    ) -> BoxFuture<'a, Result<Results<'a>, RPCError<Types>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        *self.in_flight.get_mut() = 0;
+        let link = &*self;
+        let results = requests.map(|request| link.replicate(request));
+        Box::pin(ready(Ok(results.buffered(REQUESTS_IN_FLIGHT_MAX).boxed())))
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.ask_for_vote(request, false).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.ask_for_vote(request, true).await
+    }
+
+    /// Asks whether the follower has reached the last trimmed entry. If not, it sets out to refill
+    /// itself, and the error makes openraft ask again shortly.
+    async fn full_snapshot(
+        &mut self,
+        vote: VoteOf<Types>,
+        snapshot: SnapshotOf<Types, SnapshotData>,
+        _: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let oldest = snapshot.meta.last_log_id;
+        let request = AppendEntriesRequest {
+            vote,
+            prev_log_id: oldest,
+            entries: vec![],
+            leader_commit: oldest,
+        };
+        let error = match self.append(request, Purpose::Oldest).await {
+            Ok(Ok(_)) => return Ok(SnapshotResponse::new(vote)),
+            Ok(Err(AppendError::HigherVote(higher))) if higher > vote => {
+                return Ok(SnapshotResponse::new(higher));
+            }
+            Ok(Err(_)) => CallError::NeedsRefill,
+            Err(error) => error,
+        };
+        Err(StreamingError::Unreachable(Unreachable::new(&error)))
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        let request = Request::Transfer {
+            ballot: (*request.from_leader()).into(),
+            to: *request.to_node_id() as u8,
+            last: request.last_log_id().map(|id| (*id).into()),
+        };
+        self.replica.call(self.peer, request, SHORT_CALL).await?;
+        Ok(Ok(()))
+    }
+}

@@ -1,0 +1,85 @@
+//! Confirms that this replica's machine is current, with one round for all who are waiting.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use openraft::ReadPolicy;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::entry::{Ballot, Position, count_through};
+use crate::replica::{Replica, Route};
+use crate::timing;
+use crate::wire::{Answer, Request};
+
+pub const READERS_MAX: usize = 1 << 17;
+
+/// Is dropped if the log is unavailable.
+pub type Reader = oneshot::Sender<()>;
+
+pub async fn run(replica: Arc<Replica>, mut queue: mpsc::Receiver<Reader>) {
+    let replica = &*replica;
+    // One round runs at a time, for those who came before it began. The wait for the machine that
+    // follows it does not hold up the next.
+    let mut rounds = FuturesUnordered::new();
+    let mut waits = FuturesUnordered::new();
+    let mut readers = Vec::new();
+    loop {
+        tokio::select! {
+            biased;
+            Some(()) = waits.next() => {}
+            Some(confirmed) = rounds.next() => {
+                if let Some((count, readers)) = confirmed {
+                    waits.push(wake_when_applied(replica, count, readers));
+                }
+            }
+            count = queue.recv_many(&mut readers, READERS_MAX), if rounds.is_empty() => {
+                if count == 0 {
+                    return;
+                }
+                let readers = std::mem::take(&mut readers);
+                rounds.push(replica.while_serving(async move {
+                    Some((replica.through_leader(|route| read_index(replica, route)).await, readers))
+                }));
+            }
+        }
+    }
+}
+
+async fn wake_when_applied(replica: &Replica, count: u64, readers: Vec<Reader>) {
+    let mut applied = replica.applied.subscribe();
+    let reached = async { applied.wait_for(|applied| *applied >= count).await.ok().map(drop) };
+    if replica.while_serving(reached).await.is_some() {
+        readers.into_iter().for_each(|reader| _ = reader.send(()));
+    }
+}
+
+/// How many entries cover every command that was acknowledged anywhere before this call.
+async fn read_index(replica: &Replica, route: Route) -> Option<u64> {
+    let raft = replica.raft()?;
+    if route.leader == replica.config.replica {
+        let barrier = raft.get_read_linearizer(ReadPolicy::ReadIndex).await.ok()?;
+        return Some(barrier.read_log_id().index() + 1);
+    }
+    // Not the route's term, which lags while a newer ballot is being synced.
+    let request = Request::ReadIndex { term: replica.wal.ballot().term };
+    match replica.call(route.leader, request, timing::SHORT_CALL).await {
+        Ok(Answer::ReadIndex(count)) => Some(count),
+        _ => None,
+    }
+}
+
+impl Replica {
+    /// Answers a follower's read, if this replica leads `term`. The two of them are a quorum, and
+    /// both were still in that term after the read began, so no later leader existed by then.
+    pub async fn read_index_in(&self, term: u64) -> Option<u64> {
+        let raft = self.raft()?;
+        let known =
+            raft.with_raft_state(|state| (*state.vote_ref(), state.local_committed().copied()));
+        let (vote, committed) = known.await.ok()?;
+        let (ballot, committed) = (Ballot::from(vote), Position::from(committed?));
+        // Until it commits an entry of its own, a leader does not know all that its elders did.
+        let leads = ballot.leader() == Some(self.config.replica) && ballot.term == term;
+        (leads && committed.term == term).then(|| count_through(Some(committed)))
+    }
+}

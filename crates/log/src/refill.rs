@@ -1,0 +1,94 @@
+//! Catches up from a peer's state, when the entries that this replica lacks have been trimmed.
+//!
+//! The follower pulls, and the leader only keeps asking whether it has reached the oldest entry
+//! left. So no time limit of Raft's applies to the copy, and a repeated question restarts nothing.
+//! If the leader has trimmed further meanwhile there is another round, which has less to fetch.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use crate::applier::{Order, Staged};
+use crate::entry::{Mark, count_through};
+use crate::replica::Replica;
+use crate::wire::Request;
+use crate::{raft, timing};
+
+const PING: Duration = Duration::from_secs(1);
+/// A replica that has been silent for this long is taken to have left the refill.
+const GONE_AFTER: Duration = Duration::from_secs(10);
+const RETRY: Duration = Duration::from_millis(500);
+
+pub async fn run(replica: Arc<Replica>) {
+    let mut lacking = replica.lacking.subscribe();
+    while lacking.changed().await.is_ok() {
+        let Some((source, count)) = *lacking.borrow_and_update() else { continue };
+        if *replica.committed.borrow() >= count {
+            continue;
+        }
+        tracing::info!(log = replica.config.number, source, "fetching a peer's state");
+        replica.update(|state| state.refilling = true);
+        if let Err(error) = round(&replica, source, count).await {
+            tracing::warn!(log = replica.config.number, source, %error, "cannot fetch the state");
+            sleep(RETRY).await;
+        }
+        // What the leader said during the round is out of date, and it will say it again if not.
+        lacking.mark_unchanged();
+        replica.update(|state| state.refilling = false);
+    }
+}
+
+async fn round(replica: &Replica, source: usize, count: u64) -> io::Result<()> {
+    let mut committed = replica.committed.subscribe();
+    let (mark, staged) = tokio::select! {
+        biased;
+        // A new leader still had the entries.
+        _ = committed.wait_for(|committed| *committed >= count) => return Ok(()),
+        fetched = fetch(replica, source) => fetched?,
+        () = until_gone(replica, source) => return Err(io::Error::other("the peer fell silent")),
+    };
+    // Committed state is the same everywhere, so it can be installed under any later leader.
+    let began = Instant::now();
+    while began.elapsed() < GONE_AFTER {
+        let installing = replica.installing.lock().await;
+        let ballot = replica.state.lock().ballot;
+        let follows = ballot.leader().is_some_and(|leader| leader != replica.config.replica);
+        let is_recent = mark.position.is_some_and(|position| position.term <= ballot.term);
+        if let Some(raft) = replica.raft().filter(|_| follows && is_recent) {
+            let snapshot = raft::snapshot(replica, mark.position, Some((mark, staged)));
+            let installed = raft.install_full_snapshot(ballot.into(), snapshot).await;
+            return installed.map(drop).map_err(io::Error::other);
+        }
+        drop(installing);
+        sleep(timing::HEARTBEAT).await;
+    }
+    Err(io::Error::other("no leader is known"))
+}
+
+async fn fetch(replica: &Replica, source: usize) -> io::Result<(Mark, Staged)> {
+    let (mark, manifest) = replica.call_for_manifest(source).await.map_err(io::Error::other)?;
+    if count_through(mark.position) <= *replica.committed.borrow() {
+        return Err(io::Error::other("the peer is no further than this replica"));
+    }
+    let fetch = replica.order(|done| Order::Fetch(manifest, source, done)).await;
+    Ok((mark, fetch.ok_or_else(|| io::Error::other("the log has stopped"))?.await?))
+}
+
+async fn until_gone(replica: &Replica, source: usize) {
+    while replica.clocks.lock().heard_within(source, GONE_AFTER) {
+        sleep(PING).await;
+        let _ = replica.call(source, Request::Ping, PING).await;
+    }
+}
+
+impl Replica {
+    /// Whether a checkpoint now would lead to a trim that sends a follower round again.
+    pub fn awaits_refill(&self) -> bool {
+        let followers = self.state.lock().followers;
+        self.config.peers().any(|peer| {
+            followers[peer].is_refilling() && self.clocks.lock().heard_within(peer, GONE_AFTER)
+        })
+    }
+}

@@ -1,0 +1,281 @@
+//! What the tasks of one replica share, and whether it can serve its callers.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use guildhall_host::Host;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::applier::Order;
+use crate::clocks::Clocks;
+use crate::entry::{Ballot, Mark, Position, count_through};
+use crate::gate::{Gate, Stage};
+use crate::raft::{Follower, Raft};
+use crate::wal::Wal;
+use crate::{Config, timing};
+
+/// The pause before a leader that refused is asked again.
+const RETRY: Duration = Duration::from_millis(5);
+
+/// `state` is locked before `clocks` or anything in `wal`.
+pub struct Replica {
+    pub host: Host,
+    pub config: Config,
+    pub wal: Arc<Wal>,
+    pub state: Mutex<State>,
+    pub clocks: Mutex<Clocks>,
+    pub leads: watch::Sender<bool>,
+    /// How many entries are known to be committed.
+    pub committed: watch::Sender<u64>,
+    /// How many are applied and published.
+    pub applied: watch::Sender<u64>,
+    /// A leader that has trimmed this many entries, not all of which are here.
+    pub lacking: watch::Sender<Option<(usize, u64)>>,
+    /// Held while Raft installs a peer's state, which a restart of Raft must not interrupt.
+    pub installing: tokio::sync::Mutex<()>,
+    /// A peer that asks where this replica stands is up, so it is worth asking back at once.
+    pub peer_started: [Notify; 3],
+    /// Tells the watchman that its plans are out of date.
+    pub reconsider: Notify,
+    service: watch::Sender<Service>,
+    orders: mpsc::UnboundedSender<Order>,
+}
+
+pub struct State {
+    pub gate: Gate,
+    /// Absent while the gate asks, so that nothing can vote or acknowledge.
+    pub raft: Option<Raft>,
+    /// The last synced ballot.
+    pub ballot: Ballot,
+    /// When a leader was last heard or, in a leader, when the last answered request was sent.
+    pub contact_at: Option<Instant>,
+    /// The last such contact at which this replica could serve, or else its start.
+    pub served_at: Instant,
+    pub campaign_after: Instant,
+    pub ballot_sync_time: Duration,
+    pub is_saving_ballot: bool,
+    pub is_handing_over: bool,
+    pub resigned_until: Option<Instant>,
+    pub refilling: bool,
+    pub stopped: bool,
+    pub followers: [Follower; 3],
+    /// Saved checkpoints, and when the entries that they cover must go.
+    pub trims: VecDeque<(Instant, Position)>,
+    /// The last of those that fell due.
+    pub trim_through: Option<Position>,
+    pub elections: u64,
+    pub checkpoint_error: Option<String>,
+    pub damage_found: Option<String>,
+}
+
+/// What happens to a caller now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Service {
+    Through(Route),
+    /// A leader may turn up in a moment.
+    Waiting,
+    Refusing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Route {
+    pub leader: usize,
+    pub term: u64,
+}
+
+impl Service {
+    pub fn route(self) -> Option<Route> {
+        if let Self::Through(route) = self { Some(route) } else { None }
+    }
+}
+
+impl State {
+    pub fn is_caught_up(&self) -> bool {
+        self.gate.stage() == Stage::Open && !self.refilling
+    }
+
+    pub fn has_resigned(&self) -> bool {
+        self.resigned_until.is_some_and(|until| Instant::now() < until)
+    }
+
+    /// An election syncs up to four ballots in turn, so on a slow disk it gets longer.
+    pub fn leave_time_for_election(&mut self) {
+        let end = Instant::now() + timing::ELECTION + 4 * self.ballot_sync_time;
+        self.campaign_after = self.campaign_after.max(end);
+    }
+}
+
+impl Replica {
+    pub fn new(
+        host: Host,
+        config: Config,
+        wal: Arc<Wal>,
+        mark: Mark,
+        orders: mpsc::UnboundedSender<Order>,
+    ) -> Self {
+        let state = State {
+            gate: Gate::new(0, config.peers()),
+            raft: None,
+            ballot: Ballot::spent(wal.ballot().term),
+            contact_at: None,
+            served_at: Instant::now(),
+            campaign_after: Instant::now(),
+            ballot_sync_time: Duration::ZERO,
+            is_saving_ballot: false,
+            is_handing_over: false,
+            resigned_until: None,
+            refilling: false,
+            stopped: false,
+            followers: Default::default(),
+            trims: VecDeque::new(),
+            trim_through: None,
+            elections: 0,
+            checkpoint_error: None,
+            damage_found: None,
+        };
+        Self {
+            clocks: Mutex::new(Clocks::new(config.is_alone(), mark.time)),
+            host,
+            config,
+            wal,
+            state: Mutex::new(state),
+            leads: watch::Sender::new(false),
+            committed: watch::Sender::new(count_through(mark.position)),
+            applied: watch::Sender::new(count_through(mark.position)),
+            lacking: watch::Sender::new(None),
+            installing: tokio::sync::Mutex::new(()),
+            peer_started: Default::default(),
+            reconsider: Notify::new(),
+            service: watch::Sender::new(Service::Waiting),
+            orders,
+        }
+    }
+
+    /// Raft, unless this replica should keep out of it: a leader with a failing disk falls silent.
+    pub fn raft(&self) -> Option<Raft> {
+        self.state.lock().raft.clone().filter(|_| self.wal.trouble().is_none())
+    }
+
+    pub fn now(&self) -> u32 {
+        self.clocks.lock().now(self.host.clock.wall())
+    }
+
+    pub fn service(&self) -> Service {
+        *self.service.borrow()
+    }
+
+    pub fn commit(&self, count: u64) {
+        self.committed
+            .send_if_modified(|known| std::mem::replace(known, count.max(*known)) < count);
+    }
+
+    /// Has the applier do something between two entries. `None` if it has stopped.
+    pub async fn order<T>(&self, order: impl FnOnce(oneshot::Sender<T>) -> Order) -> Option<T> {
+        let (sender, result) = oneshot::channel();
+        self.orders.send(order(sender)).ok()?;
+        result.await.ok()
+    }
+
+    pub async fn save_ballot(&self, ballot: Ballot) {
+        let began = Instant::now();
+        self.state.lock().is_saving_ballot = true;
+        self.wal.save_ballot(ballot).await;
+        self.update(|state| {
+            state.ballot = ballot;
+            (state.is_saving_ballot, state.is_handing_over) = (false, false);
+            state.ballot_sync_time = began.elapsed().min(timing::DISK_STALL / 4);
+            state.followers = Default::default();
+            state.elections += u64::from(ballot.elected);
+            state.leave_time_for_election();
+        });
+        if let Some(leader) = ballot.leader() {
+            tracing::info!(
+                log = self.config.number,
+                term = ballot.term,
+                leader,
+                "a leader is known"
+            );
+        }
+    }
+
+    /// This replica and one other were in touch `at` that time, one of them as leader.
+    pub fn touch(&self, at: Instant) {
+        self.update(|state| {
+            state.contact_at = state.contact_at.max(Some(at));
+            if state.is_caught_up() {
+                state.served_at = state.served_at.max(at);
+            }
+        });
+    }
+
+    /// Changes the state, and tells callers what follows from that and from the passing of time.
+    pub fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let state = &mut *self.state.lock();
+        let result = change(state);
+        let now = Instant::now();
+        if self.config.is_alone() && self.wal.trouble().is_none() {
+            (state.contact_at, state.served_at) = (Some(now), now);
+        }
+        let route = state.ballot.leader().map(|leader| Route { leader, term: state.ballot.term });
+        let service = match route.filter(|_| state.is_caught_up()) {
+            _ if state.stopped || now >= state.served_at + timing::REFUSE_AFTER => {
+                Service::Refusing
+            }
+            Some(route) => Service::Through(route),
+            None => Service::Waiting,
+        };
+        let leads = service.route().is_some_and(|route| route.leader == self.config.replica)
+            && state.contact_at.is_some_and(|at| now < at + timing::CAMPAIGN_AFTER);
+        self.service.send_if_modified(|old| std::mem::replace(old, service) != service);
+        self.leads.send_if_modified(|old| std::mem::replace(old, leads) != leads);
+        result
+    }
+
+    /// Ends all service for good, and hands over Raft if it ran.
+    pub fn stop(&self) -> Option<Raft> {
+        self.update(|state| {
+            state.stopped = true;
+            state.raft.take()
+        })
+    }
+
+    pub async fn until_service(&self, mut holds: impl FnMut(Service) -> bool) -> Service {
+        let mut service = self.service.subscribe();
+        *service.wait_for(|service| holds(*service)).await.expect("the sender is in self")
+    }
+
+    /// Runs work that callers wait for, unless they should rather go to another replica.
+    pub async fn while_serving<T>(&self, work: impl Future<Output = Option<T>>) -> Option<T> {
+        tokio::select! {
+            biased;
+            _ = self.until_service(|service| service == Service::Refusing) => None,
+            result = timeout(timing::REQUEST, work) => result.ok()?,
+        }
+    }
+
+    /// Repeats `attempt` until it works. An attempt is given up as soon as the leader changes.
+    pub async fn through_leader<T, F>(&self, attempt: impl Fn(Route) -> F) -> T
+    where
+        F: Future<Output = Option<T>>,
+    {
+        loop {
+            let service = self.until_service(|service| service.route().is_some()).await;
+            let insist = async {
+                loop {
+                    match attempt(service.route().expect("it was waited for")).await {
+                        Some(value) => return value,
+                        None => sleep(RETRY).await,
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                value = insist => return value,
+                _ = self.until_service(|now| now != service) => {}
+            }
+        }
+    }
+}

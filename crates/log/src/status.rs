@@ -1,0 +1,150 @@
+//! What an operator sees of a log.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::gate::Stage;
+use crate::replica::Replica;
+
+/// One replica's view of its log. Indexes count entries, so 0 means none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// Which of the server's logs.
+    pub number: u8,
+    /// How far this replica has come.
+    pub phase: Phase,
+    /// Whether proposals and reads are being served, which needs a leader too.
+    pub available: bool,
+    /// This replica's part in the current term.
+    pub role: Role,
+    /// The replica that won the current term, if known.
+    pub leader: Option<usize>,
+    /// The current term.
+    pub term: u64,
+    /// The last entry that this replica holds.
+    pub last_index: u64,
+    /// The last entry that it has applied and published.
+    pub applied_index: u64,
+    /// The last entry that it has dropped in favour of a checkpoint.
+    pub trimmed_index: u64,
+    /// The other replicas, if this one leads.
+    pub followers: Vec<FollowerStatus>,
+    /// How many terms with a leader this process has seen, the first included.
+    pub elections: u64,
+    /// How far each replica's clock is ahead of this one's, if it was heard just now.
+    pub clock_offsets_ms: Vec<Option<i64>>,
+    /// The last damage for which this process dropped its entries to fetch them again.
+    pub damage_found: Option<String>,
+}
+
+/// How far a replica has come since it started.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// It takes no part until both peers have told it where they stand.
+    Starting {
+        /// The replicas that have not answered.
+        waiting_for: Vec<usize>,
+    },
+    /// It lacks entries that a peer has, and serves nobody.
+    CatchingUp,
+    /// It has caught up.
+    Ready,
+    /// A write failed, and is being retried.
+    DiskTrouble {
+        /// What the disk said.
+        error: String,
+    },
+    /// It was shut down, or its machine panicked.
+    Stopped,
+}
+
+/// A replica's part in a term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// It won the term, and a follower still answers.
+    Leader,
+    /// It is asking for votes.
+    Candidate,
+    /// Anything else.
+    Follower,
+}
+
+/// A follower, as its leader sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FollowerStatus {
+    /// Its index.
+    pub replica: usize,
+    /// How many of the leader's entries it has not acknowledged.
+    pub lag_entries: u64,
+    /// How long ago it last answered this leader, if ever.
+    pub silent_ms: Option<u64>,
+}
+
+impl fmt::Display for Phase {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Starting { waiting_for } => match waiting_for[..] {
+                [] => write!(formatter, "starting"),
+                [peer] => write!(formatter, "starting, waiting for replica {peer}"),
+                [one, other, ..] => {
+                    write!(formatter, "starting, waiting for replicas {one} and {other}")
+                }
+            },
+            Self::CatchingUp => write!(formatter, "catching up"),
+            Self::Ready => write!(formatter, "ready"),
+            Self::DiskTrouble { error } => write!(formatter, "disk trouble: {error}"),
+            Self::Stopped => write!(formatter, "stopped"),
+        }
+    }
+}
+
+impl Replica {
+    pub fn status(&self) -> Status {
+        let wall = self.host.clock.wall();
+        let offset = |peer| match peer == self.config.replica {
+            true => Some(0),
+            false => self.clocks.lock().offset_ms(peer, wall),
+        };
+        let clock_offsets_ms = (0..self.config.addresses.len()).map(offset).collect();
+        let (held, applied_index) = (self.wal.progress(), *self.applied.borrow());
+        let last_index = crate::entry::count_through(held.last);
+        let state = self.state.lock();
+        let trouble = self.wal.trouble().or_else(|| state.checkpoint_error.clone());
+        let phase = match (trouble, state.gate.stage()) {
+            _ if state.stopped => Phase::Stopped,
+            (Some(error), _) => Phase::DiskTrouble { error },
+            (None, Stage::Asking) => Phase::Starting { waiting_for: state.gate.waiting_for() },
+            (None, _) if state.is_caught_up() => Phase::Ready,
+            (None, _) => Phase::CatchingUp,
+        };
+        let stands = usize::from(state.ballot.candidate) == self.config.replica;
+        let role = match *self.leads.borrow() {
+            true => Role::Leader,
+            false if stands && !state.ballot.elected => Role::Candidate,
+            false => Role::Follower,
+        };
+        let follower = |replica: usize| FollowerStatus {
+            replica,
+            lag_entries: last_index.saturating_sub(state.followers[replica].matched),
+            silent_ms: state.followers[replica].heard_at.map(|at| at.elapsed().as_millis() as u64),
+        };
+        Status {
+            number: self.config.number,
+            phase,
+            available: self.service().route().is_some(),
+            role,
+            leader: state.ballot.leader(),
+            term: state.ballot.term,
+            last_index,
+            applied_index,
+            trimmed_index: crate::entry::count_through(held.trimmed),
+            followers: self.config.peers().filter(|_| role == Role::Leader).map(follower).collect(),
+            elections: state.elections,
+            clock_offsets_ms,
+            damage_found: state.damage_found.clone(),
+        }
+    }
+}

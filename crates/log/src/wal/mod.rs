@@ -1,0 +1,243 @@
+//! The write-ahead log.
+//!
+//! A change shows in memory at once, so that entries can be sent while they are being synced. One
+//! writer takes the changes to disk in order. It repeats a failed write until it works, so Raft
+//! sees a full disk only as a slow one, and nothing behind that write is reported as synced.
+
+mod files;
+mod format;
+mod recover;
+mod seed;
+mod slots;
+mod writer;
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use guildhall_host::{Host, Task, Threads};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::Instant;
+
+use self::format::Record;
+use self::recover::{Recovered, recover};
+pub use self::seed::seed;
+use self::slots::{Slot, Slots};
+use crate::entry::{Ballot, Entry, Position, count_through};
+use crate::timing::DISK_STALL;
+use crate::{Config, OpenError};
+
+pub struct Wal {
+    threads: Arc<dyn Threads>,
+    state: Mutex<State>,
+    progress: watch::Sender<Progress>,
+    work: Notify,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    pub trimmed: Option<Position>,
+    pub synced: Option<Position>,
+    pub last: Option<Position>,
+    /// An entry could not be read back.
+    pub damaged: bool,
+}
+
+struct State {
+    slots: Slots,
+    ballot: Ballot,
+    queue: VecDeque<Change>,
+    next_ticket: u64,
+    writing_since: Option<Instant>,
+    write_error: Option<String>,
+    damage: Option<String>,
+}
+
+enum Change {
+    Record(Record, u64),
+    /// Runs once all before it is synced.
+    Then(Box<dyn FnOnce() + Send>),
+    Roll,
+    Trim,
+    Pin,
+}
+
+pub struct Opened {
+    pub wal: Arc<Wal>,
+    pub writer: Task,
+    /// Why the entries on disk were dropped, if they were.
+    pub damage: Option<String>,
+}
+
+impl Wal {
+    pub async fn open(
+        host: &Host,
+        config: &Config,
+        checkpoint: Option<Position>,
+    ) -> Result<Opened, OpenError> {
+        let (disk, wanted) = (host.disk.clone(), config.clone());
+        let Recovered { files, slots, damage } =
+            host.threads.blocking(move || recover(disk, &wanted, checkpoint)).await?;
+        let state = State {
+            slots,
+            ballot: files.ballot,
+            queue: damage.iter().map(|_| Change::Trim).collect(),
+            next_ticket: 1,
+            writing_since: None,
+            write_error: None,
+            damage: None,
+        };
+        let wal = Arc::new(Self {
+            threads: host.threads.clone(),
+            state: Mutex::new(state),
+            progress: watch::Sender::default(),
+            work: Notify::new(),
+        });
+        wal.change(|_| ());
+        let writer = Task::spawn(writer::run(wal.clone(), files, config.is_alone()));
+        Ok(Opened { wal, writer, damage })
+    }
+
+    pub fn progress(&self) -> Progress {
+        *self.progress.borrow()
+    }
+
+    pub async fn until(&self, holds: impl FnMut(&Progress) -> bool) -> Progress {
+        *self.progress.subscribe().wait_for(holds).await.expect("the sender is in self")
+    }
+
+    /// The latest ballot, which may not be synced yet.
+    pub fn ballot(&self) -> Ballot {
+        self.state.lock().ballot
+    }
+
+    /// Whether the log can continue from `position`.
+    pub fn meets(&self, position: Option<Position>) -> bool {
+        self.state.lock().slots.meets(position)
+    }
+
+    /// Why the disk cannot be relied on just now.
+    pub fn trouble(&self) -> Option<String> {
+        let state = self.state.lock();
+        let stalled = state.writing_since.filter(|since| since.elapsed() > DISK_STALL);
+        let stall = stalled.map(|since| format!("a write has taken {:.0?}", since.elapsed()));
+        state.write_error.clone().or_else(|| state.damage.clone()).or(stall)
+    }
+
+    pub fn append(&self, entries: Vec<Entry>, when_synced: impl FnOnce() + Send + 'static) {
+        self.change(|state| {
+            for entry in entries {
+                state.slots.push(entry.clone(), state.next_ticket);
+                state.record(Record::Entry(entry));
+            }
+            state.queue.push_back(Change::Then(Box::new(when_synced)));
+        });
+    }
+
+    pub async fn save_ballot(&self, ballot: Ballot) {
+        self.change(|state| {
+            state.ballot = ballot;
+            state.record(Record::Ballot(ballot));
+        });
+        self.sync().await;
+    }
+
+    /// Voids the entries from this index on.
+    pub fn truncate(&self, from_index: u64) {
+        self.change(|state| {
+            state.slots.truncate(from_index);
+            state.record(Record::Truncate(from_index));
+        });
+    }
+
+    /// Drops the entries that a saved checkpoint covers, from memory and from the files.
+    pub fn trim(&self, through: Position) {
+        self.change(|state| {
+            if Some(through) > state.slots.trimmed {
+                state.slots.trim(through);
+                state.queue.push_back(Change::Trim);
+            }
+        });
+    }
+
+    /// Drops all entries, to continue from a saved checkpoint. Returns the damage that this ends.
+    pub fn reset(&self, checkpoint: Option<Position>) -> Option<String> {
+        self.change(|state| {
+            state.slots = Slots::new(checkpoint);
+            state.queue.push_back(Change::Trim);
+            state.damage.take()
+        })
+    }
+
+    /// Ends the segment here, so that a later trim to about this point has little to copy.
+    pub fn roll(&self) {
+        self.change(|state| state.queue.push_back(Change::Roll));
+    }
+
+    /// Notes how long the log is, so that the next start can tell a cut from a torn write.
+    pub fn pin(&self) {
+        self.change(|state| state.queue.push_back(Change::Pin));
+    }
+
+    /// Waits until all changes so far are synced, which is never if the writer has been stopped.
+    pub async fn sync(&self) {
+        let (done, synced) = oneshot::channel();
+        self.append(Vec::new(), move || _ = done.send(()));
+        if synced.await.is_err() {
+            std::future::pending().await
+        }
+    }
+
+    pub fn positions(&self, indexes: Range<u64>) -> Vec<Position> {
+        self.state.lock().slots.range(indexes).map(|slot| slot.position).collect()
+    }
+
+    /// The first of `indexes`, and more until they weigh `weight_max`. Nothing if it was trimmed.
+    pub async fn read(&self, indexes: Range<u64>, weight_max: usize) -> io::Result<Vec<Entry>> {
+        let slots: Vec<Slot> = {
+            let (state, mut weight) = (self.state.lock(), 0);
+            if indexes.start < count_through(state.slots.trimmed) {
+                return Ok(Vec::new());
+            }
+            let fits = |slot: &&Slot| {
+                weight += slot.weight;
+                weight - slot.weight < weight_max
+            };
+            state.slots.range(indexes).take_while(fits).cloned().collect()
+        };
+        let in_memory = slots.iter().all(|slot| slot.cached.is_some());
+        let load = |slot: Slot| match (slot.cached, slot.place) {
+            (Some(entry), _) => Ok(entry),
+            (None, place) => place.expect("only synced entries are evicted").read(slot.position),
+        };
+        let load_all = move || slots.into_iter().map(load).collect::<io::Result<_>>();
+        let entries = if in_memory { load_all() } else { self.threads.blocking(load_all).await };
+        entries.inspect_err(|error| self.change(|state| state.damage = Some(error.to_string())))
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        let result = change(&mut state);
+        let (slots, damaged) = (&state.slots, state.damage.is_some());
+        let now = Progress {
+            trimmed: slots.trimmed,
+            synced: slots.synced(),
+            last: slots.last(),
+            damaged,
+        };
+        self.progress.send_if_modified(|progress| std::mem::replace(progress, now) != now);
+        if !state.queue.is_empty() {
+            self.work.notify_one();
+        }
+        result
+    }
+}
+
+impl State {
+    fn record(&mut self, record: Record) {
+        self.queue.push_back(Change::Record(record, self.next_ticket));
+        self.next_ticket += 1;
+    }
+}

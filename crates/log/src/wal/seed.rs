@@ -1,0 +1,30 @@
+//! A log for a machine whose starting state was built offline.
+
+use std::io;
+use std::path::Path;
+
+use guildhall_host::Disk;
+
+use super::format::{self, INDEX_NAME, Index, Owner};
+use crate::entry::{Ballot, Mark, Position};
+
+/// Writes a new log, the same for each of 1 or 3 `replicas`, and returns the mark with which to
+/// checkpoint the machine. The state counts as trimmed entries, so a replica with an empty disk
+/// fetches it from a peer. No command will get a time before `time`.
+pub fn seed(disk: &dyn Disk, directory: &Path, replicas: usize, time: u32) -> io::Result<Vec<u8>> {
+    if !matches!(replicas, 1 | 3) {
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, "a log has 1 or 3 replicas"));
+    }
+    let mark = Mark { position: Some(Position { term: 1, index: 0 }), time };
+    let index = Index {
+        owner: Owner { log: None, replicas: replicas as u8 },
+        ballot: Ballot::spent(1),
+        trimmed: mark.position,
+        segments: Vec::new(),
+    };
+    disk.create_dir(directory)?;
+    let file = disk.create(&directory.join(INDEX_NAME))?;
+    file.append(&format::index_file(&index))?;
+    file.sync()?;
+    disk.sync_dir(directory).map(|()| mark.encode())
+}

@@ -1,0 +1,122 @@
+//! Takes changes to disk in order, with one sync for all that gathered during the last.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::files::Files;
+use super::format::Record;
+use super::{Change, Wal};
+use crate::entry::count_through;
+
+const WRITE_WEIGHT_MAX: usize = 8 << 20;
+const RETRY_FIRST: Duration = Duration::from_millis(10);
+const RETRY_MAX: Duration = Duration::from_millis(250);
+const PIN_AFTER_IDLE: Duration = Duration::from_secs(1);
+
+struct Writer {
+    wal: Arc<Wal>,
+    files: Arc<Mutex<Files>>,
+}
+
+/// A log that is `alone` has no peer to tell it that its end is missing, so it pins when idle.
+pub async fn run(wal: Arc<Wal>, files: Files, alone: bool) {
+    let writer = Writer { wal, files: Arc::new(Mutex::new(files)) };
+    writer.persist(Files::settle).await;
+    let mut wants_pin = false;
+    loop {
+        let next = writer.wal.state.lock().queue.pop_front();
+        match next {
+            Some(Change::Record(record, ticket)) => {
+                writer.append(record, ticket).await;
+                wants_pin = alone;
+            }
+            Some(Change::Then(callback)) => callback(),
+            Some(Change::Roll) => writer.persist(Files::roll).await,
+            Some(Change::Trim) => writer.trim().await,
+            Some(Change::Pin) => writer.persist(Files::pin).await,
+            None if wants_pin => {
+                if timeout(PIN_AFTER_IDLE, writer.wal.work.notified()).await.is_err() {
+                    writer.wal.pin();
+                    wants_pin = false;
+                }
+            }
+            None => writer.wal.work.notified().await,
+        }
+    }
+}
+
+impl Writer {
+    /// Writes `first` and the records queued behind it.
+    async fn append(&self, first: Record, ticket: u64) {
+        let (mut records, mut tickets, mut callbacks) = (vec![first], vec![ticket], Vec::new());
+        {
+            let (mut state, mut weight) = (self.wal.state.lock(), 0);
+            while let Some(change) = state.queue.pop_front() {
+                match change {
+                    Change::Then(callback) => callbacks.push(callback),
+                    Change::Record(record, ticket) if weight < WRITE_WEIGHT_MAX => {
+                        if let Record::Entry(entry) = &record {
+                            weight += entry.weight();
+                        }
+                        records.push(record);
+                        tickets.push(ticket);
+                    }
+                    other => {
+                        state.queue.push_front(other);
+                        break;
+                    }
+                }
+            }
+        }
+        let places = self.persist(move |files| files.append(&records)).await;
+        self.wal.change(|state| {
+            for (ticket, place) in tickets.into_iter().zip(places) {
+                state.slots.written(ticket, place);
+            }
+        });
+        callbacks.into_iter().for_each(|callback| callback());
+    }
+
+    async fn trim(&self) {
+        let (trimmed, kept) = {
+            let slots = &self.wal.state.lock().slots;
+            (slots.trimmed, slots.first_segment())
+        };
+        let before = self.files.lock().segments.clone();
+        let moved = self.persist(move |files| files.trim(trimmed, &kept)).await;
+        self.wal.change(|state| state.slots.moved(count_through(trimmed), moved));
+        self.persist(Files::sweep).await;
+        // Closing a removed file is what frees its blocks, and that can be slow.
+        self.wal.threads.spawn_background(Box::new(move || drop(before)));
+    }
+
+    /// Runs `job` until it works.
+    async fn persist<T: Send + 'static>(
+        &self,
+        job: impl Fn(&mut Files) -> io::Result<T> + Send + Sync + 'static,
+    ) -> T {
+        let (job, mut pause) = (Arc::new(job), RETRY_FIRST);
+        self.wal.state.lock().writing_since = Some(Instant::now());
+        loop {
+            let (job, files) = (job.clone(), self.files.clone());
+            match self.wal.threads.blocking(move || job(&mut files.lock())).await {
+                Ok(value) => {
+                    let mut state = self.wal.state.lock();
+                    (state.writing_since, state.write_error) = (None, None);
+                    return value;
+                }
+                Err(error) => {
+                    if self.wal.state.lock().write_error.replace(error.to_string()).is_none() {
+                        tracing::error!(%error, "cannot write the log; retrying until it works");
+                    }
+                }
+            }
+            sleep(pause).await;
+            pause = RETRY_MAX.min(pause * 2);
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! The one timer of a replica: it campaigns, hands leadership over, trims, and notices silence.
+//!
+//! openraft's own election timer is off. It waits out the lease and then a whole timeout again,
+//! and knows nothing of the gate, a slow disk, or a process that was not scheduled.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::entry::count_through;
+use crate::raft::Raft;
+use crate::replica::{Replica, Service, State};
+use crate::timing::{self, CAMPAIGN_AFTER, CAMPAIGN_AGAIN, CAMPAIGN_STAGGER};
+
+/// How often to look while something is overdue.
+const POLL: Duration = Duration::from_millis(10);
+/// A timer this late shows that the process did not run, so heartbeats may be waiting unread.
+const OVERSLEPT: Duration = Duration::from_millis(50);
+/// How long the preferred leader must have been well before it is handed the log.
+const STEADY_FOR: Duration = Duration::from_secs(3);
+const HAND_OVER_AGAIN: Duration = Duration::from_secs(10);
+const HAND_OVER_LAG_ENTRIES_MAX: u64 = 32;
+/// How long a replica that stepped down is not handed the log back.
+const RESIGNED_FOR: Duration = Duration::from_secs(30);
+
+struct Watchman {
+    replica: Arc<Replica>,
+    /// The contact after which oversleeping was last excused. Once is enough, or a busy replica
+    /// would never campaign.
+    excused: Option<Instant>,
+    hand_over_after: Instant,
+}
+
+pub async fn run(replica: Arc<Replica>) {
+    let mut watchman = Watchman { replica, excused: None, hand_over_after: Instant::now() };
+    loop {
+        let wake_at = watchman.look().await;
+        let _ = timeout_at(wake_at, watchman.replica.reconsider.notified()).await;
+        let mut state = watchman.replica.state.lock();
+        if wake_at.elapsed() > OVERSLEPT && watchman.excused != state.contact_at {
+            watchman.excused = state.contact_at;
+            state.campaign_after = state.campaign_after.max(Instant::now() + timing::HEARTBEAT);
+        }
+    }
+}
+
+impl Watchman {
+    /// Does what is due, and says when to look again.
+    async fn look(&mut self) -> Instant {
+        let (replica, now) = (self.replica.clone(), Instant::now());
+        let (contact_at, is_handing_over) =
+            replica.update(|state| (state.contact_at, state.is_handing_over));
+        if let Some(raft) = replica.raft() {
+            if !is_handing_over && raft.runtime_config().is_elect_enabled() {
+                raft.runtime_config().elect(false);
+            }
+            if self.should_campaign(&mut replica.state.lock()) {
+                let _ = raft.trigger().elect(!replica.config.is_alone()).await;
+            }
+            if let Some(preferred) = self.better_leader() {
+                self.hand_over_after = now + HAND_OVER_AGAIN;
+                replica.hand_over(&raft, preferred).await;
+            }
+            self.trim(&raft).await;
+        }
+        match contact_at.map(|at| at + CAMPAIGN_AFTER).filter(|overdue_at| *overdue_at > now) {
+            _ if replica.config.is_alone() && !*replica.leads.borrow() => now + POLL,
+            Some(overdue_at) => overdue_at,
+            None if replica.service() == Service::Refusing => now + CAMPAIGN_AGAIN,
+            None => now + POLL,
+        }
+    }
+
+    fn should_campaign(&self, state: &mut State) -> bool {
+        let (config, now) = (&self.replica.config, Instant::now());
+        let others = config.succession().filter(|peer| Some(*peer) != state.ballot.leader());
+        let ahead = others.take_while(|peer| *peer != config.replica).count() as u32;
+        let rank = if state.has_resigned() { 2 } else { ahead };
+        let silence = CAMPAIGN_AFTER + rank * CAMPAIGN_STAGGER;
+        let due = (config.is_alone() || state.contact_at.is_none_or(|at| now >= at + silence))
+            && now >= state.campaign_after
+            && state.is_caught_up()
+            && !state.is_saving_ballot
+            && state.ballot.leader() != Some(config.replica);
+        if due {
+            let jitter_ms = self.replica.host.random.below(CAMPAIGN_AGAIN.as_millis() as u64);
+            state.campaign_after = now + CAMPAIGN_AGAIN + Duration::from_millis(jitter_ms);
+        }
+        due
+    }
+
+    /// The log's preferred leader, if this replica leads in its place and it can take over at once.
+    fn better_leader(&self) -> Option<usize> {
+        let replica = &self.replica;
+        let preferred = replica.config.succession().next()?;
+        let held = count_through(replica.wal.progress().last);
+        let follower = replica.state.lock().followers[preferred];
+        let is_better = *replica.leads.borrow()
+            && Instant::now() >= self.hand_over_after
+            && follower.willing_for().is_some_and(|span| span >= STEADY_FOR)
+            && follower.matched + HAND_OVER_LAG_ENTRIES_MAX >= held;
+        is_better.then_some(preferred)
+    }
+
+    /// Raft would put off a trim for as long as any follower is slow. So it is only told of the
+    /// trim, and the entries go as soon as it plans no new reads of them.
+    async fn trim(&self, raft: &Raft) {
+        let due = {
+            let state = &mut *self.replica.state.lock();
+            while let Some((_, position)) =
+                state.trims.pop_front_if(|(at, _)| *at <= Instant::now())
+            {
+                state.trim_through = state.trim_through.max(Some(position));
+            }
+            state.trim_through
+        };
+        if due > self.replica.wal.progress().trimmed {
+            match raft.watch_snapshot_progress().get().map(Into::into) {
+                Some(known) if Some(known) > self.replica.wal.progress().trimmed => {
+                    self.replica.wal.trim(known);
+                }
+                _ => drop(raft.trigger().snapshot().await),
+            }
+        }
+    }
+}
+
+impl Replica {
+    /// Passes leadership to the follower that is furthest along, and declines it for a while.
+    pub async fn step_down(&self) {
+        let successor = self.update(|state| {
+            state.resigned_until = Some(Instant::now() + RESIGNED_FOR);
+            let willing =
+                self.config.peers().filter(|p| state.followers[*p].willing_for().is_some());
+            willing.max_by_key(|peer| state.followers[*peer].matched)
+        });
+        if let (Some(successor), Some(raft)) = (successor, self.raft()) {
+            self.hand_over(&raft, successor).await;
+            let moved = |service: Service| {
+                service.route().is_some_and(|route| route.leader != self.config.replica)
+            };
+            let _ = timeout(timing::ASK_AGAIN_AFTER, self.until_service(moved)).await;
+        }
+    }
+
+    async fn hand_over(&self, raft: &Raft, successor: usize) {
+        self.state.lock().is_handing_over = true;
+        // If the successor fails to take over, only openraft's own timer ends the attempt.
+        raft.runtime_config().elect(true);
+        let _ = raft.trigger().transfer_leader(successor as u64).await;
+    }
+}

@@ -1,0 +1,151 @@
+//! Messages between replicas.
+//!
+//! A request is the log's number, a format version and a [`Letter`]. A response is a frame with a
+//! [`Letter`], followed by a frame with the manifest if one was asked for.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::clocks::Reading;
+use crate::entry::{Ballot, Batch, Entry, Mark, Position, count_through};
+use crate::gate::Standing;
+
+const VERSION: u8 = 1;
+/// Far more than any log reaches, and far enough from overflow.
+const COUNTER_MAX: u64 = 1 << 60;
+
+#[derive(Serialize, Deserialize)]
+pub struct Letter<T> {
+    /// Both ends are named, so that mixed-up addresses cannot make one replica count as two.
+    pub from: u8,
+    pub to: u8,
+    /// The caller's start nonce, which the answer echoes.
+    pub nonce: u64,
+    pub clock: Reading,
+    pub body: T,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// The start rule's question.
+    Standing,
+    Vote {
+        ballot: Ballot,
+        last: Option<Position>,
+        handed_by: Option<Ballot>,
+        is_trial: bool,
+    },
+    Append(Append),
+    Transfer {
+        ballot: Ballot,
+        to: u8,
+        last: Option<Position>,
+    },
+    Propose(Arc<Batch>),
+    /// From a follower that was in this term after its readers arrived.
+    ReadIndex {
+        term: u64,
+    },
+    Manifest,
+    Ping,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Append {
+    pub ballot: Ballot,
+    pub previous: Option<Position>,
+    pub entries: Vec<Entry>,
+    pub committed: Option<Position>,
+    pub purpose: Purpose,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    Plain,
+    /// Sent behind another request, which it may have overtaken.
+    Pipelined,
+    /// The leader has nothing older than `previous`, so a follower that lacks it must refill.
+    Oldest,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Answer {
+    /// Not now: the replica is starting, its disk is in trouble, or it does not lead.
+    Refused,
+    Done,
+    Standing(Standing),
+    Vote {
+        ballot: Ballot,
+        last: Option<Position>,
+        granted: bool,
+    },
+    Appended {
+        would_lead: bool,
+    },
+    Conflict {
+        hints: Vec<Position>,
+    },
+    Outvoted(Ballot),
+    ReadIndex(u64),
+    Manifest(Mark),
+}
+
+impl Request {
+    /// Whether a replica that keeps to the protocol could have sent this. Raft asserts as much.
+    pub fn is_sound(&self, from: u8) -> bool {
+        let owns = |ballot: &Ballot, last: Option<Position>| {
+            let within = |last: Position| last.term <= ballot.term && last.index < COUNTER_MAX;
+            ballot.candidate == from && ballot.term < COUNTER_MAX && last.is_none_or(within)
+        };
+        match self {
+            Self::Vote { ballot, last, .. } => !ballot.elected && owns(ballot, *last),
+            Self::Transfer { ballot, last, .. } => ballot.elected && owns(ballot, *last),
+            Self::Append(Append { ballot, previous, entries, committed, .. }) => {
+                let follows = |before: Option<Position>, entry: &Entry| {
+                    let at = Some(entry.position);
+                    (owns(ballot, at)
+                        && entry.position.index == count_through(before)
+                        && at > before)
+                        .then_some(at)
+                };
+                ballot.elected
+                    && owns(ballot, *previous)
+                    && owns(ballot, *committed)
+                    && entries.iter().try_fold(*previous, follows).is_some()
+            }
+            _ => true,
+        }
+    }
+}
+
+impl<T: Serialize + DeserializeOwned> Letter<T> {
+    pub fn to_request(&self, number: u8) -> Bytes {
+        self.encode(|_| [number])
+    }
+
+    pub fn to_frame(&self) -> Bytes {
+        self.encode(frame_prefix)
+    }
+
+    /// Reads a request without its first byte, or a frame without its length.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        bcs::from_bytes(bytes.strip_prefix(&[VERSION])?).ok()
+    }
+
+    fn encode<const N: usize>(&self, prefix: impl FnOnce(usize) -> [u8; N]) -> Bytes {
+        const FITS: &str = "messages are far below the encoding's limits";
+        let size = 1 + bcs::serialized_size(self).expect(FITS);
+        let mut bytes = Vec::with_capacity(N + size);
+        bytes.extend(prefix(size));
+        bytes.push(VERSION);
+        bcs::serialize_into(&mut bytes, self).expect(FITS);
+        bytes.into()
+    }
+}
+
+pub fn frame_prefix(size: usize) -> [u8; 4] {
+    (size as u32).to_le_bytes()
+}

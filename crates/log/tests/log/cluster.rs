@@ -1,0 +1,257 @@
+//! Replicas in a simulated world, and a checker of what their callers are told.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use guildhall_host::{Handler, Incoming, Response, Task};
+use guildhall_log::{Config, Log, OpenError, Status, Unavailable};
+use guildhall_testhost::{Node, World};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::ledger::{Ledger, Line, Window};
+
+pub const KEY: [u8; 32] = [7; 32];
+
+pub const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+pub const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+#[derive(Clone)]
+pub struct Process {
+    pub log: Log<Ledger>,
+    pub window: Arc<Mutex<Window>>,
+}
+
+impl Handler for Process {
+    fn handle(self: Arc<Self>, request: Incoming) -> Response {
+        self.log.handle(request.body.slice(1..))
+    }
+}
+
+pub struct Cluster {
+    pub world: World,
+    pub number: u8,
+    pub addresses: Mutex<Vec<Arc<str>>>,
+    pub checkpoint_every: Mutex<Option<usize>>,
+    processes: Mutex<[Option<Process>; 3]>,
+    pub record: Mutex<Record>,
+}
+
+#[derive(Default)]
+pub struct Record {
+    next_id: u64,
+    /// Each acknowledged command's line number and line, and when it was acknowledged.
+    pub acknowledged: Vec<(usize, Line, Instant)>,
+    /// The most lines that any caller has seen.
+    seen_lines: usize,
+    pub violations: Vec<String>,
+}
+
+impl Cluster {
+    pub fn new(seed: u64, replicas: usize, number: u8) -> Arc<Self> {
+        let world = World::new(seed);
+        world.set_delay(ms(0), ms(1));
+        Arc::new(Self {
+            world,
+            number,
+            addresses: Mutex::new((0..replicas).map(|index| format!("r{index}").into()).collect()),
+            checkpoint_every: Mutex::default(),
+            processes: Mutex::default(),
+            record: Mutex::default(),
+        })
+    }
+
+    /// Three replicas of log 0, led by replica 0.
+    pub async fn running(seed: u64) -> Arc<Self> {
+        let cluster = Self::new(seed, 3, 0);
+        cluster.start_all().await;
+        assert_eq!(cluster.leader().await, 0);
+        cluster
+    }
+
+    pub fn replicas(&self) -> std::ops::Range<usize> {
+        0..self.addresses.lock().len()
+    }
+
+    pub fn node(&self, replica: usize) -> Node {
+        self.world.node(&self.addresses.lock()[replica])
+    }
+
+    pub fn process(&self, replica: usize) -> Option<Process> {
+        self.processes.lock()[replica].clone()
+    }
+
+    pub fn log(&self, replica: usize) -> Log<Ledger> {
+        self.process(replica).expect("the replica runs").log
+    }
+
+    pub fn status(&self, replica: usize) -> Status {
+        self.log(replica).status()
+    }
+
+    pub fn lines(&self, replica: usize) -> Vec<Line> {
+        self.process(replica).expect("the replica runs").window.lock().published.clone()
+    }
+
+    pub async fn try_start(&self, replica: usize) -> Result<(), OpenError> {
+        self.kill(replica);
+        let host = self.node(replica).start(Some(KEY));
+        let ledger = Ledger::open(&host);
+        let window = ledger.window.clone();
+        window.lock().checkpoint_every = *self.checkpoint_every.lock();
+        let (addresses, directory) = (self.addresses.lock().clone(), "/log".into());
+        let config = Config { number: self.number, server: KEY, replica, addresses, directory };
+        let process = Process { log: Log::open(host, config, ledger).await?, window };
+        self.node(replica).serve(Arc::new(process.clone()));
+        self.processes.lock()[replica] = Some(process);
+        Ok(())
+    }
+
+    pub async fn start(&self, replica: usize) {
+        self.try_start(replica).await.unwrap();
+    }
+
+    pub async fn start_all(&self) {
+        for replica in self.replicas() {
+            self.start(replica).await;
+        }
+    }
+
+    pub fn kill(&self, replica: usize) {
+        self.node(replica).kill();
+        self.processes.lock()[replica] = None;
+    }
+
+    pub fn set_checkpoint_every(&self, count: usize) {
+        *self.checkpoint_every.lock() = Some(count);
+        for process in self.processes.lock().iter().flatten() {
+            process.window.lock().checkpoint_every = Some(count);
+        }
+    }
+
+    /// Waits until exactly one replica leads.
+    pub async fn leader(&self) -> usize {
+        let leads =
+            |replica: &usize| self.process(*replica).is_some_and(|p| *p.log.leads().borrow());
+        until("one leader", || self.replicas().filter(leads).count() == 1).await;
+        self.replicas().find(leads).unwrap()
+    }
+
+    pub async fn propose(&self, replica: usize, text: &[u8]) -> Result<Line, Unavailable> {
+        let Process { log, window } = self.process(replica).ok_or(Unavailable)?;
+        let id = {
+            let mut record = self.record.lock();
+            record.next_id += 1;
+            record.next_id
+        };
+        let number = log.propose(Bytes::from([&id.to_le_bytes()[..], text].concat())).await?;
+        let line = window.lock().published[number];
+        let mut record = self.record.lock();
+        if line.0 != id || log.now() < line.1 {
+            record.violations.push(format!("command {id} got {line:?} at time {}", log.now()));
+        }
+        record.acknowledged.push((number, line, Instant::now()));
+        record.seen_lines = record.seen_lines.max(number + 1);
+        Ok(line)
+    }
+
+    pub async fn confirm(&self, replica: usize) -> Result<(), Unavailable> {
+        let Process { log, window } = self.process(replica).ok_or(Unavailable)?;
+        let expected = self.record.lock().seen_lines;
+        log.confirm().await?;
+        let (count, mut record) = (window.lock().published.len(), self.record.lock());
+        if count < expected {
+            record
+                .violations
+                .push(format!("stale: {replica} confirmed {count} of {expected} lines"));
+        }
+        record.seen_lines = record.seen_lines.max(count);
+        Ok(())
+    }
+
+    pub async fn write(&self, replica: usize, count: usize) {
+        for _ in 0..count {
+            self.propose(replica, b"").await.unwrap();
+        }
+    }
+
+    /// A writer and a reader on each replica, which go on until the tasks are dropped.
+    pub fn load(self: &Arc<Self>, pause: Duration) -> Vec<Task> {
+        let caller = |(replica, writes): (usize, bool)| {
+            let cluster = self.clone();
+            Task::spawn(async move {
+                loop {
+                    match writes {
+                        true => _ = cluster.propose(replica, b"").await,
+                        false => _ = cluster.confirm(replica).await,
+                    }
+                    sleep(pause).await;
+                }
+            })
+        };
+        self.replicas()
+            .flat_map(|replica| [(replica, true), (replica, false)])
+            .map(caller)
+            .collect()
+    }
+
+    /// Lets every running replica catch up, and says what is wrong with the whole run.
+    pub async fn violations(&self) -> Vec<String> {
+        let running: Vec<_> = self.replicas().filter(|r| self.process(*r).is_some()).collect();
+        let mut found = BTreeSet::new();
+        for replica in &running {
+            let deadline = Instant::now() + seconds(30);
+            while self.propose(*replica, b"").await.is_err() {
+                if Instant::now() > deadline {
+                    let all: Vec<_> = running.iter().map(|replica| self.status(*replica)).collect();
+                    return vec![format!("stuck: replica {replica} of {all:#?}")];
+                }
+                sleep(ms(20)).await;
+            }
+        }
+        for replica in &running {
+            while self.confirm(*replica).await.is_err() {
+                sleep(ms(20)).await;
+            }
+            let (lines, first) = (self.lines(*replica), self.lines(running[0]));
+            if lines.iter().zip(&first).any(|(one, other)| one != other) {
+                found.insert(format!("forked: replica {replica} differs from {}", running[0]));
+            }
+            if !lines.is_sorted_by_key(|(_, time)| *time) {
+                found.insert(format!("time fell on replica {replica}"));
+            }
+            let record = self.record.lock();
+            let mut acknowledged = record.acknowledged.iter();
+            if let Some((_, line, _)) =
+                acknowledged.find(|(at, line, _)| lines.get(*at) != Some(line))
+            {
+                found.insert(format!("lost: replica {replica} lacks command {}", line.0));
+            }
+        }
+        found.extend(self.record.lock().violations.iter().take(3).cloned());
+        found.into_iter().collect()
+    }
+
+    pub async fn check(&self) {
+        assert_eq!(self.violations().await, Vec::<String>::new());
+    }
+}
+
+pub async fn until(what: &str, holds: impl FnMut() -> bool) {
+    within(seconds(30), what, holds).await;
+}
+
+pub async fn within(limit: Duration, what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + limit;
+    while !holds() {
+        assert!(Instant::now() < deadline, "waited {limit:?} for {what}");
+        sleep(ms(5)).await;
+    }
+}
