@@ -13,6 +13,7 @@ mod pack_store;
 mod plan;
 
 use std::io;
+use std::ops::Range;
 
 use bytes::Bytes;
 
@@ -73,6 +74,12 @@ pub enum StoreError {
 pub trait Store: Send + Sync + 'static {
     /// The value at `key`.
     fn get(&self, key: Key) -> Result<Option<Bytes>, StoreError>;
+
+    /// What `get` gives for each of `indexes`, which should be few. Values that lie side by side
+    /// take one read, and share one buffer.
+    fn get_run(&self, space: Space, indexes: Range<u64>) -> Result<Vec<Option<Bytes>>, StoreError> {
+        indexes.map(|index| self.get(Key { space, index })).collect()
+    }
 
     /// Every space that holds a value, sorted.
     fn spaces(&self) -> Vec<Space>;

@@ -64,6 +64,11 @@ impl Place {
     pub fn stored_bytes(self) -> u32 {
         self.length + CHECKSUM_BYTES
     }
+
+    /// The offset of the next value.
+    pub fn end(self) -> u32 {
+        self.offset + self.stored_bytes()
+    }
 }
 
 /// The sizes of a pack's two parts.
@@ -215,12 +220,22 @@ pub fn read_value(file: &dyn File, key: Key, place: Place) -> io::Result<Option<
         Err(error) if error.raw_os_error() == Some(DEVICE_ERROR) => None,
         other => other?,
     };
-    Ok(bytes.and_then(|mut bytes| {
-        let (value, stored) = bytes.split_at(place.length as usize);
-        let sound = stored == checksum(place.pack, key, value).to_le_bytes();
-        bytes.truncate(place.length as usize);
-        sound.then(|| bytes.into())
-    }))
+    Ok(bytes.and_then(|bytes| unwrap_value(key, place, bytes.into())))
+}
+
+/// Reads values that lie end to end in one go. `None` if that fails for any of them.
+pub fn read_adjacent(file: &dyn File, entries: &[(Key, Place)]) -> Option<Vec<Bytes>> {
+    let (start, end) = (entries.first()?.1.offset, entries.last()?.1.end());
+    let mut bytes = Bytes::from(read_range(file, start, end - start).ok()??);
+    let values = entries.iter().map(|&(key, place)| {
+        unwrap_value(key, place, bytes.split_to(place.stored_bytes() as usize))
+    });
+    values.collect()
+}
+
+fn unwrap_value(key: Key, place: Place, mut stored: Bytes) -> Option<Bytes> {
+    let value = stored.split_to(place.length as usize);
+    (stored[..] == checksum(place.pack, key, &value).to_le_bytes()).then_some(value)
 }
 
 #[cfg(test)]

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -269,6 +270,25 @@ impl Store for PackStore {
                 return Ok(Some(value));
             }
         }
+    }
+
+    fn get_run(&self, space: Space, indexes: Range<u64>) -> Result<Vec<Option<Bytes>>, StoreError> {
+        let keys = indexes.clone().map(|index| Key { space, index });
+        let entries: Vec<_> =
+            keys.filter_map(|key| Some((key, self.index.read().get(key)?))).collect();
+        let mut values = BTreeMap::new();
+        for run in entries.chunk_by(|(_, a), (_, b)| a.pack == b.pack && a.end() == b.offset) {
+            let file = self.files.cached_pack(run[0].1.pack)?;
+            let read = file.and_then(|file| pack::read_adjacent(&*file, run)).unwrap_or_default();
+            values.extend(run.iter().map(|(key, _)| key.index).zip(read));
+        }
+        // `get` settles whether the rest are absent, moved or damaged.
+        let value = |index| {
+            values
+                .remove(&index)
+                .map_or_else(|| self.get(Key { space, index }), |value| Ok(Some(value)))
+        };
+        indexes.map(value).collect()
     }
 
     fn spaces(&self) -> Vec<Space> {

@@ -16,7 +16,15 @@ fn damaged_keys(store: &PackStore, model: &Model) -> Vec<Key> {
             false
         }
     };
-    model.0.keys().copied().filter(is_damaged).collect()
+    let damaged: Vec<_> = model.0.keys().copied().filter(is_damaged).collect();
+    for space in store.spaces() {
+        let first = damaged.iter().find(|key| key.space == space);
+        match store.get_run(space, 0..INDEXES) {
+            Err(StoreError::DamagedValue(key)) => assert_eq!(Some(&key), first),
+            other => assert!(other.is_ok() && first.is_none()),
+        }
+    }
+    damaged
 }
 
 fn repair(store: &PackStore, model: &Model, keys: &[Key]) {

@@ -72,6 +72,10 @@ pub fn contents(store: &PackStore) -> Model {
     let mut spaces: Vec<_> = values.keys().map(|key| key.space).collect();
     spaces.dedup();
     assert_eq!(store.spaces(), spaces);
+    for space in spaces {
+        let expected = (0..INDEXES).map(|index| values.get(&Key { space, index }).cloned());
+        assert_eq!(store.get_run(space, 0..INDEXES).unwrap(), Vec::from_iter(expected));
+    }
     Model(values)
 }
 

@@ -143,9 +143,8 @@ fn threads_never_read_a_stale_or_absent_value() {
     let committed = AtomicU64::new(INDEXES);
     let read = || {
         let floor = committed.load(Ordering::SeqCst) - INDEXES;
-        for index in 0..INDEXES {
-            let value = store.get(key(0, index)).unwrap().unwrap();
-            let round: u64 = str::from_utf8(&value).unwrap().parse().unwrap();
+        for (index, value) in (0..).zip(store.get_run([0; 16], 0..INDEXES).unwrap()) {
+            let round: u64 = str::from_utf8(&value.unwrap()).unwrap().parse().unwrap();
             assert!(round >= floor && round % INDEXES == index);
         }
     };
