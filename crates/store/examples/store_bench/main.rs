@@ -1,13 +1,11 @@
 //! Fills a store with skewed history, kills it, reads it and purges it. Linux only.
 //!
 //! ```text
-//! cargo run --release -p guildhall-store --example store_bench -- DESIGN MILLION_COMMITS DIRECTORY
+//! cargo run --release -p guildhall-store --example store_bench -- PACK_MIB MILLION_COMMITS DIRECTORY
 //! ```
 //!
-//! `DESIGN` is `lsm`, `lsm-blobs`, or a pack size in MiB. `DIRECTORY` must not exist. It needs
-//! 240 MB for each million commits, and is removed at the end.
+//! `DIRECTORY` must not exist. It needs 240 MB for each million commits, and is removed at the end.
 
-mod lsm;
 mod steps;
 mod traffic;
 
@@ -21,7 +19,7 @@ use std::{env, fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use guildhall_host::SystemDisk;
-use guildhall_store::{Limits, PackStore, Store};
+use guildhall_store::{Limits, PackStore};
 use rustix::fs::{Advice, fadvise};
 
 use traffic::{COMMITS_PER_BLOCK, Purge, Traffic};
@@ -29,27 +27,15 @@ use traffic::{COMMITS_PER_BLOCK, Purge, Traffic};
 const KILLS: usize = 3;
 
 struct Run {
-    design: String,
+    limits: Limits,
     directory: PathBuf,
     traffic: Traffic,
 }
 
 impl Run {
-    fn open(&self) -> Result<Box<dyn Store>> {
+    fn open(&self) -> Result<PackStore> {
         let directory = &self.directory;
-        Ok(match self.design.as_str() {
-            "lsm" => Box::new(lsm::LsmStore::open(directory, false)?),
-            "lsm-blobs" => Box::new(lsm::LsmStore::open(directory, true)?),
-            mib => {
-                let limits = Limits { pack_bytes: mib.parse::<u32>()? << 20, ..Limits::default() };
-                Box::new(PackStore::open_with_limits(
-                    Arc::new(SystemDisk),
-                    directory,
-                    directory,
-                    limits,
-                )?)
-            }
-        })
+        Ok(PackStore::open_with_limits(Arc::new(SystemDisk), directory, directory, self.limits)?)
     }
 
     fn drop_from_page_cache(&self) -> Result<()> {
@@ -169,11 +155,13 @@ fn run_step(step: &str) -> Result<()> {
 
 fn main() -> Result<()> {
     let arguments: Vec<String> = env::args().skip(1).collect();
-    let [design, millions, directory, step @ ..] = &arguments[..] else {
-        bail!("usage: store_bench DESIGN MILLION_COMMITS DIRECTORY");
+    let [pack_mib, millions, directory, step @ ..] = &arguments[..] else {
+        bail!("usage: store_bench PACK_MIB MILLION_COMMITS DIRECTORY");
     };
     let traffic = Traffic::new(millions.parse::<u64>()?.max(1) * 1_000_000);
-    let run = Run { design: design.clone(), directory: directory.into(), traffic };
+    let pack_bytes = pack_mib.parse::<u32>()?.checked_mul(1 << 20).context("too large a pack")?;
+    let limits = Limits { pack_bytes, ..Limits::default() };
+    let run = Run { limits, directory: directory.into(), traffic };
     match step.first().map(String::as_str) {
         None => {
             fs::create_dir(directory).with_context(|| format!("creating {directory}"))?;

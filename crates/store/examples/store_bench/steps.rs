@@ -11,7 +11,6 @@ use guildhall_store::Store;
 use crate::Run;
 use crate::traffic::{Block, PAGE_BLOCKS, PROGRESS, Purge, key};
 
-const READERS: usize = 4;
 const COLD_PAGES: usize = 400;
 const WARM_PAGES: usize = 8_000;
 
@@ -63,24 +62,30 @@ pub fn fill(run: &Run) -> Result<()> {
     beside(|| Ok(store.tidy()?), || (done..traffic.batches.len()).try_for_each(commit))
 }
 
-fn read_pages(store: &dyn Store, pages: &[Block]) -> String {
+/// Reads each page with one `get_run`, or else block by block.
+fn read_pages(store: &dyn Store, pages: &[Block], readers: usize, by_run: bool) -> String {
     let read = |&(stream, first): &Block| {
-        let start = Instant::now();
-        for index in first..first + PAGE_BLOCKS {
-            store.get(key((stream, index))).expect("a read failed").expect("a block is absent");
-        }
+        let (start, indexes) = (Instant::now(), first..first + PAGE_BLOCKS);
+        let blocks = match by_run {
+            true => store.get_run(key((stream, first)).space, indexes),
+            false => indexes.map(|index| store.get(key((stream, index)))).collect(),
+        };
+        assert!(blocks.expect("a read failed").iter().all(Option::is_some), "a block is absent");
         start.elapsed()
     };
     let start = Instant::now();
     let mut times: Vec<Duration> = thread::scope(|scope| {
-        let shares = pages.chunks(pages.len() / READERS);
-        let readers = shares.map(|share| scope.spawn(|| Vec::from_iter(share.iter().map(read))));
-        Vec::from_iter(readers).into_iter().flat_map(|reader| reader.join().unwrap()).collect()
+        let shares = pages.chunks(pages.len() / readers);
+        let threads = shares.map(|share| scope.spawn(|| Vec::from_iter(share.iter().map(read))));
+        Vec::from_iter(threads).into_iter().flat_map(|reader| reader.join().unwrap()).collect()
     });
     let rate = (pages.len() as u64 * PAGE_BLOCKS) as f64 / start.elapsed().as_secs_f64();
     times.sort();
     let (median, p99) = (times[times.len() / 2], times[times.len() * 99 / 100]);
-    format!("page median {median:.2?}, p99 {p99:.2?}, {rate:.0} gets/s on {READERS} threads")
+    let call = if by_run { "get_run" } else { "get" };
+    format!(
+        "{call} on {readers} threads, {rate:.0} blocks/s, page median {median:.2?}, p99 {p99:.2?}"
+    )
 }
 
 /// Opens the store and reads pages, first from the disk and then from the page cache.
@@ -91,9 +96,17 @@ pub fn read(run: &Run) -> Result<()> {
     let store = run.open()?;
     let grown_mib = || anyhow::Ok((own_figure("status", "VmRSS:")? - before_kib) / 1024);
     println!("cold open: {:.0?}, {} MiB resident", start.elapsed(), grown_mib()?);
-    println!("cold: {}", read_pages(&*store, &pages[..COLD_PAGES]));
-    read_pages(&*store, &pages);
-    println!("warm: {}, {} MiB resident", read_pages(&*store, &pages), grown_mib()?);
+    for (readers, by_run) in [(4, false), (4, true), (16, false), (16, true)] {
+        run.drop_from_page_cache()?;
+        let before_bytes = own_figure("io", "read_bytes:")?;
+        let cold = read_pages(&store, &pages[..COLD_PAGES], readers, by_run);
+        let read_kb = (own_figure("io", "read_bytes:")? - before_bytes) / 1000 / COLD_PAGES as u64;
+        println!("cold: {cold}, {read_kb} KB from the disk for a page");
+    }
+    read_pages(&store, &pages, 16, true);
+    for by_run in [false, true] {
+        println!("warm: {}, {} MiB resident", read_pages(&store, &pages, 4, by_run), grown_mib()?);
+    }
     Ok(())
 }
 
