@@ -197,6 +197,14 @@ impl Chain {
         Self::empty(group).appended(records)
     }
 
+    /// Links records that this program verified before it stored them, without checking their
+    /// signatures again. Not for records from anywhere else.
+    pub fn restore(group: GroupId, records: &[Record]) -> Result<Self, ChainError> {
+        let mut chain = Self::empty(group);
+        records.iter().try_for_each(|record| chain.link(record, &mut Vec::new()))?;
+        (!records.is_empty()).then_some(chain).ok_or(ChainError::Genesis)
+    }
+
     /// The chain of a new group.
     pub fn found(genesis: Genesis) -> Result<Self, ChainError> {
         let record = Record::Genesis(genesis);
