@@ -39,6 +39,11 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
         .map_err(|error| DecodeError::Malformed(error.to_string()))
 }
 
+/// Decodes a value from the start of `bytes`, ignoring what follows it.
+pub(crate) fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
+    T::deserialize(&mut bcs::Deserializer::new(bytes, DEPTH_MAX)).ok()
+}
+
 /// Decodes a value that is preceded by its format version.
 pub(crate) fn decode_versioned<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     match bytes.split_first() {

@@ -81,7 +81,7 @@ impl Settings {
         }
     }
 
-    fn within_limits(&self) -> bool {
+    pub(crate) fn within_limits(&self) -> bool {
         let keys_bytes: usize =
             self.keys.iter().map(|(name, value)| name.len() + value.len()).sum();
         self.keys.len() <= KEYS_MAX && keys_bytes <= KEYS_BYTES_MAX
@@ -145,15 +145,14 @@ impl State {
         };
         match &entry.content {
             Content::Create { profile, .. } => {
-                profile_fits(profile)?;
                 let entitled = match tip.is_group_wide() {
                     true => entry.author == place.tenure.owner,
                     false => entry.circle(tip.group()) == tip.stream(),
                 };
-                require(entitled && tip.size() == 0, Refusal::NoAccess)
+                require(entitled && tip.size() == 0, Refusal::NoAccess)?;
+                profile_fits(profile)
             }
             Content::Join { invite, profile, .. } => {
-                profile_fits(profile)?;
                 require(self.role(&entry.author).is_none(), Refusal::AlreadyMember)?;
                 let terms = self.invites.get(invite);
                 require(
@@ -162,7 +161,9 @@ impl State {
                 )?;
                 let banned =
                     if tip.is_group_wide() { Refusal::Banned } else { Refusal::InviteInvalid };
-                require(self.bans.get(&entry.author).is_none(), banned)
+                require(self.bans.get(&entry.author).is_none(), banned)?;
+                // Last, or the refusal would tell a stranger that the circle exists.
+                profile_fits(profile)
             }
             content if content.is_by_authority() => {
                 require(entry.author == place.tenure.key && tip.size() > 0, Refusal::NoAccess)?;
@@ -305,7 +306,7 @@ impl State {
     }
 }
 
-fn ascending(ranges: &[Positions]) -> bool {
+pub(crate) fn ascending(ranges: &[Positions]) -> bool {
     !ranges.is_empty()
         && ranges.iter().all(|range| range.start < range.end)
         && ranges.windows(2).all(|pair| pair[0].end <= pair[1].start)

@@ -6,9 +6,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{encode_into, tagged};
+use crate::limits::{ENTRIES_MAX, SNAPSHOT_STREAMS_MAX, TAIL_STEPS_MAX};
 use crate::{
     ChainPart, CommitId, GroupId, Hash, Header, InviteTerms, MapProof, Member, Opening, Refusal,
-    Roots, Settings, Signed, Slots, StreamId, Time,
+    Roots, Settings, Signed, Slots, StreamId, Time, bounded,
 };
 
 /// One piece of a response.
@@ -20,7 +21,11 @@ pub enum Frame {
     /// The verdict on each submitted entry, or the one verdict on an ask that gets nothing else.
     Verdicts(Signed<Statement>),
     /// One part for each head of the statement, in order.
-    Snapshot { statement: Signed<Statement>, streams: Vec<StreamSnapshot> },
+    Snapshot {
+        statement: Signed<Statement>,
+        #[serde(deserialize_with = "bounded::list::<SNAPSHOT_STREAMS_MAX, _, _>")]
+        streams: Vec<StreamSnapshot>,
+    },
     /// Rows of a map under the statement's one head, up to the hashed key `through`.
     Listing {
         statement: Signed<Statement>,
@@ -115,8 +120,10 @@ pub struct Statement {
     /// The digest of the request answered, which covers its sender and nonce. `None` in a tail.
     pub request: Option<Hash>,
     /// The heads of one cut, the group-wide stream first.
+    #[serde(deserialize_with = "bounded::list::<SNAPSHOT_STREAMS_MAX, _, _>")]
     pub heads: Vec<Head>,
     /// What became of each entry of the request, or of the request itself.
+    #[serde(deserialize_with = "bounded::list::<ENTRIES_MAX, _, _>")]
     pub verdicts: Vec<Verdict>,
 }
 
@@ -208,6 +215,7 @@ pub struct StreamSnapshot {
     /// Open the settings root.
     pub settings: Arc<Settings>,
     /// The reader's row, with their floor.
+    #[serde(deserialize_with = "bounded::key_proof")]
     pub membership: MapProof<Member>,
     /// The seal that the settings name. Left out of a [`crate::Operation::Read`].
     pub seal: Option<Span>,
@@ -233,6 +241,7 @@ pub struct TailFrame {
     /// Has one head: where the steps end.
     pub statement: Signed<Statement>,
     /// The way there from the reader's last head.
+    #[serde(deserialize_with = "bounded::list::<TAIL_STEPS_MAX, _, _>")]
     pub steps: Vec<Step>,
 }
 

@@ -6,9 +6,11 @@ use std::str::FromStr;
 use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::decode_versioned;
+use crate::codec::decode_prefix;
 use crate::limits::{ADDRESS_BYTES_MAX, ADDRESSES_MAX, ENTRIES_MAX, HINTS_MAX};
-use crate::{DecodeError, GroupId, PublicKey, SecretKey, StreamId, Tag, VERSION, encode, hash};
+use crate::{
+    DecodeError, GroupId, PublicKey, SecretKey, StreamId, Tag, VERSION, bounded, encode, hash,
+};
 
 const SCHEME: &str = "guildhall:";
 const CHECK_BYTES: usize = 4;
@@ -20,6 +22,7 @@ pub struct Hint {
     /// The key that TLS is pinned to.
     pub server: PublicKey,
     /// `host:port` of each replica.
+    #[serde(deserialize_with = "bounded::list::<ADDRESSES_MAX, _, _>")]
     pub addresses: Vec<String>,
 }
 
@@ -28,8 +31,10 @@ impl Hint {
     pub fn within_limits(&self) -> bool {
         let sane = |address: &String| {
             address.len() <= ADDRESS_BYTES_MAX
-                && address.bytes().all(|byte| byte.is_ascii_graphic())
-                && address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok())
+                && address.bytes().all(|byte| byte.is_ascii_graphic() && byte != b',')
+                && address.rsplit_once(':').is_some_and(|(host, port)| {
+                    !host.is_empty() && !port.starts_with('+') && port.parse::<u16>().is_ok()
+                })
         };
         (1..=ADDRESSES_MAX).contains(&self.addresses.len()) && self.addresses.iter().all(sane)
     }
@@ -92,16 +97,29 @@ fn check(bytes: &[u8]) -> [u8; CHECK_BYTES] {
     })
 }
 
-impl fmt::Display for InviteLink {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+/// The version of a link that is whole but in another release's format.
+fn other_version(digits: &str) -> Option<u8> {
+    let bytes = BASE64URL_NOPAD.decode(digits.as_bytes()).ok()?;
+    let (body, sum) = bytes.split_last_chunk()?;
+    body.first().copied().filter(|&version| version != VERSION && check(body) == *sum)
+}
+
+impl InviteLink {
+    fn digits(&self) -> String {
         let mut bytes = encode(&(VERSION, self));
         bytes.extend(check(&bytes));
-        write!(formatter, "{SCHEME}{}", BASE64URL_NOPAD.encode(&bytes))
+        BASE64URL_NOPAD.encode(&bytes)
     }
 }
 
-/// Accepts a link as people paste it: after other text or a web address, wrapped over lines,
-/// or inside quotes or brackets.
+impl fmt::Display for InviteLink {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{SCHEME}{}", self.digits())
+    }
+}
+
+/// Accepts a link as people paste it: amid other text or after a web address, wrapped over lines,
+/// quoted in a reply, or inside brackets.
 impl FromStr for InviteLink {
     type Err = LinkError;
 
@@ -110,14 +128,18 @@ impl FromStr for InviteLink {
             return Err(LinkError::TooLarge);
         }
         let start = text.to_ascii_lowercase().rfind(SCHEME).ok_or(LinkError::Scheme)?;
-        let digits: String = text[start + SCHEME.len()..]
-            .chars()
-            .filter(|&digit| !digit.is_whitespace() && !matches!(digit, '\u{200b}' | '\u{feff}'))
-            .take_while(|&digit| digit.is_ascii_alphanumeric() || matches!(digit, '-' | '_'))
-            .collect();
-        let bytes = BASE64URL_NOPAD.decode(digits.as_bytes()).map_err(|_| LinkError::Damaged)?;
-        let checked = bytes.split_last_chunk().filter(|(body, sum)| check(body) == **sum);
-        let link: Self = decode_versioned(checked.ok_or(LinkError::Damaged)?.0)?;
+        let mut digits = text[start + SCHEME.len()..].to_owned();
+        digits.retain(|digit| digit.is_ascii_alphanumeric() || matches!(digit, '-' | '_'));
+        if let Some(version) = other_version(&digits) {
+            return Err(DecodeError::Version(version).into());
+        }
+        // Words may follow with nothing to mark them off, so the body itself says where it ends.
+        let whole = &digits.as_bytes()[..digits.len() / 4 * 4];
+        let bytes = BASE64URL_NOPAD.decode(whole).map_err(|_| LinkError::Damaged)?;
+        let (_version, link): (u8, Self) = decode_prefix(&bytes).ok_or(LinkError::Damaged)?;
+        if !digits.starts_with(&link.digits()) {
+            return Err(LinkError::Damaged);
+        }
         let fits = link.hints.len() <= HINTS_MAX
             && link.hints.iter().all(Hint::within_limits)
             && link.invites.len() <= ENTRIES_MAX;

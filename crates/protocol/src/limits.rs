@@ -34,6 +34,12 @@ pub const SNAPSHOT_STREAMS_MAX: usize = 2048;
 pub const PAGE_SLOTS_MAX: u32 = 4096;
 /// Rows in a page of a roster, of bans or of invites.
 pub const LISTING_ROWS_MAX: u32 = 4096;
+/// Tokens in the proof of one key: a branch and a sibling for each bit, and the leaf.
+pub const KEY_PROOF_TOKENS_MAX: usize = 2 * 256 + 1;
+/// Tokens in the proof of a page of rows. Random keys need about three for each row.
+pub const PROOF_TOKENS_MAX: usize = 128 * LISTING_ROWS_MAX as usize;
+/// Steps in a tail frame.
+pub const TAIL_STEPS_MAX: usize = 4 * PAGE_SLOTS_MAX as usize;
 /// One frame of a response.
 pub const FRAME_BYTES_MAX: usize = 48 << 20;
 /// An idle tail gets a freshly signed head this often.

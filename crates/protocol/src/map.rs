@@ -9,7 +9,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser::SerializeSeq};
 
 use crate::codec::hash_pair;
-use crate::{Hash, PublicKey, Tag, hash};
+use crate::limits::PROOF_TOKENS_MAX;
+use crate::{Hash, PublicKey, Tag, bounded, hash};
 
 const LAST_PATH: Hash = Hash([0xff; 32]);
 
@@ -286,7 +287,10 @@ pub enum Token<V> {
 
 /// A trie in pre-order, with what lies outside a range pruned away.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MapProof<V>(pub Vec<Token<V>>);
+#[serde(bound(deserialize = "V: Deserialize<'de>"))]
+pub struct MapProof<V>(
+    #[serde(deserialize_with = "bounded::list::<PROOF_TOKENS_MAX, _, _>")] pub Vec<Token<V>>,
+);
 
 /// The proof is malformed, hides part of the range, or has another root.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

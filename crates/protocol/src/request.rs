@@ -1,5 +1,7 @@
 //! What clients send.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -229,6 +231,11 @@ impl Request {
                 };
                 over(open.joins.len(), ENTRIES_MAX, "joins")
                     .or_else(|| over(open.wants.len(), SNAPSHOT_STREAMS_MAX, "wanted streams"))
+                    .or_else(|| {
+                        let mut named = BTreeSet::new();
+                        let twice = !open.wants.iter().all(|want| named.insert(want.stream));
+                        twice.then(|| "a stream that is wanted twice".to_owned())
+                    })
                     .or_else(|| {
                         let foreign = !open.joins.iter().all(own_join);
                         foreign.then(|| "an entry that is not the asker's own join".to_owned())

@@ -77,6 +77,7 @@ pub struct Settings {
     /// Whether plain members may set application keys.
     pub keys_open: bool,
     /// The application's own values.
+    #[serde(deserialize_with = "crate::bounded::keys")]
     pub keys: BTreeMap<String, Bytes>,
     /// The position of the latest seal.
     pub seal: Option<u64>,

@@ -1,6 +1,7 @@
 //! Runs of slots: their links, their authors and the reasons for what is withheld.
 
 use super::{Lie, Verifier, ensure};
+use crate::fold::ascending;
 use crate::limits::PAGE_SLOTS_MAX;
 use crate::{
     Claim, CommitId, Content, Entry, Header, Page, Slot, Slots, Span, Tenure, Tip, VERSION,
@@ -122,6 +123,17 @@ impl Verifier<'_> {
 
     fn check_entry(&self, entry: &Entry, header: &Header, tenure: &Tenure) -> Result<(), Lie> {
         ensure(entry.version == VERSION, crate::DecodeError::Version(entry.version).into())?;
+        let group = self.chain.group();
+        let possible = match &entry.content {
+            // A circle's creation is signed for no stream, so only its hash ties it to this one.
+            Content::Create { .. } => {
+                header.position == 0
+                    && (header.stream == group.stream() || header.stream == entry.circle(group))
+            }
+            Content::Purge { ranges } => ascending(ranges),
+            _ => true,
+        };
+        ensure(possible && entry.check_form(header.time).is_ok(), Lie::Entry)?;
         ensure(!entry.content.is_by_authority() || entry.author == tenure.key, Lie::Author)?;
         if let Content::Seal { position, previous, server } = entry.content {
             // A tail meets a seal before it hears of the record that follows it.
@@ -168,7 +180,9 @@ impl Verifier<'_> {
         let commits = self.span(head, &page.span, claims)?;
         ensure(page.purges.len() <= commits.len(), Lie::Shape)?;
         let purges = page.purges.iter().map(|span| self.single(head, span, claims));
-        check_withheld(&commits, &purges.collect::<Result<Vec<_>, _>>()?)?;
+        let mut purges = purges.collect::<Result<Vec<_>, _>>()?;
+        purges.sort_unstable_by_key(Commit::position);
+        check_withheld(&commits, &purges)?;
         Ok(commits)
     }
 }

@@ -178,8 +178,11 @@ impl Verifier<'_> {
         let tip = Tip::after(ask.group, &header, tree, part.roots)?;
         ensure(part.settings.digest() == part.roots.settings, Lie::Settings)?;
         let member = part.membership.value(part.roots.roster, &ask.user).ok().flatten();
-        let placed =
-            |member: &Member| member.floor <= member.joined && member.joined <= head.position;
+        let placed = |&Member { floor, joined, .. }: &Member| {
+            // Whoever joined during the present run of full history reads from its start.
+            let run = part.settings.full_since.filter(|&start| start <= joined);
+            floor <= joined && joined <= head.position && run.is_none_or(|start| floor == start)
+        };
         let member = member.filter(placed).ok_or(Lie::Membership)?;
         let settings = part.settings.clone();
         Ok(VerifiedStream { header, tip, settings, member, seal: None, page: Vec::new() })

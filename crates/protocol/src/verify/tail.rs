@@ -75,37 +75,40 @@ impl Follower {
         ensure(statement.request.is_none(), Lie::OtherRequest)?;
         let mut next = self.clone();
         let mut linked = Linked::default();
+        let mut last_tenure = self.tip.tenure();
         for step in &frame.steps {
-            next.step(verifier, step, &mut linked)?;
+            last_tenure = next.step(verifier, step, &mut linked)?;
         }
         ensure(statement.heads == [next.head()], Lie::Head)?;
         // A tenure signs nothing beyond its seal, and no heartbeat once it has sealed.
-        let ends_at_seal =
-            !frame.steps.is_empty() && next.settings.seal == Some(next.head().position);
-        let least = next.tip.tenure().saturating_sub(u32::from(ends_at_seal));
-        ensure(statement.tenure >= least, Lie::Tenure)?;
+        ensure(statement.tenure >= last_tenure, Lie::Tenure)?;
         check_withheld(&linked.commits, &[])?;
         ensure(verifier.authors.check(&linked.claims), Lie::Author)?;
         *self = next;
         Ok(TailUpdate { time: statement.time, tenure: statement.tenure, commits: linked.commits })
     }
 
+    /// Moves past `step`, and returns the tenure of its last commit.
     fn step(
         &mut self,
         verifier: Verifier<'_>,
         step: &Step,
         linked: &mut Linked,
-    ) -> Result<(), Lie> {
+    ) -> Result<u32, Lie> {
         let (settings, settings_root) = (self.settings.clone(), self.tip.roots().settings);
+        let mut tenure = self.tip.tenure();
         match step {
             Step::Slots(slots) => {
                 let first = linked.commits.len();
                 verifier.link(&mut self.tip, slots, linked)?;
                 for commit in &linked.commits[first..] {
+                    tenure = commit.header().tenure;
                     let content = commit.entry().map(|entry| &entry.content);
                     let after =
                         content.and_then(|content| self.settings.after(content, commit.position()));
                     if let Some(after) = after {
+                        // Nothing is proven yet, and each change copies the settings.
+                        ensure(after.within_limits(), Lie::Settings)?;
                         self.settings = Arc::new(after);
                     }
                 }
@@ -114,11 +117,13 @@ impl Follower {
                 let allowed = match self.mode {
                     TailMode::Full => false,
                     TailMode::Messages => header.messages == self.tip.messages(),
-                    TailMode::Heads => true,
+                    TailMode::Heads => header.messages >= self.tip.messages(),
                 };
                 ensure(allowed, Lie::Skipped)?;
                 ensure(header.stream == self.tip.stream(), Lie::Head)?;
-                ensure(header.tenure >= self.tip.tenure(), Lie::Tenure)?;
+                ensure(header.tenure >= tenure, Lie::Tenure)?;
+                ensure(header.time >= self.tip.time(), LinkFault::Time.into())?;
+                tenure = header.tenure;
                 let tree = self.tip.tree().clone().filled(header.position, subtrees);
                 self.tip =
                     Tip::after(self.tip.group(), header, tree.ok_or(LinkFault::Peaks)?, *roots)?;
@@ -129,6 +134,7 @@ impl Follower {
         }
         let unchanged = Arc::ptr_eq(&settings, &self.settings);
         let expected = if unchanged { settings_root } else { self.settings.digest() };
-        ensure(self.tip.roots().settings == expected, Lie::Settings)
+        ensure(self.tip.roots().settings == expected, Lie::Settings)?;
+        Ok(tenure)
     }
 }
