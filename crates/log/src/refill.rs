@@ -25,7 +25,7 @@ pub async fn run(replica: Arc<Replica>) {
     let mut lacking = replica.lacking.subscribe();
     while lacking.changed().await.is_ok() {
         let Some((source, count)) = *lacking.borrow_and_update() else { continue };
-        if *replica.committed.borrow() >= count {
+        if *replica.applied.borrow() >= count {
             continue;
         }
         tracing::info!(log = replica.config.number, source, "fetching a peer's state");
@@ -41,11 +41,11 @@ pub async fn run(replica: Arc<Replica>) {
 }
 
 async fn round(replica: &Replica, source: usize, count: u64) -> io::Result<()> {
-    let mut committed = replica.committed.subscribe();
+    let mut applied = replica.applied.subscribe();
     let (mark, staged) = tokio::select! {
         biased;
         // A new leader still had the entries.
-        _ = committed.wait_for(|committed| *committed >= count) => return Ok(()),
+        _ = applied.wait_for(|applied| *applied >= count) => return Ok(()),
         fetched = fetch(replica, source) => fetched?,
         () = until_gone(replica, source) => return Err(io::Error::other("the peer fell silent")),
     };
@@ -69,7 +69,7 @@ async fn round(replica: &Replica, source: usize, count: u64) -> io::Result<()> {
 
 async fn fetch(replica: &Replica, source: usize) -> io::Result<(Mark, Staged)> {
     let (mark, manifest) = replica.call_for_manifest(source).await.map_err(io::Error::other)?;
-    if count_through(mark.position) <= *replica.committed.borrow() {
+    if count_through(mark.position) <= *replica.applied.borrow() {
         return Err(io::Error::other("the peer is no further than this replica"));
     }
     let fetch = replica.order(|done| Order::Fetch(manifest, source, done)).await;

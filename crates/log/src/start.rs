@@ -28,8 +28,20 @@ pub async fn run(replica: Arc<Replica>) {
             }
             let damage = replica.wal.reset(checkpoint.position);
             replica.report_damage(damage);
+            // The machine may have applied more since that checkpoint.
+            continue;
         }
-        pass_gate(&replica).await;
+        // The wait for a peer may be long, and Raft, which trims otherwise, is not running.
+        let trim = async {
+            sleep(timing::TRIM_AFTER).await;
+            checkpoint.position.inspect(|position| replica.wal.trim(*position));
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            () = pass_gate(&replica) => {}
+            () = trim => {}
+        }
         take_part(&replica, checkpoint).await;
         sleep(RESTART_PAUSE).await;
     }

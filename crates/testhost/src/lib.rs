@@ -26,7 +26,12 @@ pub use random::SeededRandom;
 pub use world::{START_UNIX_SECONDS, World};
 
 /// Runs `test` on one thread, with a clock that jumps ahead whenever every task waits.
+///
+/// tokio draws lots in `select!` and among the waiters of a `watch` channel. A run repeats exactly
+/// only when built with `--cfg tokio_unstable`, which lets those lots be fixed.
 pub fn run<T>(test: impl Future<Output = T>) -> T {
     let mut builder = tokio::runtime::Builder::new_current_thread();
+    #[cfg(tokio_unstable)]
+    builder.rng_seed(tokio::runtime::RngSeed::from_bytes(b"guildhall"));
     builder.enable_time().start_paused(true).build().expect("a runtime").block_on(test)
 }

@@ -9,7 +9,7 @@ use guildhall_host::{Disk, File};
 use super::files::{Files, Segment};
 use super::format::{self, FrameError, HEADER_BYTES, INDEX_NAME, Index, Owner, Record};
 use super::slots::{Slot, Slots};
-use crate::entry::{Position, count_through};
+use crate::entry::{Ballot, Position, count_through};
 use crate::{Config, OpenError};
 
 pub struct Recovered {
@@ -37,6 +37,8 @@ pub fn recover(
         Ok(slots) => Ok(Recovered { files, slots, damage: None }),
         Err(OpenError::Damaged { damage, .. }) if !config.is_alone() => {
             files.segments.clear();
+            let term = checkpoint.map_or(0, |position| position.term);
+            files.ballot = Ballot::spent(files.ballot.term.max(term));
             Ok(Recovered { files, slots: Slots::new(checkpoint), damage: Some(damage) })
         }
         Err(error) => Err(error),

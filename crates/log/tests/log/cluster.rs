@@ -54,6 +54,14 @@ pub struct Record {
     pub violations: Vec<String>,
 }
 
+impl Record {
+    /// For a test that rolls the whole cluster back on purpose.
+    pub fn forget_after(&mut self, lines: usize) {
+        self.acknowledged.truncate(lines);
+        self.seen_lines = lines;
+    }
+}
+
 impl Cluster {
     pub fn new(seed: u64, replicas: usize, number: u8) -> Arc<Self> {
         let world = World::new(seed);
@@ -205,32 +213,28 @@ impl Cluster {
     /// Lets every running replica catch up, and says what is wrong with the whole run.
     pub async fn violations(&self) -> Vec<String> {
         let running: Vec<_> = self.replicas().filter(|r| self.process(*r).is_some()).collect();
-        let mut found = BTreeSet::new();
-        for replica in &running {
-            let deadline = Instant::now() + seconds(30);
-            while self.propose(*replica, b"").await.is_err() {
-                if Instant::now() > deadline {
-                    let all: Vec<_> = running.iter().map(|replica| self.status(*replica)).collect();
-                    return vec![format!("stuck: replica {replica} of {all:#?}")];
-                }
-                sleep(ms(20)).await;
+        let (mut found, mut served) = (BTreeSet::new(), Vec::new());
+        for replica in running {
+            match insist(async || self.propose(replica, b"").await.map(drop)).await {
+                true => served.push(replica),
+                false => _ = found.insert(format!("stuck: {replica}: {:?}", self.status(replica))),
             }
         }
-        for replica in &running {
-            while self.confirm(*replica).await.is_err() {
-                sleep(ms(20)).await;
+        // Callers may still be writing, and a replica owes only what came before it confirms.
+        let acknowledged = self.record.lock().acknowledged.clone();
+        for replica in &served {
+            if !insist(async || self.confirm(*replica).await).await {
+                found.insert(format!("stuck: {replica} cannot confirm"));
             }
-            let (lines, first) = (self.lines(*replica), self.lines(running[0]));
+            let (lines, first) = (self.lines(*replica), self.lines(served[0]));
             if lines.iter().zip(&first).any(|(one, other)| one != other) {
-                found.insert(format!("forked: replica {replica} differs from {}", running[0]));
+                found.insert(format!("forked: replica {replica} differs from {}", served[0]));
             }
             if !lines.is_sorted_by_key(|(_, time)| *time) {
                 found.insert(format!("time fell on replica {replica}"));
             }
-            let record = self.record.lock();
-            let mut acknowledged = record.acknowledged.iter();
             if let Some((_, line, _)) =
-                acknowledged.find(|(at, line, _)| lines.get(*at) != Some(line))
+                acknowledged.iter().find(|(at, line, _)| lines.get(*at) != Some(line))
             {
                 found.insert(format!("lost: replica {replica} lacks command {}", line.0));
             }
@@ -242,6 +246,17 @@ impl Cluster {
     pub async fn check(&self) {
         assert_eq!(self.violations().await, Vec::<String>::new());
     }
+}
+
+async fn insist(call: impl AsyncFn() -> Result<(), Unavailable>) -> bool {
+    let deadline = Instant::now() + seconds(30);
+    while Instant::now() < deadline {
+        if call().await.is_ok() {
+            return true;
+        }
+        sleep(ms(20)).await;
+    }
+    false
 }
 
 pub async fn until(what: &str, holds: impl FnMut() -> bool) {

@@ -1,5 +1,11 @@
 //! The log's promises, on a simulated network, disk and clock.
 
+mod chaos;
+mod checkpoints;
 mod cluster;
+mod disks;
+mod failover;
 mod ledger;
 mod service;
+mod starts;
+mod time;

@@ -1,0 +1,165 @@
+//! Losing, keeping and passing on leadership.
+
+use std::time::Duration;
+
+use guildhall_log::Unavailable;
+use guildhall_testhost::run;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{Cluster, ms, seconds, until};
+
+/// The longest time between two acknowledgements since `began`.
+fn longest_pause(cluster: &Cluster, began: Instant) -> Duration {
+    let record = cluster.record.lock();
+    let times = record.acknowledged.iter().map(|(_, _, at)| *at).filter(|at| *at > began);
+    let times: Vec<_> = [began].into_iter().chain(times).chain([Instant::now()]).collect();
+    times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()
+}
+
+#[test]
+fn losing_the_leader_pauses_writes_for_under_500_ms_and_fails_no_follower() {
+    let pauses = (0..100).map(|seed| {
+        run(async {
+            let cluster = Cluster::running(seed).await;
+            cluster.replicas().for_each(|r| cluster.node(r).set_disk_delay(ms(0), ms(5)));
+            let _load = (seed % 2 == 0).then(|| cluster.load(ms(2)));
+            sleep(ms(500 + cluster.world.random().below(100))).await;
+            let began = Instant::now();
+            match seed / 2 % 5 {
+                0 => cluster.kill(0),
+                1 => cluster.node(0).pause(),
+                2 => cluster.world.isolate("r0"),
+                3 => ["r1", "r2"].iter().for_each(|r| cluster.world.cut_one_way(r, "r0")),
+                _ => cluster.node(0).disk().set_full(true),
+            }
+            let read = async {
+                while began.elapsed() < seconds(1) {
+                    cluster.confirm(2).await.unwrap();
+                }
+            };
+            tokio::join!(cluster.write(1, 60), cluster.write(2, 60), read);
+            cluster.write(1, 1).await;
+            let pause = match cluster
+                .record
+                .lock()
+                .acknowledged
+                .iter()
+                .find(|(.., at)| *at > began + ms(50))
+            {
+                Some((.., at)) => *at - began,
+                None => panic!("nothing was written"),
+            };
+            assert!(pause < ms(500), "seed {seed}: {pause:?}");
+            assert_eq!(cluster.status(1).term, 2, "seed {seed}");
+            pause
+        })
+    });
+    let mut pauses: Vec<_> = pauses.collect();
+    pauses.sort();
+    println!("median {:?}, longest {:?}", pauses[50], pauses[99]);
+}
+
+#[test]
+fn a_cut_off_replica_turns_callers_away_and_disturbs_nobody() {
+    for replica in [0, 1] {
+        run(async {
+            let cluster = Cluster::running(1).await;
+            sleep(seconds(1)).await;
+            cluster.world.isolate(&format!("r{replica}"));
+            let began = Instant::now();
+            let results = tokio::join!(cluster.propose(replica, b""), cluster.confirm(replica));
+            assert_eq!(results, (Err(Unavailable), Err(Unavailable)));
+            assert!((ms(350)..ms(470)).contains(&began.elapsed()), "{:?}", began.elapsed());
+            assert!(!*cluster.log(replica).leads().borrow());
+            sleep(seconds(5)).await;
+            let (term, asked) = (cluster.status(2).term, Instant::now());
+            assert_eq!(cluster.confirm(replica).await, Err(Unavailable));
+            assert_eq!(asked.elapsed(), Duration::ZERO);
+            cluster.world.heal();
+            cluster.check().await;
+            assert_eq!(cluster.status(replica).term, term);
+        });
+    }
+}
+
+#[test]
+fn a_slow_disk_causes_no_election() {
+    for slow in [0..1, 1..2, 1..3, 0..3] {
+        run(async {
+            let cluster = Cluster::running(1).await;
+            cluster.set_checkpoint_every(5);
+            slow.for_each(|replica| cluster.node(replica).set_disk_delay(ms(100), ms(900)));
+            let _load = cluster.load(ms(10));
+            for replica in (0..3).cycle().take(20) {
+                cluster.write(replica, 1).await;
+            }
+            assert!(cluster.replicas().all(|replica| cluster.status(replica).term == 1));
+        });
+    }
+}
+
+#[test]
+fn an_election_ends_even_if_every_sync_is_slow() {
+    for seed in 0..10 {
+        run(async {
+            let cluster = Cluster::running(seed).await;
+            cluster.replicas().for_each(|r| cluster.node(r).set_disk_delay(ms(300), ms(600)));
+            cluster.kill(0);
+            cluster.leader().await;
+            cluster.check().await;
+        });
+    }
+}
+
+#[test]
+fn a_rolling_restart_hardly_pauses_writes_and_ends_with_the_preferred_leader() {
+    for seed in 0..5 {
+        run(async {
+            let cluster = Cluster::running(seed).await;
+            let (_load, began) = (cluster.load(ms(5)), Instant::now());
+            sleep(ms(200)).await;
+            for replica in cluster.replicas() {
+                cluster.log(replica).step_down().await;
+                assert!(!*cluster.log(replica).leads().borrow());
+                cluster.log(replica).shutdown().await;
+                cluster.start(replica).await;
+                until("service", || cluster.status(replica).available).await;
+                sleep(ms(200)).await;
+            }
+            until("the preferred leader", || *cluster.log(0).leads().borrow()).await;
+            assert!(
+                longest_pause(&cluster, began) < ms(50),
+                "{:?}",
+                longest_pause(&cluster, began)
+            );
+            cluster.check().await;
+        });
+    }
+}
+
+#[test]
+fn a_hand_over_to_a_replica_that_just_died_ends_in_an_election() {
+    for successors in [vec![1], vec![2], vec![1, 2]] {
+        run(async {
+            let cluster = Cluster::running(1).await;
+            sleep(seconds(1)).await;
+            successors.iter().for_each(|replica| cluster.node(*replica).pause());
+            cluster.log(0).step_down().await;
+            cluster.node(1).resume();
+            cluster.node(2).resume();
+            cluster.check().await;
+        });
+    }
+}
+
+#[test]
+fn writes_go_on_between_two_replicas_that_cannot_see_each_other() {
+    run(async {
+        let cluster = Cluster::running(1).await;
+        cluster.world.cut("r0", "r1");
+        let (_load, began) = (cluster.load(ms(5)), Instant::now());
+        sleep(seconds(15)).await;
+        assert!(longest_pause(&cluster, began) < ms(50));
+        assert_eq!(cluster.status(2).term, 1);
+    });
+}
