@@ -1,5 +1,59 @@
-//! The Guildhall client library.
+//! Joins, reads and writes Guildhall groups. It trusts the user's key and the group's id, and
+//! verifies everything else: callers see only the types of [`guildhall_protocol::verify`].
+//!
+//! - A [`Client`] is one user, with their key and their home.
+//! - A [`Group`] finds the group's authority and keeps what has been verified. All reads and
+//!   writes go through it, and [`Group::state`] is what to store between runs.
+//! - A [`Session`] yields [`Event`]s: a snapshot, then every commit once and in order, across
+//!   reconnects and handoffs.
+//!
+//! ```no_run
+//! use guildhall_client::{Client, Environment, Error, Event, Options, View};
+//! use guildhall_protocol::{InviteLink, SecretKey};
+//!
+//! async fn follow(key: SecretKey, world: Environment, link: InviteLink) -> Result<(), Error> {
+//!     let client = Client::new(key, world, Options::default());
+//!     let mut session = client.join(&link, &View::default()).await?;
+//!     session.group().send_text(link.group.stream(), "hello").await?;
+//!     while let Some(event) = session.next().await? {
+//!         if let Event::Commits { commits, .. } = event {
+//!             commits.iter().for_each(|commit| println!("{:?}", commit.entry()));
+//!         }
+//!     }
+//!     Ok(())
+//! }
+//! ```
 
+mod ask;
+mod audit;
+mod authors;
+mod client;
+mod diagnose;
+mod directory;
+mod error;
+mod exchange;
+mod govern;
+mod group;
+mod heads;
+mod history;
 mod link;
+mod listing;
+mod open;
+mod search;
+mod session;
+mod tail;
+mod write;
+mod writer;
 
+pub use audit::{Audit, AuditFault, AuditProgress};
+pub use authors::SharedAuthorCheck;
+pub use client::{Client, Environment, Options};
+pub use diagnose::{Diagnosis, SourceReport};
+pub use error::{Error, Fault, Incident};
+pub use group::{Counts, Group, GroupState};
+pub use history::{Direction, Pages, Reading};
 pub use link::{CallError, Link, problem};
+pub use listing::{Listings, Roster};
+pub use open::View;
+pub use session::{Event, Origin, Session};
+pub use writer::Writer;

@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use guildhall_host::{Call, Frames, Lane, Net, NetError, Random, Route};
 use guildhall_protocol::limits::{ADDRESSES_MAX, FRAME_BYTES_MAX};
-use guildhall_protocol::{Frame, Hint, Problem, PublicKey, decode};
+use guildhall_protocol::{DecodeError, Frame, Hint, Problem, PublicKey, decode};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -25,7 +25,7 @@ const PATIENCE_MAX: Duration = Duration::from_secs(2);
 const WORKING_FACTOR: u32 = 4;
 /// The first byte of a [`Frame::Problem`].
 const PROBLEM_TAG: u8 = 7;
-pub(crate) const PREFIX_BYTES: usize = 4;
+const PREFIX_BYTES: usize = 4;
 
 /// Why no replica answered. The request may or may not have taken effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -33,9 +33,17 @@ pub enum CallError {
     /// At least one replica is running, and said that it cannot answer now.
     #[error("no replica can answer now")]
     Unavailable,
-    /// The last replica's failure.
+    /// A replica's failure: one that broke off a call, if any did.
     #[error(transparent)]
     Net(#[from] NetError),
+}
+
+impl CallError {
+    /// Whether no connection was made, so that the request cannot have arrived.
+    pub fn is_unsent(&self) -> bool {
+        use NetError::*;
+        matches!(self, Self::Net(Unreachable(_) | WrongKey | Forbidden))
+    }
 }
 
 /// One server's key and addresses, with what its callers have learned of its replicas.
@@ -154,7 +162,7 @@ impl Link {
                     Err(error) => {
                         asked[replica] = Asked::Failed;
                         self.avoid(replica);
-                        if failure != CallError::Unavailable {
+                        if failure != CallError::Unavailable && !error.is_unsent() || failure.is_unsent() {
                             failure = error;
                         }
                         ask_next = true;
@@ -251,6 +259,11 @@ pub fn problem(frame: &[u8]) -> Option<Problem> {
         Some(Ok(Frame::Problem(problem))) => Some(problem),
         _ => None,
     }
+}
+
+/// Decodes a frame with its prefix.
+pub(crate) fn decode_frame(frame: &[u8]) -> Result<Frame, DecodeError> {
+    decode(frame.get(PREFIX_BYTES..).unwrap_or_default())
 }
 
 /// The wait before another try, after `elapsed` of trying. It delays a recovery by an eighth at

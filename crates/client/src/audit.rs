@@ -1,0 +1,285 @@
+//! Replaying a stream from its start.
+//!
+//! Only the state must be carried along in order. So one pass skims each part, folding nothing but
+//! its few state changes, to find the ledger that the next part starts from. Other tasks then
+//! replay every part in full from its ledger, and check every signature.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+
+use futures::{Stream, StreamExt, stream};
+use guildhall_host::Task;
+use guildhall_protocol::verify::{AuthorCheck, Commit, Lie};
+use guildhall_protocol::{
+    Chain, Claim, Class, Facts, Head, Ledger, Owed, Positions, ReplayError, State, StreamId, Tip,
+    Window,
+};
+use tokio::sync::oneshot;
+
+use crate::{Error, Group};
+
+/// Commits in one task's part.
+const PART_SLOTS: u64 = 2048;
+
+/// A stream that passed.
+#[derive(Clone, Debug)]
+pub struct Audit {
+    /// The last commit replayed.
+    pub head: Head,
+    /// The state after it.
+    pub state: State,
+    /// The totals.
+    pub progress: AuditProgress,
+}
+
+/// How far an audit has got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AuditProgress {
+    /// Commits that have passed.
+    pub commits: u64,
+    /// Commits in all. It grows if a purge lands during the audit.
+    pub total: u64,
+    /// Signatures checked.
+    pub signatures: u64,
+    /// Withheld slots among the commits.
+    pub withheld: u64,
+}
+
+/// What is wrong at a position.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AuditFault {
+    /// The commit is not what the fold makes of its entry.
+    #[error(transparent)]
+    Replay(#[from] ReplayError),
+    /// The commit fails a reader's checks.
+    #[error(transparent)]
+    Lie(#[from] Lie),
+}
+
+fn failed(position: u64, fault: impl Into<AuditFault>) -> Error {
+    Error::AuditFailed { position, fault: fault.into() }
+}
+
+/// The audit checks signatures itself, so that it can name the position of a bad one.
+struct CheckLater;
+
+impl AuthorCheck for CheckLater {
+    fn check(&self, _: &[Claim]) -> bool {
+        true
+    }
+}
+
+#[derive(Default)]
+struct Part {
+    commits: Vec<Commit>,
+    /// The facts of each slot that one of the commits cites.
+    cited: BTreeMap<u64, Facts>,
+    /// Why the commits stop short.
+    error: Option<Error>,
+}
+
+impl Group {
+    /// Replays `stream` from position 0 to its present head: every link, signature, purge and
+    /// state root. The work is spread over `tasks` tasks, best one for each core.
+    pub async fn audit(
+        &self,
+        stream: StreamId,
+        tasks: usize,
+        mut report: impl FnMut(AuditProgress) + Send,
+    ) -> Result<Audit, Error> {
+        let tasks = tasks.clamp(1, 256);
+        let (mut ledger, mut owed, mut progress) =
+            (None, Owed::default(), AuditProgress::default());
+        loop {
+            let readable = self.read(stream, Window::NONE).await?.stream.readable();
+            if readable.start > 0 {
+                return Err(Error::HistoryHidden { floor: readable.start });
+            }
+            let starts = (progress.total..readable.end).step_by(PART_SLOTS as usize);
+            let stuck = std::mem::replace(&mut progress.total, readable.end) == readable.end;
+            let fetches = starts.map(|start| {
+                fetch(self.clone(), stream, start..readable.end.min(start + PART_SLOTS))
+            });
+            let parts = in_parallel(stream::iter(fetches), tasks.div_ceil(2));
+            let replays = parts.map(|part| self.prepare(stream, part, &mut ledger, &mut owed));
+            {
+                let mut results = pin!(in_parallel(replays, tasks));
+                while let Some(result) = results.next().await {
+                    let AuditProgress { commits, signatures, withheld, .. } = result?;
+                    progress.commits += commits;
+                    progress.signatures += signatures;
+                    progress.withheld += withheld;
+                    report(progress);
+                }
+            }
+            match (owed.settled(), &ledger) {
+                (Ok(()), Some(ledger)) => {
+                    let (position, id) = (ledger.tip().size() - 1, ledger.tip().previous());
+                    let (head, state) = (Head { stream, position, id }, ledger.state().clone());
+                    return Ok(Audit { head, state, progress });
+                }
+                (Err(error @ ReplayError::Unjustified(position)), _) if stuck => {
+                    return Err(failed(position, error));
+                }
+                // A purge landed during the audit, beyond the head that it set out for.
+                _ => {}
+            }
+        }
+    }
+
+    /// Skims `part`, and returns its full replay.
+    fn prepare(
+        &self,
+        stream: StreamId,
+        mut part: Part,
+        ledger: &mut Option<Ledger>,
+        owed: &mut Owed,
+    ) -> impl Future<Output = Result<AuditProgress, Error>> + use<> {
+        let start = self.chain().zip(part.commits.first()).map(|(chain, first)| {
+            let begin = || Ledger::start(self.id(), stream, first.header().tenure);
+            (chain, ledger.get_or_insert_with(begin).clone())
+        });
+        if let (Some((chain, _)), Some(ledger)) = (&start, ledger)
+            && let Err(error) = skim(chain, ledger, owed, &part)
+        {
+            part.error = Some(error);
+        }
+        async move {
+            let progress =
+                start.map(|(chain, ledger)| replay(&chain, ledger, &part)).transpose()?;
+            part.error.map_or(Ok(progress.unwrap_or_default()), Err)
+        }
+    }
+}
+
+/// Runs each job on a task of its own, and yields the results in order.
+fn in_parallel<T: Send + 'static>(
+    jobs: impl Stream<Item = impl Future<Output = T> + Send + 'static>,
+    tasks: usize,
+) -> impl Stream<Item = T> {
+    let spawn = |job| {
+        let (sender, result) = oneshot::channel();
+        let task = Task::spawn(async { drop(sender.send(job.await)) });
+        async move {
+            let _task = task;
+            result.await.expect("an audit task panicked")
+        }
+    };
+    jobs.map(spawn).buffered(tasks)
+}
+
+async fn fetch(group: Group, stream: StreamId, positions: Positions) -> Part {
+    let mut part = Part::default();
+    part.error = fill(&mut part, &group, stream, positions).await.err();
+    part
+}
+
+async fn fill(
+    part: &mut Part,
+    group: &Group,
+    stream: StreamId,
+    mut left: Positions,
+) -> Result<(), Error> {
+    let (first, mut most) = (left.start, PART_SLOTS);
+    while !left.is_empty() {
+        let (start, count) = (left.start, most.min(left.end - left.start));
+        let page = match read(group, stream, start, count).await {
+            // Halving a page that the authority cannot prove closes in on the commit at fault.
+            Err(Error::Lied { server, lie })
+                if group.chain().is_some_and(|chain| chain.current().server == server) =>
+            {
+                most = count / 2;
+                (most > 0).then_some(()).ok_or(failed(start, lie))?;
+                continue;
+            }
+            page => page?,
+        };
+        for commit in page {
+            let cited = commit.entry().and_then(|entry| entry.content.cites());
+            if let Some(position) = cited.filter(|&position| position < commit.position()) {
+                let facts = match position.checked_sub(first) {
+                    Some(index) => part.commits[index as usize].slot().facts(),
+                    None => read(group, stream, position, 1).await?[0].slot().facts(),
+                };
+                part.cited.insert(position, facts);
+            }
+            left.start += 1;
+            part.commits.push(commit);
+        }
+    }
+    Ok(())
+}
+
+/// At least one commit, from `start` on.
+async fn read(
+    group: &Group,
+    stream: StreamId,
+    start: u64,
+    count: u64,
+) -> Result<Vec<Commit>, Error> {
+    let window = Window::From { start, count: count as u32 };
+    let reading = group.read_with(stream, window, &CheckLater).await?;
+    match reading.page.first().map(Commit::position) == Some(start) {
+        true => Ok(reading.page),
+        false => Err(Error::HistoryHidden { floor: reading.stream.readable().start }),
+    }
+}
+
+/// Replays one commit, which must come out as the one that was signed.
+fn step(
+    chain: &Chain,
+    ledger: &mut Ledger,
+    part: &Part,
+    commit: &Commit,
+) -> Result<Vec<Claim>, Error> {
+    let position = commit.position();
+    let cites = commit.entry().and_then(|entry| entry.content.cites());
+    let cited = cites.and_then(|position| part.cited.get(&position).copied());
+    let replayed = ledger.replay(chain, commit.slot(), cited);
+    let (header, hashes) = replayed.map_err(|error| failed(position, error))?;
+    if header != *commit.header() {
+        return Err(failed(position, Lie::Head));
+    }
+    let signed = commit.entry().zip(hashes);
+    let claims = signed.map(|(entry, hashes)| entry.claims(chain.group(), header.stream, &hashes));
+    Ok(claims.into_iter().flatten().collect())
+}
+
+/// Moves `ledger` past `part`. Of a run of messages, which change no state, it takes only the ids.
+fn skim(chain: &Chain, ledger: &mut Ledger, owed: &mut Owed, part: &Part) -> Result<(), Error> {
+    let is_message = |commit: &Commit| commit.header().class == Class::Message;
+    for run in part.commits.chunk_by(|one, next| is_message(one) && is_message(next)) {
+        for commit in run {
+            let owing = owed.read(commit.position(), commit.slot());
+            owing.map_err(|error| failed(commit.position(), error))?;
+        }
+        let Some((last, before)) = run.split_last() else { continue };
+        if before.is_empty() {
+            step(chain, ledger, part, last)?;
+            continue;
+        }
+        let (mut tree, roots) = (ledger.tip().tree().clone(), *ledger.tip().roots());
+        before.iter().for_each(|commit| tree.push(commit.id()));
+        *ledger = Tip::after(chain.group(), last.header(), tree, roots)
+            .and_then(|tip| Ledger::restore(tip, ledger.state().clone()))
+            .map_err(|fault| failed(last.position(), ReplayError::from(fault)))?;
+    }
+    Ok(())
+}
+
+fn replay(chain: &Chain, mut ledger: Ledger, part: &Part) -> Result<AuditProgress, Error> {
+    let (mut claims, mut positions) = (Vec::new(), Vec::new());
+    let folded = part.commits.iter().try_for_each(|commit| {
+        claims.append(&mut step(chain, &mut ledger, part, commit)?);
+        positions.resize(claims.len(), commit.position());
+        Ok::<_, Error>(())
+    });
+    if !Claim::all_hold(&claims) {
+        let forged = claims.iter().position(|claim| !claim.holds()).unwrap_or_default();
+        return Err(failed(positions[forged], Lie::Author));
+    }
+    folded?;
+    let withheld = part.commits.iter().filter(|commit| commit.entry().is_none()).count() as u64;
+    let (commits, signatures) = (part.commits.len() as u64, claims.len() as u64);
+    Ok(AuditProgress { commits, total: commits, signatures, withheld })
+}

@@ -1,0 +1,161 @@
+//! What can go wrong, and what to do about it.
+
+use std::fmt;
+
+use guildhall_protocol::verify::Lie;
+use guildhall_protocol::{Addressed, Evidence, HandoffOutcome, Problem, PublicKey, Refusal};
+
+use crate::{AuditFault, CallError};
+
+/// Why an operation ended without its result. Each message ends with the next step.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// No way led to the server. This says nothing about an invite or a membership.
+    #[error("unreachable ({}); try again later, or get a fresh address from a member", list(tried))]
+    Unreachable { tried: Vec<Incident> },
+    /// The server asked for patience until the time limit.
+    #[error("server {server:.12} is busy; try again later")]
+    Busy { server: PublicKey },
+    /// The authority signed that the invite admits nobody.
+    #[error("the invite is not valid: it is unknown, expired, revoked or used up; ask for another")]
+    InviteInvalid,
+    /// An answer failed verification, and no other way gave a true one.
+    #[error("server {server:.12} lied: {lie}; tell the group's owner, or try another address")]
+    Lied { server: PublicKey, lie: Lie },
+    /// The authority signed two histories. Anyone can check the evidence offline.
+    #[error("the authority signed two histories; keep the evidence and show it to the owner")]
+    Forked(Box<Evidence>),
+    /// The authority signed a refusal.
+    #[error("refused: {}; {}", .0, after_refusal(*.0))]
+    Refused(Refusal),
+    /// The authority signed a snapshot without the user in it.
+    #[error("you are not a member of this group; ask a moderator for an invite")]
+    NotMember,
+    /// The home has no account for the user, and no other way led to the authority.
+    #[error("you are not registered at your home server {home:.12}; register there first")]
+    NotRegistered { home: PublicKey },
+    /// The operation needs [`crate::Options::home`].
+    #[error("no home server is set; choose one first")]
+    NoHome,
+    /// A server turned the request down on its own account.
+    #[error("server {server:.12} declined: {problem}; change the request or ask its operator")]
+    Declined { server: PublicKey, problem: Problem },
+    /// The entries may or may not be saved. Signing their content again could save it twice.
+    #[error(
+        "the write may or may not be saved; resend the same entries or read the stream: {cause}"
+    )]
+    OutcomeUnknown { entries: Vec<Addressed>, cause: Box<Error> },
+    /// The attempt was abandoned, and the authority is unchanged.
+    #[error("the handoff was abandoned: {0}; check with the target's operator and order it again")]
+    HandoffFailed(HandoffOutcome),
+    /// An audit starts at position 0, which the user may not read.
+    #[error("your history starts at position {floor}; an audit needs a member who can read it all")]
+    HistoryHidden { floor: u64 },
+    /// Every position before this one passed the audit.
+    #[error("the audit failed at position {position}: {fault}; tell the group's owner")]
+    AuditFailed { position: u64, fault: AuditFault },
+}
+
+impl Error {
+    /// Whether the same operation may succeed later with nothing changed.
+    pub fn is_passing(&self) -> bool {
+        match self {
+            Self::OutcomeUnknown { cause, .. } => cause.is_passing(),
+            _ => matches!(self, Self::Unreachable { .. } | Self::Busy { .. }),
+        }
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::InviteInvalid => Self::InviteInvalid,
+            refusal => Self::Refused(refusal),
+        }
+    }
+}
+
+fn after_refusal(refusal: Refusal) -> &'static str {
+    use Refusal::*;
+    match refusal {
+        NoAccess | InviteInvalid => "check the stream's id, or ask for an invite",
+        Banned => "a moderator can lift the ban",
+        AlreadyMember => "there is nothing to do",
+        NotAllowed => "ask a moderator or the owner",
+        NoSuchTarget | Misplaced => "check what the request names",
+        TooLarge => "make it smaller",
+        OwnerMustStay => "choose the next owner",
+        DeadlinePassed | DeadlineTooFar => "sign new entries by the authority's time",
+        BadSignature => "check the key that signed it",
+        WrongHome => "change your home in this group, or connect directly",
+        StaleChain | HandoffUnderWay => "check who governs the group, and try again",
+    }
+}
+
+fn list(tried: &[Incident]) -> String {
+    match tried {
+        [] => "no server is known that could be asked".into(),
+        _ => tried.iter().map(Incident::to_string).collect::<Vec<_>>().join("; "),
+    }
+}
+
+/// How one server failed to help.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fault {
+    /// None of its replicas answered.
+    #[error(transparent)]
+    Call(#[from] CallError),
+    /// It had not answered, or its tail had stalled, when time ran out.
+    #[error("no answer in time")]
+    Silent,
+    /// It answered with a problem.
+    #[error(transparent)]
+    Problem(#[from] Problem),
+    /// Its chain is true, but ends before the tenure that is needed.
+    #[error("its chain is out of date")]
+    Behind,
+    /// The group's roster names another home for the user.
+    #[error("it is not your home in this group")]
+    WrongHome,
+    /// Its answer failed verification.
+    #[error("it lied: {0}")]
+    Lied(#[from] Lie),
+}
+
+/// A server and its fault.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Incident {
+    pub server: PublicKey,
+    pub fault: Fault,
+}
+
+impl fmt::Display for Incident {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "server {:.12}: {}", self.server, self.fault)
+    }
+}
+
+impl From<Incident> for Error {
+    fn from(incident: Incident) -> Self {
+        let server = incident.server;
+        match incident.fault {
+            Fault::Lied(lie) => Self::Lied { server, lie },
+            Fault::Problem(Problem::NotRegistered) => Self::NotRegistered { home: server },
+            Fault::Problem(Problem::Busy { .. }) => Self::Busy { server },
+            Fault::Problem(problem) if problem != Problem::UnknownGroup => {
+                Self::Declined { server, problem }
+            }
+            _ => Self::Unreachable { tried: vec![incident] },
+        }
+    }
+}
+
+impl Error {
+    /// The most telling account of `tried`, which lists the servers that matter most first.
+    pub(crate) fn summing_up(tried: Vec<Incident>) -> Self {
+        let specific = |error: &Self| !matches!(error, Self::Unreachable { .. });
+        tried.iter().cloned().map(Self::from).find(specific).unwrap_or(Self::Unreachable { tried })
+    }
+}

@@ -1,0 +1,119 @@
+//! What builds on the chain's last record: handoffs and changes of owner.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use guildhall_protocol::verify::{Lie, Receipt, Verifier};
+use guildhall_protocol::{
+    Ask, Chain, Content, Frame, Hint, Operation, Order, PublicKey, Refusal, Request, Signed,
+    StreamId, Tenure,
+};
+
+use crate::ask::Asker;
+use crate::exchange::{Manner, Question, Setback};
+use crate::{Error, Group};
+
+/// Follows redirects until a tenure's own server knows of no later one.
+struct Locate;
+
+impl Question for Locate {
+    type Sent = ();
+    type Answer = Arc<Chain>;
+
+    fn manner(&self) -> Manner {
+        Manner::Direct
+    }
+
+    fn request(
+        &mut self,
+        group: &Group,
+        _: u32,
+        _: Option<PublicKey>,
+    ) -> Result<(Bytes, ()), Error> {
+        let known = group.knowledge().directory.records();
+        Ok((Request::Chain { group: group.id(), known }.to_bytes(), ()))
+    }
+
+    fn check(
+        &mut self,
+        group: &Group,
+        _: Verifier<'_>,
+        (): (),
+        frame: Frame,
+    ) -> Result<Arc<Chain>, Setback> {
+        Ok(group.chain().filter(|_| matches!(frame, Frame::Chain(_))).ok_or(Lie::Shape)?)
+    }
+}
+
+/// Has no answer of its own: it ends in a refusal, or when its tenure does.
+struct HandOff<'a> {
+    order: Signed<Order>,
+    target: &'a Hint,
+    asker: Asker,
+}
+
+impl Question for HandOff<'_> {
+    type Sent = Ask;
+    type Answer = std::convert::Infallible;
+
+    fn manner(&self) -> Manner {
+        Manner::Patient
+    }
+
+    fn request(
+        &mut self,
+        group: &Group,
+        tenure: u32,
+        via: Option<PublicKey>,
+    ) -> Result<(Bytes, Ask), Error> {
+        if tenure >= self.order.value.tenure {
+            return Err(Refusal::StaleChain.into());
+        }
+        let (order, target) = (self.order.clone(), self.target.clone());
+        Ok(self.asker.sign(group, tenure, via, Operation::HandOff { order, target }))
+    }
+
+    fn check(
+        &mut self,
+        group: &Group,
+        verifier: Verifier<'_>,
+        ask: Ask,
+        frame: Frame,
+    ) -> Result<Self::Answer, Setback> {
+        Err(self.asker.other(group, verifier, &ask, frame))
+    }
+}
+
+impl Group {
+    /// Brings the chain up to date, from the authority itself if it can be reached.
+    pub async fn locate(&self) -> Result<Arc<Chain>, Error> {
+        self.exchange(&mut Locate).await
+    }
+
+    /// As the owner, hands the group to `target`. Returns once the new tenure serves, which takes
+    /// as long as copying the history does. Ordering the same handoff again waits for it again.
+    pub async fn hand_off(&self, target: &Hint) -> Result<Tenure, Error> {
+        let order = self.client().key().sign(self.locate().await?.order(target.server));
+        let number = order.value.tenure;
+        let Err(error) =
+            self.exchange(&mut HandOff { order, target, asker: Asker::default() }).await;
+        let begun = self.chain().and_then(|chain| chain.tenure(number).copied());
+        let tenure = begun.filter(|tenure| tenure.server == target.server).ok_or(error)?;
+        self.add_hint(target.clone());
+        self.probe().await?;
+        Ok(tenure)
+    }
+
+    /// As a stream's owner, steps down to moderator and makes `user` the owner.
+    pub async fn pass_ownership(
+        &self,
+        stream: StreamId,
+        user: PublicKey,
+    ) -> Result<Receipt, Error> {
+        let record = match stream == self.id().stream() {
+            true => Some(self.client().key().sign(self.locate().await?.owner_change(user))),
+            false => None,
+        };
+        self.write(stream, Content::PassOwnership { user, record }).await
+    }
+}

@@ -1,0 +1,271 @@
+//! One user's knowledge of one group.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use guildhall_host::{Lane, Route};
+use guildhall_protocol::verify::Lie;
+use guildhall_protocol::{
+    Card, Chain, ChainPart, GroupId, Head, Hint, Problem, PublicKey, Request, Signed, Statement,
+    StreamId, Time,
+};
+use parking_lot::{Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+
+use crate::directory::Directory;
+use crate::heads::{Heads, StoredHeads};
+use crate::{Client, Fault, Incident, Link};
+
+/// Incidents kept until they are taken. The oldest make way.
+const INCIDENTS_MAX: usize = 32;
+/// How long requests go direct first after the home failed.
+const HOME_REST: Duration = Duration::from_secs(30);
+/// The same, after a fault that waiting is unlikely to mend.
+const HOME_REST_LONG: Duration = Duration::from_secs(600);
+/// How long a signed time may be counted forward from.
+const TIME_FRESH: Duration = Duration::from_secs(60);
+const WITNESS_LIMIT: Duration = Duration::from_secs(2);
+
+/// A group, as one user knows it. Clones share that knowledge, and may be used at once.
+#[derive(Clone)]
+pub struct Group(Arc<Shared>);
+
+struct Shared {
+    client: Client,
+    id: GroupId,
+    knowledge: Mutex<Knowledge>,
+    /// Wakes running requests when the directory changes.
+    changed: watch::Sender<()>,
+}
+
+pub(crate) struct Knowledge {
+    pub directory: Directory,
+    pub heads: Heads,
+    /// For each stream, the first position that no session has handed to the application.
+    pub cursors: BTreeMap<StreamId, u64>,
+    pub counts: Counts,
+    pub home_rests_until: Option<Instant>,
+    /// The authority's last signed time, and when it arrived.
+    time: Option<(Time, Instant)>,
+    incidents: VecDeque<Incident>,
+}
+
+/// What a [`Group`] has cost so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counts {
+    /// Requests made for the authority, with their retries and redirects.
+    pub attempts: u64,
+    /// Those, and requests for the chain. Asking a second replica does not count again.
+    pub round_trips: u64,
+    /// Bytes of the frames received.
+    pub received_bytes: u64,
+}
+
+/// What to store of a group between runs: its chain, addresses, signed heads and read positions.
+/// It holds no secret. The chain is verified again when it is loaded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GroupState {
+    id: GroupId,
+    least_tenure: u32,
+    chain: Option<Chain>,
+    card: Option<Signed<Card>>,
+    hints: Vec<Hint>,
+    heads: StoredHeads,
+    cursors: BTreeMap<StreamId, u64>,
+}
+
+impl GroupState {
+    pub(crate) fn new(id: GroupId, least_tenure: u32, hints: &[Hint]) -> Self {
+        let (hints, heads, cursors) = (hints.to_vec(), StoredHeads::default(), BTreeMap::new());
+        Self { id, least_tenure, chain: None, card: None, hints, heads, cursors }
+    }
+
+    /// The state of a member who knows `chain`, and has verified no head yet.
+    pub fn from_chain(chain: Chain, hints: &[Hint]) -> Self {
+        let blank = Self::new(chain.group(), 0, hints);
+        Self { chain: Some(chain), ..blank }
+    }
+
+    /// The group.
+    pub fn id(&self) -> GroupId {
+        self.id
+    }
+
+    /// The longest chain verified.
+    pub fn chain(&self) -> Option<&Chain> {
+        self.chain.as_ref()
+    }
+
+    /// The last verified head of each stream.
+    pub fn heads(&self) -> impl Iterator<Item = Head> {
+        self.heads.proven.iter().map(|(head, _)| *head)
+    }
+}
+
+impl Group {
+    pub(crate) fn new(client: Client, state: GroupState) -> Self {
+        let GroupState { id, least_tenure, chain, card, hints, heads, cursors } = state;
+        let chain = chain.filter(|chain| chain.group() == id);
+        let knowledge = Mutex::new(Knowledge {
+            directory: Directory::new(chain, least_tenure, card, hints),
+            heads: heads.into(),
+            cursors,
+            counts: Counts::default(),
+            home_rests_until: None,
+            time: None,
+            incidents: VecDeque::new(),
+        });
+        Self(Arc::new(Shared { client, id, knowledge, changed: watch::Sender::new(()) }))
+    }
+
+    /// The group's id.
+    pub fn id(&self) -> GroupId {
+        self.0.id
+    }
+
+    /// The user's client.
+    pub fn client(&self) -> &Client {
+        &self.0.client
+    }
+
+    /// The longest chain verified so far. [`Group::locate`] brings it up to date.
+    pub fn chain(&self) -> Option<Arc<Chain>> {
+        self.knowledge().directory.chain.clone()
+    }
+
+    /// The authority's name and addresses, as it signed them.
+    pub fn card(&self) -> Option<Card> {
+        self.knowledge().directory.card.as_ref().map(|card| card.value.clone())
+    }
+
+    /// Adds a server that may know the chain. Requests that are under way use it too.
+    pub fn add_hint(&self, hint: Hint) {
+        if self.knowledge().directory.add_hint(hint) {
+            self.0.changed.send_replace(());
+        }
+    }
+
+    /// What to store, for [`Client::restore`].
+    pub fn state(&self) -> GroupState {
+        let Knowledge { directory, heads, cursors, .. } = &*self.knowledge();
+        GroupState {
+            id: self.id(),
+            least_tenure: directory.least_tenure,
+            chain: directory.chain.as_deref().cloned(),
+            card: directory.card.clone(),
+            hints: directory.hints.clone(),
+            heads: heads.store(),
+            cursors: cursors.clone(),
+        }
+    }
+
+    /// Sets the next position that the next session delivers of `stream`. With `None` the stream
+    /// counts as unread. The verified heads stay, so a rollback is still caught.
+    pub fn set_cursor(&self, stream: StreamId, next: Option<u64>) {
+        let cursors = &mut self.knowledge().cursors;
+        match next {
+            Some(next) => cursors.insert(stream, next),
+            None => cursors.remove(&stream),
+        };
+    }
+
+    /// Forgets every read position, so that the next session starts with first screens.
+    pub fn clear_cursors(&self) {
+        self.knowledge().cursors.clear();
+    }
+
+    /// What its requests have cost.
+    pub fn counts(&self) -> Counts {
+        self.knowledge().counts
+    }
+
+    /// Takes the latest faults of servers, including those that were worked around.
+    pub fn take_incidents(&self) -> Vec<Incident> {
+        self.knowledge().incidents.drain(..).collect()
+    }
+
+    pub(crate) fn knowledge(&self) -> MutexGuard<'_, Knowledge> {
+        self.0.knowledge.lock()
+    }
+
+    pub(crate) fn changes(&self) -> watch::Receiver<()> {
+        self.0.changed.subscribe()
+    }
+
+    pub(crate) fn learn(&self, part: &ChainPart, source: &Arc<Link>) -> Result<(), Lie> {
+        if self.knowledge().directory.learn(self.id(), part, source)? {
+            self.0.changed.send_replace(());
+        }
+        Ok(())
+    }
+
+    pub(crate) fn note_incident(&self, server: PublicKey, fault: &Fault) {
+        let incident = Incident { server, fault: fault.clone() };
+        let incidents = &mut self.knowledge().incidents;
+        if !incidents.contains(&incident) {
+            if incidents.len() == INCIDENTS_MAX {
+                incidents.pop_front();
+            }
+            incidents.push_back(incident);
+        }
+    }
+
+    /// Makes requests go direct first for a while.
+    pub(crate) fn rest_home(&self, fault: &Fault) {
+        let rest = match fault {
+            Fault::Lied(_) | Fault::WrongHome | Fault::Problem(Problem::NotRegistered) => {
+                HOME_REST_LONG
+            }
+            _ => HOME_REST,
+        };
+        let until = &mut self.knowledge().home_rests_until;
+        *until = (*until).max(Some(Instant::now() + rest));
+    }
+
+    /// Shows a server that seems to be behind the whole chain, and perhaps a head that it signed.
+    /// Nothing depends on its answer.
+    pub(crate) async fn witness(self, link: Arc<Link>, statement: Option<Signed<Statement>>) {
+        let request = {
+            let Directory { chain, card, .. } = &self.knowledge().directory;
+            let Some(chain) = chain else { return };
+            Request::Witness { group: self.id(), chain: chain.part(0, card.clone()), statement }
+        };
+        let _ =
+            timeout(WITNESS_LIMIT, link.call(Route::Client, Lane::Live, request.to_bytes())).await;
+    }
+
+    /// The best guess at the authority's time.
+    pub(crate) fn guess_time(&self) -> Time {
+        let signed = self.knowledge().time.map(counted_forward);
+        signed.unwrap_or_else(|| self.client().clock().wall().as_secs() as Time)
+    }
+}
+
+impl Knowledge {
+    /// The authority's time, if it was signed lately.
+    pub fn fresh_time(&self) -> Option<Time> {
+        self.time.filter(|(_, arrived)| arrived.elapsed() < TIME_FRESH).map(counted_forward)
+    }
+
+    /// Notes a time that was signed in answer to a request.
+    pub fn set_time(&mut self, time: Time) {
+        self.time = Some((time, Instant::now()));
+    }
+
+    /// Notes a tail's time, which a relay may have held back.
+    pub fn raise_time(&mut self, time: Time, now: Instant) {
+        if self
+            .time
+            .is_none_or(|old| time.saturating_add(1) >= counted_forward(old) && time > old.0)
+        {
+            self.time = Some((time, now));
+        }
+    }
+}
+
+fn counted_forward((time, arrived): (Time, Instant)) -> Time {
+    time.saturating_add(arrived.elapsed().as_secs() as Time)
+}

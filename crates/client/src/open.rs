@@ -1,0 +1,230 @@
+//! Joining and resuming: one request for a snapshot, first screens or gaps, and a tail.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use guildhall_protocol::limits::{ENTRIES_MAX, SNAPSHOT_STREAMS_MAX};
+use guildhall_protocol::verify::{Commit, VerifiedSnapshot, Verifier};
+use guildhall_protocol::{
+    Addressed, Ask, Content, Frame, InviteLink, Open, Operation, PublicKey, Refusal, SecretKey,
+    StreamId, TailMode, Want, Window,
+};
+
+use crate::ask::{Anchors, Asker, LIFETIME_S, is_about_time};
+use crate::exchange::{Connection, Exchange, Manner, Question, Setback};
+use crate::{Direction, Error, Group, Session};
+
+/// Slots of each stream's gap that are asked for with the snapshot. The rest are paged.
+const GAP_SLOTS: u32 = 1024;
+
+/// What a session shows.
+#[derive(Clone, Debug)]
+pub struct View {
+    /// How many of the newest readable commits make a first screen.
+    pub first_screen: u32,
+    /// The streams that get one. `None` is the group-wide stream and those being joined.
+    pub streams: Option<Vec<StreamId>>,
+    /// How all the user's streams are followed. With `None` the session ends once caught up.
+    pub tail: Option<TailMode>,
+}
+
+impl Default for View {
+    fn default() -> Self {
+        Self { first_screen: 50, streams: None, tail: Some(TailMode::Full) }
+    }
+}
+
+/// One request to open, however often it is sent.
+pub(crate) struct Opener {
+    joins: Vec<Addressed>,
+    /// What the joins are signed from, if they may be signed again for a corrected time.
+    invites: Vec<(StreamId, SecretKey)>,
+    windows: BTreeMap<StreamId, Window>,
+    tail: Option<TailMode>,
+    asker: Asker,
+}
+
+pub(crate) struct Opened {
+    /// Without its pages.
+    pub snapshot: VerifiedSnapshot,
+    /// For each stream of the snapshot: a whole first screen, or the start of a gap.
+    pub pages: Vec<Vec<Commit>>,
+    pub connection: Connection,
+}
+
+impl Opener {
+    /// Asks for what follows each of `cursors`.
+    pub fn resuming(cursors: &BTreeMap<StreamId, u64>, tail: Option<TailMode>) -> Self {
+        let count = if tail == Some(TailMode::Heads) { 0 } else { GAP_SLOTS };
+        let gap = |(&stream, &start)| (stream, Window::From { start, count });
+        let windows = cursors.iter().map(gap).collect();
+        Self { joins: Vec::new(), invites: Vec::new(), windows, tail, asker: Asker::default() }
+    }
+
+    pub async fn run(mut self, group: Group) -> Result<Opened, Error> {
+        let (mut snapshot, connection) = Exchange::new(&group, &mut self).run().await?;
+        let mut pages = Vec::with_capacity(snapshot.streams().len());
+        for stream in snapshot.streams_mut() {
+            let mut page = stream.take_page();
+            if let Some(&window @ Window::Before { count, .. }) = self.windows.get(&stream.id()) {
+                let start = window.within(stream.readable()).start;
+                let missing = start..page.first().map_or(start, Commit::position);
+                let mut earlier = group.pages(stream.id(), missing, Direction::Backwards, count);
+                loop {
+                    match earlier.next().await {
+                        Ok(Some(commits)) => drop(page.splice(..0, commits)),
+                        // The user has been removed since, which the tail will show.
+                        Ok(None) | Err(Error::Refused(Refusal::NoAccess)) => break,
+                        Err(error) => return Err(error),
+                    }
+                }
+            }
+            pages.push(page);
+        }
+        Ok(Opened { snapshot, pages, connection })
+    }
+
+    fn sign_joins(&mut self, group: &Group) {
+        let (client, id) = (group.client(), group.id());
+        let deadline = group.guess_time().saturating_add(LIFETIME_S);
+        let join = |(stream, invite): &(StreamId, SecretKey)| {
+            let profile =
+                if *stream == id.stream() { client.profile() } else { Default::default() };
+            let content = Content::join(id, *stream, invite, client.user(), profile);
+            group.sign_until(*stream, content, deadline)
+        };
+        self.joins = self.invites.iter().map(join).collect();
+    }
+
+    /// Why the joins failed, if the user is not in the first stream that they are for.
+    fn refusal(&self, snapshot: &VerifiedSnapshot) -> Option<Error> {
+        let (join, refusal) = self.joins.iter().zip(snapshot.refusals()).next()?;
+        match refusal {
+            _ if snapshot.stream(join.stream).is_some() => None,
+            None | Some(Refusal::AlreadyMember) => Some(Error::NotMember),
+            Some(refusal) => Some(refusal.into()),
+        }
+    }
+}
+
+impl Question for Opener {
+    type Sent = (Ask, Anchors);
+    type Answer = VerifiedSnapshot;
+
+    fn manner(&self) -> Manner {
+        Manner::Live
+    }
+
+    fn request(
+        &mut self,
+        group: &Group,
+        tenure: u32,
+        via: Option<PublicKey>,
+    ) -> Result<(Bytes, Self::Sent), Error> {
+        if self.joins.is_empty() {
+            self.sign_joins(group);
+        }
+        let mut anchors = Anchors::of(group, None);
+        let want = |(&stream, &window)| (stream, Want { stream, known: None, window });
+        let mut wants: BTreeMap<_, _> = self.windows.iter().map(want).collect();
+        for head in anchors.proven.iter().map(|anchor| anchor.head) {
+            let blank = Want { stream: head.stream, known: None, window: Window::NONE };
+            wants.entry(head.stream).or_insert(blank).known = Some(head.position);
+        }
+        while wants.len() > SNAPSHOT_STREAMS_MAX {
+            wants.pop_last();
+        }
+        anchors.proven.retain(|anchor| wants.contains_key(&anchor.head.stream));
+        let wants = wants.into_values().collect();
+        let open = Open { joins: self.joins.clone(), wants, tail: self.tail };
+        let (body, ask) = self.asker.sign(group, tenure, via, Operation::Open(open));
+        Ok((body, (ask, anchors)))
+    }
+
+    fn check(
+        &mut self,
+        group: &Group,
+        verifier: Verifier<'_>,
+        (ask, anchors): Self::Sent,
+        frame: Frame,
+    ) -> Result<VerifiedSnapshot, Setback> {
+        let setback = match frame {
+            Frame::Snapshot { statement, streams } => {
+                let snapshot = anchors.check(group, verifier, &ask, statement, &streams)?;
+                let late = snapshot.refusals().flatten().find(|refusal| is_about_time(*refusal));
+                match (late.filter(|_| !self.invites.is_empty()), self.refusal(&snapshot)) {
+                    (Some(refusal), _) => self.asker.refused(&ask, refusal),
+                    (None, Some(error)) => error.into(),
+                    (None, None) => return Ok(snapshot),
+                }
+            }
+            frame => self.asker.other(group, verifier, &ask, frame),
+        };
+        // Unlike other writes, a second join does nothing, so it is safe to sign another.
+        if matches!(setback, Setback::Again) && !self.invites.is_empty() {
+            self.joins.clear();
+        }
+        Err(setback)
+    }
+}
+
+impl Group {
+    /// Joins by `link`, and returns with verified state, the first screens and an open tail.
+    ///
+    /// Joining again is harmless. The call fails if the link's first invite is refused. A refused
+    /// circle after that shows in the snapshot's [refusals](VerifiedSnapshot::refusals).
+    pub async fn join(&self, link: &InviteLink, view: &View) -> Result<Session, Error> {
+        if link.group != self.id() {
+            return Err(Error::InviteInvalid);
+        }
+        link.hints.iter().for_each(|hint| self.add_hint(hint.clone()));
+        // A chain that the user has worked with outranks the link, whose tenure anyone can write.
+        if let directory = &mut self.knowledge().directory
+            && directory.usable().is_none()
+        {
+            directory.least_tenure = link.tenure;
+        }
+        self.start(view, Vec::new(), link.invites.clone()).await
+    }
+
+    /// As [`Group::join`], with the user's own join entries signed ahead, the group-wide one first.
+    pub async fn join_signed(&self, joins: Vec<Addressed>, view: &View) -> Result<Session, Error> {
+        self.start(view, joins, Vec::new()).await
+    }
+
+    /// Starts a session as a member. Streams that were read before continue from where they were
+    /// left, under heads proven to descend from those verified then.
+    pub async fn resume(&self, view: &View) -> Result<Session, Error> {
+        self.start(view, Vec::new(), Vec::new()).await
+    }
+
+    /// The current state of all the user's streams, with no commits.
+    pub async fn snapshot(&self) -> Result<VerifiedSnapshot, Error> {
+        let snapshot = self.exchange(&mut Opener::resuming(&BTreeMap::new(), None)).await?;
+        if snapshot.streams().is_empty() { Err(Error::NotMember) } else { Ok(snapshot) }
+    }
+
+    async fn start(
+        &self,
+        view: &View,
+        joins: Vec<Addressed>,
+        invites: Vec<(StreamId, SecretKey)>,
+    ) -> Result<Session, Error> {
+        if joins.len() + invites.len() > ENTRIES_MAX {
+            return Err(Refusal::TooLarge.into());
+        }
+        let cursors = self.knowledge().cursors.clone();
+        let mut opener = Opener::resuming(&cursors, view.tail);
+        let joined = joins.iter().map(|join| join.stream).chain(invites.iter().map(|row| row.0));
+        let usual = || joined.chain([self.id().stream()]).collect();
+        for stream in view.streams.clone().unwrap_or_else(usual) {
+            opener.windows.entry(stream).or_insert(Window::newest(view.first_screen));
+        }
+        (opener.joins, opener.invites) = (joins, invites);
+        let opened = opener.run(self.clone()).await?;
+        if opened.snapshot.streams().is_empty() {
+            return Err(Error::NotMember);
+        }
+        Ok(Session::new(self.clone(), view.tail, cursors, opened))
+    }
+}

@@ -1,0 +1,348 @@
+//! A member's view of a group over time, whatever happens to the connection under it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use guildhall_protocol::limits::PAGE_SLOTS_MAX;
+use guildhall_protocol::verify::{Commit, Follower, VerifiedSnapshot, VerifiedStream};
+use guildhall_protocol::{Entry, Head, Refusal, StreamId, TailMode, Tenure, Window};
+use tokio::time::{Instant, sleep};
+
+use crate::open::{Opened, Opener};
+use crate::tail::{End, News, Tail};
+use crate::{Error, Fault, Group, Incident};
+
+/// A tail that ends sooner than this adds to a streak, which slows reopening down.
+const BRIEF: Duration = Duration::from_secs(1);
+/// Tails in a streak that are reopened at once.
+const STREAK_FREE: u32 = 3;
+/// A home whose tails keep ending for this long is gone around.
+const STREAK_MAX: Duration = Duration::from_secs(10);
+
+/// What a [`Session`] yields.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// The state of all the user's streams at one cut: first of all, and after each reconnect.
+    /// Its pages are taken out, and follow as [`Event::Commits`].
+    Snapshot(Arc<VerifiedSnapshot>),
+    /// The next commits of a stream, ascending. None comes twice, and none is left out unless the
+    /// tail's mode skips it. In [`TailMode::Heads`] there may be only the head.
+    Commits {
+        /// The stream.
+        stream: StreamId,
+        /// How far the stream has now been delivered.
+        head: Head,
+        /// The commits.
+        commits: Vec<Commit>,
+        /// How they came.
+        origin: Origin,
+    },
+    /// Everything up to the last snapshot's heads has been delivered.
+    CaughtUp,
+    /// The user is in a stream that they were not in. Its commits follow from their admission.
+    StreamAdded(StreamId),
+    /// The user is no longer in a stream.
+    StreamRemoved(StreamId),
+    /// The group has a new authority.
+    Handoff(Tenure),
+}
+
+/// See [`Event::Commits`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// The newest commits of a stream that had not been read before.
+    FirstScreen,
+    /// Commits made while the user was away.
+    Gap,
+    /// Commits as they are made.
+    Tail,
+}
+
+enum Done {
+    Opened(Opened),
+    Read(Vec<Commit>),
+}
+
+/// A stream of [`Event`]s. Dropping it closes its connection.
+pub struct Session {
+    group: Group,
+    mode: Option<TailMode>,
+    snapshot: Arc<VerifiedSnapshot>,
+    events: VecDeque<Event>,
+    /// For each of the user's streams, the first position that is not in an event yet.
+    cursors: BTreeMap<StreamId, u64>,
+    /// Heads of the snapshot that their cursors have not reached.
+    gaps: Vec<Head>,
+    tail: Option<Tail>,
+    /// Kept here, so that cancelling [`Session::next`] loses no progress.
+    work: Option<BoxFuture<'static, Result<Done, Error>>>,
+    /// The last tenure announced.
+    tenure: u32,
+    opened_at: Instant,
+    /// How many tails in a row were brief, and when the first of them ended.
+    streak: (u32, Instant),
+    /// Since when nobody has been reading the tail.
+    unread_since: Option<Instant>,
+}
+
+impl Session {
+    pub(crate) fn new(
+        group: Group,
+        mode: Option<TailMode>,
+        cursors: BTreeMap<StreamId, u64>,
+        opened: Opened,
+    ) -> Self {
+        let Opened { snapshot, pages, connection } = opened;
+        let (snapshot, now) = (Arc::new(snapshot), Instant::now());
+        let mut session = Self {
+            group,
+            mode,
+            tenure: snapshot.statement().value.tenure,
+            tail: mode.map(|mode| Tail::new(connection, &snapshot, mode)),
+            snapshot,
+            events: VecDeque::new(),
+            cursors,
+            gaps: Vec::new(),
+            work: None,
+            opened_at: now,
+            streak: (0, now),
+            unread_since: Some(now),
+        };
+        session.absorb(pages);
+        session
+    }
+
+    /// The group, to write to, to page and to store the [state](Group::state) of.
+    pub fn group(&self) -> &Group {
+        &self.group
+    }
+
+    /// The latest snapshot, without its pages.
+    pub fn snapshot(&self) -> &Arc<VerifiedSnapshot> {
+        &self.snapshot
+    }
+
+    /// A stream's settings, roots and head as far as the open tail has been verified.
+    pub fn follower(&self, stream: StreamId) -> Option<&Follower> {
+        self.tail.as_ref()?.follower(stream)
+    }
+
+    /// Whether the open tail comes through the user's home.
+    pub fn is_via_home(&self) -> bool {
+        self.tail.as_ref().is_some_and(|tail| tail.connection.via_home)
+    }
+
+    /// Whether a tail is open, as opposed to being reopened.
+    pub fn is_connected(&self) -> bool {
+        self.tail.is_some()
+    }
+
+    /// The next event, or `None` once the user is in no stream or a session without a tail has
+    /// caught up. After an error, calling again tries again with no gap. Safe to cancel.
+    pub async fn next(&mut self) -> Result<Option<Event>, Error> {
+        loop {
+            if let Some(event) = self.events.pop_front() {
+                match event {
+                    Event::Commits { stream, head, .. } => {
+                        self.group.set_cursor(stream, Some(head.position + 1));
+                    }
+                    Event::StreamRemoved(stream) => self.group.set_cursor(stream, None),
+                    _ => {}
+                }
+                return Ok(Some(event));
+            }
+            if let Some(work) = &mut self.work {
+                let done = work.await;
+                self.work = None;
+                self.finish(done)?;
+            } else if let Some(&gap) = self.gaps.last() {
+                self.read_gap(gap);
+            } else if self.mode.is_none() || self.cursors.is_empty() {
+                self.tail = None;
+                return Ok(None);
+            } else if let Some(tail) = &mut self.tail {
+                tail.excuse(self.unread_since.take().map_or(Duration::ZERO, |at| at.elapsed()));
+                let news = tail.next(&self.group).await;
+                self.unread_since = Some(Instant::now());
+                match news {
+                    Ok(News::Advanced(head, commits)) => self.advanced(head, commits),
+                    Ok(News::Chain) => self.announce_tenures(),
+                    Err(end) => self.ended(end)?,
+                }
+            } else {
+                self.reopen();
+            }
+        }
+    }
+
+    fn finish(&mut self, done: Result<Done, Error>) -> Result<(), Error> {
+        match done {
+            Ok(Done::Opened(Opened { snapshot, pages, connection })) => {
+                self.tail = self.mode.map(|mode| Tail::new(connection, &snapshot, mode));
+                self.snapshot = Arc::new(snapshot);
+                self.opened_at = Instant::now();
+                self.unread_since = Some(self.opened_at);
+                self.announce_tenures();
+                self.absorb(pages);
+            }
+            Ok(Done::Read(commits)) => self.fill_gap(commits),
+            Err(Error::Refused(Refusal::NoAccess)) if !self.gaps.is_empty() => self.reopen(),
+            Err(error) => {
+                if let Error::Forked(_) = error {
+                    // Reading starts afresh in a stream whose head proved to be beyond a seal.
+                    let heads = &self.group.knowledge().heads.proven;
+                    self.cursors.iter_mut().for_each(|(stream, cursor)| {
+                        *cursor = if heads.contains_key(stream) { *cursor } else { u64::MAX };
+                    });
+                }
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    /// Turns a new snapshot into events and gaps.
+    fn absorb(&mut self, pages: Vec<Vec<Commit>>) {
+        let snapshot = self.snapshot.clone();
+        let mut before = std::mem::take(&mut self.cursors);
+        let resumed = !before.is_empty();
+        self.events.push_back(Event::Snapshot(snapshot.clone()));
+        for (stream, page) in snapshot.streams().iter().zip(pages) {
+            let cursor = before.remove(&stream.id());
+            self.absorb_stream(stream, page, cursor, resumed);
+        }
+        self.events.extend(before.into_keys().map(Event::StreamRemoved));
+        if self.gaps.is_empty() {
+            self.events.push_back(Event::CaughtUp);
+        }
+    }
+
+    fn absorb_stream(
+        &mut self,
+        stream: &VerifiedStream,
+        page: Vec<Commit>,
+        cursor: Option<u64>,
+        resumed: bool,
+    ) {
+        let (id, head, member) = (stream.id(), stream.head(), stream.member());
+        let end = head.position + 1;
+        let rejoined = cursor.is_some_and(|cursor| cursor <= member.joined && member.joined > 0);
+        if rejoined {
+            self.events.push_back(Event::StreamRemoved(id));
+        }
+        if rejoined || resumed && cursor.is_none() {
+            self.events.push_back(Event::StreamAdded(id));
+        }
+        let (start, origin) = match cursor {
+            Some(cursor) => (cursor.clamp(member.floor, end), Origin::Gap),
+            None if resumed && page.is_empty() => (member.joined, Origin::Gap),
+            None => (end, Origin::FirstScreen),
+        };
+        self.cursors.insert(id, start);
+        if let Some(last) = page.last() {
+            self.deliver(last.header().head(), page, origin);
+        } else if start == end {
+            self.group.set_cursor(id, Some(end));
+        } else if self.mode == Some(TailMode::Heads) {
+            self.deliver(head, Vec::new(), origin);
+        }
+        if self.cursors[&id] < end {
+            self.gaps.push(head);
+        }
+    }
+
+    fn deliver(&mut self, head: Head, commits: Vec<Commit>, origin: Origin) {
+        self.cursors.insert(head.stream, head.position + 1);
+        self.events.push_back(Event::Commits { stream: head.stream, head, commits, origin });
+    }
+
+    fn read_gap(&mut self, gap: Head) {
+        let (group, start) = (self.group.clone(), self.cursors[&gap.stream]);
+        let count = (gap.position + 1 - start).min(PAGE_SLOTS_MAX.into()) as u32;
+        self.work = Some(Box::pin(async move {
+            Ok(Done::Read(group.read(gap.stream, Window::From { start, count }).await?.page))
+        }));
+    }
+
+    fn fill_gap(&mut self, commits: Vec<Commit>) {
+        let (Some(&gap), Some(first), Some(last)) =
+            (self.gaps.last(), commits.first(), commits.last())
+        else {
+            return self.reopen();
+        };
+        if first.position() != self.cursors[&gap.stream] {
+            // The user's floor has moved since the snapshot, so they left and came back.
+            return self.reopen();
+        }
+        let head = last.header().head();
+        self.deliver(head, commits, Origin::Gap);
+        if head.position == gap.position {
+            self.gaps.pop();
+            self.events.extend(self.gaps.is_empty().then_some(Event::CaughtUp));
+        }
+    }
+
+    fn advanced(&mut self, head: Head, mut commits: Vec<Commit>) {
+        let user = Some(self.group.client().user());
+        let removal = |commit: &Commit| commit.entry().and_then(Entry::removes) == user;
+        let Some(index) = commits.iter().position(removal) else {
+            return self.deliver(head, commits, Origin::Tail);
+        };
+        commits.truncate(index + 1);
+        self.deliver(commits[index].header().head(), commits, Origin::Tail);
+        self.cursors.remove(&head.stream);
+        self.tail.iter_mut().for_each(|tail| tail.unfollow(head.stream));
+        self.events.push_back(Event::StreamRemoved(head.stream));
+    }
+
+    fn announce_tenures(&mut self) {
+        let Some(chain) = self.group.chain() else { return };
+        let new = chain.tenures().iter().skip(self.tenure as usize + 1);
+        self.events.extend(new.copied().map(Event::Handoff));
+        self.tenure = chain.current().number;
+    }
+
+    fn ended(&mut self, end: End) -> Result<(), Error> {
+        let Some(Tail { connection, .. }) = self.tail.take() else { return Ok(()) };
+        let fault = match end {
+            End::Final(error) => return Err(error),
+            End::Fault(fault) => Some(fault),
+            End::Renew => None,
+        };
+        let server = connection.link.server();
+        let (count, since) = self.streak;
+        let restless = count > STREAK_FREE && since.elapsed() > STREAK_MAX;
+        if connection.via_home && restless {
+            self.group.rest_home(&Fault::Silent);
+        }
+        let Some(fault) = fault else { return Ok(()) };
+        self.group.note_incident(server, &fault);
+        connection.link.avoid(connection.replica);
+        match fault {
+            Fault::Lied(_) | Fault::Silent if connection.via_home => self.group.rest_home(&fault),
+            Fault::Lied(_) => return Err(Incident { server, fault }.into()),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn reopen(&mut self) {
+        let now = Instant::now();
+        if now - self.opened_at >= BRIEF {
+            self.streak = (0, now);
+        }
+        self.streak.0 += 1;
+        let pause = (self.streak.0 > STREAK_FREE)
+            .then(|| self.group.client().pause(&Fault::Silent, now - self.streak.1));
+        (self.tail, self.gaps) = (None, Vec::new());
+        let (group, opener) = (self.group.clone(), Opener::resuming(&self.cursors, self.mode));
+        self.work = Some(Box::pin(async move {
+            if let Some(pause) = pause {
+                sleep(pause).await;
+            }
+            opener.run(group).await.map(Done::Opened)
+        }));
+    }
+}
