@@ -1,0 +1,317 @@
+//! An authority in memory that keeps every version of every stream, and can be made to cheat.
+
+use std::collections::BTreeMap;
+
+use guildhall_protocol::tree::{self, Node};
+use guildhall_protocol::*;
+
+/// Each name stands for one key.
+pub fn key(name: &str) -> SecretKey {
+    SecretKey::from_seed(hash(Tag::Server, name).0)
+}
+
+pub fn id(name: &str) -> PublicKey {
+    key(name).public()
+}
+
+pub fn tenure_key(tenure: u32) -> SecretKey {
+    key(&format!("tenure {tenure}"))
+}
+
+/// A subtree's hash, straight from its definition.
+pub fn subtree(ids: &[Hash], Node { level, start }: Node) -> Hash {
+    let Some(level) = level.checked_sub(1) else { return ids[start as usize] };
+    let halves = [start, start + (1 << level)].map(|start| subtree(ids, Node { level, start }));
+    hash(Tag::TreeNode, &halves)
+}
+
+#[derive(Clone)]
+pub struct Stream {
+    /// The tip before each position, and the one after the last.
+    pub tips: Vec<Tip>,
+    /// The state at each of `tips`.
+    pub states: Vec<State>,
+    pub slots: Vec<Slot>,
+    pub headers: Vec<Header>,
+}
+
+impl Stream {
+    pub fn size(&self) -> u64 {
+        self.slots.len() as u64
+    }
+
+    pub fn tip(&self) -> &Tip {
+        self.tips.last().unwrap()
+    }
+
+    pub fn state(&self) -> &State {
+        self.states.last().unwrap()
+    }
+
+    pub fn header(&self) -> Header {
+        *self.headers.last().unwrap()
+    }
+
+    fn push(&mut self, slot: Slot, state: State) {
+        let mut tip = self.tip().clone();
+        self.headers.push(tip.append(&slot).unwrap().0);
+        self.tips.push(tip);
+        self.states.push(state);
+        self.slots.push(slot);
+    }
+
+    fn hashes(&self, nodes: impl Iterator<Item = Node>) -> Vec<Hash> {
+        let ids: Vec<Hash> = self.headers.iter().map(|header| header.id().into()).collect();
+        nodes.map(|node| subtree(&ids, node)).collect()
+    }
+
+    /// The slot at `position`, withheld in the name of `purge`.
+    pub fn withheld(&self, position: u64, purge: u64) -> Option<Slot> {
+        self.slots[position as usize].withheld(self.tip().group(), self.tip().stream(), purge)
+    }
+
+    /// The slot at `position` as a reader may have it.
+    pub fn served(&self, position: u64) -> Slot {
+        let covers = |slot: &Slot| slot.entry().is_some_and(|entry| entry.content.purges(position));
+        let purge = self.slots.iter().position(covers);
+        let withheld = purge.and_then(|purge| self.withheld(position, purge as u64));
+        withheld.unwrap_or_else(|| self.slots[position as usize].clone())
+    }
+
+    pub fn span(&self, positions: Positions) -> Span {
+        let slots: Vec<_> = positions.clone().map(|position| self.served(position)).collect();
+        Span {
+            opening: self.tips[positions.start as usize].opening(),
+            slots: slots.iter().collect(),
+            closing: self.hashes(tree::closing(positions.end, self.size())),
+        }
+    }
+
+    pub fn page(&self, positions: Positions) -> Page {
+        let span = self.span(positions.clone());
+        let named = span.slots.encoded().filter_map(Slot::purge_of);
+        let beyond: std::collections::BTreeSet<_> =
+            named.filter(|&purge| purge >= positions.end).collect();
+        Page { span, purges: beyond.into_iter().map(|at| self.span(at..at + 1)).collect() }
+    }
+
+    pub fn inclusion(&self, position: u64) -> Inclusion {
+        let Span { opening, closing, .. } = self.span(position..position + 1);
+        Inclusion { peaks: opening.peaks, closing }
+    }
+
+    pub fn part(&self, user: &PublicKey, want: Option<&Want>, with_seal: bool) -> StreamSnapshot {
+        let state = self.state();
+        let readable = state.roster.get(user).map_or(0, |member| member.floor)..self.size();
+        let window = want.map_or(Window::NONE, |want| want.window).within(readable.clone());
+        let known = want.and_then(|want| want.known).filter(|known| readable.contains(known));
+        StreamSnapshot {
+            header: self.header(),
+            peaks: self.tips[self.slots.len() - 1].tree().peaks(),
+            roots: state.roots(),
+            settings: state.settings.clone(),
+            membership: state.roster.prove(user),
+            seal: state.settings.seal.filter(|_| with_seal).map(|at| self.span(at..at + 1)),
+            known: known.map(|position| self.inclusion(position)),
+            page: (!window.is_empty()).then(|| self.page(window)),
+        }
+    }
+
+    pub fn skip(&self, Positions { start, end }: Positions) -> Step {
+        let [before, after] = [start, end].map(|at| &self.states[at as usize]);
+        Step::Skip {
+            subtrees: self.hashes(tree::cover(start, end - 1)),
+            header: Box::new(self.headers[end as usize - 1]),
+            roots: after.roots(),
+            settings: (before.settings != after.settings).then(|| after.settings.clone()),
+        }
+    }
+
+    pub fn steps(&self, from: u64, mode: TailMode) -> Vec<Step> {
+        let skipped = |header: &Header| match mode {
+            TailMode::Full => false,
+            TailMode::Messages => header.class == Class::State,
+            TailMode::Heads => true,
+        };
+        let step = |run: &[Header]| {
+            let positions = run[0].position..run[0].position + run.len() as u64;
+            match skipped(&run[0]) {
+                true => self.skip(positions),
+                false => Step::Slots(self.span(positions).slots),
+            }
+        };
+        let runs = self.headers[from as usize..].chunk_by(|a, b| skipped(a) == skipped(b));
+        runs.map(step).collect()
+    }
+}
+
+#[derive(Clone)]
+pub struct Authority {
+    pub chain: Chain,
+    pub streams: BTreeMap<StreamId, Stream>,
+    /// Ten seconds pass with each commit.
+    pub time: Time,
+}
+
+impl Authority {
+    pub fn found(owner: &str) -> Self {
+        let charter =
+            Charter { version: VERSION, owner: id(owner), server: id("server 0"), salt: [7; 16] };
+        let first = tenure_key(0).public();
+        let genesis = Genesis::sign(key(owner).sign(charter), first, &key("server 0"));
+        let chain = Chain::found(genesis).unwrap();
+        Self { chain, streams: BTreeMap::new(), time: 1_800_000_000 }
+    }
+
+    pub fn group(&self) -> GroupId {
+        self.chain.group()
+    }
+
+    pub fn main(&self) -> StreamId {
+        self.group().stream()
+    }
+
+    pub fn tenure(&self) -> u32 {
+        self.chain.current().number
+    }
+
+    pub fn entry(&self, author: &SecretKey, stream: StreamId, content: Content) -> Entry {
+        let salt = *hash(Tag::Server, &self.time).0.first_chunk().unwrap();
+        Entry::sign(author, self.group(), stream, salt, self.time + 60, content)
+    }
+
+    fn stream_or_empty(&self, stream: StreamId) -> Stream {
+        self.streams.get(&stream).cloned().unwrap_or_else(|| Stream {
+            tips: vec![Tip::start(self.group(), stream, self.tenure())],
+            states: vec![State::default()],
+            slots: Vec::new(),
+            headers: Vec::new(),
+        })
+    }
+
+    pub fn commit(&mut self, id: StreamId, entry: Entry) -> Result<Header, Refusal> {
+        let mut stream = self.stream_or_empty(id);
+        let mut ledger = Ledger::restore(stream.tip().clone(), stream.state().clone()).unwrap();
+        let cited = entry.content.cites().and_then(|at| stream.slots.get(at as usize));
+        let hashes = entry.hashes(self.group(), id);
+        let outcome = ledger.commit(&self.chain, entry, &hashes, self.time, cited.map(Slot::facts));
+        let Ok((slot, header)) = outcome else {
+            assert_eq!(ledger.tip(), stream.tip(), "a refusal moved the tip");
+            assert_eq!(encode(ledger.state()), encode(stream.state()), "a refusal changed state");
+            return outcome.map(|(_, header)| header);
+        };
+        stream.push(slot, ledger.state().clone());
+        assert_eq!((stream.header(), stream.tip()), (header, ledger.tip()));
+        self.streams.insert(id, stream);
+        self.time += 10;
+        Ok(header)
+    }
+
+    pub fn write(&mut self, author: &str, stream: StreamId, content: Content) -> Header {
+        self.commit(stream, self.entry(&key(author), stream, content)).unwrap()
+    }
+
+    /// Commits `entry` without asking the fold, with `effect` as its effect.
+    pub fn force(&mut self, id: StreamId, entry: Entry, effect: impl FnOnce(&mut State)) {
+        let mut stream = self.stream_or_empty(id);
+        let mut state = stream.state().clone();
+        effect(&mut state);
+        let changes = state.roots().changes_from(stream.tip().roots());
+        stream.push(Slot::Full { time: self.time, entry, changes }, state);
+        self.streams.insert(id, stream);
+        self.time += 10;
+    }
+
+    pub fn next_server(&self) -> String {
+        format!("server {}", self.tenure() + 1)
+    }
+
+    pub fn seal(&self, stream: StreamId) -> Content {
+        let tip = self.streams[&stream].tip();
+        let server = id(&self.next_server());
+        Content::Seal { position: tip.size(), previous: tip.previous(), server }
+    }
+
+    pub fn seal_all(&mut self) {
+        for stream in self.streams.keys().copied().collect::<Vec<_>>() {
+            self.write(&format!("tenure {}", self.tenure()), stream, self.seal(stream));
+        }
+    }
+
+    /// The next handoff's record, signed by these three.
+    pub fn handoff(&self, owner: &str, incoming: &str, outgoing: &SecretKey) -> Record {
+        let order = key(owner).sign(self.chain.order(id(&self.next_server())));
+        let succession = Succession { order, key: tenure_key(self.tenure() + 1).public() };
+        Record::Handoff(Handoff::release(key(incoming).sign(succession), outgoing))
+    }
+
+    pub fn release(&mut self, owner: &str) {
+        let record = self.handoff(owner, &self.next_server(), &tenure_key(self.tenure()));
+        self.chain = self.chain.clone().appended(&[record]).unwrap();
+    }
+
+    pub fn statement(
+        &self,
+        request: Option<Hash>,
+        heads: Vec<Head>,
+        verdicts: Vec<Verdict>,
+    ) -> Signed<Statement> {
+        let (group, tenure, time) = (self.group(), self.tenure(), self.time);
+        tenure_key(tenure).sign(Statement { group, tenure, time, request, heads, verdicts })
+    }
+
+    pub fn ask(&self, user: &str, operation: Operation) -> Signed<Ask> {
+        let (group, tenure, expires) = (self.group(), self.tenure(), self.time + 60);
+        let nonce = [1; 16];
+        key(user).sign(Ask { group, tenure, user: id(user), via: None, nonce, expires, operation })
+    }
+
+    /// The answer to an ask whose joins have been committed.
+    pub fn answer(&self, ask: &Ask) -> Frame {
+        let sign = |heads, verdicts| self.statement(Some(ask.digest()), heads, verdicts);
+        let (streams, joins): (Vec<_>, _) = match &ask.operation {
+            Operation::Open(Open { wants, joins, .. }) => {
+                let mut streams: Vec<_> = self.streams.iter().collect();
+                streams.retain(|(_, stream)| stream.state().roster.get(&ask.user).is_some());
+                streams.sort_by_key(|(id, _)| **id != self.main());
+                let want = |id| wants.iter().find(|want| want.stream == id);
+                let parts =
+                    streams.iter().map(|(id, stream)| stream.part(&ask.user, want(**id), true));
+                (parts.collect(), joins.len())
+            }
+            Operation::Read(want) => {
+                (vec![self.streams[&want.stream].part(&ask.user, Some(want), false)], 0)
+            }
+            &Operation::List { stream, map, from, rows } => {
+                let (header, state) =
+                    (self.streams[&stream].header(), self.streams[&stream].state());
+                let (rows, through) = list(state, map, from, rows);
+                let statement = sign(vec![header.head()], vec![]);
+                return Frame::Listing { statement, header, roots: state.roots(), through, rows };
+            }
+            Operation::HandOff { .. } => {
+                let verdict = Verdict::Handoff(HandoffOutcome::Declined);
+                return Frame::Verdicts(sign(vec![], vec![verdict]));
+            }
+        };
+        let heads = streams.iter().map(|part| part.header.head()).collect();
+        Frame::Snapshot { statement: sign(heads, vec![Verdict::Joined; joins]), streams }
+    }
+
+    pub fn tail(&self, stream: StreamId, from: u64, mode: TailMode) -> Frame {
+        let stream = &self.streams[&stream];
+        let statement = self.statement(None, vec![stream.header().head()], vec![]);
+        Frame::Tail(TailFrame { statement, steps: stream.steps(from, mode) })
+    }
+}
+
+fn list(state: &State, map: MapName, from: Hash, rows: u32) -> (Listing, Hash) {
+    fn wrap<V>(page: (MapProof<V>, Hash), kind: fn(MapProof<V>) -> Listing) -> (Listing, Hash) {
+        (kind(page.0), page.1)
+    }
+    match map {
+        MapName::Roster => wrap(state.roster.prove_from(from, rows), Listing::Roster),
+        MapName::Bans => wrap(state.bans.prove_from(from, rows), Listing::Bans),
+        MapName::Invites => wrap(state.invites.prove_from(from, rows), Listing::Invites),
+    }
+}

@@ -1,0 +1,154 @@
+//! False state, floors, seals and descent.
+
+use std::sync::Arc;
+
+use super::*;
+use crate::story::*;
+
+pub(super) fn add(cases: &mut Cases) {
+    shapes(cases);
+    values(cases);
+    floors(cases);
+    seals(cases);
+    descent(cases);
+}
+
+fn shapes(cases: &mut Cases) {
+    let base = early().open(None);
+    cases.relay("Shape", "snapshot: a part left out", &base, |it| it.parts().truncate(1));
+    cases.relay("Head", "snapshot: parts swapped", &base, |it| it.parts().reverse());
+    cases.authority("Shape", "snapshot: a circle first", &base, |it| {
+        it.parts().reverse();
+        it.statement().heads.reverse();
+    });
+    cases.authority("Shape", "snapshot: a stream twice", &base, |it| {
+        it.parts()[1] = it.part().clone();
+        it.statement().heads[1] = it.part().header.head();
+    });
+    cases.authority("Shape", "snapshot: a verdict with no join", &base, |it| {
+        it.statement().verdicts.push(Verdict::Joined)
+    });
+}
+
+fn values(cases: &mut Cases) {
+    let group = early();
+    let base = group.newest(0);
+    let mut settings = |name, change: fn(&mut Settings)| {
+        cases.relay("Settings", name, &base, |it| change(Arc::make_mut(&mut it.part().settings)))
+    };
+    settings("settings: an altered value", |settings| settings.name = "Mall".into());
+    settings("settings: an omitted key", |settings| drop(settings.keys.remove("icon")));
+    settings("settings: an added key", |settings| {
+        settings.keys.insert("motd".into(), "hi".into());
+    });
+    cases.relay("Link.Roots", "roots: made to fit false settings", &base, |it| {
+        let part = it.part();
+        Arc::make_mut(&mut part.settings).keys_open = true;
+        part.roots.settings = part.settings.digest();
+    });
+    cases.relay("Link.Roots", "roots: another count", &base, |it| it.part().roots.members += 1);
+    cases.relay("Head", "header: made to fit false roots", &base, |it| {
+        let part = it.part();
+        part.roots.members += 1;
+        part.header.state = part.roots.digest();
+    });
+    cases.relay("Link.Peaks", "peaks: altered", &base, |it| it.part().peaks[0] = JUNK);
+    cases.relay("Link.Peaks", "peaks: one too many", &base, |it| it.part().peaks.push(JUNK));
+    cases.authority("Link.Peaks", "header: at the last position there is", &base, |it| {
+        it.part().header.position = u64::MAX;
+        it.part().peaks = vec![JUNK; 64];
+        it.statement().heads[0] = it.part().header.head();
+    });
+}
+
+fn floors(cases: &mut Cases) {
+    let group = early();
+    let (base, roster) = (group.newest(0), &group.wide().state().roster);
+    let mut row = |name, change: fn(&mut Member)| {
+        let mut roster = roster.clone();
+        roster.update(&id("ada"), change);
+        cases
+            .relay("Membership", name, &base, |it| it.part().membership = roster.prove(&id("ada")));
+    };
+    row("row: a raised floor", |ada| (ada.floor, ada.joined) = (9, 9));
+    row("row: another role", |ada| ada.role = Role::Moderator);
+    cases.relay("Membership", "row: someone else's", &base, |it| {
+        it.part().membership = roster.prove(&id("cy"))
+    });
+    cases.relay("Membership", "row: pruned away", &base, |it| {
+        it.part().membership = MapProof(vec![Token::Pruned(roster.root())])
+    });
+
+    let mut committed = |name, stream, change: fn(&mut Member)| {
+        let mut group = group.clone();
+        let entry = group.entry(&key("ben"), stream, Content::Set(Setting::KeysOpen(false)));
+        group.force(stream, entry, |state| state.roster.update(&id("ada"), change));
+        cases.signed("Membership", name, group.read(stream, 0, 0));
+    };
+    committed("row: a floor above the join", group.main(), |ada| ada.floor = 9);
+    committed("row: a join beyond the head", group.main(), |ada| ada.joined = 99);
+    committed("row: a floor raised under full history", group.circle(), |ada| ada.floor = 3);
+    let want = Want { stream: group.main(), known: None, window: Window::NONE };
+    cases.signed("Membership", "row: none", group.exchange("mallory", Operation::Read(want)));
+}
+
+fn seals(cases: &mut Cases) {
+    let group = handed_off();
+    let (base, main) = (group.open(None), group.main());
+    cases.relay("Seal", "seal: left out", &base, |it| it.part().seal = None);
+    cases.relay("Seal", "seal: left out of a circle", &base, |it| it.parts()[1].seal = None);
+    cases.relay("Seal", "seal: another commit", &base, |it| {
+        it.part().seal = Some(group.wide().span(16..17))
+    });
+    cases.relay("Shape", "seal: two slots", &base, |it| {
+        it.part().seal = Some(group.wide().span(15..17))
+    });
+    let twice = twice_handed_off();
+    cases.relay("Seal", "seal: an earlier one", &twice.open(None), |it| {
+        it.part().seal = Some(twice.wide().span(15..16))
+    });
+
+    let mut unsealed = early();
+    unsealed.release("olga");
+    cases.signed("Tenure", "seal: a head from before it", unsealed.open(None));
+    let mut restarted = Authority { streams: Default::default(), ..group.clone() };
+    for slot in &group.wide().slots[..=FLOOR as usize] {
+        restarted.time = slot.time();
+        restarted.commit(main, slot.entry().unwrap().clone()).unwrap();
+    }
+    cases.signed("Seal", "seal: history begun again without it", restarted.open(None));
+
+    let mut forced = |lie, name, signer: &str, change: fn(&mut u64, &mut PublicKey)| {
+        let mut group = early();
+        let mut seal = group.seal(main);
+        let Content::Seal { position, server, .. } = &mut seal else { unreachable!() };
+        change(position, server);
+        group.force(main, group.entry(&key(signer), main, seal), |state| {
+            Arc::make_mut(&mut state.settings).seal = Some(EARLY)
+        });
+        group.streams.retain(|&stream, _| stream == main);
+        group.release("olga");
+        cases.signed(lie, name, group.open(None));
+    };
+    forced("Author", "seal: made by the new tenure", "tenure 1", |_, _| {});
+    forced("Seal", "seal: made for another position", "tenure 0", |position, _| *position += 1);
+    forced("Seal", "seal: made for another server", "tenure 0", |_, server| *server = id("home"));
+}
+
+fn descent(cases: &mut Cases) {
+    let (group, busy) = (early(), busy());
+    let seen = busy.wide().headers[EARLY as usize].head();
+    cases.signed("Rollback", "resume: an earlier head", group.resume(seen));
+    let mut fork = group.clone();
+    fork.post("olga", message("another fifteenth"));
+    cases.signed("Fork", "resume: another id at the same head", fork.resume(seen));
+    fork.post("olga", message("and on"));
+    cases.signed("Fork", "resume: a longer fork", fork.resume(seen));
+    cases.signed("Fork", "resume: the new tenure dropped a commit", handed_off().resume(seen));
+
+    let base = busy.resume(busy.wide().headers[8].head());
+    cases.relay("Fork", "resume: no proof", &base, |it| it.part().known = None);
+    cases.relay("Fork", "resume: the proof of another position", &base, |it| {
+        it.part().known = Some(busy.wide().inclusion(4))
+    });
+}

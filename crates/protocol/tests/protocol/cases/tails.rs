@@ -1,0 +1,144 @@
+//! False tail frames.
+
+use std::sync::Arc;
+
+use super::*;
+use crate::story::*;
+
+pub(super) fn add(cases: &mut Cases) {
+    full(cases);
+    light(cases);
+    tenures(cases);
+}
+
+/// Ada follows from [`early`], and gets the rest of `later`.
+fn following(later: &Authority, mode: TailMode) -> Exchange {
+    early().open(Some(mode)).then(later.tail(later.main(), EARLY, mode))
+}
+
+fn full(cases: &mut Cases) {
+    let (busy, mode) = (busy(), TailMode::Full);
+    let (base, main) = (following(&busy, mode), busy.main());
+    let mut relay = |lie, name, change: &dyn Fn(&mut Vec<Slot>)| {
+        cases.relay(lie, name, &base, |it| it.slots(change))
+    };
+    relay("Head", "tail: a dropped slot", &|slots| drop(slots.remove(2)));
+    relay("Head", "tail: the last slot dropped", &|slots| drop(slots.pop()));
+    relay("Head", "tail: a repeated slot", &|slots| slots.insert(2, slots[2].clone()));
+    relay("Head", "tail: an altered message", &|slots| {
+        entry_of(&mut slots[2]).content = message("worst")
+    });
+    relay("Settings", "tail: an altered setting", &|slots| {
+        entry_of(&mut slots[1]).content = Content::Set(Setting::Topic("other".into()))
+    });
+    relay("Withheld", "tail: withheld with no purge", &|slots| {
+        slots[2] = busy.wide().withheld(17, 99).unwrap()
+    });
+    relay("Withheld", "tail: withheld under another's purge", &|slots| {
+        slots[2] = busy.wide().withheld(17, 20).unwrap()
+    });
+    relay("Range", "tail: a step with no slots", &|slots| slots.clear());
+    cases.relay("Head", "tail: a gap", &base, |it| *it.last() = busy.tail(main, 21, mode));
+    cases.relay("Head", "tail: a head with no steps", &base, |it| it.steps().clear());
+    cases.relay("Signature", "tail: another signer", &base, |it| it.sign(&key("home")));
+    cases.relay("OtherRequest", "tail: a snapshot's statement", &base, |it| {
+        let statement = crate::targets::statement_of(busy.newest(0).last()).unwrap().clone();
+        *crate::targets::statement_of(it.last()).unwrap() = statement;
+    });
+    cases.relay("Skipped", "tail: a skip in a full tail", &base, |it| {
+        *it.steps() = busy.wide().steps(EARLY, TailMode::Messages)
+    });
+    let replayed = base.clone().then(busy.tail(main, EARLY, mode));
+    cases.relay("Link.Time", "tail: a frame repeated", &replayed, |_| {});
+    let stale = base.clone().then(early().tail(main, EARLY, mode));
+    cases.relay("Head", "tail: an old heartbeat", &stale, |_| {});
+
+    let mut forced = |lie, name, author, content, effect: fn(&mut State)| {
+        let mut group = early();
+        let entry = Entry { author: id(author), ..group.entry(&key("olga"), main, content) };
+        group.force(main, entry, effect);
+        cases.signed(lie, name, following(&group, mode));
+    };
+    forced("Author", "tail: a forged entry", "ben", message("forged"), |_| {});
+    forced("Settings", "tail: a setting with no effect", "olga", set_key("a", "b"), |_| {});
+    forced("Settings", "tail: a setting with no entry", "olga", Content::Leave, |state| {
+        Arc::make_mut(&mut state.settings).keys_open = true
+    });
+}
+
+fn light(cases: &mut Cases) {
+    let busy = busy();
+    let (stream, base) = (busy.wide(), following(&busy, TailMode::Messages));
+    fn header(it: &mut Exchange) -> &mut Header {
+        let Step::Skip { header, .. } = &mut it.steps()[0] else { unreachable!() };
+        header
+    }
+    cases.relay("Skipped", "light tail: a skipped message", &base, |it| {
+        it.steps().truncate(3);
+        it.steps().extend([Step::Slots(stream.span(20..21).slots), stream.skip(21..22)]);
+    });
+    cases.relay("Head", "light tail: skipped messages, left uncounted", &base, |it| {
+        it.steps()[3] = stream.skip(20..22);
+        let Step::Skip { header, .. } = &mut it.steps()[3] else { unreachable!() };
+        header.messages -= 2;
+    });
+    cases.relay("Skipped", "light tail: a skipped purge", &base, |it| {
+        it.steps().truncate(2);
+        it.steps().extend([stream.skip(19..21), Step::Slots(stream.span(21..22).slots)]);
+    });
+    let mut skip =
+        |lie, name, change: fn(&mut Vec<Hash>, &mut Roots, &mut Option<Arc<Settings>>)| {
+            cases.relay(lie, name, &base, |it| {
+                let Step::Skip { subtrees, roots, settings, .. } = &mut it.steps()[0] else {
+                    return;
+                };
+                change(subtrees, roots, settings)
+            })
+        };
+    skip("Link.Peaks", "light tail: another subtree", |subtrees, _, _| subtrees[0] = JUNK);
+    skip("Link.Roots", "light tail: another count", |_, roots, _| roots.members += 1);
+    skip("Settings", "light tail: new settings left out", |_, _, settings| *settings = None);
+    cases.relay("Head", "light tail: another stream's header", &base, |it| {
+        header(it).stream = busy.circle()
+    });
+
+    let base = following(&busy, TailMode::Heads);
+    let mut signed = |lie, name, change: fn(&mut Header)| {
+        cases.authority(lie, name, &base, |it| {
+            change(header(it));
+            it.statement().heads[0] = header(it).head();
+        })
+    };
+    signed("Link.Peaks", "heads: going back", |header| header.position = EARLY - 1);
+    signed("Link.Time", "heads: time falls", |header| header.time = 0);
+    signed("Skipped", "heads: the count of messages falls", |header| header.messages = 0);
+    let mut fork = founded(Policy::SinceJoin);
+    (2..40).for_each(|_| _ = fork.post("olga", message("another history")));
+    cases.signed("Link.Peaks", "heads: a fork", following(&fork, TailMode::Heads));
+}
+
+fn tenures(cases: &mut Cases) {
+    let (moved, main) = (handed_off(), early().main());
+    let news = Frame::Chain(moved.chain.part(1, None));
+    let past_seal = |mode| following(&sealed(), mode).then(news.clone());
+    let (full, heads) = (TailMode::Full, TailMode::Heads);
+    let beyond = |mode| past_seal(mode).then(moved.tail(main, EARLY + 1, mode));
+    cases.former("Tenure", "tail: commits beyond the seal", beyond(full));
+    cases.former("Tenure", "heads: a skip beyond the seal", beyond(heads));
+    let beat = past_seal(full).then(sealed().tail(main, EARLY + 1, full));
+    cases.former("Tenure", "tail: a heartbeat at the seal", beat);
+    let mut unsealed = early();
+    (0..2).for_each(|_| _ = unsealed.post("olga", message("as if never sealed")));
+    let carried_on = past_seal(heads).then(unsealed.tail(main, EARLY + 1, heads));
+    cases.former("Tenure", "heads: a skip back into the old tenure", carried_on);
+    cases.signed("Tenure", "tail: a tenure beyond the chain", following(&moved, full));
+
+    let mut forged = sealed();
+    forged.release("olga");
+    forged.force(main, forged.entry(&key("olga"), main, Content::Leave), |state| {
+        let settings = Arc::make_mut(&mut state.settings);
+        (settings.seal, settings.name) = (Some(EARLY + 1), "Taken".into());
+    });
+    let posing = past_seal(heads).then(forged.tail(main, EARLY + 1, heads));
+    cases.former("Tenure", "heads: a skip whose settings pose as a seal", posing);
+}

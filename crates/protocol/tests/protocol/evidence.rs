@@ -1,0 +1,78 @@
+//! Evidence convicts an authority that forked, and never one that did not.
+
+use guildhall_protocol::*;
+use proptest::prelude::*;
+
+use crate::authority::*;
+use crate::story::*;
+
+fn heads(group: &Authority, heads: Vec<Head>) -> Signed<Statement> {
+    group.statement(None, heads, vec![])
+}
+
+fn current(group: &Authority) -> Signed<Statement> {
+    heads(group, group.streams.values().map(|stream| stream.header().head()).collect())
+}
+
+/// Pieces of evidence, each with the position that it proves or the reason why it proves nothing.
+pub fn exhibits() -> Vec<(&'static str, Evidence, Result<u64, EvidenceError>)> {
+    use EvidenceError::*;
+    let (moved, mut left, mut right) = (handed_off(), early(), early());
+    let receipt = Verdict::Committed(left.post("ada", message("left")));
+    let receipt = left.statement(Some(Hash::ZERO), vec![], vec![receipt]);
+    right.post("ada", message("right"));
+    let fork =
+        |first, second| Evidence::Fork { chain: moved.chain.clone(), statements: [first, second] };
+    let seal = moved.wide().slots[EARLY as usize].entry().unwrap().clone();
+    let beyond = |statement, entry| {
+        let seal = Addressed { stream: moved.main(), entry };
+        Evidence::BeyondSeal { chain: moved.chain.clone(), statement, seal }
+    };
+    let framed = key("mallory").sign(current(&right).value);
+    let at_seal = heads(&moved, vec![sealed().wide().header().head()]);
+    let early_seal = Entry { content: founded(Policy::Full).seal(moved.main()), ..seal.clone() };
+    let notice =
+        moved.entry(&tenure_key(0), moved.main(), Content::HandoffAborted { server: id("home") });
+    vec![
+        ("two heads", fork(current(&left), current(&right)), Ok(EARLY)),
+        ("a receipt and a head", fork(receipt, current(&right)), Ok(EARLY)),
+        ("two tenures", fork(current(&left), at_seal), Ok(EARLY)),
+        ("one history", fork(current(&early()), current(&left)), Err(NoConflict)),
+        ("a forged rival", fork(current(&left), framed), Err(Signature)),
+        ("beyond the seal", beyond(current(&busy()), seal.clone()), Ok(21)),
+        ("at the seal", beyond(current(&sealed()), seal.clone()), Err(NoConflict)),
+        ("beyond the seal in the next tenure", beyond(current(&moved), seal), Err(Signature)),
+        ("a seal moved earlier", beyond(current(&early()), early_seal), Err(Signature)),
+        ("a notice as the seal", beyond(current(&busy()), notice), Err(NoConflict)),
+    ]
+}
+
+#[test]
+fn each_exhibit_proves_what_it_should_after_a_round_trip() {
+    for (name, evidence, expected) in exhibits() {
+        let sent: Evidence = decode(&encode(&evidence)).unwrap();
+        assert_eq!(sent.check().map(|finding| finding.position), expected, "{name}");
+    }
+}
+
+proptest! {
+    #![proptest_config(crate::seeded(100))]
+
+    #[test]
+    fn statements_conflict_exactly_at_shared_positions_past_the_fork(
+        shared in 0u64..5,
+        picks in [prop::collection::vec(0u64..10, 0..4), prop::collection::vec(0u64..10, 0..4)],
+    ) {
+        let mut sides = ["left", "right"].into_iter().zip(&picks).map(|(side, picks)| {
+            let mut group = founded(Policy::Full);
+            for index in 0..8 {
+                group.post("olga", message(if index < shared { "same" } else { side }));
+            }
+            heads(&group, picks.iter().map(|&at| group.wide().headers[at as usize].head()).collect())
+        });
+        let statements = [(); 2].map(|()| sides.next().unwrap());
+        let found = Evidence::Fork { chain: Authority::found("olga").chain, statements }.check();
+        let conflict = picks[0].iter().copied().find(|at| *at >= 2 + shared && picks[1].contains(at));
+        prop_assert_eq!(found.ok().map(|finding| finding.position), conflict);
+    }
+}

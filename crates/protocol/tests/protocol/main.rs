@@ -1,0 +1,23 @@
+//! The protocol's tests, and the generator of the files in `vectors/`.
+
+mod authority;
+mod bounds;
+mod cases;
+mod evidence;
+mod fold;
+mod links;
+mod model;
+mod mutations;
+mod proofs;
+mod reader;
+mod signatures;
+mod story;
+mod targets;
+mod vectors;
+
+use proptest::test_runner::{Config, RngSeed};
+
+/// The same cases on every run.
+fn seeded(cases: u32) -> Config {
+    Config { cases, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() }
+}

@@ -1,0 +1,174 @@
+//! The fold's table from `docs/protocol.md`, over plain collections and without hashes.
+
+use std::collections::BTreeMap;
+
+use guildhall_protocol::Refusal::*;
+use guildhall_protocol::*;
+
+/// One stream that has been created.
+#[derive(Clone, Debug, Default)]
+pub struct Model {
+    pub circle: bool,
+    pub roster: BTreeMap<PublicKey, Member>,
+    pub bans: BTreeMap<PublicKey, u64>,
+    pub invites: BTreeMap<PublicKey, InviteTerms>,
+    pub settings: Settings,
+    /// Each commit's entry and time, and whether history was full after it.
+    pub log: Vec<(Entry, Time, bool)>,
+}
+
+fn check(holds: bool, refusal: Refusal) -> Result<(), Refusal> {
+    holds.then_some(()).ok_or(refusal)
+}
+
+impl Model {
+    fn full(&self) -> bool {
+        self.settings.full_since.is_some()
+    }
+
+    /// The floor is found by looking back, as the design words it.
+    fn admit(&mut self, user: PublicKey, role: Role, profile: &Profile, joined_at: Time) {
+        let joined = self.log.len() as u64;
+        let floor = joined - self.log.iter().rev().take_while(|commit| commit.2).count() as u64;
+        let member = Member { role, joined, joined_at, floor, profile: profile.clone() };
+        self.roster.insert(user, member);
+    }
+
+    /// The model after `entry`.
+    pub fn after(&self, entry: &Entry, time: Time, tenure: PublicKey) -> Result<Self, Refusal> {
+        check(time <= entry.deadline, DeadlinePassed)?;
+        check(entry.deadline <= time + 300, DeadlineTooFar)?;
+        let (mut next, author) = (self.clone(), entry.author);
+        let bare = |profile: &Profile| !self.circle || *profile == Profile::default();
+        match &entry.content {
+            Content::Create { name, history, profile } => {
+                check(self.log.is_empty(), NoAccess)?;
+                next.settings.name = name.clone();
+                next.settings.full_since = (*history == Policy::Full).then_some(0);
+                next.admit(author, Role::Owner, profile, time);
+            }
+            Content::Join { invite, profile, .. } => {
+                check(!self.roster.contains_key(&author), AlreadyMember)?;
+                let terms = next.invites.get_mut(invite).filter(|terms| time <= terms.expires);
+                let terms = terms.ok_or(InviteInvalid)?;
+                check(
+                    !self.bans.contains_key(&author),
+                    if self.circle { InviteInvalid } else { Banned },
+                )?;
+                check(bare(profile), Misplaced)?;
+                terms.uses = terms.uses.map(|uses| uses - 1);
+                next.invites.retain(|_, terms| terms.uses != Some(0));
+                next.admit(author, Role::Member, profile, time);
+            }
+            Content::Removal { user } => {
+                check(author == tenure, NoAccess)?;
+                check(self.circle && next.roster.remove(user).is_some(), Misplaced)?;
+            }
+            Content::Expire { before, retention_s } => {
+                check(author == tenure, NoAccess)?;
+                let last = self.log.get(..*before as usize).and_then(<[_]>::last);
+                let old = last.is_some_and(|commit| commit.1 + retention_s <= time);
+                check(old && self.settings.retention_s == Some(*retention_s), Misplaced)?;
+            }
+            Content::HandoffAborted { .. } => {
+                check(author == tenure, NoAccess)?;
+                check(!self.circle, Misplaced)?;
+            }
+            _ => next.by_member(entry, time)?,
+        }
+        next.log.push((entry.clone(), time, next.full()));
+        Ok(next)
+    }
+
+    fn by_member(&mut self, entry: &Entry, time: Time) -> Result<(), Refusal> {
+        let (author, size) = (entry.author, self.log.len() as u64);
+        let role = self.roster.get(&author).ok_or(NoAccess)?.role;
+        let (moderator, owner) =
+            (check(role != Role::Member, NotAllowed), check(role == Role::Owner, NotAllowed));
+        let roster = self.roster.clone();
+        let outranks = |user| check(roster.get(user).ok_or(NoSuchTarget)?.role < role, NotAllowed);
+        let mut set_role = |user, role| self.roster.get_mut(user).unwrap().role = role;
+        match &entry.content {
+            Content::SetRole { user, role } => {
+                owner.and(check(*role != Role::Owner, Misplaced)).and(outranks(user))?;
+                set_role(user, *role);
+            }
+            Content::PassOwnership { user, record } => {
+                owner.and(check(record.is_none() == self.circle, Misplaced)).and(outranks(user))?;
+                set_role(user, Role::Owner);
+                set_role(&author, Role::Moderator);
+            }
+            Content::Add { user } => {
+                moderator.and(check(self.circle, Misplaced))?;
+                check(!roster.contains_key(user), AlreadyMember)?;
+                check(!self.bans.contains_key(user), Banned)?;
+                self.admit(*user, Role::Member, &Profile::default(), time);
+            }
+            Content::Leave => {
+                check(self.circle || role != Role::Owner, OwnerMustStay)?;
+                self.roster.remove(&author);
+            }
+            Content::Kick { user } => {
+                moderator.and(outranks(user))?;
+                self.roster.remove(user);
+            }
+            Content::Ban { user } => {
+                moderator.and(self.roster.remove(user).map_or(Ok(()), |_| outranks(user)))?;
+                self.bans.insert(*user, size);
+            }
+            Content::Unban { user } => {
+                moderator.and(check(self.bans.remove(user).is_some(), NoSuchTarget))?
+            }
+            Content::SetProfile(profile) => {
+                check(!self.circle, Misplaced)?;
+                self.roster.get_mut(&author).unwrap().profile = profile.clone();
+            }
+            Content::Set(setting @ Setting::Key { .. }) if self.settings.keys_open => {
+                self.set(setting)?
+            }
+            Content::Set(setting) => moderator.and(self.set(setting))?,
+            Content::Invite { key, terms } => {
+                moderator.and(check(terms.uses != Some(0), Misplaced))?;
+                self.invites.insert(*key, *terms);
+            }
+            Content::Revoke { key } => {
+                moderator.and(check(self.invites.remove(key).is_some(), NoSuchTarget))?
+            }
+            Content::Retract { position, salt_hash } => {
+                let own = self.log.get(*position as usize).is_some_and(|(old, ..)| {
+                    matches!(old.content, Content::Message { .. })
+                        && (old.author, old.salt_hash()) == (author, *salt_hash)
+                });
+                check(own, NoSuchTarget)?;
+            }
+            Content::Purge { ranges } => {
+                let edges: Vec<_> =
+                    ranges.iter().flat_map(|range| [range.start, range.end]).collect();
+                let orderly = edges.is_sorted() && !ranges.iter().any(Positions::is_empty);
+                moderator.and(check(orderly && !ranges.is_empty(), Misplaced))?;
+                check(edges.last() <= Some(&size), NoSuchTarget)?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn set(&mut self, setting: &Setting) -> Result<(), Refusal> {
+        let settings = &mut self.settings;
+        match setting.clone() {
+            Setting::Name(name) => settings.name = name,
+            Setting::Topic(topic) => settings.topic = topic,
+            Setting::History(Policy::SinceJoin) => settings.full_since = None,
+            Setting::History(Policy::Full) => {
+                _ = settings.full_since.get_or_insert(self.log.len() as u64)
+            }
+            Setting::RetentionS(Some(0)) => return Err(Misplaced),
+            Setting::RetentionS(seconds) => settings.retention_s = seconds,
+            Setting::KeysOpen(open) => settings.keys_open = open,
+            Setting::Key { name, value: Some(value) } => _ = settings.keys.insert(name, value),
+            Setting::Key { name, value: None } => _ = settings.keys.remove(&name),
+        }
+        let bytes: usize = settings.keys.iter().map(|(name, value)| name.len() + value.len()).sum();
+        check(bytes <= 8192, TooLarge)
+    }
+}

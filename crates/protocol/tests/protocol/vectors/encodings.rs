@@ -1,0 +1,156 @@
+//! A value of every variant that goes over the wire, and bytes that must not decode.
+
+use guildhall_protocol::*;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+use super::encoded;
+use crate::authority::*;
+use crate::cases::CASES;
+use crate::reader::plain;
+use crate::story::*;
+
+pub fn card() -> Card {
+    let web = Some("https://one.example".into());
+    Card { hint: hint(), serial: 3, name: "ember".into(), web }
+}
+
+fn of_case(name: &str) -> &'static crate::cases::Exchange {
+    &CASES.iter().find(|case| case.name == name).unwrap().exchange
+}
+
+pub fn requests() -> Vec<Request> {
+    let moved = twice_handed_off();
+    let (group, user, home) = (moved.group(), id("ada"), id("home"));
+    let Record::Genesis(genesis) = &moved.chain.records()[0] else { unreachable!() };
+    let chain = moved.chain.part(0, Some(key("server 0").sign(card())));
+    let lookup = Lookup { user, home, group, known: 1, tenure: 2, hints: vec![hint()] };
+    let ask = Ask { via: Some(home), ..moved.ask("ada", Operation::Open(Open::default())).value };
+    let made = [
+        Request::Chain { group, known: 2 },
+        Request::Lookup(key("ada").sign(lookup)),
+        Request::Ask(key("ada").sign(ask)),
+        Request::Register(key("ada").sign(Registration { user, home, handle: "ada".into() })),
+        Request::Found(genesis.charter.clone()),
+        Request::Witness { group, chain, statement: Some(moved.statement(None, vec![], vec![])) },
+    ];
+    let sent = [
+        "submit: receipts and a refusal",
+        "join: with first screens",
+        "resume: across a seal",
+        "tail: Messages",
+        "read: past the head",
+        "list: invites",
+        "hand off: declined",
+    ];
+    made.into_iter().chain(sent.map(|name| of_case(name).request.clone())).collect()
+}
+
+fn frames() -> Vec<Frame> {
+    let problems = [
+        Problem::Busy { retry_after_ms: 250 },
+        Problem::Unavailable,
+        Problem::UnknownGroup,
+        Problem::NotRegistered,
+        Problem::HandleTaken,
+        Problem::NotAllowed,
+        Problem::BadRequest("why".into()),
+    ];
+    let answered = [
+        "open: redirected",
+        "submit: receipts and a refusal",
+        "resume: across a seal",
+        "read: purges outside the page",
+        "list: roster, first page",
+        "list: bans",
+        "list: invites",
+        "tail: Messages, the seal inside the new tenure's frame",
+    ];
+    let answered = answered.map(|name| of_case(name).frames.last().unwrap().clone());
+    [&answered[..], &[Frame::Renew, Frame::Done], &problems.map(Frame::Problem)].concat()
+}
+
+fn contents(group: &Authority) -> Vec<Content> {
+    let user = id("ben");
+    let record = Some(key("olga").sign(group.chain.owner_change(user)));
+    let written = [0, 1, 4, 5, 8, 10, 11, 13].map(|at| group.wide().slots[at].entry().unwrap());
+    let others = [
+        message(&"long ".repeat(30)),
+        Content::Add { user },
+        Content::Leave,
+        Content::Kick { user },
+        Content::Unban { user },
+        Content::SetRole { user, role: Role::Moderator },
+        Content::SetProfile(Profile { name: "\u{feff}Ünï ☃ 🏰".into(), home: None }),
+        Content::Set(Setting::Name("Hall".into())),
+        Content::Set(Setting::Topic(String::new())),
+        Content::Set(Setting::History(Policy::Full)),
+        Content::Set(Setting::RetentionS(Some(u32::MAX))),
+        Content::Set(Setting::KeysOpen(true)),
+        Content::Set(Setting::Key { name: "icon".into(), value: None }),
+        Content::Revoke { key: id("invite") },
+        Content::PassOwnership { user, record },
+        Content::Removal { user },
+        Content::Expire { before: u64::MAX, retention_s: 30 },
+        group.seal(group.main()),
+        Content::HandoffAborted { server: id("server 1") },
+    ];
+    written.into_iter().map(|entry| entry.content.clone()).chain(others).collect()
+}
+
+fn valid<T>(kind: &str, values: impl IntoIterator<Item = T>) -> Vec<Value>
+where
+    T: Serialize + DeserializeOwned + PartialEq + std::fmt::Debug,
+{
+    let one = |value: T| {
+        assert_eq!(decode::<T>(&encode(&value)).as_ref(), Ok(&value));
+        json!({ "type": kind, "value": plain(&value), "hex": encoded(&value) })
+    };
+    values.into_iter().map(one).collect()
+}
+
+fn invalid<T: DeserializeOwned>(kind: &str, name: &str, spaced: &str) -> Value {
+    let hex = spaced.replace(' ', "");
+    assert!(decode::<T>(&hex::decode(&hex).unwrap()).is_err(), "{name}");
+    json!({ "type": kind, "name": name, "hex": hex })
+}
+
+pub fn all() -> Value {
+    let group = early();
+    let keys = ["b", "aa", "é", "z", "\u{ff5e}a", "🏰"].map(|name| (name.to_owned(), "v".into()));
+    let settings = Settings { keys: keys.into(), seal: Some(1 << 40), ..Settings::default() };
+    let slots = [0, 4, 7, 10].map(|position| group.wide().served(position));
+    let verdicts = |kind| (0..).map_while(move |number| decode::<Verdict>(&[kind, number]).ok());
+    let valid = [
+        valid("Content", contents(&group)),
+        valid("Settings", [Settings::default(), settings]),
+        valid("Slot", slots),
+        valid("Verdict", verdicts(2).chain(verdicts(3)).chain([Verdict::Joined])),
+        valid("Request", requests()),
+        valid("Frame", frames()),
+    ];
+    let content = |name, hex| invalid::<Content>("Content", name, hex);
+    let keyed =
+        |name, keys| invalid::<Settings>("Settings", name, &format!("0000000000 {keys} 00"));
+    let joined = group.statement(None, vec![], vec![Verdict::Joined; 257]);
+    let invalid = [
+        content("no bytes", ""),
+        content("a trailing byte", "04 00"),
+        content("an unknown variant", "14"),
+        content("a variant number in two bytes", "8400"),
+        content("a length that is not in its shortest form", "0a 00 8100 61"),
+        content("a length beyond the bytes", "0a 00 ffffffff07 61"),
+        content("a length of 2^31", "0e 8080808008"),
+        content("a bool of 2", "0a 04 02"),
+        content("an option of 2", "0a 03 02 01000000"),
+        content("bytes that are not UTF-8", "0a 00 01 ff"),
+        content("an overlong character", "0a 00 02 c080"),
+        content("a surrogate", "0a 00 03 eda080"),
+        keyed("keys out of order", "02 0162 00 0161 00"),
+        keyed("keys in the order of their text", "02 026161 00 0162 00"),
+        keyed("a key twice", "02 0161 00 0161 00"),
+        invalid::<Frame>("Frame", "257 verdicts", &encoded(&Frame::Verdicts(joined))),
+    ];
+    json!({ "valid": valid.concat(), "invalid": invalid })
+}
