@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::link::{decode_frame, retry_pause};
-use crate::{CallError, Error, Fault, Group, GroupState, Incident, Link, Session, View};
+use crate::{Error, Fault, Group, GroupState, Incident, Link, Session, View};
 
 /// Links that a client remembers the health of.
 const LINKS_MAX: usize = 256;
@@ -215,9 +215,7 @@ impl Client {
                 Err(_) => Fault::Silent,
             };
             let limit = match fault {
-                Fault::Problem(Problem::Busy { .. }) | Fault::Call(CallError::Unavailable) => {
-                    time_limit
-                }
+                _ if fault.is_passing() => time_limit,
                 Fault::Call(_) => outage_limit.min(time_limit),
                 _ => Duration::ZERO,
             };

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use guildhall_host::NetError;
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{Addressed, Evidence, HandoffOutcome, Problem, PublicKey, Refusal};
 
@@ -58,6 +59,12 @@ pub enum Error {
 }
 
 impl Error {
+    /// The most telling account of `tried`, which lists the servers that matter most first.
+    pub(crate) fn summing_up(tried: Vec<Incident>) -> Self {
+        let specific = |error: &Self| !matches!(error, Self::Unreachable { .. });
+        tried.iter().cloned().map(Self::from).find(specific).unwrap_or(Self::Unreachable { tried })
+    }
+
     /// Whether the same operation may succeed later with nothing changed.
     pub fn is_passing(&self) -> bool {
         match self {
@@ -123,6 +130,17 @@ pub enum Fault {
     Lied(#[from] Lie),
 }
 
+impl Fault {
+    /// Whether the server is running, and is likely to answer if asked again shortly.
+    pub(crate) fn is_passing(&self) -> bool {
+        matches!(
+            self,
+            Self::Problem(Problem::Busy { .. })
+                | Self::Call(CallError::Unavailable | CallError::Net(NetError::Broken(_)))
+        )
+    }
+}
+
 /// A server and its fault.
 #[allow(missing_docs)]
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -144,18 +162,12 @@ impl From<Incident> for Error {
             Fault::Lied(lie) => Self::Lied { server, lie },
             Fault::Problem(Problem::NotRegistered) => Self::NotRegistered { home: server },
             Fault::Problem(Problem::Busy { .. }) => Self::Busy { server },
-            Fault::Problem(problem) if problem != Problem::UnknownGroup => {
+            Fault::Problem(problem)
+                if !matches!(problem, Problem::UnknownGroup | Problem::Unavailable) =>
+            {
                 Self::Declined { server, problem }
             }
             _ => Self::Unreachable { tried: vec![incident] },
         }
-    }
-}
-
-impl Error {
-    /// The most telling account of `tried`, which lists the servers that matter most first.
-    pub(crate) fn summing_up(tried: Vec<Incident>) -> Self {
-        let specific = |error: &Self| !matches!(error, Self::Unreachable { .. });
-        tried.iter().cloned().map(Self::from).find(specific).unwrap_or(Self::Unreachable { tried })
     }
 }

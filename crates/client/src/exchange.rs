@@ -10,12 +10,12 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use bytes::Bytes;
-use guildhall_host::{Frames, Lane, NetError};
+use guildhall_host::Lane;
 use guildhall_protocol::verify::{Lie, Verifier};
-use guildhall_protocol::{Chain, Frame, Problem, PublicKey, Signed, Statement};
+use guildhall_protocol::{Chain, Frame, Problem, Signed, Statement};
 use tokio::time::{Instant, sleep_until};
 
+use crate::question::{Connection, Manner, Question, Setback};
 use crate::search::{Called, Channel, Scope, Search, first_frame, is_home};
 use crate::{CallError, Error, Fault, Group, Incident, Link};
 
@@ -33,73 +33,17 @@ const FOREVER: Duration = Duration::from_secs(365 * 24 * 3600);
 const HOME: usize = 0;
 const DIRECT: usize = 1;
 
-/// How a question travels.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Manner {
-    Live,
-    History,
-    /// Direct if possible, because a home's copy may be old.
-    Direct,
-    /// As `Direct`, and the answer may take any time.
-    Patient,
-}
-
-/// A request that can be made of any tenure, and the check of its answer.
-pub(crate) trait Question {
-    type Sent;
-    type Answer;
-
-    fn manner(&self) -> Manner;
-
-    fn request(
-        &mut self,
-        group: &Group,
-        tenure: u32,
-        via: Option<PublicKey>,
-    ) -> Result<(Bytes, Self::Sent), Error>;
-
-    fn check(
-        &mut self,
-        group: &Group,
-        verifier: Verifier<'_>,
-        sent: Self::Sent,
-        frame: Frame,
-    ) -> Result<Self::Answer, Setback>;
-}
-
-/// Why a frame is not the answer.
-pub(crate) enum Setback {
-    /// The authority corrected the request.
-    Again,
-    Fault(Fault),
-    /// The authority seems to have lost heads that it signed in these statements.
-    Disowned(Lie, Vec<Arc<Signed<Statement>>>),
-    Final(Error),
-}
-
-impl From<Lie> for Setback {
-    fn from(lie: Lie) -> Self {
-        Self::Fault(lie.into())
-    }
-}
-
-impl From<Error> for Setback {
-    fn from(error: Error) -> Self {
-        Self::Final(error)
-    }
-}
-
-/// Where an answer came from, and the rest of its reply.
-pub(crate) struct Connection {
-    pub frames: Frames,
-    pub link: Arc<Link>,
-    pub replica: usize,
-    pub via_home: bool,
-}
-
 struct Leg<Sent> {
     channel: Channel,
     sent: Option<Sent>,
+}
+
+/// Telling a home that lacks the group where it is, which is tried once for each tenure.
+#[derive(Clone, Copy, PartialEq)]
+enum Briefing {
+    NotTried,
+    UnderWay,
+    Done,
 }
 
 enum Happened {
@@ -119,8 +63,7 @@ pub(crate) struct Exchange<'a, Q: Question> {
     slow_at: Instant,
     /// The last sign that a server which could help is running.
     alive_at: Instant,
-    /// The home is being told where the group is, which is tried once for each tenure.
-    briefing: Option<bool>,
+    briefing: Briefing,
     /// The authority itself has answered badly, so only a longer chain can help.
     hopeless: bool,
     /// Whether a request may have reached anyone.
@@ -145,7 +88,7 @@ impl<'a, Q: Question> Exchange<'a, Q> {
             began: now,
             slow_at: now + LOOKUP_SLOW,
             alive_at: now,
-            briefing: None,
+            briefing: Briefing::NotTried,
             hopeless: false,
             delivered: false,
         }
@@ -211,15 +154,16 @@ impl<'a, Q: Question> Exchange<'a, Q> {
         let mut wake = self.began + limit;
         let mut scope = if home_first { Scope::Home } else { Scope::Everyone };
         if let Some(tenure) = self.chain.as_ref().map(|chain| chain.current().number) {
+            let briefing = self.briefing == Briefing::UnderWay;
             let mut links = [client.home().cloned(), None];
             if slow || !home_first {
                 links[DIRECT] = self.group.knowledge().directory.authority(client);
             }
             if home_first || links[DIRECT].is_some() {
-                scope = if self.briefing == Some(true) { Scope::Home } else { Scope::Nobody };
+                scope = if briefing { Scope::Home } else { Scope::Nobody };
                 links[HOME].take_if(|_| !slow && !home_first);
             }
-            links[HOME].take_if(|_| self.briefing == Some(true));
+            links[HOME].take_if(|_| briefing);
             for (leg, link) in links.into_iter().enumerate() {
                 let Some(link) = link else { continue };
                 wake = self.plan_leg(leg, link, tenure, now)?.map_or(wake, |due| due.min(wake));
@@ -250,7 +194,8 @@ impl<'a, Q: Question> Exchange<'a, Q> {
         let home_silent = self.chain.is_none()
             && self.search.channels().any(|way| way.is_calling() && is_home(self.group, &way.link));
         self.slow_at = if home_silent && now >= self.slow_at { now } else { now + self.patience() };
-        (self.chain, self.alive_at, self.briefing, self.hopeless) = (chain, now, None, false);
+        (self.chain, self.alive_at, self.briefing, self.hopeless) =
+            (chain, now, Briefing::NotTried, false);
         true
     }
 
@@ -291,7 +236,9 @@ impl<'a, Q: Question> Exchange<'a, Q> {
             return;
         }
         let (fault, due) = (channel.fault.clone(), channel.due);
-        self.briefing = self.briefing.map(|_| false);
+        if self.briefing == Briefing::UnderWay {
+            self.briefing = Briefing::Done;
+        }
         if let Some(fault) = fault
             && !self.wait_out(&fault, due)
         {
@@ -314,9 +261,7 @@ impl<'a, Q: Question> Exchange<'a, Q> {
                     self.slow_at = self.slow_at.max(put_off);
                 }
             }
-            Fault::Call(CallError::Unavailable | CallError::Net(NetError::Broken(_))) => {
-                self.alive_at = now;
-            }
+            _ if fault.is_passing() => self.alive_at = now,
             _ => return false,
         }
         true
@@ -374,8 +319,8 @@ impl<'a, Q: Question> Exchange<'a, Q> {
         let Some(Leg { channel, .. }) = &mut self.legs[index] else { return };
         let (link, now) = (channel.link.clone(), Instant::now());
         let unknown = fault == Fault::Problem(Problem::UnknownGroup);
-        if index == HOME && unknown && self.briefing.is_none() {
-            (self.briefing, self.legs[HOME]) = (Some(true), None);
+        if index == HOME && unknown && self.briefing == Briefing::NotTried {
+            (self.briefing, self.legs[HOME]) = (Briefing::UnderWay, None);
             return self.search.hasten(&link);
         }
         let first = channel.fault.as_ref() != Some(&fault);
@@ -408,8 +353,7 @@ impl<'a, Q: Question> Exchange<'a, Q> {
         let witness = |statement: Arc<Signed<Statement>>| {
             self.group.clone().witness(link.clone(), Some(Arc::unwrap_or_clone(statement)))
         };
-        let witnessed = futures::future::join_all(signed.into_iter().map(witness));
-        witnessed.await;
+        futures::future::join_all(signed.into_iter().map(witness)).await;
         self.abandon_legs();
         self.legs[DIRECT] = Some(Leg { channel: Channel::new(link, Instant::now()), sent: None });
         self.leg_failed(DIRECT, lie.into());

@@ -10,7 +10,7 @@ use guildhall_protocol::{
 };
 
 use crate::ask::Asker;
-use crate::exchange::{Manner, Question, Setback};
+use crate::question::{Manner, Question, Setback};
 use crate::{Error, Group};
 
 /// Follows redirects until a tenure's own server knows of no later one.

@@ -7,17 +7,16 @@ use std::time::Duration;
 use guildhall_host::{Lane, Route};
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
-    Card, Chain, ChainPart, GroupId, Head, Hint, Problem, PublicKey, Request, Signed, Statement,
+    Card, Chain, ChainPart, GroupId, Hint, Problem, PublicKey, Request, Signed, Statement,
     StreamId, Time,
 };
 use parking_lot::{Mutex, MutexGuard};
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use crate::directory::Directory;
-use crate::heads::{Heads, StoredHeads};
-use crate::{Client, Fault, Incident, Link};
+use crate::heads::Heads;
+use crate::{Client, Fault, GroupState, Incident, Link};
 
 /// Incidents kept until they are taken. The oldest make way.
 const INCIDENTS_MAX: usize = 32;
@@ -62,47 +61,6 @@ pub struct Counts {
     pub round_trips: u64,
     /// Bytes of the frames received.
     pub received_bytes: u64,
-}
-
-/// What to store of a group between runs: its chain, addresses, signed heads and read positions.
-/// It holds no secret. The chain is verified again when it is loaded.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GroupState {
-    id: GroupId,
-    least_tenure: u32,
-    chain: Option<Chain>,
-    card: Option<Signed<Card>>,
-    hints: Vec<Hint>,
-    heads: StoredHeads,
-    cursors: BTreeMap<StreamId, u64>,
-}
-
-impl GroupState {
-    pub(crate) fn new(id: GroupId, least_tenure: u32, hints: &[Hint]) -> Self {
-        let (hints, heads, cursors) = (hints.to_vec(), StoredHeads::default(), BTreeMap::new());
-        Self { id, least_tenure, chain: None, card: None, hints, heads, cursors }
-    }
-
-    /// The state of a member who knows `chain`, and has verified no head yet.
-    pub fn from_chain(chain: Chain, hints: &[Hint]) -> Self {
-        let blank = Self::new(chain.group(), 0, hints);
-        Self { chain: Some(chain), ..blank }
-    }
-
-    /// The group.
-    pub fn id(&self) -> GroupId {
-        self.id
-    }
-
-    /// The longest chain verified.
-    pub fn chain(&self) -> Option<&Chain> {
-        self.chain.as_ref()
-    }
-
-    /// The last verified head of each stream.
-    pub fn heads(&self) -> impl Iterator<Item = Head> {
-        self.heads.proven.iter().map(|(head, _)| *head)
-    }
 }
 
 impl Group {

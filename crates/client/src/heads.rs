@@ -82,6 +82,18 @@ impl Heads {
         self.receipts.remove(&stream);
     }
 
+    pub fn merge(&mut self, other: Self) {
+        for (ours, theirs) in
+            [(&mut self.proven, other.proven), (&mut self.receipts, other.receipts)]
+        {
+            for (stream, new) in theirs {
+                if ours.get(&stream).is_none_or(|old| old.head.position < new.head.position) {
+                    ours.insert(stream, new);
+                }
+            }
+        }
+    }
+
     pub fn store(&self) -> StoredHeads {
         let mut statements: Vec<Arc<Signed<Statement>>> = Vec::new();
         let mut row = |SignedHead { head, statement }: &SignedHead| {

@@ -5,8 +5,9 @@ use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::verify::{AuthorCheck, Commit, Lie, VerifiedStream, Verifier};
 use guildhall_protocol::{Ask, Frame, Operation, Positions, PublicKey, StreamId, Want, Window};
 
-use crate::ask::{Anchors, Asker};
-use crate::exchange::{Manner, Question, Setback};
+use crate::anchors::Anchors;
+use crate::ask::Asker;
+use crate::question::{Manner, Question, Setback};
 use crate::{Error, Group};
 
 /// The order in which pages come. Within a page, commits always ascend.

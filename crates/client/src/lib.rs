@@ -24,6 +24,7 @@
 //! }
 //! ```
 
+mod anchors;
 mod ask;
 mod audit;
 mod authors;
@@ -31,6 +32,7 @@ mod client;
 mod diagnose;
 mod directory;
 mod error;
+mod event;
 mod exchange;
 mod govern;
 mod group;
@@ -39,8 +41,10 @@ mod history;
 mod link;
 mod listing;
 mod open;
+mod question;
 mod search;
 mod session;
+mod state;
 mod tail;
 mod write;
 mod writer;
@@ -50,10 +54,12 @@ pub use authors::SharedAuthorCheck;
 pub use client::{Client, Environment, Options};
 pub use diagnose::{Diagnosis, SourceReport};
 pub use error::{Error, Fault, Incident};
-pub use group::{Counts, Group, GroupState};
+pub use event::{Event, Origin};
+pub use group::{Counts, Group};
 pub use history::{Direction, Pages, Reading};
 pub use link::{CallError, Link, problem};
 pub use listing::{Listings, Roster};
 pub use open::View;
-pub use session::{Event, Origin, Session};
+pub use session::Session;
+pub use state::GroupState;
 pub use writer::Writer;

@@ -44,6 +44,10 @@ impl CallError {
         use NetError::*;
         matches!(self, Self::Net(Unreachable(_) | WrongKey | Forbidden))
     }
+
+    fn or_more_telling(self, later: Self) -> Self {
+        if self.is_unsent() || later == Self::Unavailable { later } else { self }
+    }
 }
 
 /// One server's key and addresses, with what its callers have learned of its replicas.
@@ -133,12 +137,13 @@ impl Link {
         let mut patience = self.patience(lane);
         // The latest attempt, and when to start another.
         let (mut latest, mut due) = (None, began);
-        let mut ask_next = true;
+        let (mut ask_next, mut tries) = (true, 0);
         loop {
             if ask_next {
                 match self.choose(asked) {
                     Some(replica) => {
                         attempts.push(self.attempt(replica, route, lane, &body, &progress));
+                        tries += 1;
                         let now = Instant::now();
                         (latest, due) = (Some((replica, now)), now + patience);
                     }
@@ -155,16 +160,15 @@ impl Link {
                 biased;
                 Some((replica, result)) = attempts.next() => match result {
                     Ok(answer) => {
-                        let alone = asked.iter().filter(|asked| **asked != Asked::Not).count() == 1;
-                        self.answered(replica, (alone && lane == Lane::Live).then_some(began));
+                        self.answered(replica, (tries == 1 && lane == Lane::Live).then_some(began));
                         return Ok(answer);
                     }
                     Err(error) => {
                         asked[replica] = Asked::Failed;
                         self.avoid(replica);
-                        if failure != CallError::Unavailable && !error.is_unsent() || failure.is_unsent() {
-                            failure = error;
-                        }
+                        // Its refusal is no sign that an answer is on its way.
+                        progress.store(false, Ordering::Relaxed);
+                        failure = failure.or_more_telling(error);
                         ask_next = true;
                     }
                 },

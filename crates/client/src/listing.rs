@@ -9,7 +9,7 @@ use guildhall_protocol::{
 };
 
 use crate::ask::Asker;
-use crate::exchange::{Manner, Question, Setback};
+use crate::question::{Manner, Question, Setback};
 use crate::{Direction, Error, Group};
 
 /// A walk through one of a stream's maps. Each page is proven at the head of its own moment.

@@ -10,8 +10,10 @@ use guildhall_protocol::{
     StreamId, TailMode, Want, Window,
 };
 
-use crate::ask::{Anchors, Asker, LIFETIME_S, is_about_time};
-use crate::exchange::{Connection, Exchange, Manner, Question, Setback};
+use crate::anchors::Anchors;
+use crate::ask::{Asker, LIFETIME_S, is_about_time};
+use crate::exchange::Exchange;
+use crate::question::{Connection, Manner, Question, Setback};
 use crate::{Direction, Error, Group, Session};
 
 /// Slots of each stream's gap that are asked for with the snapshot. The rest are paged.

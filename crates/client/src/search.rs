@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use crate::link::decode_frame;
 use crate::{CallError, Fault, Group, Incident, Link};
 
-/// The least wait before a source that answered is asked again. It grows with the time spent.
+/// The least wait before a source that is not merely busy or recovering is asked again. It grows with the time spent.
 const ASK_AGAIN: Duration = Duration::from_millis(500);
 
 pub(crate) type Called = Result<(Bytes, Frames), CallError>;
@@ -188,12 +188,14 @@ impl Search {
             *records = Some(part.skipped.saturating_add(part.records.len() as u32));
             group.knowledge().directory.usable().map(drop).ok_or(Fault::Behind)
         });
+        let later = Instant::now() + ASK_AGAIN.max(spent / 4);
         match learned {
-            Ok(()) => {
-                channel.fault = None;
-                channel.due = Some(Instant::now() + ASK_AGAIN.max(spent / 4));
+            Ok(()) => (channel.fault, channel.due) = (None, Some(later)),
+            Err(fault) => {
+                let passing = fault.is_passing();
+                channel.failed(group, fault, spent);
+                channel.due = channel.due.map(|due| if passing { due } else { later });
             }
-            Err(fault) => channel.failed(group, fault, spent),
         }
         channel
     }

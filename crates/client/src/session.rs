@@ -7,12 +7,13 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::verify::{Commit, Follower, VerifiedSnapshot, VerifiedStream};
-use guildhall_protocol::{Entry, Head, Refusal, StreamId, TailMode, Tenure, Window};
+use guildhall_protocol::{Entry, Head, Refusal, StreamId, TailMode, Window};
 use tokio::time::{Instant, sleep};
 
+use crate::anchors::rewind;
 use crate::open::{Opened, Opener};
 use crate::tail::{End, News, Tail};
-use crate::{Error, Fault, Group, Incident};
+use crate::{Error, Event, Fault, Group, Incident, Origin};
 
 /// A tail that ends sooner than this adds to a streak, which slows reopening down.
 const BRIEF: Duration = Duration::from_secs(1);
@@ -20,45 +21,6 @@ const BRIEF: Duration = Duration::from_secs(1);
 const STREAK_FREE: u32 = 3;
 /// A home whose tails keep ending for this long is gone around.
 const STREAK_MAX: Duration = Duration::from_secs(10);
-
-/// What a [`Session`] yields.
-#[derive(Clone, Debug)]
-pub enum Event {
-    /// The state of all the user's streams at one cut: first of all, and after each reconnect.
-    /// Its pages are taken out, and follow as [`Event::Commits`].
-    Snapshot(Arc<VerifiedSnapshot>),
-    /// The next commits of a stream, ascending. None comes twice, and none is left out unless the
-    /// tail's mode skips it. In [`TailMode::Heads`] there may be only the head.
-    Commits {
-        /// The stream.
-        stream: StreamId,
-        /// How far the stream has now been delivered.
-        head: Head,
-        /// The commits.
-        commits: Vec<Commit>,
-        /// How they came.
-        origin: Origin,
-    },
-    /// Everything up to the last snapshot's heads has been delivered.
-    CaughtUp,
-    /// The user is in a stream that they were not in. Its commits follow from their admission.
-    StreamAdded(StreamId),
-    /// The user is no longer in a stream.
-    StreamRemoved(StreamId),
-    /// The group has a new authority.
-    Handoff(Tenure),
-}
-
-/// See [`Event::Commits`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Origin {
-    /// The newest commits of a stream that had not been read before.
-    FirstScreen,
-    /// Commits made while the user was away.
-    Gap,
-    /// Commits as they are made.
-    Tail,
-}
 
 enum Done {
     Opened(Opened),
@@ -110,7 +72,7 @@ impl Session {
             streak: (0, now),
             unread_since: Some(now),
         };
-        session.absorb(pages);
+        session.absorb(pages, None);
         session
     }
 
@@ -181,21 +143,17 @@ impl Session {
         match done {
             Ok(Done::Opened(Opened { snapshot, pages, connection })) => {
                 self.tail = self.mode.map(|mode| Tail::new(connection, &snapshot, mode));
-                self.snapshot = Arc::new(snapshot);
+                let previous = std::mem::replace(&mut self.snapshot, Arc::new(snapshot));
                 self.opened_at = Instant::now();
                 self.unread_since = Some(self.opened_at);
                 self.announce_tenures();
-                self.absorb(pages);
+                self.absorb(pages, Some(&previous));
             }
             Ok(Done::Read(commits)) => self.fill_gap(commits),
             Err(Error::Refused(Refusal::NoAccess)) if !self.gaps.is_empty() => self.reopen(),
             Err(error) => {
-                if let Error::Forked(_) = error {
-                    // Reading starts afresh in a stream whose head proved to be beyond a seal.
-                    let heads = &self.group.knowledge().heads.proven;
-                    self.cursors.iter_mut().for_each(|(stream, cursor)| {
-                        *cursor = if heads.contains_key(stream) { *cursor } else { u64::MAX };
-                    });
+                if let Error::Forked(evidence) = &error {
+                    rewind(&mut self.cursors, evidence);
                 }
                 return Err(error);
             }
@@ -204,13 +162,23 @@ impl Session {
     }
 
     /// Turns a new snapshot into events and gaps.
-    fn absorb(&mut self, pages: Vec<Vec<Commit>>) {
+    fn absorb(&mut self, pages: Vec<Vec<Commit>>, previous: Option<&VerifiedSnapshot>) {
         let snapshot = self.snapshot.clone();
         let mut before = std::mem::take(&mut self.cursors);
         let resumed = !before.is_empty();
         self.events.push_back(Event::Snapshot(snapshot.clone()));
         for (stream, page) in snapshot.streams().iter().zip(pages) {
-            let cursor = before.remove(&stream.id());
+            let (id, member) = (stream.id(), stream.member());
+            let cursor = before.remove(&id);
+            let rejoined =
+                cursor.is_some_and(|cursor| match previous.and_then(|old| old.stream(id)) {
+                    Some(old) => old.member().joined != member.joined,
+                    None => (1..member.floor).contains(&cursor),
+                });
+            self.events.extend(rejoined.then_some(Event::StreamRemoved(id)));
+            if rejoined || resumed && cursor.is_none() {
+                self.events.push_back(Event::StreamAdded(id));
+            }
             self.absorb_stream(stream, page, cursor, resumed);
         }
         self.events.extend(before.into_keys().map(Event::StreamRemoved));
@@ -228,13 +196,6 @@ impl Session {
     ) {
         let (id, head, member) = (stream.id(), stream.head(), stream.member());
         let end = head.position + 1;
-        let rejoined = cursor.is_some_and(|cursor| cursor <= member.joined && member.joined > 0);
-        if rejoined {
-            self.events.push_back(Event::StreamRemoved(id));
-        }
-        if rejoined || resumed && cursor.is_none() {
-            self.events.push_back(Event::StreamAdded(id));
-        }
         let (start, origin) = match cursor {
             Some(cursor) => (cursor.clamp(member.floor, end), Origin::Gap),
             None if resumed && page.is_empty() => (member.joined, Origin::Gap),

@@ -9,9 +9,9 @@ use guildhall_protocol::verify::{Commit, Follower, Lie, VerifiedSnapshot, Verifi
 use guildhall_protocol::{Frame, Head, StreamId, TailFrame, TailMode, Time};
 use tokio::time::{Instant, Sleep, sleep_until};
 
-use crate::exchange::Connection;
 use crate::heads::SignedHead;
 use crate::link::decode_frame;
+use crate::question::Connection;
 use crate::{CallError, Error, Fault, Group};
 
 /// A stream whose signed time stands still this long has missed three heartbeats.

@@ -12,8 +12,9 @@ use guildhall_protocol::{
 };
 
 use crate::ask::{LIFETIME_S, unexpected};
-use crate::exchange::{Exchange, Manner, Question, Setback};
+use crate::exchange::Exchange;
 use crate::heads::SignedHead;
+use crate::question::{Manner, Question, Setback};
 use crate::{Error, Group};
 
 /// Every copy that is sent holds the same entries. Only the tenure changes.

@@ -1,0 +1,45 @@
+//! What a session yields.
+
+use std::sync::Arc;
+
+use guildhall_protocol::verify::{Commit, VerifiedSnapshot};
+use guildhall_protocol::{Head, StreamId, Tenure};
+
+/// What a [`crate::Session`] yields.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// The state of all the user's streams at one cut: first of all, and after each reconnect.
+    /// Its pages are taken out, and follow as [`Event::Commits`].
+    Snapshot(Arc<VerifiedSnapshot>),
+    /// The next commits of a stream, ascending. None comes twice, and none is left out unless the
+    /// tail's mode skips it. In a tail of heads there may be only the head.
+    Commits {
+        /// The stream.
+        stream: StreamId,
+        /// How far the stream has now been delivered.
+        head: Head,
+        /// The commits.
+        commits: Vec<Commit>,
+        /// How they came.
+        origin: Origin,
+    },
+    /// Everything up to the last snapshot's heads has been delivered.
+    CaughtUp,
+    /// The user is in a stream that they were not in. Its commits follow from their admission.
+    StreamAdded(StreamId),
+    /// The user is no longer in a stream.
+    StreamRemoved(StreamId),
+    /// The group has a new authority.
+    Handoff(Tenure),
+}
+
+/// See [`Event::Commits`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// The newest commits of a stream that had not been read before.
+    FirstScreen,
+    /// Commits made while the user was away.
+    Gap,
+    /// Commits as they are made.
+    Tail,
+}

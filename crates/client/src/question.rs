@@ -1,0 +1,74 @@
+//! What an exchange carries.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use guildhall_host::Frames;
+use guildhall_protocol::verify::{Lie, Verifier};
+use guildhall_protocol::{Frame, PublicKey, Signed, Statement};
+
+use crate::{Error, Fault, Group, Link};
+
+/// How a question travels.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Manner {
+    Live,
+    History,
+    /// Direct if possible, because a home's copy may be old.
+    Direct,
+    /// As `Direct`, and the answer may take any time.
+    Patient,
+}
+
+/// A request that can be made of any tenure, and the check of its answer.
+pub(crate) trait Question {
+    type Sent;
+    type Answer;
+
+    fn manner(&self) -> Manner;
+
+    fn request(
+        &mut self,
+        group: &Group,
+        tenure: u32,
+        via: Option<PublicKey>,
+    ) -> Result<(Bytes, Self::Sent), Error>;
+
+    fn check(
+        &mut self,
+        group: &Group,
+        verifier: Verifier<'_>,
+        sent: Self::Sent,
+        frame: Frame,
+    ) -> Result<Self::Answer, Setback>;
+}
+
+/// Why a frame is not the answer.
+pub(crate) enum Setback {
+    /// The authority corrected the request.
+    Again,
+    Fault(Fault),
+    /// The authority seems to have lost heads that it signed in these statements.
+    Disowned(Lie, Vec<Arc<Signed<Statement>>>),
+    Final(Error),
+}
+
+impl From<Lie> for Setback {
+    fn from(lie: Lie) -> Self {
+        Self::Fault(lie.into())
+    }
+}
+
+impl From<Error> for Setback {
+    fn from(error: Error) -> Self {
+        Self::Final(error)
+    }
+}
+
+/// Where an answer came from, and the rest of its reply.
+pub(crate) struct Connection {
+    pub frames: Frames,
+    pub link: Arc<Link>,
+    pub replica: usize,
+    pub via_home: bool,
+}

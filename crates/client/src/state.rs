@@ -1,0 +1,72 @@
+//! What is kept of a group between runs.
+
+use std::collections::BTreeMap;
+
+use guildhall_protocol::{Card, Chain, GroupId, Head, Hint, Signed, StreamId};
+use serde::{Deserialize, Serialize};
+
+use crate::heads::{Heads, StoredHeads};
+
+/// What to store of a group between runs: its chain, addresses, signed heads and read positions.
+/// It holds no secret. The chain is verified again when it is loaded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GroupState {
+    pub(crate) id: GroupId,
+    pub(crate) least_tenure: u32,
+    pub(crate) chain: Option<Chain>,
+    pub(crate) card: Option<Signed<Card>>,
+    pub(crate) hints: Vec<Hint>,
+    pub(crate) heads: StoredHeads,
+    pub(crate) cursors: BTreeMap<StreamId, u64>,
+}
+
+impl GroupState {
+    pub(crate) fn new(id: GroupId, least_tenure: u32, hints: &[Hint]) -> Self {
+        let (hints, heads, cursors) = (hints.to_vec(), StoredHeads::default(), BTreeMap::new());
+        Self { id, least_tenure, chain: None, card: None, hints, heads, cursors }
+    }
+
+    /// The state of a member who knows `chain`, and has verified no head yet.
+    pub fn from_chain(chain: Chain, hints: &[Hint]) -> Self {
+        let blank = Self::new(chain.group(), 0, hints);
+        Self { chain: Some(chain), ..blank }
+    }
+
+    /// Adds what another process has stored of the same group since this one loaded its state:
+    /// the longer chain, and in each stream the later head and read position.
+    pub fn merge(&mut self, other: Self) {
+        if other.id != self.id {
+            return;
+        }
+        let rank = |state: &Self| {
+            let records = state.chain.as_ref().map(|chain| chain.records().len());
+            (records, state.card.as_ref().map(|card| card.value.serial))
+        };
+        if rank(&other) > rank(self) {
+            (self.chain, self.card) = (other.chain, other.card);
+        }
+        let unseen = other.hints.into_iter().filter(|hint| !self.hints.contains(hint));
+        self.hints.extend(unseen.collect::<Vec<_>>());
+        let mut heads = Heads::from(std::mem::take(&mut self.heads));
+        heads.merge(other.heads.into());
+        self.heads = heads.store();
+        for (stream, next) in other.cursors {
+            self.cursors.entry(stream).and_modify(|ours| *ours = next.max(*ours)).or_insert(next);
+        }
+    }
+
+    /// The group.
+    pub fn id(&self) -> GroupId {
+        self.id
+    }
+
+    /// The longest chain verified.
+    pub fn chain(&self) -> Option<&Chain> {
+        self.chain.as_ref()
+    }
+
+    /// The last verified head of each stream.
+    pub fn heads(&self) -> impl Iterator<Item = Head> {
+        self.heads.proven.iter().map(|(head, _)| *head)
+    }
+}
