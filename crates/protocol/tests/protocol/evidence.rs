@@ -55,6 +55,18 @@ fn each_exhibit_proves_what_it_should_after_a_round_trip() {
     }
 }
 
+#[test]
+fn evidence_under_a_forged_chain_does_not_decode() {
+    let group = early();
+    let unordered = group.handoff("mallory", "server 1", &tenure_key(0));
+    let statements = [current(&group), current(&group)];
+    let fork = |records: &[Record]| {
+        decode::<Evidence>(&encode(&(0u8, group.group(), records, &statements)))
+    };
+    assert!(fork(group.chain.records()).is_ok());
+    assert!(fork(&[group.chain.records(), &[unordered]].concat()).is_err());
+}
+
 proptest! {
     #![proptest_config(crate::seeded(100))]
 

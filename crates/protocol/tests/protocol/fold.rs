@@ -178,6 +178,13 @@ fn whatever_the_fold_accepts_verifies_in_a_tail_of_each_mode() {
 }
 
 #[test]
+fn an_entry_of_another_version_is_refused() {
+    let mut group = early();
+    let entry = Entry { version: 2, ..group.entry(&key("ada"), group.main(), message("next")) };
+    assert_eq!(group.commit(group.main(), entry), Err(Refusal::Misplaced));
+}
+
+#[test]
 fn floors_follow_the_table() {
     let mut group = founded(Policy::Full);
     let policy = |policy| Content::Set(Setting::History(policy));
