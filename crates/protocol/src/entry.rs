@@ -75,6 +75,13 @@ pub enum Class {
     Seal,
 }
 
+impl Class {
+    /// Whether it adds to a header's count of messages.
+    pub fn is_counted(self) -> bool {
+        matches!(self, Self::Message | Self::Purge)
+    }
+}
+
 impl Content {
     /// The content's class.
     pub fn class(&self) -> Class {

@@ -27,6 +27,20 @@ pub struct Opening {
     pub time: Time,
 }
 
+impl Opening {
+    /// Moves past a slot whose id is known, in all but the peaks. Far cheaper than hashing it.
+    pub fn pass(&mut self, slot: &Slot, id: Hash) {
+        let class = slot.entry().map_or(Class::Message, |entry| entry.content.class());
+        if let Slot::Full { changes, .. } = slot {
+            self.roots = self.roots.with(changes);
+        }
+        self.position += 1;
+        self.messages += u64::from(class.is_counted());
+        self.tenure += u32::from(class == Class::Seal);
+        (self.previous, self.time) = (CommitId(id.0), slot.time());
+    }
+}
+
 /// A slot cannot follow the one before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum LinkFault {
@@ -125,8 +139,7 @@ impl Tip {
             self.roots = self.roots.with(changes);
             self.state = self.roots.digest();
         }
-        let counted = matches!(class, Class::Message | Class::Purge);
-        self.messages = self.messages.saturating_add(u64::from(counted));
+        self.messages = self.messages.saturating_add(u64::from(class.is_counted()));
         let Self { stream, previous, tenure, messages, state, .. } = *self;
         let (position, tree) = (self.size(), self.tree.root());
         let header = Header {
