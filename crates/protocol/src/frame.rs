@@ -12,6 +12,9 @@ use crate::{
     Roots, Settings, Signed, Slots, StreamId, Time, bounded,
 };
 
+const CHAIN_TAG: u8 = 0;
+const SNAPSHOT_TAG: u8 = 2;
+
 /// One piece of a response.
 #[allow(missing_docs)]
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +61,19 @@ impl Frame {
         let size = (bytes.len() - 4) as u32;
         bytes[..4].copy_from_slice(&size.to_le_bytes());
         bytes.into()
+    }
+
+    /// Whether a frame with its prefix is a [`Frame::Chain`], without decoding it.
+    pub fn is_chain(prefixed: &[u8]) -> bool {
+        prefixed.get(4) == Some(&CHAIN_TAG)
+    }
+
+    /// The unverified heads of a frame with its prefix, if it is a [`Frame::Snapshot`]. A relay
+    /// needs no more of it, and the rest is not decoded.
+    pub fn snapshot_heads(prefixed: &[u8]) -> Option<Vec<Head>> {
+        type Start = (GroupId, u32, Time, Option<Hash>, Vec<Head>);
+        let rest = prefixed.get(4..)?.strip_prefix(&[SNAPSHOT_TAG])?;
+        Some(Start::deserialize(&mut bcs::Deserializer::new(rest, 4)).ok()?.4)
     }
 
     fn size_hint(&self) -> usize {

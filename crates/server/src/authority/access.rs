@@ -1,0 +1,175 @@
+//! The one visibility check.
+
+use std::sync::Arc;
+
+use guildhall_protocol::limits::SNAPSHOT_STREAMS_MAX;
+use guildhall_protocol::{
+    Frame, Hash, Head, Listing, MapName, PublicKey, Refusal, Signed, Statement, StreamId,
+    StreamSnapshot, Time, Verdict, Want,
+};
+
+use crate::answer::Early;
+use crate::history::{Archive, Reach, ReadError, Reader, Stream};
+use crate::machine::Group;
+
+/// One group at one moment, permissions included.
+#[derive(Clone)]
+pub struct Cut {
+    pub group: Arc<Group>,
+    pub time: Time,
+}
+
+/// A member's right to read one stream of a cut, from their floor on.
+#[derive(Clone)]
+pub struct Grant {
+    stream: Arc<Stream>,
+    user: PublicKey,
+    floor: u64,
+    joined: (Time, u64),
+}
+
+impl Cut {
+    /// `None` alike for a stream that is absent and for one that `user` is not in.
+    pub fn grant(&self, user: PublicKey, stream: StreamId) -> Option<Grant> {
+        // The user's own list comes first, so that the time taken says nothing of the stream.
+        let is_group_wide = stream == self.group.id().group.stream();
+        if !is_group_wide && self.group.circles_of(&user).binary_search(&stream).is_err() {
+            return None;
+        }
+        let stream = self.group.streams.get(&stream)?;
+        let member = stream.state().roster.get(&user)?;
+        Some(Grant {
+            stream: stream.clone(),
+            user,
+            floor: member.floor,
+            joined: (member.joined_at, member.joined),
+        })
+    }
+
+    /// Every stream that `user` may see, the group-wide one first.
+    pub fn grants(&self, user: PublicKey) -> Vec<Grant> {
+        let streams = [self.group.id().group.stream()]
+            .into_iter()
+            .chain(self.group.circles_of(&user).iter().copied());
+        let mut grants: Vec<_> = streams.filter_map(|stream| self.grant(user, stream)).collect();
+        if grants.len() > SNAPSHOT_STREAMS_MAX {
+            grants[1..].sort_by_key(|grant| grant.joined.0);
+            grants.truncate(SNAPSHOT_STREAMS_MAX);
+        }
+        grants
+    }
+
+    /// Whether the server `relay`, if there is one, may be sent what `user` may see.
+    pub fn check_relay(&self, user: PublicKey, relay: Option<PublicKey>) -> Result<(), Refusal> {
+        let foreign = relay.is_some()
+            && self.group.member(&user).is_some_and(|member| member.profile.home != relay);
+        if foreign { Err(Refusal::WrongHome) } else { Ok(()) }
+    }
+
+    pub fn sign(
+        &self,
+        request: Option<Hash>,
+        heads: Vec<Head>,
+        verdicts: Vec<Verdict>,
+    ) -> Signed<Statement> {
+        let (id, key) = (self.group.id(), &self.group.charge.key);
+        key.sign(Statement {
+            group: id.group,
+            tenure: id.number,
+            time: self.time,
+            request,
+            heads,
+            verdicts,
+        })
+    }
+
+    /// The signed end of a request that gets nothing else.
+    pub fn verdict(&self, request: Hash, verdict: Verdict) -> Early {
+        Frame::Verdicts(self.sign(Some(request), Vec::new(), vec![verdict])).into()
+    }
+
+    pub fn refuse(&self, request: Hash, refusal: Refusal) -> Early {
+        self.verdict(request, Verdict::Refused(refusal))
+    }
+}
+
+impl Grant {
+    pub fn stream(&self) -> StreamId {
+        self.stream.tip().stream()
+    }
+
+    pub fn joined(&self) -> u64 {
+        self.joined.1
+    }
+
+    pub fn head(&self) -> Head {
+        Head {
+            stream: self.stream(),
+            position: self.stream.size() - 1,
+            id: self.stream.tip().previous(),
+        }
+    }
+
+    /// The stream, to a reader who starts at `position`, if that is readable or just past the head.
+    pub fn starting_at(&self, position: u64) -> Option<Arc<Stream>> {
+        (self.floor..=self.stream.size()).contains(&position).then(|| self.stream.clone())
+    }
+
+    /// The stream's part of a snapshot, with a page of at most about `page_bytes`.
+    pub fn snapshot(
+        &self,
+        archive: &Archive,
+        reach: Reach,
+        want: Option<&Want>,
+        with_seal: bool,
+        page_bytes: usize,
+    ) -> Result<StreamSnapshot, ReadError> {
+        let (stream, state) = (&self.stream, self.stream.state());
+        let reader = Reader::new(stream, archive, reach);
+        let known = want
+            .and_then(|want| want.known)
+            .filter(|known| (self.floor..stream.size()).contains(known));
+        let page = want.map(|want| reader.page(want.window, self.floor, page_bytes));
+        Ok(StreamSnapshot {
+            header: *stream.head(),
+            peaks: reader.head_peaks()?,
+            roots: *stream.tip().roots(),
+            settings: state.settings.clone(),
+            membership: state.roster.prove(&self.user),
+            seal: state
+                .settings
+                .seal
+                .filter(|_| with_seal)
+                .map(|seal| reader.landmark(seal))
+                .transpose()?,
+            known: known.map(|known| reader.inclusion(known)).transpose()?,
+            page: page.transpose()?.flatten(),
+        })
+    }
+
+    pub fn listing(
+        &self,
+        statement: Signed<Statement>,
+        map: MapName,
+        from: Hash,
+        rows: u32,
+    ) -> Frame {
+        let state = self.stream.state();
+        let (rows, through) = match map {
+            MapName::Roster => wrap(state.roster.prove_from(from, rows), Listing::Roster),
+            MapName::Bans => wrap(state.bans.prove_from(from, rows), Listing::Bans),
+            MapName::Invites => wrap(state.invites.prove_from(from, rows), Listing::Invites),
+        };
+        Frame::Listing {
+            statement,
+            header: *self.stream.head(),
+            roots: *self.stream.tip().roots(),
+            through,
+            rows,
+        }
+    }
+}
+
+fn wrap<P>((proof, through): (P, Hash), listing: fn(P) -> Listing) -> (Listing, Hash) {
+    (listing(proof), through)
+}

@@ -1,0 +1,103 @@
+//! Limits on work in progress. A request over one is refused before anything is done for it.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use guildhall_protocol::{Problem, PublicKey, StreamId};
+use parking_lot::Mutex;
+
+use crate::answer::{Answer, Early};
+
+/// What a limit counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Load {
+    /// Joins and snapshots of one group, by its group-wide stream.
+    Opens(StreamId),
+    /// Entries for one stream. No stream's limit counts another's entries.
+    Entries(StreamId),
+    /// One reader's pages.
+    Pages(PublicKey),
+    /// Pages whose signature is not checked yet, or that wait for a history thread.
+    History,
+    /// Everything else that has a signature to check.
+    Errands,
+    /// All entries and opens. It guards memory, far above what any one stream may hold.
+    Replica,
+}
+
+impl Load {
+    /// The name that an operator sees, the limit, and how long a refused caller should wait.
+    fn limit(self) -> (&'static str, usize, u32) {
+        match self {
+            Self::Opens(_) => ("opens_per_group", 2048, 500),
+            Self::Entries(_) => ("entries_per_stream", 4096, 200),
+            Self::Pages(_) => ("pages_per_reader", 16, 20),
+            Self::History => ("history_queue", 1024, 100),
+            Self::Errands => ("errands", 4096, 500),
+            Self::Replica => ("replica_in_flight", 1 << 16, 1000),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Counts {
+    in_flight: HashMap<Load, usize>,
+    fired: BTreeMap<&'static str, u64>,
+}
+
+#[derive(Default)]
+pub struct Admission(Arc<Mutex<Counts>>);
+
+/// Counts against some limits until it is dropped.
+pub struct Ticket {
+    counts: Arc<Mutex<Counts>>,
+    loads: Vec<Load>,
+}
+
+impl Admission {
+    /// Admits one unit of each of `loads`, unless any is at its limit.
+    pub fn admit(&self, loads: Vec<Load>) -> Answer<Ticket> {
+        match self.full(&loads).first() {
+            Some(&index) => Err(self.refuse(loads[index])),
+            None => Ok(self.force(loads)),
+        }
+    }
+
+    /// The indices of those of `loads` that are at their limits.
+    pub fn full(&self, loads: &[Load]) -> Vec<usize> {
+        let counts = self.0.lock();
+        let is_full =
+            |load: &Load| counts.in_flight.get(load).is_some_and(|&count| count >= load.limit().1);
+        (0..loads.len()).filter(|&index| is_full(&loads[index])).collect()
+    }
+
+    pub fn force(&self, loads: Vec<Load>) -> Ticket {
+        let mut counts = self.0.lock();
+        loads.iter().for_each(|load| *counts.in_flight.entry(*load).or_default() += 1);
+        Ticket { counts: self.0.clone(), loads }
+    }
+
+    /// Tells the caller when to come back, and the operator which limit fired.
+    pub fn refuse(&self, load: Load) -> Early {
+        let (limit, _, retry_after_ms) = load.limit();
+        *self.0.lock().fired.entry(limit).or_default() += 1;
+        metrics::counter!("guildhall_limit_refusals_total", "limit" => limit).increment(1);
+        Problem::Busy { retry_after_ms }.into()
+    }
+
+    pub fn fired(&self) -> BTreeMap<String, u64> {
+        self.0.lock().fired.iter().map(|(limit, count)| (limit.to_string(), *count)).collect()
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        let mut counts = self.counts.lock();
+        for load in &self.loads {
+            match counts.in_flight.get_mut(load) {
+                Some(count) if *count > 1 => *count -= 1,
+                _ => drop(counts.in_flight.remove(load)),
+            }
+        }
+    }
+}

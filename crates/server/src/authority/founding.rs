@@ -1,0 +1,82 @@
+//! How a server comes to govern a new group, and how it finds that it should not govern one.
+
+use std::sync::Arc;
+
+use guildhall_protocol::verify::check_statement;
+use guildhall_protocol::{
+    Chain, ChainPart, Charter, Frame, Genesis, GroupId, Head, Problem, SecretKey, Signed, Statement,
+};
+
+use super::Load;
+use crate::Server;
+use crate::answer::{Answer, bad_request};
+use crate::history::{ReadError, Reader};
+use crate::machine::{Command, Halt, Known, TenureId};
+
+impl Server {
+    pub(crate) async fn found(&self, charter: Signed<Charter>) -> Answer<Frame> {
+        if !self.config.can_govern() || !self.config.groups.admits(&charter.value.owner) {
+            return Err(Problem::NotAllowed.into());
+        }
+        let _ticket = self.admission.admit(vec![Load::Errands])?;
+        let key = SecretKey::from_seed(self.host.random.bytes());
+        let chain = Chain::found(Genesis::sign(charter, key.public(), &self.config.key));
+        let chain = chain.map_err(|error| bad_request(&error.to_string()))?;
+        let known = Known { chain: Arc::new(chain), card: None };
+        self.shard(known.chain.group())
+            .propose(&Command::Found { known: known.clone(), key })
+            .await?;
+        Ok(Frame::Chain(self.chain_part(&known, 0)))
+    }
+
+    /// Takes what a reader has seen of this group. Only the authority's own signatures count, and
+    /// the answer is the same whatever they show.
+    pub(crate) async fn witness(
+        self: &Arc<Self>,
+        group: GroupId,
+        part: ChainPart,
+        statement: Option<Signed<Statement>>,
+    ) -> Answer<Frame> {
+        let _ticket = self.admission.admit(vec![Load::Errands])?;
+        let shard = self.shard(group);
+        shard.log.confirm().await?;
+        let ours = self.known(group).ok_or(Problem::UnknownGroup)?;
+        if let Some(better) =
+            Known::from_part(Some(&ours), group, &part).and_then(|shown| ours.improved_by(&shown))
+        {
+            shard.propose(&Command::Learn(better)).await?;
+        }
+        if let Some(statement) =
+            statement.as_ref().and_then(|signed| check_statement(&ours.chain, signed).ok())
+        {
+            let id = TenureId { group, number: statement.tenure };
+            if self.lacks(id, statement.commits().collect()).await? {
+                tracing::error!(%group, "stopping the group: this server has lost commits that it signed");
+                shard.propose(&Command::Halt { tenure: id, halt: Halt::LostCommits }).await?;
+            }
+        }
+        Ok(Frame::Done)
+    }
+
+    /// Whether the tenure governs here without one of `heads`. The view must be confirmed.
+    async fn lacks(self: &Arc<Self>, id: TenureId, heads: Vec<Head>) -> Result<bool, ReadError> {
+        let Some(cut) = self.seat(id).glance().filter(|cut| cut.group.charge.governs()) else {
+            return Ok(false);
+        };
+        let lacks_any = move |archive: &_, reach| {
+            for head in heads {
+                let stream = cut
+                    .group
+                    .streams
+                    .get(&head.stream)
+                    .filter(|stream| head.position < stream.size());
+                let id = stream.map(|stream| Reader::new(stream, archive, reach).id(head.position));
+                if id.transpose()? != Some(head.id) {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        };
+        self.shard(id.group).holdings.read_bulk(lacks_any).await
+    }
+}

@@ -1,0 +1,20 @@
+//! Answers for the groups that this server governs.
+//!
+//! A [`Seat`] turns a request into a current [`Cut`], a cut gives a member a [`Grant`] for each
+//! stream that they may see, and history is read only through a grant.
+
+mod access;
+mod admission;
+mod follow;
+mod founding;
+mod publish;
+mod seat;
+mod signatures;
+mod snapshot;
+mod submit;
+
+pub use access::Cut;
+pub use admission::{Admission, Load};
+pub use publish::wake_tails;
+pub use seat::Seat;
+pub use signatures::Signatures;

@@ -1,0 +1,166 @@
+//! Turns what the log commits into signed batches for open tails.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use guildhall_protocol::limits::{HEARTBEAT_S, PAGE_SLOTS_MAX};
+use guildhall_protocol::{ChainPart, Head, PublicKey, Slot, Slots, StreamId, Tip};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::{Cut, Seat};
+use crate::history::{Archive, Reach, ReadError, Reader, Stream};
+use crate::machine::{Changes, Phase, TenureId, View};
+use crate::tail::{BACKFILL_SLOTS_MAX, Batch, Close, Feed, Hub, Hubs, Source};
+
+/// After a batch, a stream's next waits this long. The first commit after a lull does not wait.
+const PACE: Duration = Duration::from_millis(20);
+const BATCH_BYTES_MAX: usize = 256 << 10;
+pub const HEARTBEAT: Duration = Duration::from_secs(HEARTBEAT_S);
+
+/// Tells the hubs of a log what a new view changed.
+pub fn wake_tails(hubs: &Hubs<TenureId>, view: &View, changes: &Changes) {
+    if changes.reset {
+        hubs.renew_all();
+    }
+    let mut last: Option<(TenureId, Option<Arc<Hub>>)> = None;
+    for (id, stream) in &changes.streams {
+        last = last.filter(|(last, _)| last == id).or_else(|| Some((*id, hubs.get(id))));
+        last.iter().flat_map(|(_, hub)| hub).for_each(|hub| hub.stir(stream));
+    }
+    for (id, notice) in &changes.notices {
+        if let (Some(hub), Some(group)) = (hubs.get(id), view.groups.get(id)) {
+            hub.notify(*notice, group.member(&notice.user).and_then(|member| member.profile.home));
+        }
+    }
+    let ended = |id: &&TenureId| !view.groups.get(*id).is_some_and(|group| group.charge.governs());
+    changes
+        .phases
+        .iter()
+        .filter(ended)
+        .filter_map(|id| hubs.get(id))
+        .for_each(|hub| hub.stir_all());
+}
+
+/// The batch that starts at `from`, which is before the head. `None` if it would hold a withheld
+/// slot without its purge: only a page can carry that proof.
+fn build(
+    cut: &Cut,
+    stream: &Stream,
+    from: u64,
+    archive: &Archive,
+    reach: Reach,
+) -> Result<Option<Arc<Batch>>, ReadError> {
+    let reader = Reader::new(stream, archive, reach);
+    let slots =
+        reader.slots(from..stream.size().min(from + u64::from(PAGE_SLOTS_MAX)), BATCH_BYTES_MAX)?;
+    let (mut end, mut removed, mut purge, mut time) = (from, None, None, 0);
+    for slot in slots.iter().map_while(Result::ok) {
+        (end, time) = (end + 1, slot.time());
+        match slot {
+            Slot::Full { entry, .. } => removed = entry.removes(),
+            Slot::Withheld { purge: position, .. } => purge = purge.max(Some(position)),
+        }
+        if removed.is_some() {
+            break;
+        }
+    }
+    if purge >= Some(end) {
+        return Ok(None);
+    }
+    let tip = Tip::open(stream.tip().group(), stream.tip().stream(), &reader.opening(from)?).ok();
+    let head = Head { stream: stream.tip().stream(), position: end - 1, id: reader.id(end - 1)? };
+    // The time is the commit's own: no quorum has said that this head is the latest.
+    let statement = Cut { time, group: cut.group.clone() }.sign(None, vec![head], Vec::new());
+    Ok(Some(Batch::new(from, slots.slice(0, end - from), statement, removed, tip)))
+}
+
+impl Seat {
+    pub fn hub(&self) -> Arc<Hub> {
+        self.shard().holdings.hubs.get_or_make(self.id, || self.clone()).0
+    }
+
+    /// See [`build`]. Also `None` if `from` is not before the head, or is too far behind it.
+    pub async fn batch(&self, cut: &Cut, stream: Arc<Stream>, from: u64) -> Option<Arc<Batch>> {
+        if !(1..=BACKFILL_SLOTS_MAX).contains(&stream.size().saturating_sub(from)) {
+            return None;
+        }
+        let cut = cut.clone();
+        self.shard()
+            .holdings
+            .read(move |archive, reach| build(&cut, &stream, from, archive, reach))
+            .await
+            .ok()?
+    }
+
+    /// Fills `feed` until nobody reads it, or returns how it ends.
+    async fn publish(&self, hub: &Hub, feed: &Feed) -> Option<Close> {
+        let mut beat_due = Instant::now() + HEARTBEAT;
+        while !hub.retire(feed) {
+            let beating = Instant::now() >= beat_due;
+            if beating && self.shard().log.confirm().await.is_err() {
+                return Some(Close::Renew);
+            }
+            let ended = || {
+                Some(
+                    self.server
+                        .redirect(self.id)
+                        .map_or_else(|early| Close::Sealed(early.0), |()| Close::Renew),
+                )
+            };
+            let Some(cut) = self.glance() else { return ended() };
+            let Some(stream) = cut.group.streams.get(&feed.stream) else { return ended() };
+            let is_behind = feed.end() < stream.size();
+            while feed.end() < stream.size() {
+                match self.batch(&cut, stream.clone(), feed.end()).await {
+                    Some(batch) => feed.push(batch),
+                    None => feed.skip_to(stream.size()),
+                }
+            }
+            if !cut.group.charge.governs() {
+                let is_sealed = matches!(cut.group.charge.phase, Phase::Released { .. });
+                return if is_sealed { ended() } else { Some(Close::Renew) };
+            }
+            if beating {
+                beat_due = Instant::now() + HEARTBEAT;
+                let statement = cut.sign(None, vec![stream.head().head()], Vec::new());
+                feed.push(Batch::new(stream.size(), Slots::default(), statement, None, None));
+            }
+            drop(cut);
+            if beating || is_behind {
+                feed.wake();
+                sleep(PACE).await;
+            }
+            let _ = timeout_at(beat_due, feed.stirred.notified()).await;
+        }
+        None
+    }
+}
+
+impl Source for Seat {
+    fn fill(&self, hub: Arc<Hub>, feed: Arc<Feed>) {
+        let seat = self.clone();
+        self.server.spawn(async move {
+            if let Some(close) = seat.publish(&hub, &feed).await {
+                hub.close(&feed, close);
+            }
+        });
+    }
+
+    fn backfill(
+        &self,
+        stream: StreamId,
+        user: PublicKey,
+        from: u64,
+    ) -> BoxFuture<'static, Option<Arc<Batch>>> {
+        let seat = self.clone();
+        Box::pin(async move {
+            let cut = seat.glance()?;
+            seat.batch(&cut, cut.grant(user, stream)?.starting_at(from)?, from).await
+        })
+    }
+
+    fn chain_after(&self, _: u32) -> Option<ChainPart> {
+        None
+    }
+}

@@ -1,0 +1,116 @@
+//! Gets a request as far as a cut that is current, or ends it with a redirect.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use guildhall_protocol::{Ask, Hash, Problem, Refusal, Signed, encode};
+
+use super::Cut;
+use crate::Server;
+use crate::answer::Answer;
+use crate::machine::{Charge, Command, Outcome, Phase, TenureId, Write, Written};
+use crate::shard::Shard;
+
+/// How long a request waits for a frozen group, or for one that is about to be activated.
+const PHASE_WAIT: Duration = Duration::from_secs(5);
+
+/// A tenure that this server may hold.
+#[derive(Clone)]
+pub struct Seat {
+    pub server: Arc<Server>,
+    pub id: TenureId,
+}
+
+impl Seat {
+    pub fn shard(&self) -> &Shard {
+        self.server.shard(self.id.group)
+    }
+
+    /// The tenure as this replica last saw it, in any phase. It may be out of date.
+    pub fn glance(&self) -> Option<Cut> {
+        let shard = self.shard();
+        let group = shard.view().groups.get(&self.id)?.clone();
+        Some(Cut { time: group.time(shard.log.now()), group })
+    }
+
+    /// The local view once it is `fit`. `None` if this replica does not hold the tenure.
+    async fn glance_when(&self, fit: fn(&Charge) -> bool) -> Answer<Option<Cut>> {
+        let mut waiting = None;
+        loop {
+            let cut = self.glance();
+            self.server.redirect(self.id)?;
+            match cut {
+                Some(cut) if matches!(cut.group.charge.phase, Phase::Halted(_)) => {
+                    return Err(Problem::Unavailable.into());
+                }
+                Some(cut) if !fit(&cut.group.charge) => {}
+                cut => return Ok(cut),
+            }
+            // Subscribing is followed by one more look, so that no change slips between them.
+            let Some((phases, until)) = &mut waiting else {
+                let until = tokio::time::Instant::now() + PHASE_WAIT;
+                waiting = Some((self.shard().holdings.phases.subscribe(), until));
+                continue;
+            };
+            let _ = tokio::time::timeout_at(*until, phases.changed())
+                .await
+                .or(Err(Problem::Unavailable))?;
+        }
+    }
+
+    /// A cut with everything that was committed before the call, from a tenure that has not ended.
+    pub async fn current(&self) -> Answer<Cut> {
+        self.server.redirect(self.id)?;
+        self.shard().log.confirm().await?;
+        self.cut().await
+    }
+
+    /// As [`Self::current`], for a caller who has just heard from a quorum.
+    async fn cut(&self) -> Answer<Cut> {
+        Ok(self.glance_when(Charge::governs).await?.ok_or(Problem::UnknownGroup)?)
+    }
+
+    /// The local view, or a current one if this replica does not hold the tenure yet.
+    pub async fn recent(&self) -> Answer<Cut> {
+        match self.glance_when(Charge::governs).await? {
+            Some(cut) => Ok(cut),
+            None => self.current().await,
+        }
+    }
+
+    /// Commits `writes`. The cut that follows is current, because the command is new to the log
+    /// even if its entries are not.
+    pub async fn write(&self, writes: Vec<Write>) -> Answer<(Cut, Vec<Written>)> {
+        if writes.is_empty() {
+            return Ok((self.current().await?, Vec::new()));
+        }
+        let salt = self.server.host.random.bytes();
+        let command = Bytes::from(encode(&Command::Write { tenure: self.id, writes, salt }));
+        loop {
+            self.glance_when(Charge::takes_writes).await?.ok_or(Problem::UnknownGroup)?;
+            if let Outcome::Written(written) = self.shard().log.propose(command.clone()).await? {
+                return Ok((self.cut().await?, written));
+            }
+        }
+    }
+
+    /// Ends the request with a signed refusal unless it is unexpired and `authentic`.
+    pub async fn check_ask(
+        &self,
+        cut: &Cut,
+        ask: &Signed<Ask>,
+        digest: Hash,
+        authentic: bool,
+    ) -> Answer<()> {
+        let check = |cut: &Cut| match authentic {
+            true => ask.value.check_expiry(cut.time),
+            false => Err(Refusal::BadSignature),
+        };
+        if check(cut).is_ok() {
+            return Ok(());
+        }
+        let cut = self.current().await?;
+        check(&cut).map_err(|refusal| cut.refuse(digest, refusal))
+    }
+}

@@ -1,0 +1,123 @@
+//! Opens, reads and listings: everything that is answered from one cut.
+
+use std::collections::BTreeMap;
+
+use futures::StreamExt;
+use guildhall_protocol::limits::LISTING_ROWS_MAX;
+use guildhall_protocol::{Ask, Frame, Operation, PublicKey, Refusal, Signed, Verdict, Want};
+
+use super::access::Grant;
+use super::{Load, Seat};
+use crate::answer::{Answer, bad_request, one};
+use crate::history::{Archive, PAGE_BYTES_MAX, Reach, ReadError};
+use crate::machine::Written;
+use crate::tail::Tail;
+
+/// Once a snapshot's pages reach this size, each further one holds a single slot.
+const SNAPSHOT_PAGE_BYTES: usize = 2 << 20;
+
+fn parts(
+    grants: &[Grant],
+    wants: &BTreeMap<guildhall_protocol::StreamId, Want>,
+    archive: &Archive,
+    reach: Reach,
+) -> Result<Vec<guildhall_protocol::StreamSnapshot>, ReadError> {
+    let mut left = SNAPSHOT_PAGE_BYTES;
+    let part = |grant: &Grant| {
+        let part = grant.snapshot(
+            archive,
+            reach,
+            wants.get(&grant.stream()),
+            true,
+            left.min(PAGE_BYTES_MAX),
+        )?;
+        left = left.saturating_sub(part.page.as_ref().map_or(0, |page| page.size_hint()));
+        Ok(part)
+    };
+    grants.iter().map(part).collect()
+}
+
+impl Seat {
+    /// Join, snapshot and tail. `relay` is the home that passed it on, which carries the tail itself.
+    pub async fn open(self, ask: Signed<Ask>, relay: Option<PublicKey>) -> Answer {
+        let Operation::Open(open) = &ask.value.operation else {
+            return Err(bad_request("not an open"));
+        };
+        let (user, recent) = (ask.value.user, self.recent().await?);
+        let _ticket = self
+            .server
+            .admission
+            .admit(vec![Load::Opens(self.id.group.stream()), Load::Replica])?;
+        let claim = ask.claim(user);
+        let (joins, authentic) = self.check_signatures(open.joins.clone(), Some(claim)).await;
+        self.check_ask(&recent, &ask, claim.digest, authentic).await?;
+
+        let mode = open.tail.filter(|_| relay.is_none());
+        let tail = mode.map(|mode| (Tail::new(self.hub(), user, &self.server.open_tails), mode));
+        let (cut, written) = self.commit(&recent, joins).await?;
+        cut.check_relay(user, relay).map_err(|refusal| cut.refuse(claim.digest, refusal))?;
+
+        let grants = cut.grants(user);
+        let heads: Vec<_> = grants.iter().map(Grant::head).collect();
+        let wants = open.wants.iter().map(|want| (want.stream, *want)).collect();
+        let streams = self
+            .shard()
+            .holdings
+            .read(move |archive, reach| parts(&grants, &wants, archive, reach))
+            .await?;
+        let verdict = |written| match written {
+            Written::Refused(refusal) => Verdict::Refused(refusal),
+            _ => Verdict::Joined,
+        };
+        let statement =
+            cut.sign(Some(claim.digest), heads.clone(), written.into_iter().map(verdict).collect());
+        let snapshot = one(Frame::Snapshot { statement, streams }.to_bytes());
+        metrics::counter!("guildhall_snapshots_total").increment(1);
+        Ok(match tail {
+            Some((tail, mode)) => {
+                snapshot.chain(tail.for_client(heads, self.id.number, mode)).boxed()
+            }
+            None => snapshot,
+        })
+    }
+
+    /// A page or a listing. Runs on the history lane's threads, and may block there.
+    pub async fn read(self, ask: Signed<Ask>, relay: Option<PublicKey>) -> Answer {
+        let (user, admission) = (ask.value.user, &self.server.admission);
+        let recent = self.recent().await?;
+        let _queued = admission.admit(vec![Load::History])?;
+        let claim = ask.claim(user);
+        self.check_ask(&recent, &ask, claim.digest, claim.holds()).await?;
+        let share = admission.admit(vec![Load::Pages(user)])?;
+
+        let cut = self.current().await?;
+        let grant = |stream| {
+            let grant = cut
+                .check_relay(user, relay)
+                .and_then(|()| cut.grant(user, stream).ok_or(Refusal::NoAccess));
+            let grant = grant.map_err(|refusal| cut.refuse(claim.digest, refusal))?;
+            Answer::Ok((cut.sign(Some(claim.digest), vec![grant.head()], Vec::new()), grant))
+        };
+        let frame = match ask.value.operation {
+            Operation::Read(want) => {
+                let ((statement, grant), archive) =
+                    (grant(want.stream)?, &self.shard().holdings.archive);
+                let part =
+                    grant.snapshot(archive, Reach::Bulk, Some(&want), false, PAGE_BYTES_MAX)?;
+                Frame::Snapshot { statement, streams: vec![part] }
+            }
+            Operation::List { stream, map, from, rows } => {
+                let (statement, grant) = grant(stream)?;
+                grant.listing(statement, map, from, rows.clamp(1, LISTING_ROWS_MAX))
+            }
+            _ => return Err(bad_request("not a read")),
+        };
+        metrics::counter!("guildhall_pages_total").increment(1);
+        // The share is held until the response is gone, so a reader who stalls uses up only their own.
+        Ok(one(frame.to_bytes())
+            .inspect(move |_| {
+                let _held = &share;
+            })
+            .boxed())
+    }
+}

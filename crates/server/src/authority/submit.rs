@@ -1,0 +1,132 @@
+//! Takes entries from a request to the log, and their outcomes back.
+
+use guildhall_protocol::{
+    Addressed, Claim, Content, Frame, Refusal, StreamId, Submit, Tagged, Verdict,
+};
+
+use super::admission::Ticket;
+use super::{Cut, Load, Seat};
+use crate::answer::{Answer, one};
+use crate::history::{ReadError, Reader};
+use crate::machine::{Write, Written};
+
+/// Entries with their hashes, and whether each one's signatures hold.
+pub struct Checked(Vec<(Write, bool)>);
+
+impl Seat {
+    pub async fn submit(self, submit: Submit) -> Answer {
+        let (cut, digest) = (self.recent().await?, submit.digest());
+        let _ticket = self.admit_entries(&cut, &submit.entries)?;
+        let streams: Vec<StreamId> =
+            submit.entries.iter().map(|addressed| addressed.stream).collect();
+        let (checked, _) = self.check_signatures(submit.entries, None).await;
+        let (cut, written) = self.commit(&cut, checked).await?;
+        let group = cut.group.clone();
+        let verdicts = self.shard().holdings.read(move |archive, reach| {
+            let verdict = |(written, stream): (&Written, &StreamId)| match *written {
+                Written::New(header) => Ok(Verdict::Committed(header)),
+                Written::Refused(refusal) => Ok(Verdict::Refused(refusal)),
+                Written::Earlier(position) => {
+                    let stream = group.streams.get(stream).ok_or(ReadError::Stale)?;
+                    Reader::new(stream, archive, reach).header(position).map(Verdict::Committed)
+                }
+            };
+            written.iter().zip(&streams).map(verdict).collect()
+        });
+        Ok(one(Frame::Verdicts(cut.sign(Some(digest), Vec::new(), verdicts.await?)).to_bytes()))
+    }
+
+    /// A stream that is at its limit refuses only its own members, on their own fresh signature.
+    /// Anyone else could learn from the refusal that it exists and is busy.
+    fn admit_entries(&self, cut: &Cut, entries: &[Addressed]) -> Answer<(Ticket, Ticket)> {
+        let (admission, group) = (&self.server.admission, self.id.group);
+        let loads: Vec<Load> =
+            entries.iter().map(|addressed| Load::Entries(addressed.stream)).collect();
+        let may_know = |&index: &usize| {
+            let Addressed { stream, entry } = &entries[index];
+            *stream == group.stream()
+                || entry.check_form(cut.time).is_ok() && cut.grant(entry.author, *stream).is_some()
+        };
+        if let Some(index) = admission.full(&loads).into_iter().find(may_know) {
+            let Addressed { stream, entry } = &entries[index];
+            if *stream == group.stream()
+                || entry.author_claim(&entry.hashes(group, *stream)).holds()
+            {
+                return Err(admission.refuse(loads[index]));
+            }
+        }
+        Ok((admission.admit(vec![Load::Replica; entries.len()])?, admission.force(loads)))
+    }
+
+    /// Checks `entries`, and the request's own signature in the same batch.
+    pub async fn check_signatures(
+        &self,
+        entries: Vec<Addressed>,
+        request: Option<Claim>,
+    ) -> (Checked, bool) {
+        let group = self.id.group;
+        let mut claims: Vec<Claim> = request.into_iter().collect();
+        let hash = |addressed: Addressed| {
+            let hashes = addressed.entry.hashes(group, addressed.stream);
+            let first = claims.len();
+            claims.extend(addressed.entry.claims(group, addressed.stream, &hashes));
+            (Write { addressed, hashes, cited: None }, first..claims.len())
+        };
+        let writes: Vec<_> = entries.into_iter().map(hash).collect();
+        let holds = self.server.signatures.check(group, claims).await;
+        let writes =
+            writes.into_iter().map(|(write, own)| (write, holds[own].iter().all(|&holds| holds)));
+        (Checked(writes.collect()), request.is_none() || holds[0])
+    }
+
+    /// The outcome of each entry, and a current cut that shows them all.
+    pub async fn commit(
+        &self,
+        recent: &Cut,
+        Checked(checked): Checked,
+    ) -> Answer<(Cut, Vec<Written>)> {
+        let (mut known, mut writes) = (Vec::new(), Vec::new());
+        for (write, authentic) in checked {
+            let outcome = prejudge(recent, &write, authentic);
+            writes.extend(outcome.is_none().then_some(write));
+            known.push(outcome);
+        }
+        self.cite(&mut writes).await?;
+        let (cut, written) = self.write(writes).await?;
+        let mut written = written.into_iter();
+        Ok((cut, known.into_iter().filter_map(|known| known.or_else(|| written.next())).collect()))
+    }
+
+    /// Reads the slots that retractions cite, if their authors are in those streams.
+    async fn cite(&self, writes: &mut [Write]) -> Answer<()> {
+        let mut current = None;
+        for write in writes {
+            let Addressed { stream, entry } = &write.addressed;
+            let Content::Retract { position, .. } = entry.content else { continue };
+            let cut = match &current {
+                Some(cut) => cut,
+                None => current.insert(self.current().await?),
+            };
+            if cut.grant(entry.author, *stream).is_some() {
+                let stream = cut.group.streams[stream].clone();
+                let facts =
+                    move |archive: &_, reach| Reader::new(&stream, archive, reach).facts(position);
+                write.cited = self.shard().holdings.read(facts).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The outcome of an entry that need not enter the log, where its text would outlast a purge.
+fn prejudge(cut: &Cut, write: &Write, authentic: bool) -> Option<Written> {
+    let Addressed { stream, entry } = &write.addressed;
+    if !authentic {
+        return Some(Written::Refused(Refusal::BadSignature));
+    }
+    let earlier =
+        cut.group.streams.get(stream).and_then(|stream| stream.position_of(&write.hashes.entry));
+    let refusal =
+        entry.check_form(cut.time).err().filter(|refusal| *refusal != Refusal::DeadlineTooFar);
+    earlier.map(Written::Earlier).or(refusal.map(Written::Refused))
+}

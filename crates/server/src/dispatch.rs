@@ -1,0 +1,131 @@
+//! Sends each call to the part that answers it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use guildhall_host::{Handler, Incoming, Response, Route};
+use guildhall_protocol::{Frame, GroupId, Operation, Problem, PublicKey, Request, decode};
+
+use crate::answer::{Answer, Early, bad_request, respond};
+use crate::authority::Seat;
+use crate::machine::TenureId;
+use crate::peer::{PeerRequest, REPLICA_TAG};
+use crate::{Server, handoff, upkeep};
+
+impl Handler for Server {
+    fn handle(self: Arc<Self>, request: Incoming) -> Response {
+        let Incoming { caller, route, body } = request;
+        let log = body.first().and_then(|&number| self.shards.get(usize::from(number)));
+        if let (Route::Replica, Some(shard)) = (route, log) {
+            return shard.log.handle(body.slice(1..));
+        }
+        respond(async move {
+            match (route, caller.map(PublicKey)) {
+                (Route::Replica, _) if body.first() == Some(&REPLICA_TAG) => {
+                    Err(upkeep::answer_replica(&self, decode(&body[1..])?).await?.into())
+                }
+                _ if self.draining.load(Ordering::Relaxed) => Err(Problem::Unavailable.into()),
+                (Route::Client, caller) => self.client(caller, body).await,
+                (Route::Server, Some(caller)) => Box::pin(self.peer(caller, body)).await,
+                _ => Err(bad_request("not a request for this route")),
+            }
+        })
+    }
+}
+
+impl Server {
+    async fn client(self: Arc<Self>, caller: Option<PublicKey>, body: Bytes) -> Answer {
+        let own = self.config.key.public();
+        let frame = match Request::from_bytes(&body)? {
+            Request::Submit(submit) => {
+                let id = TenureId { group: submit.group, number: submit.tenure };
+                return match self.seat_or_forward(id, caller.is_none()).await? {
+                    Some(seat) => seat.submit(submit).await,
+                    None => self.forward_submit(&submit, body).await,
+                };
+            }
+            Request::Ask(ask) => {
+                let id = TenureId { group: ask.value.group, number: ask.value.tenure };
+                let at_home = ask.value.via == Some(own) && caller.is_none();
+                let Some(seat) = self.seat_or_forward(id, at_home).await? else {
+                    return self.forward_ask(&ask.value, body).await;
+                };
+                if !at_home && ask.value.via != caller {
+                    return Err(bad_request(
+                        "the request names another home than the one that sent it",
+                    ));
+                }
+                return match ask.value.operation {
+                    Operation::Open(_) => seat.open(ask, caller).await,
+                    Operation::HandOff { .. } => Box::pin(handoff::order(seat, ask, caller)).await,
+                    _ => self.host.threads.history(seat.read(ask, caller)).await,
+                };
+            }
+            Request::Chain { group, known } => self.chain(group, known).await?,
+            Request::Lookup(lookup) => self.lookup(lookup).await?,
+            Request::Register(registration) => Box::pin(self.register(registration)).await?,
+            Request::Found(charter) => Box::pin(self.found(charter)).await?,
+            Request::Witness { group, chain, statement } => {
+                Box::pin(self.witness(group, chain, statement)).await?
+            }
+        };
+        Err(frame.into())
+    }
+
+    async fn peer(self: Arc<Self>, caller: PublicKey, body: Bytes) -> Answer {
+        let frame = match PeerRequest::from_bytes(&body)? {
+            PeerRequest::Follow { tenure, stream, user, from, once } => {
+                return self.seat(tenure).follow(caller, (stream, user, from), once).await;
+            }
+            PeerRequest::Notices { tenure } => return self.seat(tenure).notices(caller).await,
+            PeerRequest::Memberships { tenure, users } => {
+                self.seat(tenure).memberships(caller, &users).await?
+            }
+            PeerRequest::Offer { attempt, records, order, source } => {
+                handoff::offer(&self, caller, attempt, (records, order, source)).await?
+            }
+            PeerRequest::Copy { tenure, attempt, runs, then } => {
+                handoff::copy(&self.seat(tenure), caller, attempt, runs, then).await?
+            }
+            PeerRequest::Settled { tenure } => handoff::settled(&self.seat(tenure)).await?,
+            PeerRequest::Fate { tenure, attempt } => {
+                handoff::fate(&self, caller, tenure, attempt).await?
+            }
+        };
+        Err(frame.into())
+    }
+
+    pub(crate) fn seat(self: &Arc<Self>, id: TenureId) -> Seat {
+        Seat { server: self.clone(), id }
+    }
+
+    /// The seat that answers for `id`, or `None` if this server, as a home, should pass it on.
+    async fn seat_or_forward(
+        self: &Arc<Self>,
+        id: TenureId,
+        as_home: bool,
+    ) -> Answer<Option<Seat>> {
+        if self.shard(id.group).view().groups.contains_key(&id) {
+            return Ok(Some(self.seat(id)));
+        }
+        self.redirect(id)?;
+        let elsewhere = |group: GroupId| {
+            self.known(group).is_some_and(|known| {
+                known.tenure() == id && known.chain.current().server != self.config.key.public()
+            })
+        };
+        Ok((!(as_home && elsewhere(id.group))).then(|| self.seat(id)))
+    }
+
+    /// Ends the request with the missing part of the chain, if the tenure is known to be over.
+    pub(crate) fn redirect(&self, id: TenureId) -> Result<(), Early> {
+        match self.known(id.group).filter(|known| known.tenure() > id) {
+            Some(known) => {
+                let had = known.chain.tenures()[id.number as usize].records;
+                Err(Frame::Chain(self.chain_part(&known, had)).into())
+            }
+            None => Ok(()),
+        }
+    }
+}

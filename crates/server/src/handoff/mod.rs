@@ -1,0 +1,51 @@
+//! Carries out a handoff. The decisions are the machine's; this moves the bytes and keeps time.
+
+mod copy;
+mod order;
+mod source;
+mod target;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use guildhall_host::Task;
+
+pub use order::{fate, order};
+pub use target::{copy, offer, settled};
+
+use crate::Server;
+use crate::shard::Shard;
+
+/// On the leader, keeps one task running for each handoff that the log is part of.
+pub async fn supervise(server: Arc<Server>, shard: Shard) {
+    let (mut leads, mut phases) = (shard.log.leads(), shard.holdings.phases.subscribe());
+    let mut tasks = BTreeMap::new();
+    loop {
+        let mut running = std::mem::take(&mut tasks);
+        let leading = *leads.borrow_and_update();
+        for charge in shard.view().groups.values().map(|group| &group.charge).filter(|_| leading) {
+            let seat = || server.seat(charge.id);
+            let key = (charge.id, charge.arrival, charge.attempt);
+            let task = match (charge.outgoing(), charge.incoming()) {
+                (None, None) => continue,
+                _ if running.contains_key(&key) => running.remove(&key).flatten(),
+                (Some(attempt), _) => {
+                    Some(Task::spawn(source::drive(seat(), charge.attempt, attempt.clone())))
+                }
+                (_, Some(incoming)) => Some(Task::spawn(target::await_fate(
+                    seat(),
+                    charge.arrival,
+                    incoming.source.clone(),
+                ))),
+            };
+            tasks.insert(key, task);
+        }
+        drop(running);
+        tokio::select! {
+            biased;
+            Ok(()) = phases.changed() => {}
+            Ok(()) = leads.changed() => {}
+            else => return,
+        }
+    }
+}

@@ -1,0 +1,268 @@
+//! The outgoing server's leader takes an attempt through its steps. A new leader starts again
+//! from the phase in the log, and from what the target says that it has.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use guildhall_client::Link;
+use guildhall_host::{Lane, Route};
+use guildhall_protocol::{Claim, Frame, HandoffOutcome, Problem, Record};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::copy::{Pass, Sizes};
+use crate::authority::Seat;
+use crate::machine::{Attempt, Command, Group, Phase, Run, SourceStep, Then};
+use crate::peer::{Heard, PeerFrame, PeerRequest};
+
+/// An attempt is aborted after this long without progress: before the target accepts, while
+/// copying, and while frozen.
+const OFFER_WAIT: Duration = Duration::from_secs(10);
+const COPY_WAIT: Duration = Duration::from_secs(30);
+const FREEZE_WAIT: Duration = Duration::from_secs(3);
+/// One call's limit, after which the target is asked again what it has.
+const CALL_WAIT: Duration = Duration::from_secs(10);
+const CHUNKS_IN_FLIGHT: usize = 12;
+/// The group freezes once a pass sends no more than this,
+const LAG_BYTES: usize = 128 << 10;
+/// or, if passes have stopped shrinking, this. After so many passes the link is too slow.
+const LAG_BYTES_MAX: usize = 8 << 20;
+const PASSES_MAX: u32 = 100;
+
+enum Failure {
+    /// Worth another try.
+    Again,
+    Final(HandoffOutcome),
+}
+
+struct Driver {
+    seat: Seat,
+    number: u64,
+    attempt: Attempt,
+    link: Link,
+    /// `None` after a failure, until the target has said.
+    sizes: Option<Sizes>,
+    /// When to give up, unless the group is released.
+    deadline: Mutex<Instant>,
+    passes: u32,
+    last_pass_bytes: usize,
+}
+
+pub async fn drive(seat: Seat, number: u64, attempt: Attempt) {
+    let host = &seat.server.host;
+    let link = Link::new(&attempt.target, host.net.clone(), &*host.random);
+    let frozen = seat.glance().is_some_and(|cut| !cut.group.charge.takes_writes());
+    let deadline = Mutex::new(Instant::now() + if frozen { FREEZE_WAIT } else { OFFER_WAIT });
+    let mut driver = Driver {
+        seat,
+        number,
+        attempt,
+        link,
+        sizes: None,
+        deadline,
+        passes: 0,
+        last_pass_bytes: usize::MAX,
+    };
+    let mut pause = Duration::ZERO;
+    while let Some(group) = driver.group() {
+        let is_released = matches!(group.charge.phase, Phase::Released { .. });
+        if is_released {
+            driver.allow(CALL_WAIT);
+        }
+        let outcome = match driver.step(group).await {
+            Ok(()) => {
+                pause = Duration::ZERO;
+                continue;
+            }
+            Err(Failure::Final(outcome)) => Some(outcome),
+            Err(Failure::Again) => {
+                (Instant::now() >= *driver.deadline.lock()).then_some(HandoffOutcome::Stalled)
+            }
+        };
+        driver.sizes = None;
+        if let Some(outcome) = outcome.filter(|_| !is_released) {
+            tracing::warn!(group = %driver.seat.id.group, %outcome, "aborting a handoff");
+            let salt = driver.seat.server.host.random.bytes();
+            let _ = driver.propose(SourceStep::Abort { outcome, salt }).await;
+        }
+        pause = (pause * 3 / 2).clamp(Duration::from_millis(10), Duration::from_millis(500));
+        sleep(pause).await;
+    }
+}
+
+impl Driver {
+    /// The group, while this attempt is its present one.
+    fn group(&self) -> Option<Arc<Group>> {
+        let group = self.seat.glance()?.group;
+        (group.charge.attempt == self.number && group.charge.outgoing().is_some()).then_some(group)
+    }
+
+    fn allow(&self, wait: Duration) {
+        *self.deadline.lock() = Instant::now() + wait;
+    }
+
+    async fn propose(&self, step: SourceStep) -> Result<(), Failure> {
+        let command = Command::Source { tenure: self.seat.id, attempt: self.number, step };
+        self.seat.shard().propose(&command).await.map(drop).or(Err(Failure::Again))
+    }
+
+    async fn call(&self, lane: Lane, request: PeerRequest) -> Result<PeerFrame, Failure> {
+        let call = self.link.call(Route::Server, lane, request.to_bytes());
+        let deadline = (*self.deadline.lock()).min(Instant::now() + CALL_WAIT);
+        let (frame, _) =
+            timeout_at(deadline, call).await.ok().and_then(Result::ok).ok_or(Failure::Again)?;
+        match Heard::from_prefixed(&frame) {
+            Some(Heard::Peer(frame)) => Ok(frame),
+            Some(Heard::Client(Frame::Problem(Problem::NotAllowed | Problem::BadRequest(_)))) => {
+                Err(Failure::Final(HandoffOutcome::Declined))
+            }
+            _ => Err(Failure::Again),
+        }
+    }
+
+    async fn step(&mut self, group: Arc<Group>) -> Result<(), Failure> {
+        match &group.charge.phase {
+            Phase::Released { activated: true, .. } => {
+                let request = PeerRequest::Settled { tenure: self.seat.id.next() };
+                match self.call(Lane::Live, request).await? {
+                    PeerFrame::Yes => self.propose(SourceStep::Erase).await,
+                    _ => Err(Failure::Again),
+                }
+            }
+            _ if self.sizes.is_none() => self.offer(&group).await,
+            Phase::Copying(_) => self.copy(group).await,
+            Phase::Frozen(attempt) => {
+                let (heads, key) = (
+                    group.heads_digest(),
+                    attempt.accepted.as_ref().ok_or(Failure::Again)?.0.value.key,
+                );
+                match self.send(group, Then::Ready(heads)).await?.0 {
+                    PeerFrame::Ready { heads: digest, signature }
+                        if digest == heads && (Claim { key, digest, signature }).holds() =>
+                    {
+                        self.propose(SourceStep::Release {
+                            heads,
+                            salt: self.seat.server.host.random.bytes(),
+                        })
+                        .await
+                    }
+                    _ => Err(Failure::Final(HandoffOutcome::CopyFailed)),
+                }
+            }
+            _ => {
+                let Some(Record::Handoff(handoff)) = group.charge.chain.records().last().cloned()
+                else {
+                    return Err(Failure::Again);
+                };
+                self.send(group, Then::Activate(handoff)).await?;
+                tracing::info!(group = %self.seat.id.group, "handed off");
+                self.propose(SourceStep::Activated).await
+            }
+        }
+    }
+
+    /// Asks the target to take the group, or how far it has got.
+    async fn offer(&mut self, group: &Group) -> Result<(), Failure> {
+        let chain = &group.charge.chain;
+        let is_released = matches!(group.charge.phase, Phase::Released { .. });
+        let records = chain.records()[..chain.records().len() - usize::from(is_released)].to_vec();
+        let (order, source) = (self.attempt.order.clone(), self.seat.server.config.hint());
+        let request = PeerRequest::Offer { attempt: self.number, records, order, source };
+        let (succession, card, sizes) = match self.call(Lane::Live, request).await? {
+            PeerFrame::Accepted { succession, card, sizes } => (succession, card, sizes),
+            PeerFrame::Yes if is_released => return self.propose(SourceStep::Activated).await,
+            _ => return Err(Failure::Final(HandoffOutcome::Declined)),
+        };
+        let target = self.attempt.target.server;
+        let recorded = group.charge.outgoing().and_then(|attempt| attempt.accepted.as_ref());
+        let is_good = succession.value.order == self.attempt.order
+            && recorded.is_none_or(|(recorded, _)| *recorded == succession)
+            && succession.claim(target).holds()
+            && card.value.hint.server == target
+            && card.is_valid();
+        if !is_good {
+            return Err(Failure::Final(HandoffOutcome::Declined));
+        }
+        if recorded.is_none() {
+            self.propose(SourceStep::Accepted { succession, card }).await?;
+            self.allow(COPY_WAIT);
+        }
+        self.sizes = Some(sizes.into_iter().collect());
+        Ok(())
+    }
+
+    /// One pass while the group is served, and the freeze once little is left.
+    async fn copy(&mut self, group: Arc<Group>) -> Result<(), Failure> {
+        let (_, bytes) = self.send(group, Then::Wait).await?;
+        let has_levelled = bytes >= self.last_pass_bytes / 4 * 3 && bytes <= LAG_BYTES_MAX;
+        (self.passes, self.last_pass_bytes) = (self.passes + 1, bytes);
+        if bytes <= LAG_BYTES || has_levelled {
+            self.allow(FREEZE_WAIT);
+            self.propose(SourceStep::Freeze).await?;
+        } else if self.passes >= PASSES_MAX {
+            return Err(Failure::Final(HandoffOutcome::Stalled));
+        }
+        Ok(())
+    }
+
+    /// Sends all of `group` that the target lacks, with `then` on the last request. Returns the
+    /// last answer, and the bytes sent.
+    async fn send(&mut self, group: Arc<Group>, then: Then) -> Result<(PeerFrame, usize), Failure> {
+        let mut pass = Pass::new(group.clone(), self.sizes.as_ref().ok_or(Failure::Again)?);
+        // Writers wait for the last passes, so those do not queue behind readers of history.
+        let is_bulk = matches!(then, Then::Wait) && self.last_pass_bytes > LAG_BYTES_MAX;
+        let (lane, holdings) =
+            (if is_bulk { Lane::History } else { Lane::Live }, &self.seat.shard().holdings);
+        let (mut calls, mut bytes) = (FuturesOrdered::new(), 0);
+        let (mut answer, mut sent_last) = (PeerFrame::Yes, false);
+        while !sent_last || !calls.is_empty() {
+            if !sent_last && calls.len() < CHUNKS_IN_FLIGHT {
+                let next = move |archive: &_, reach| pass.next(archive, reach);
+                let runs: Vec<Run>;
+                let read = if is_bulk {
+                    holdings.read_bulk(next).await
+                } else {
+                    holdings.read(next).await
+                };
+                (runs, pass) = read.or(Err(Failure::Again))?;
+                bytes += runs.iter().map(|run| run.slots.0.len()).sum::<usize>();
+                sent_last = pass.is_done();
+                let then = if sent_last { then.clone() } else { Then::Wait };
+                // The step that follows the copy needs every earlier request to have landed.
+                while !matches!(then, Then::Wait)
+                    && let Some(earlier) = calls.next().await
+                {
+                    taken(earlier)?;
+                }
+                let request = PeerRequest::Copy {
+                    tenure: self.seat.id.next(),
+                    attempt: self.number,
+                    runs,
+                    then,
+                };
+                calls.push_back(self.call(lane, request));
+                match futures::poll!(calls.next()) {
+                    std::task::Poll::Ready(Some(result)) => answer = taken(result)?,
+                    _ => continue,
+                }
+            } else if let Some(result) = calls.next().await {
+                answer = taken(result)?;
+            }
+            if matches!(then, Then::Wait) {
+                self.allow(COPY_WAIT);
+            }
+        }
+        drop(calls);
+        self.sizes = Some(group.streams.iter().map(|(id, stream)| (*id, stream.size())).collect());
+        Ok((answer, bytes))
+    }
+}
+
+fn taken(answer: Result<PeerFrame, Failure>) -> Result<PeerFrame, Failure> {
+    match answer? {
+        PeerFrame::No => Err(Failure::Final(HandoffOutcome::CopyFailed)),
+        frame => Ok(frame),
+    }
+}

@@ -1,0 +1,181 @@
+//! One log's stored blocks, and what is cached of them.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use guildhall_protocol::tree::Node;
+use guildhall_protocol::{Hash, Span, decode, encode};
+use guildhall_store::{Batch, Key, Life, Space, Store, StoreError};
+use parking_lot::Mutex;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use tokio::sync::Notify;
+
+use super::{Block, Stream};
+
+const BLOCK_CACHE_BYTES: u64 = 32 << 20;
+const SPAN_CACHE_BYTES: u64 = 16 << 20;
+const NODE_CACHE_ITEMS: usize = 100_000;
+/// A long run of block writes is committed in pieces of about this size.
+const BATCH_BYTES: usize = 32 << 20;
+
+/// Why history could not be read. Another replica, or a later view, may do better.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// The reader may not touch the disk.
+    #[error("the block is not in memory")]
+    NotInMemory,
+    /// The store has moved on from the reader's view, by a purge or an erasure.
+    #[error("the view is out of date")]
+    Stale,
+    /// The disk failed, or the block is damaged and waits for repair.
+    #[error("a block cannot be read")]
+    Unreadable,
+}
+
+#[derive(Clone)]
+pub(super) struct BySize;
+
+impl<K> Weighter<K, Arc<Block>> for BySize {
+    fn weight(&self, _: &K, block: &Arc<Block>) -> u64 {
+        block.slots.0.len() as u64 + 3000
+    }
+}
+
+impl<K> Weighter<K, Span> for BySize {
+    fn weight(&self, _: &K, span: &Span) -> u64 {
+        span.slots.0.len() as u64 + 1500
+    }
+}
+
+pub struct Archive {
+    pub store: Arc<dyn Store>,
+    /// By key and [`Stream::scrubbed`], so that no later view finds a block from before a purge.
+    pub(super) blocks: Cache<(Key, u64), Arc<Block>, BySize>,
+    pub(super) nodes: Cache<(Space, Node), Hash>,
+    /// Seals and purges, by position and the end of their closing.
+    pub(super) spans: Cache<(Space, u64, u64), Span, BySize>,
+    /// Held by whoever writes blocks, so that an older copy never replaces a purged one.
+    writing: Mutex<()>,
+    damaged: Mutex<BTreeSet<Key>>,
+    pub damage_found: Notify,
+}
+
+impl Archive {
+    pub fn new(store: Arc<dyn Store>) -> Self {
+        Self {
+            store,
+            blocks: Cache::with_weighter(256, BLOCK_CACHE_BYTES, BySize),
+            nodes: Cache::new(NODE_CACHE_ITEMS),
+            spans: Cache::with_weighter(256, SPAN_CACHE_BYTES, BySize),
+            writing: Mutex::default(),
+            damaged: Mutex::default(),
+            damage_found: Notify::new(),
+        }
+    }
+
+    /// Reads a block from the disk, as it was stored.
+    pub fn load(&self, key: Key) -> Result<Block, ReadError> {
+        let damaged = || {
+            self.report_damage(key);
+            ReadError::Unreadable
+        };
+        match self.store.get(key) {
+            Ok(Some(bytes)) => decode(&bytes).map_err(|_| damaged()),
+            Ok(None) => Err(ReadError::Stale),
+            Err(StoreError::DamagedValue(_)) => Err(damaged()),
+            Err(error) => {
+                tracing::warn!(%error, "cannot read history");
+                Err(ReadError::Unreadable)
+            }
+        }
+    }
+
+    pub fn report_damage(&self, key: Key) {
+        if self.damaged.lock().insert(key) {
+            tracing::warn!("a stored value is damaged, and will be replaced");
+            self.damage_found.notify_one();
+        }
+    }
+
+    pub fn damaged(&self) -> Vec<Key> {
+        self.damaged.lock().iter().copied().collect()
+    }
+
+    pub fn mended(&self, key: Key) {
+        self.damaged.lock().remove(&key);
+    }
+
+    /// Drops cached text, some of which has been purged or erased.
+    pub fn forget_text(&self) {
+        self.blocks.clear();
+    }
+
+    /// Adds to `writer` each full block of `stream` that the store lacks or holds unpurged.
+    pub fn save_blocks(
+        &self,
+        stream: &Stream,
+        writer: &mut BlockWriter<'_>,
+    ) -> Result<(), StoreError> {
+        let (group, id) = (stream.tip().group(), stream.tip().stream());
+        let full = stream.size() / super::BLOCK_SLOTS;
+        let purged =
+            stream.purges.iter().flat_map(|purge| purge.blocks()).filter(|&index| index < full);
+        for index in purged.chain(stream.unsaved.keys().copied()).collect::<BTreeSet<_>>() {
+            let key = Key { space: stream.space, index };
+            let purge =
+                |block: &Block| block.purged(group, id, stream.purges.iter().map(|purge| &**purge));
+            match stream.unsaved.get(&index) {
+                Some(block) => writer.put(key, purge(block).as_ref().unwrap_or(block))?,
+                None => {
+                    let block = self.load(key).or(Err(StoreError::DamagedValue(key)))?;
+                    purge(&block).map_or(Ok(()), |block| writer.put(key, &block))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores the blocks of a stream that is being built apart from any log, and lets go of them.
+    pub fn flush(
+        &self,
+        stream: &mut Stream,
+        mut writer: BlockWriter<'_>,
+    ) -> Result<(), StoreError> {
+        self.save_blocks(stream, &mut writer)?;
+        writer.commit()?;
+        stream.forget(&stream.clone());
+        Ok(())
+    }
+
+    /// Waits for any other writer of blocks to finish.
+    pub fn writer(&self) -> BlockWriter<'_> {
+        let _only = self.writing.lock();
+        BlockWriter { store: &*self.store, batch: Batch::default(), bytes: 0, _only }
+    }
+}
+
+/// Writes blocks in bounded memory. A block is safe to store before the checkpoint that counts
+/// it, because every replica makes the same one, and a purge is committed before it is applied.
+pub struct BlockWriter<'a> {
+    store: &'a dyn Store,
+    pub batch: Batch,
+    bytes: usize,
+    _only: parking_lot::MutexGuard<'a, ()>,
+}
+
+impl BlockWriter<'_> {
+    pub fn put(&mut self, key: Key, block: &Block) -> Result<(), StoreError> {
+        if self.bytes >= BATCH_BYTES {
+            self.bytes = 0;
+            self.store.commit(std::mem::take(&mut self.batch))?;
+        }
+        self.bytes += block.slots.0.len();
+        self.batch.puts.push((key, Life::Sealed, encode(block).into()));
+        Ok(())
+    }
+
+    pub fn commit(self) -> Result<(), StoreError> {
+        self.store.commit(self.batch)
+    }
+}

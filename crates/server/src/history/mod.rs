@@ -1,0 +1,14 @@
+//! A stream's history: blocks of slots, in memory until a checkpoint and in the store after it.
+
+mod archive;
+mod block;
+mod page;
+mod reader;
+mod retries;
+mod stream;
+
+pub use archive::{Archive, ReadError};
+pub use block::{BLOCK_SLOTS, Block, subtree};
+pub use page::PAGE_BYTES_MAX;
+pub use reader::{Reach, Reader};
+pub use stream::Stream;

@@ -1,0 +1,224 @@
+//! Reads slots and tree nodes from one version of a stream.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use guildhall_protocol::tree::{self, Node};
+use guildhall_protocol::{
+    CommitId, Facts, GroupId, Hash, Header, Inclusion, Opening, Positions, Slot, Slots, Span,
+    StreamId,
+};
+use guildhall_store::Key;
+
+use super::block::{BLOCK_LEVEL, stored_slot, subtree};
+use super::{Archive, BLOCK_SLOTS, Block, ReadError, Stream};
+
+/// How far a reader may go for a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    /// No further than memory, so it never blocks.
+    Memory,
+    /// To the disk, keeping what it reads for the next join.
+    Disk,
+    /// To the disk, without pushing what joins need out of the cache.
+    Bulk,
+}
+
+/// Makes no judgement of who may see what. Positions must be within the stream.
+pub struct Reader<'a> {
+    pub(super) stream: &'a Stream,
+    pub(super) archive: &'a Archive,
+    reach: Reach,
+    /// The blocks last used. A page returns to its first and last for proofs.
+    held: RefCell<BTreeMap<u64, Arc<Block>>>,
+}
+
+const HELD_MAX: usize = 128;
+
+impl<'a> Reader<'a> {
+    pub fn new(stream: &'a Stream, archive: &'a Archive, reach: Reach) -> Self {
+        Self { stream, archive, reach, held: RefCell::default() }
+    }
+
+    fn names(&self) -> (GroupId, StreamId) {
+        (self.stream.tip().group(), self.stream.tip().stream())
+    }
+
+    /// A block as of this version: with its purges applied, and no later ones.
+    pub fn block(&self, index: u64) -> Result<Arc<Block>, ReadError> {
+        let stream = self.stream;
+        if index == stream.size() / BLOCK_SLOTS {
+            return Ok(stream
+                .memo
+                .open_block
+                .get_or_init(|| Arc::new(stream.build_open()))
+                .clone());
+        }
+        if let Some(block) = self.held.borrow().get(&index) {
+            return Ok(block.clone());
+        }
+        let block = stream.unsaved.get(&index).cloned().map_or_else(|| self.stored(index), Ok)?;
+        let (group, id) = self.names();
+        let purged = block.purged(group, id, stream.purges.iter().map(|purge| &**purge));
+        let block = purged.map_or(block, Arc::new);
+        let mut held = self.held.borrow_mut();
+        if held.len() >= HELD_MAX {
+            held.clear();
+        }
+        held.insert(index, block.clone());
+        Ok(block)
+    }
+
+    fn stored(&self, index: u64) -> Result<Arc<Block>, ReadError> {
+        let key = (Key { space: self.stream.space, index }, self.stream.scrubbed);
+        if let Some(block) = self.archive.blocks.get(&key) {
+            return Ok(block);
+        }
+        if self.reach == Reach::Memory {
+            return Err(ReadError::NotInMemory);
+        }
+        let block = Arc::new(self.archive.load(key.0)?);
+        if self.reach == Reach::Disk {
+            self.archive.blocks.insert(key, block.clone());
+        }
+        Ok(block)
+    }
+
+    /// The part of `positions` that lies in each block, in order.
+    pub fn pieces(
+        &self,
+        positions: Positions,
+    ) -> impl DoubleEndedIterator<Item = Result<Slots, ReadError>> {
+        let Positions { start, end } = positions;
+        let blocks =
+            if start < end { start / BLOCK_SLOTS..end.div_ceil(BLOCK_SLOTS) } else { 0..0 };
+        blocks.map(move |index| {
+            let block = self.block(index)?;
+            let first = start.max(block.start());
+            Ok(block.slots.slice(first - block.start(), end - first))
+        })
+    }
+
+    /// The first slots of `positions`: at least one, and then as many as fit in `bytes_max`.
+    pub fn slots(&self, positions: Positions, bytes_max: usize) -> Result<Slots, ReadError> {
+        let mut packed = Vec::new();
+        for piece in self.pieces(positions) {
+            let piece = piece?;
+            let mut size = 0;
+            for slot in piece.encoded() {
+                if packed.len() + size > 0 && packed.len() + size + slot.len() + 2 > bytes_max {
+                    break;
+                }
+                size += slot.len() + 2;
+            }
+            packed.extend_from_slice(&piece.0[..size]);
+            if size < piece.0.len() {
+                break;
+            }
+        }
+        Ok(Slots(packed.into()))
+    }
+
+    pub fn slot(&self, position: u64) -> Result<Slot, ReadError> {
+        Ok(stored_slot(&self.slots(position..position + 1, 0)?.0[2..]))
+    }
+
+    pub fn id(&self, position: u64) -> Result<CommitId, ReadError> {
+        Ok(CommitId(self.node(Node { level: 0, start: position })?.0))
+    }
+
+    pub fn header(&self, position: u64) -> Result<Header, ReadError> {
+        let ((group, id), block) = (self.names(), self.block(position / BLOCK_SLOTS)?);
+        let header = block.headers(group, id).nth((position % BLOCK_SLOTS) as usize);
+        Ok(header.expect("the position is within the stream"))
+    }
+
+    /// What a purge that cites `position` is judged by, if the stream reaches that far.
+    pub fn facts(&self, position: u64) -> Result<Option<Facts>, ReadError> {
+        (position < self.stream.size()).then(|| Ok(self.slot(position)?.facts())).transpose()
+    }
+
+    /// The facts that importing `slots` at `start`, within this stream or at its end, needs.
+    pub fn cited_by(&self, start: u64, slots: &Slots) -> Result<BTreeMap<u64, Facts>, ReadError> {
+        let slots: Vec<Slot> = slots.iter().map_while(Result::ok).collect();
+        let mut cited = BTreeMap::new();
+        for position in slots.iter().filter_map(|slot| slot.entry()?.content.cites()) {
+            let facts = match position.checked_sub(start) {
+                Some(index) => slots.get(index as usize).map(Slot::facts),
+                None => self.facts(position)?,
+            };
+            cited.extend(facts.map(|facts| (position, facts)));
+        }
+        Ok(cited)
+    }
+
+    /// The tenure in which the stream began, for a copy that starts at `start` and so may need it.
+    pub fn born(&self, start: u64) -> Result<u32, ReadError> {
+        Ok(if start == 0 { self.opening(0)?.tenure } else { 0 })
+    }
+
+    /// `position` may be the stream's size.
+    pub fn opening(&self, position: u64) -> Result<Opening, ReadError> {
+        if position == self.stream.size() {
+            return Ok(self.stream.tip().opening());
+        }
+        let (group, id) = self.names();
+        Ok(self.block(position / BLOCK_SLOTS)?.opening_at(group, id, position))
+    }
+
+    pub fn node(&self, node: Node) -> Result<Hash, ReadError> {
+        let last = (node.end() - 1) / BLOCK_SLOTS;
+        if node.level < BLOCK_LEVEL {
+            let ((group, id), block) = (self.names(), self.block(last)?);
+            let first = (node.start % BLOCK_SLOTS) as usize;
+            return Ok(subtree(&block.ids(group, id)[first..first + (1 << node.level)]));
+        }
+        let key = (self.stream.space, node);
+        if let Some(hash) = self.archive.nodes.get(&key) {
+            return Ok(hash);
+        }
+        let hash = self.block(last)?.node_ending_here(node.level);
+        self.archive.nodes.insert(key, hash);
+        Ok(hash)
+    }
+
+    /// Proves that the head descends from the first `prefix` commits.
+    pub fn closing(&self, prefix: u64) -> Result<Vec<Hash>, ReadError> {
+        tree::closing(prefix, self.stream.size()).map(|node| self.node(node)).collect()
+    }
+
+    /// The peaks before the head, which are the left siblings of the path to it.
+    pub fn head_peaks(&self) -> Result<Vec<Hash>, ReadError> {
+        let (memo, head) = (&self.stream.memo.head_peaks, self.stream.size() - 1);
+        if let Some(peaks) = memo.get() {
+            return Ok(peaks.clone());
+        }
+        let mut peaks = self.stream.tip().tree().peaks();
+        peaks.pop();
+        for node in tree::cover(0, head).skip(peaks.len()) {
+            peaks.push(match node.level < BLOCK_LEVEL {
+                true => self.node(node)?,
+                false => self.block(head / BLOCK_SLOTS)?.opening.peaks[peaks.len()],
+            });
+        }
+        Ok(memo.get_or_init(|| peaks).clone())
+    }
+
+    pub fn inclusion(&self, position: u64) -> Result<Inclusion, ReadError> {
+        Ok(Inclusion { peaks: self.opening(position)?.peaks, closing: self.closing(position + 1)? })
+    }
+
+    /// The span of one seal or purge. These are never withheld, so they can be cached.
+    pub fn landmark(&self, position: u64) -> Result<Span, ReadError> {
+        let end = tree::closing(position + 1, self.stream.size()).last().map_or(0, Node::end);
+        let key = (self.stream.space, position, end);
+        if let Some(span) = self.archive.spans.get(&key) {
+            return Ok(span);
+        }
+        let (opening, closing) = (self.opening(position)?, self.closing(position + 1)?);
+        let span = Span { opening, slots: self.slots(position..position + 1, 0)?, closing };
+        self.archive.spans.insert(key, span.clone());
+        Ok(span)
+    }
+}

@@ -1,0 +1,39 @@
+//! Which entries a stream committed lately, so that a retry lands once.
+
+use std::collections::{HashMap, VecDeque};
+
+use guildhall_protocol::{Hash, Time};
+
+/// Holds at least every entry whose deadline has not passed. It may hold older ones, which the
+/// fold would refuse anyway, so replicas need not agree on exactly when they go.
+#[derive(Clone, Debug, Default)]
+pub struct Retries {
+    positions: HashMap<[u8; 16], u64>,
+    /// Keys with their deadlines, by position.
+    queue: VecDeque<([u8; 16], Time)>,
+}
+
+fn key(entry: &Hash) -> [u8; 16] {
+    std::array::from_fn(|index| entry.0[index])
+}
+
+impl Retries {
+    pub fn find(&self, entry: &Hash) -> Option<u64> {
+        self.positions.get(&key(entry)).copied()
+    }
+
+    /// Notes an entry, and forgets those whose deadlines are before `now`.
+    pub fn note(&mut self, entry: &Hash, position: u64, deadline: Time, now: Time) {
+        while let Some((key, _)) = self.queue.pop_front_if(|(_, deadline)| *deadline < now) {
+            self.positions.remove(&key);
+        }
+        if deadline >= now && self.positions.insert(key(entry), position).is_none() {
+            self.queue.push_back((key(entry), deadline));
+        }
+    }
+
+    /// The first position that is remembered.
+    pub fn oldest(&self) -> Option<u64> {
+        self.queue.front().map(|(key, _)| self.positions[key])
+    }
+}

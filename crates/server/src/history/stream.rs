@@ -1,0 +1,302 @@
+//! One stream as a replica holds it. A clone is a frozen view of it.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use guildhall_protocol::limits::DEADLINE_S_MAX;
+use guildhall_protocol::{
+    Chain, Content, Entry, EntryHashes, Facts, GroupId, Hash, Header, Ledger, LinkFault, Opening,
+    Owed, Page, Positions, Refusal, ReplayError, Slot, Slots, State, StreamId, Time, Tip, decode,
+};
+use guildhall_store::Space;
+use imbl::{OrdMap, Vector};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::block::{BLOCK_SLOTS, Block, Purge, stored_slot};
+use super::retries::Retries;
+use super::{ReadError, Reader};
+
+#[derive(Clone, Debug)]
+pub struct Stream {
+    /// Where the store keeps its blocks.
+    pub space: Space,
+    ledger: Ledger,
+    /// `None` only before the first commit, when no view shows the stream.
+    head: Option<Header>,
+    /// Where the block that is not yet full begins.
+    open_opening: Arc<Opening>,
+    /// That block's packed slots with their ids. Purges are applied to it at once.
+    open: Vec<(Bytes, Hash)>,
+    /// Full blocks that the store may not have yet, by index.
+    pub(super) unsaved: OrdMap<u64, Arc<Block>>,
+    /// Purges that full blocks may not reflect yet, ascending. Readers apply them as they go.
+    pub(super) purges: Vector<Arc<Purge>>,
+    /// The last purge that the store does reflect.
+    pub(super) scrubbed: u64,
+    /// Retention has purged everything before this.
+    expired: u64,
+    owed: Owed,
+    /// Shared by all clones, and used only by the one that is being written.
+    retries: Arc<Mutex<Retries>>,
+    retries_from: u64,
+    pub(super) memo: Memo,
+}
+
+/// What readers of one version of a stream share.
+#[derive(Debug, Default)]
+pub(super) struct Memo {
+    pub open_block: OnceLock<Arc<Block>>,
+    pub head_peaks: OnceLock<Vec<Hash>>,
+    /// The first page that was asked for at this head, which in a rush is everyone's.
+    pub screen: OnceLock<(Positions, Page)>,
+}
+
+impl Clone for Memo {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
+
+/// A stream in a checkpoint, whose full blocks are all stored and purged.
+#[derive(Serialize, Deserialize)]
+pub struct SavedStream {
+    state: State,
+    open: Block,
+    head: Header,
+    expired: u64,
+    owed: Owed,
+    retries_from: u64,
+}
+
+impl Stream {
+    pub fn new(space: Space, group: GroupId, id: StreamId, tenure: u32) -> Self {
+        Self::at(space, Ledger::start(group, id, tenure))
+    }
+
+    fn at(space: Space, ledger: Ledger) -> Self {
+        Self {
+            space,
+            head: None,
+            open_opening: Arc::new(ledger.tip().opening()),
+            ledger,
+            open: Vec::new(),
+            unsaved: OrdMap::new(),
+            purges: Vector::new(),
+            scrubbed: 0,
+            expired: 0,
+            owed: Owed::default(),
+            retries: Arc::default(),
+            retries_from: 0,
+            memo: Memo::default(),
+        }
+    }
+
+    pub fn tip(&self) -> &Tip {
+        self.ledger.tip()
+    }
+
+    pub fn state(&self) -> &State {
+        self.ledger.state()
+    }
+
+    pub fn size(&self) -> u64 {
+        self.tip().size()
+    }
+
+    pub fn head(&self) -> &Header {
+        self.head.as_ref().expect("a stream in a view has a commit")
+    }
+
+    pub fn expired(&self) -> u64 {
+        self.expired
+    }
+
+    /// Whether every withheld slot that was imported has met its purge.
+    pub fn is_settled(&self) -> bool {
+        self.owed.settled().is_ok()
+    }
+
+    /// Where an entry with this hash was committed, if its deadline has not long passed.
+    pub fn position_of(&self, entry: &Hash) -> Option<u64> {
+        self.retries.lock().find(entry).filter(|&position| position < self.size())
+    }
+
+    /// A clone that can be written apart from this one.
+    pub fn fork(&self) -> Self {
+        Self { retries: Arc::new(Mutex::new(self.retries.lock().clone())), ..self.clone() }
+    }
+
+    pub fn commit(
+        &mut self,
+        chain: &Chain,
+        entry: Entry,
+        hashes: &EntryHashes,
+        time: Time,
+        cited: Option<Facts>,
+    ) -> Result<Header, Refusal> {
+        let (slot, header) = self.ledger.commit(chain, entry, hashes, time, cited)?;
+        let mut packed = Vec::with_capacity(256);
+        Slots::pack(&mut packed, &slot);
+        self.push(&slot, packed.into(), header, header.time);
+        Ok(header)
+    }
+
+    /// Appends recorded slots, refolding each. `cited` describes the positions that they
+    /// cite, `now` is the importer's time, and `each` sees every entry. After an error the stream
+    /// must be dropped.
+    pub fn import(
+        &mut self,
+        chain: &Chain,
+        slots: &Slots,
+        cited: &BTreeMap<u64, Facts>,
+        now: Time,
+        mut each: impl FnMut(&Entry),
+    ) -> Result<(), ImportError> {
+        let mut offset = 0;
+        for bytes in slots.encoded() {
+            let slot: Slot = decode(bytes).or(Err(ImportError::Malformed))?;
+            let facts = slot.entry().and_then(|entry| cited.get(&entry.content.cites()?).copied());
+            self.owed.read(self.size(), &slot)?;
+            let (header, _) = self.ledger.replay(chain, &slot, facts)?;
+            slot.entry().map(&mut each);
+            let end = offset + 2 + bytes.len();
+            self.push(&slot, slots.0.slice(offset..end), header, now);
+            offset = end;
+        }
+        // The open block must not keep the whole request alive, with text that may be purged.
+        self.open.iter_mut().for_each(|(packed, _)| *packed = Bytes::copy_from_slice(packed));
+        Ok(())
+    }
+
+    fn push(&mut self, slot: &Slot, packed: Bytes, header: Header, now: Time) {
+        self.memo = Memo::default();
+        self.head = Some(header);
+        self.open.push((packed, self.tip().previous().into()));
+        self.note_retry(slot, &header, now);
+        if let Some(entry) = slot.entry()
+            && let Some(purge) = Purge::of(&entry.content, header.position, self.expired)
+        {
+            if let Content::Expire { before, .. } = entry.content {
+                self.expired = self.expired.max(before);
+            }
+            if let Some(block) =
+                self.build_open().purged(self.tip().group(), header.stream, [&purge])
+            {
+                self.set_open(&block);
+            }
+            self.purges.push_back(Arc::new(purge));
+        }
+        if self.open.len() as u64 == BLOCK_SLOTS {
+            self.unsaved.insert(header.position / BLOCK_SLOTS, Arc::new(self.build_open()));
+            self.open = Vec::new();
+            self.open_opening = Arc::new(self.tip().opening());
+        }
+    }
+
+    fn note_retry(&mut self, slot: &Slot, header: &Header, now: Time) {
+        let latest = header.time.saturating_add(DEADLINE_S_MAX);
+        let deadline = slot.entry().map_or(latest, |entry| entry.deadline);
+        let mut retries = self.retries.lock();
+        retries.note(&header.entry, header.position, deadline, now);
+        self.retries_from = retries.oldest().unwrap_or(header.position + 1);
+    }
+
+    pub(super) fn build_open(&self) -> Block {
+        let packed: Vec<&[u8]> = self.open.iter().map(|(packed, _)| &packed[..]).collect();
+        let ids = self.open.iter().map(|(_, id)| *id).collect();
+        Block::new((*self.open_opening).clone(), Slots(packed.concat().into()), ids)
+    }
+
+    fn set_open(&mut self, block: &Block) {
+        let ids = block.ids(self.tip().group(), self.tip().stream());
+        let slot = |(index, id): (usize, &Hash)| (block.slots.slice(index as u64, 1).0, *id);
+        self.open = ids.iter().enumerate().map(slot).collect();
+    }
+
+    pub fn has_purges(&self) -> bool {
+        !self.purges.is_empty()
+    }
+
+    /// Whether a checkpoint has blocks to write for this stream.
+    pub fn has_unsaved(&self) -> bool {
+        self.has_purges() || !self.unsaved.is_empty()
+    }
+
+    /// Lets go of the blocks and purges that `saved`, an earlier version, has put in the store.
+    pub fn forget(&mut self, saved: &Self) {
+        self.unsaved = self
+            .unsaved
+            .range(saved.size() / BLOCK_SLOTS..)
+            .map(|(&index, block)| (index, block.clone()))
+            .collect();
+        while let Some(purge) = self.purges.front().filter(|purge| purge.position < saved.size()) {
+            self.scrubbed = purge.position;
+            self.purges.pop_front();
+        }
+    }
+
+    /// Whether a purge may have come after `position`.
+    pub fn purged_since(&self, position: u64) -> bool {
+        self.purges.back().map_or(self.scrubbed, |purge| purge.position) > position
+    }
+
+    pub fn unsaved_blocks(&self) -> usize {
+        self.unsaved.len()
+    }
+
+    pub fn save(&self) -> SavedStream {
+        let Self { expired, retries_from, .. } = *self;
+        let (state, head, owed) = (self.state().clone(), *self.head(), self.owed.clone());
+        SavedStream { state, open: self.build_open(), head, expired, owed, retries_from }
+    }
+
+    /// The stream of a checkpoint. It knows no retries until [`Self::recall_retries`].
+    pub fn restore(space: Space, group: GroupId, saved: SavedStream) -> Result<Self, LinkFault> {
+        let SavedStream { state, open, head, expired, owed, retries_from } = saved;
+        let mut tip = Tip::open(group, head.stream, &open.opening)?;
+        open.slots.encoded().try_for_each(|slot| tip.append(&stored_slot(slot)).map(drop))?;
+        let mut stream = Self {
+            head: Some(head),
+            open_opening: Arc::new(open.opening.clone()),
+            expired,
+            owed,
+            retries_from,
+            ..Self::at(space, Ledger::restore(tip, state)?)
+        };
+        stream.set_open(&open);
+        Ok(stream)
+    }
+
+    /// Rebuilds the retry index from the recent slots that `reader`, of this stream, finds.
+    pub fn recall_retries(&self, reader: &Reader<'_>, now: Time) -> Result<(), ReadError> {
+        if self.tip().time().saturating_add(DEADLINE_S_MAX) < now {
+            return Ok(());
+        }
+        let (group, id) = (self.tip().group(), self.tip().stream());
+        let mut retries = self.retries.lock();
+        for index in self.retries_from / BLOCK_SLOTS..self.size().div_ceil(BLOCK_SLOTS) {
+            let block = reader.block(index)?;
+            for (position, slot) in (block.start()..).zip(block.slots.encoded().map(stored_slot)) {
+                let (entry, deadline) = match slot {
+                    Slot::Full { entry, .. } => (entry.hashes(group, id).entry, entry.deadline),
+                    Slot::Withheld { entry, time, .. } => {
+                        (entry, time.saturating_add(DEADLINE_S_MAX))
+                    }
+                };
+                retries.note(&entry, position, deadline, now);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Why recorded slots cannot be appended.
+#[derive(Debug, thiserror::Error)]
+pub enum ImportError {
+    #[error("a slot does not decode")]
+    Malformed,
+    #[error(transparent)]
+    Replay(#[from] ReplayError),
+}

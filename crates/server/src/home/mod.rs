@@ -1,0 +1,24 @@
+//! The server as its users' home: an untrusted directory, proxy and relay.
+
+mod accounts;
+mod directory;
+mod links;
+mod proxy;
+mod relay;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use guildhall_protocol::GroupId;
+use parking_lot::RwLock;
+
+use crate::machine::Known;
+use crate::tail::Hubs;
+
+#[derive(Default)]
+pub struct Home {
+    /// Chains that were just learned, and are still on their way into the log.
+    learning: RwLock<BTreeMap<GroupId, Arc<Known>>>,
+    links: links::Links,
+    pub relays: Hubs<GroupId>,
+}

@@ -1,0 +1,65 @@
+//! Passes users' requests to the authority, unchanged, and its answers back.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use guildhall_host::{Lane, Route};
+use guildhall_protocol::{Ask, Frame, GroupId, Operation, Problem, Submit};
+
+use crate::Server;
+use crate::answer::{Answer, one};
+use crate::peer::Heard;
+use crate::tail::Tail;
+
+const LIVE_WAIT: Duration = Duration::from_secs(6);
+const HISTORY_WAIT: Duration = Duration::from_secs(30);
+/// The owner asks again after this, and goes on waiting for the same attempt.
+const HANDOFF_WAIT: Duration = Duration::from_secs(600);
+
+impl Server {
+    pub(crate) async fn forward_submit(self: &Arc<Self>, submit: &Submit, body: Bytes) -> Answer {
+        self.check_registered(submit.entries.iter().map(|addressed| addressed.entry.author))
+            .await?;
+        Ok(one(self.forward(submit.group, Lane::Live, body, LIVE_WAIT).await?))
+    }
+
+    pub(crate) async fn forward_ask(self: &Arc<Self>, ask: &Ask, body: Bytes) -> Answer {
+        self.check_registered([ask.user].into_iter()).await?;
+        let (lane, limit, mode) = match &ask.operation {
+            Operation::Open(open) => (Lane::Live, LIVE_WAIT, open.tail),
+            Operation::HandOff { .. } => (Lane::Live, HANDOFF_WAIT, None),
+            Operation::Read(_) | Operation::List { .. } => (Lane::History, HISTORY_WAIT, None),
+        };
+        let tail =
+            mode.map(|mode| (Tail::new(self.relay(ask.group), ask.user, &self.open_tails), mode));
+        let answer = self.forward(ask.group, lane, body, limit).await?;
+        // The authority has checked the user's signature, and its snapshot says where each of
+        // their streams starts. The user gets nothing from before that.
+        Ok(match tail.and_then(|tail| Some((tail, Frame::snapshot_heads(&answer)?))) {
+            Some(((tail, mode), heads)) => {
+                one(answer).chain(tail.for_client(heads, ask.tenure, mode)).boxed()
+            }
+            None => one(answer),
+        })
+    }
+
+    async fn forward(
+        self: &Arc<Self>,
+        group: GroupId,
+        lane: Lane,
+        body: Bytes,
+        limit: Duration,
+    ) -> Answer<Bytes> {
+        let known = self.known(group).ok_or(Problem::UnknownGroup)?;
+        let hint = known.hint().ok_or(Problem::UnknownGroup)?;
+        let (answer, _) = self.call(hint, Route::Client, lane, body, limit).await?;
+        if Frame::is_chain(&answer)
+            && let Some(Heard::Client(Frame::Chain(part))) = Heard::from_prefixed(&answer)
+        {
+            self.learn(group, &part);
+        }
+        Ok(answer)
+    }
+}

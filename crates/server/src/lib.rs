@@ -1,0 +1,33 @@
+//! One replica of a Guildhall server. It reaches the world only through a [`guildhall_host::Host`].
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `machine` | Every replicated decision, free of I/O: sequencing, handoff steps, accounts |
+//! | `history` | A stream's blocks, and the pages and proofs read from them |
+//! | `authority` | Answers for groups governed here, behind one visibility check |
+//! | `tail` | Fans commits out to open tails, at an authority and at a home alike |
+//! | `home` | Accounts, the directory, and passing requests and tails on |
+//! | `handoff` | Drives the two sides of a handoff |
+//! | `upkeep` | Retention, erasure, repair and catching up |
+
+mod answer;
+mod authority;
+mod config;
+mod dispatch;
+mod handoff;
+mod history;
+mod home;
+mod machine;
+mod open;
+mod peer;
+pub mod seed;
+mod server;
+mod shard;
+mod status;
+mod tail;
+mod upkeep;
+
+pub use config::{Allow, Config};
+pub use open::OpenError;
+pub use server::Server;
+pub use status::{GroupStatus, Status};

@@ -1,0 +1,175 @@
+//! A view on disk, and a view described to a replica that is catching up.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use guildhall_protocol::{GroupId, Head, StreamId, Time, decode, encode};
+use guildhall_store::{Batch, Key, Life, Space, StoreError};
+use imbl::OrdMap;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{Accounts, Charge, Group, Known, View};
+use crate::history::{Archive, Reach, Reader, Stream};
+
+/// The version of everything that this crate puts in a store or a log.
+const FORMAT: u32 = 1;
+const ROOT: Key = Key { space: [0; 16], index: 0 };
+const ACCOUNTS: Key = Key { space: [0; 16], index: 1 };
+
+/// A view without its streams' contents.
+#[derive(Serialize, Deserialize)]
+pub struct Outline {
+    pub time: Time,
+    pub groups: Vec<(Arc<Charge>, Vec<Head>)>,
+    pub directory: OrdMap<GroupId, Arc<Known>>,
+    pub offers: OrdMap<GroupId, (u32, u64)>,
+}
+
+impl Outline {
+    fn of(view: &View) -> Self {
+        let group = |group: &Arc<Group>| {
+            (
+                group.charge.clone(),
+                group.streams.values().map(|stream| stream.head().head()).collect(),
+            )
+        };
+        let groups = view.groups.values().map(group).collect();
+        Self {
+            time: view.time,
+            groups,
+            directory: view.directory.clone(),
+            offers: view.offers.clone(),
+        }
+    }
+
+    /// The view, given its accounts and each of its streams in order.
+    pub fn filled(self, accounts: Arc<Accounts>, streams: Vec<Stream>) -> View {
+        let mut streams = streams.into_iter().map(Arc::new);
+        let group = |(charge, heads): (Arc<Charge>, Vec<Head>)| {
+            let streams = heads.iter().map(|head| head.stream).zip(&mut streams).collect();
+            (charge.id, Arc::new(Group::with_streams(charge, streams)))
+        };
+        let groups = self.groups.into_iter().map(group).collect();
+        View {
+            time: self.time,
+            groups,
+            directory: self.directory,
+            offers: self.offers,
+            accounts,
+            erasures: 0,
+        }
+    }
+
+    /// Each stream's tenure and head, in order.
+    pub fn streams(&self) -> impl Iterator<Item = (&Arc<Charge>, &Head)> {
+        self.groups.iter().flat_map(|(charge, heads)| heads.iter().map(move |head| (charge, head)))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    pub outline: Outline,
+    pub accounts: Arc<Accounts>,
+}
+
+impl Manifest {
+    pub fn of(view: &View) -> Self {
+        Self { outline: Outline::of(view), accounts: view.accounts.clone() }
+    }
+}
+
+/// A stream's state has a space of its own, beside that of its blocks.
+fn state_key(blocks: Space) -> Key {
+    Key { space: blocks.map(|byte| !byte), index: 0 }
+}
+
+fn spaces(view: &View) -> BTreeSet<Space> {
+    let streams = view.groups.values().flat_map(|group| group.streams.values());
+    streams
+        .flat_map(|stream| [stream.space, state_key(stream.space).space])
+        .chain([ROOT.space])
+        .collect()
+}
+
+/// Stores what `view` has and `saved`, the last checkpoint, lacks. With `rewrite`, also the state
+/// that they share. Returns how many bytes of state that took.
+pub fn save(
+    archive: &Archive,
+    view: &View,
+    saved: &View,
+    mark: Vec<u8>,
+    rewrite: bool,
+) -> Result<usize, StoreError> {
+    let mut writer = archive.writer();
+    let mut states = Vec::new();
+    for (id, group) in &view.groups {
+        let before = |name: &StreamId| saved.groups.get(id)?.streams.get(name).filter(|_| !rewrite);
+        for (name, stream) in &group.streams {
+            archive.save_blocks(stream, &mut writer)?;
+            if before(name)
+                .is_none_or(|old| (old.space, old.size()) != (stream.space, stream.size()))
+            {
+                states.push((state_key(stream.space), encode(&stream.save())));
+            }
+        }
+    }
+    if rewrite || !Arc::ptr_eq(&view.accounts, &saved.accounts) || saved.accounts.len() == 0 {
+        states.push((ACCOUNTS, encode(&view.accounts)));
+    }
+    states.push((ROOT, encode(&(FORMAT, mark, Outline::of(view)))));
+    let bytes = states.iter().map(|(_, state)| state.len()).sum();
+    writer
+        .batch
+        .puts
+        .extend(states.into_iter().map(|(key, state)| (key, Life::Changing, state.into())));
+    writer.batch.removals = spaces(saved).difference(&spaces(view)).copied().collect();
+    writer.commit()?;
+    Ok(bytes)
+}
+
+/// The last checkpoint with its mark, or an empty view.
+pub fn load(archive: &Archive) -> Result<(View, Option<Vec<u8>>), StoreError> {
+    let (view, mark) = match archive.store.get(ROOT)? {
+        Some(root) => load_from(archive, &root).map(|(view, mark)| (view, Some(mark)))?,
+        None => (View::default(), None),
+    };
+    // A catch-up or a checkpoint that was cut short leaves blocks that nothing names.
+    let wanted = spaces(&view);
+    let removals: Vec<_> =
+        archive.store.spaces().into_iter().filter(|space| !wanted.contains(space)).collect();
+    if !removals.is_empty()
+        && let Err(error) = archive.store.commit(Batch { removals, puts: Vec::new() })
+    {
+        tracing::warn!(%error, "cannot remove unused history");
+    }
+    Ok((view, mark))
+}
+
+fn load_from(archive: &Archive, root: &[u8]) -> Result<(View, Vec<u8>), StoreError> {
+    fn damaged(error: impl ToString) -> StoreError {
+        StoreError::Damaged(error.to_string())
+    }
+    fn get<T: DeserializeOwned>(archive: &Archive, key: Key) -> Result<T, StoreError> {
+        decode(&archive.store.get(key)?.ok_or(StoreError::DamagedValue(key))?).map_err(damaged)
+    }
+    match root.first_chunk().map(|format| u32::from_le_bytes(*format)) {
+        Some(format) if format != FORMAT => return Err(StoreError::Version(format)),
+        _ => {}
+    }
+    let (_, mark, outline): (u32, Vec<u8>, Outline) = decode(root).map_err(damaged)?;
+    let stream = |(charge, head): (&Arc<Charge>, &Head)| {
+        let space = charge.space(head.stream);
+        let saved = get(archive, state_key(space))?;
+        let stream = Stream::restore(space, charge.id.group, saved).map_err(damaged)?;
+        if stream.tip().previous() != head.id {
+            return Err(damaged("a stream's state is not the checkpoint's"));
+        }
+        stream
+            .recall_retries(&Reader::new(&stream, archive, Reach::Bulk), outline.time)
+            .map_err(damaged)?;
+        Ok(stream)
+    };
+    let streams = outline.streams().map(stream).collect::<Result<_, _>>()?;
+    Ok((outline.filled(get(archive, ACCOUNTS)?, streams), mark))
+}

@@ -1,0 +1,102 @@
+//! What goes through a log, and what its proposer learns.
+
+use std::collections::BTreeMap;
+
+use guildhall_protocol::{
+    Addressed, Card, EntryHashes, Facts, Handoff, HandoffOutcome, Hash, Header, Hint, Order,
+    PublicKey, Refusal, Salt, SecretKey, Signed, Slots, StreamId, Succession,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{Halt, Incoming, Known, TenureId};
+
+/// Signatures and chains in a command were checked by the replica that proposed it. Any command
+/// may be applied twice. A `salt` seeds the entries that the tenure key signs.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Command {
+    Write { tenure: TenureId, writes: Vec<Write>, salt: Salt },
+    Expire { tenure: TenureId, stream: StreamId, before: u64, cited: Facts, salt: Salt },
+    Found { known: Known, key: SecretKey },
+    Learn(Known),
+    Register { user: PublicKey, handle: String },
+    Halt { tenure: TenureId, halt: Halt },
+    Source { tenure: TenureId, attempt: u64, step: SourceStep },
+    Target { tenure: TenureId, attempt: u64, step: TargetStep },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Write {
+    pub addressed: Addressed,
+    pub hashes: EntryHashes,
+    /// Read by the proposer, so that applying needs no disk.
+    pub cited: Option<Facts>,
+}
+
+/// The outgoing server's steps. `tenure` is the one that ends.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum SourceStep {
+    Begin { order: Signed<Order>, target: Hint },
+    Accepted { succession: Signed<Succession>, card: Signed<Card> },
+    Freeze,
+    Release { heads: Hash, salt: Salt },
+    Abort { outcome: HandoffOutcome, salt: Salt },
+    Activated,
+    Erase,
+}
+
+/// The incoming server's steps. `tenure` is the one that begins.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum TargetStep {
+    Accept {
+        known: Known,
+        key: SecretKey,
+        incoming: Incoming,
+    },
+    Import {
+        runs: Vec<(Run, BTreeMap<u64, Facts>)>,
+        then: Then,
+    },
+    /// `even_ready` only once the attempt is known never to be released.
+    Discard {
+        even_ready: bool,
+    },
+}
+
+/// Consecutive slots of one stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Run {
+    pub stream: StreamId,
+    /// The tenure in which the stream began.
+    pub born: u32,
+    pub start: u64,
+    pub slots: Slots,
+}
+
+/// What the target does after importing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Then {
+    Wait,
+    /// Its heads must have this digest.
+    Ready(Hash),
+    Activate(Handoff),
+}
+
+#[derive(Debug)]
+pub enum Outcome {
+    Done,
+    /// One for each write.
+    Written(Vec<Written>),
+    /// The group is frozen, or the command is for another tenure, phase or attempt.
+    NotNow,
+    Refused(Refusal),
+    /// A handle is taken, or a copy does not verify.
+    Rejected,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Written {
+    New(Header),
+    /// A retry of the entry at this position.
+    Earlier(u64),
+    Refused(Refusal),
+}

@@ -1,0 +1,144 @@
+//! What a server keeps as a home: accounts, and the chains of groups that it has met.
+
+use std::sync::Arc;
+
+use guildhall_protocol::{Card, Chain, ChainPart, GroupId, Hint, PublicKey, Signed};
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use super::{Changes, Halt, Outcome, Phase, TenureId, View};
+
+/// Groups in one log's directory. Beyond this, new ones are looked up each time.
+const DIRECTORY_GROUPS_MAX: usize = 200_000;
+
+/// A verified chain, with the verified card of its last server.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Known {
+    #[serde(with = "stored_chain")]
+    pub chain: Arc<Chain>,
+    pub card: Option<Signed<Card>>,
+}
+
+impl Known {
+    /// Verifies what a source sent, as a continuation of `ours` or from the genesis.
+    pub fn from_part(ours: Option<&Self>, group: GroupId, part: &ChainPart) -> Option<Self> {
+        let chain = match ours {
+            Some(ours) => ours
+                .chain
+                .merged(part.skipped, &part.records)
+                .ok()?
+                .map_or(ours.chain.clone(), Arc::new),
+            None => Arc::new(Chain::verify(group, &part.records).ok()?),
+        };
+        let is_good = |card: &Signed<Card>| {
+            card.value.hint.server == chain.current().server
+                && (ours.is_some_and(|ours| ours.card.as_ref() == Some(card)) || card.is_valid())
+        };
+        Some(Self { card: part.card.clone().filter(is_good), chain })
+    }
+
+    pub fn tenure(&self) -> TenureId {
+        TenureId::current(&self.chain)
+    }
+
+    pub fn hint(&self) -> Option<&Hint> {
+        self.card.as_ref().map(|card| &card.value.hint)
+    }
+
+    /// What this and `other` add up to, if that is more than this. A chain that is not an
+    /// extension of this one adds nothing.
+    pub fn improved_by(&self, other: &Self) -> Option<Self> {
+        let (ours, theirs) = (self.chain.records(), other.chain.records());
+        let longer = theirs.len() > ours.len() && theirs.starts_with(ours);
+        let chain = if longer { &other.chain } else { &self.chain };
+        let cards = other.card.iter().chain(&self.card);
+        let cards = cards.filter(|card| card.value.hint.server == chain.current().server);
+        let card = cards.max_by_key(|card| card.value.serial);
+        (longer || card != self.card.as_ref())
+            .then(|| Self { chain: chain.clone(), card: card.cloned() })
+    }
+}
+
+/// Chains in logs and checkpoints were verified on the way in.
+pub(super) mod stored_chain {
+    use std::sync::Arc;
+
+    use guildhall_protocol::{Chain, GroupId, Record};
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(chain: &Arc<Chain>, serializer: S) -> Result<S::Ok, S::Error> {
+        chain.serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<Chain>, D::Error> {
+        let (group, records) = <(GroupId, Vec<Record>)>::deserialize(deserializer)?;
+        Chain::restore(group, &records).map(Arc::new).map_err(Error::custom)
+    }
+}
+
+/// Registered users. Each has one handle, and each handle one user.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "OrdMap<String, PublicKey>", into = "OrdMap<String, PublicKey>")]
+pub struct Accounts {
+    handles: OrdMap<String, PublicKey>,
+    users: imbl::HashSet<PublicKey>,
+}
+
+impl Accounts {
+    pub fn has(&self, user: &PublicKey) -> bool {
+        self.users.contains(user)
+    }
+
+    pub fn len(&self) -> usize {
+        self.handles.len()
+    }
+}
+
+impl From<OrdMap<String, PublicKey>> for Accounts {
+    fn from(handles: OrdMap<String, PublicKey>) -> Self {
+        Self { users: handles.values().copied().collect(), handles }
+    }
+}
+
+impl From<Accounts> for OrdMap<String, PublicKey> {
+    fn from(accounts: Accounts) -> Self {
+        accounts.handles
+    }
+}
+
+impl View {
+    pub fn register(&mut self, user: PublicKey, handle: String) -> Outcome {
+        match self.accounts.handles.get(&handle) {
+            Some(holder) if *holder == user => return Outcome::Done,
+            None if !self.accounts.has(&user) => {}
+            _ => return Outcome::Rejected,
+        }
+        let accounts = Arc::make_mut(&mut self.accounts);
+        accounts.handles.insert(handle, user);
+        accounts.users.insert(user);
+        Outcome::Done
+    }
+
+    /// Files a chain. A tenure that governs here and lacks some of its records stands down.
+    pub fn learn(&mut self, known: Known, changes: &mut Changes) -> Outcome {
+        let (group, last) = (known.chain.group(), known.tenure());
+        let known = match self.directory.get(&group) {
+            Some(old) => old.improved_by(&known),
+            None => Some(known).filter(|_| {
+                self.directory.len() < DIRECTORY_GROUPS_MAX || self.groups.contains_key(&last)
+            }),
+        };
+        let Some(known) = known else { return Outcome::Done };
+        let held =
+            self.groups.range(TenureId { group, number: 0 }..=last).map(|(_, held)| &held.charge);
+        let behind = held.filter(|held| {
+            held.governs() && held.chain.records().len() < known.chain.records().len()
+        });
+        for id in behind.map(|held| held.id).collect::<Vec<_>>() {
+            tracing::error!(%group, "standing down: this server's data is older than the group's chain");
+            self.set_phase(id, Phase::Halted(Halt::LongerChain), changes);
+        }
+        self.directory.insert(group, Arc::new(known));
+        Outcome::Done
+    }
+}

@@ -1,0 +1,218 @@
+//! One tenure's copy of a group.
+
+use std::sync::Arc;
+
+use guildhall_protocol::{
+    Card, Chain, Entry, GroupId, HandoffOutcome, Hash, Hint, Member, Order, PublicKey, SecretKey,
+    Signed, StreamId, Succession, Tag, Time, hash,
+};
+use guildhall_store::Space;
+use imbl::{HashMap, OrdMap};
+use serde::{Deserialize, Serialize};
+
+use crate::history::Stream;
+
+/// Names a tenure of a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TenureId {
+    pub group: GroupId,
+    pub number: u32,
+}
+
+impl TenureId {
+    pub fn current(chain: &Chain) -> Self {
+        Self { group: chain.group(), number: chain.current().number }
+    }
+
+    pub fn next(self) -> Self {
+        Self { number: self.number.saturating_add(1), ..self }
+    }
+}
+
+/// All that is known of a tenure beside its streams.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Charge {
+    pub id: TenureId,
+    /// The attempt that brought this copy here.
+    pub arrival: u64,
+    /// While incoming, it ends with the tenure before. Once released, with the one after.
+    #[serde(with = "super::directory::stored_chain")]
+    pub chain: Arc<Chain>,
+    pub key: SecretKey,
+    pub phase: Phase,
+    /// The latest attempt to hand the group on.
+    pub attempt: u64,
+    /// Why that attempt was aborted, if it was.
+    pub aborted: Option<HandoffOutcome>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Phase {
+    Incoming(Incoming),
+    Serving,
+    /// Still serving.
+    Copying(Attempt),
+    /// Reads go on, and writes wait.
+    Frozen(Attempt),
+    /// Sealed, and kept only until the target has it on all its replicas.
+    Released {
+        attempt: Attempt,
+        activated: bool,
+    },
+    Halted(Halt),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attempt {
+    pub order: Signed<Order>,
+    pub target: Hint,
+    /// The target's answer. Nothing is copied before it is recorded.
+    pub accepted: Option<(Signed<Succession>, Signed<Card>)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Incoming {
+    pub source: Hint,
+    pub succession: Signed<Succession>,
+    /// The digest of the final heads. Once set, only the source's word can discard the copy.
+    pub ready: Option<Hash>,
+}
+
+/// Why a tenure stopped without a handoff: this server has been restored from a backup.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Halt {
+    /// It was shown records of its own that it does not have.
+    LongerChain,
+    /// It was shown a head of its own that it does not have.
+    LostCommits,
+}
+
+impl Charge {
+    pub fn new(
+        id: TenureId,
+        arrival: u64,
+        chain: Arc<Chain>,
+        key: SecretKey,
+        phase: Phase,
+    ) -> Self {
+        Self { id, arrival, chain, key, phase, attempt: 0, aborted: None }
+    }
+
+    /// Where the store keeps a stream's blocks. No two copies share a space.
+    pub fn space(&self, stream: StreamId) -> Space {
+        let digest = hash(Tag::Server, &("blocks", self.id, self.arrival, stream));
+        std::array::from_fn(|index| digest.0[index])
+    }
+
+    /// Whether this is the group's authority, which may sign heads as current.
+    pub fn governs(&self) -> bool {
+        matches!(self.phase, Phase::Serving | Phase::Copying(_) | Phase::Frozen(_))
+    }
+
+    pub fn takes_writes(&self) -> bool {
+        matches!(self.phase, Phase::Serving | Phase::Copying(_))
+    }
+
+    /// The handoff that this server is the source of.
+    pub fn outgoing(&self) -> Option<&Attempt> {
+        match &self.phase {
+            Phase::Copying(attempt) | Phase::Frozen(attempt) | Phase::Released { attempt, .. } => {
+                Some(attempt)
+            }
+            _ => None,
+        }
+    }
+
+    pub fn incoming(&self) -> Option<&Incoming> {
+        match &self.phase {
+            Phase::Incoming(incoming) => Some(incoming),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Group {
+    pub charge: Arc<Charge>,
+    pub streams: OrdMap<StreamId, Arc<Stream>>,
+    /// Each member's circles, sorted. It follows from the rosters, and is never stored.
+    circles: HashMap<PublicKey, Arc<[StreamId]>>,
+}
+
+impl Group {
+    pub fn new(charge: Charge) -> Self {
+        Self::with_streams(Arc::new(charge), OrdMap::new())
+    }
+
+    pub fn with_streams(charge: Arc<Charge>, streams: OrdMap<StreamId, Arc<Stream>>) -> Self {
+        let mut circles = std::collections::HashMap::<_, Vec<_>>::new();
+        for (id, stream) in streams.iter().filter(|(_, stream)| !stream.tip().is_group_wide()) {
+            stream
+                .state()
+                .roster
+                .iter()
+                .for_each(|(user, _)| circles.entry(*user).or_default().push(*id));
+        }
+        let circles = circles.into_iter().map(|(user, circles)| (user, Arc::<[_]>::from(circles)));
+        Self { charge, streams, circles: circles.collect() }
+    }
+
+    pub fn id(&self) -> TenureId {
+        self.charge.id
+    }
+
+    /// `None` between the founding and the owner's first entry.
+    pub fn group_wide(&self) -> Option<&Arc<Stream>> {
+        self.streams.get(&self.id().group.stream())
+    }
+
+    pub fn member(&self, user: &PublicKey) -> Option<&Member> {
+        self.group_wide()?.state().roster.get(user)
+    }
+
+    pub fn circles_of(&self, user: &PublicKey) -> &[StreamId] {
+        self.circles.get(user).map_or(&[], |circles| circles)
+    }
+
+    /// The group's time when the log's is `time`. It does not fall across a handoff.
+    pub fn time(&self, time: Time) -> Time {
+        self.group_wide().map_or(time, |stream| stream.tip().time().max(time))
+    }
+
+    /// Stands for the private list of all heads.
+    pub fn heads_digest(&self) -> Hash {
+        let heads: Vec<_> = self.streams.values().map(|stream| stream.tip().previous()).collect();
+        hash(Tag::Server, &("heads", self.id().group, heads))
+    }
+
+    /// Keeps the index of circles in step with a roster change that `stream` has committed.
+    pub(super) fn index(&mut self, stream: StreamId, change: RosterChange) {
+        let RosterChange { user, enters } = change;
+        if stream == self.id().group.stream() {
+            return;
+        }
+        let mut circles = self.circles_of(&user).to_vec();
+        match circles.binary_search(&stream) {
+            Err(at) if enters => circles.insert(at, stream),
+            Ok(at) if !enters => drop(circles.remove(at)),
+            _ => return,
+        }
+        match circles.is_empty() {
+            true => self.circles.remove(&user),
+            false => self.circles.insert(user, circles.into()),
+        };
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct RosterChange {
+    pub user: PublicKey,
+    pub enters: bool,
+}
+
+impl RosterChange {
+    pub fn of(entry: &Entry) -> Option<Self> {
+        let enters = entry.admits().map(|user| Self { user, enters: true });
+        enters.or_else(|| entry.removes().map(|user| Self { user, enters: false }))
+    }
+}

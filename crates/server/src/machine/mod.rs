@@ -1,0 +1,128 @@
+//! The replicated state machine of one log. Applying a command does no I/O and reads no clock,
+//! so every replica makes the same decision.
+
+mod checkpoint;
+mod command;
+mod directory;
+mod group;
+mod sequence;
+mod source;
+mod target;
+mod view;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use guildhall_protocol::{Time, decode, encode};
+use tokio::time::Instant;
+
+pub use checkpoint::{Manifest, load, save};
+pub use command::{Command, Outcome, Run, SourceStep, TargetStep, Then, Write, Written};
+pub use directory::{Accounts, Known};
+pub use group::{Attempt, Charge, Group, Halt, Incoming, Phase, TenureId};
+pub use view::{Changes, Notice, View};
+
+use crate::shard::Holdings;
+
+/// A checkpoint is due after this much log, or as much as the last one's states, if more.
+const CHECKPOINT_BYTES: usize = 32 << 20;
+/// Or this long after the last, when there is something to erase.
+const CHECKPOINT_PAUSE: Duration = Duration::from_secs(10);
+
+pub struct Machine {
+    view: View,
+    changes: Changes,
+    holdings: Arc<Holdings>,
+    opened_mark: Option<Vec<u8>>,
+    /// What the last checkpoint holds, and what the running one does.
+    saved: Arc<View>,
+    saving: Option<Arc<View>>,
+    saved_at: Instant,
+    bytes_since: usize,
+}
+
+impl Machine {
+    pub fn new(holdings: Arc<Holdings>, opened_mark: Option<Vec<u8>>) -> Self {
+        let saved = holdings.view();
+        Self {
+            view: (*saved).clone(),
+            changes: Changes::default(),
+            holdings,
+            opened_mark,
+            saved,
+            saving: None,
+            saved_at: Instant::now(),
+            bytes_since: 0,
+        }
+    }
+}
+
+impl guildhall_log::Machine for Machine {
+    type Outcome = Outcome;
+    type Staged = View;
+
+    fn opened_mark(&self) -> Option<Vec<u8>> {
+        self.opened_mark.clone()
+    }
+
+    fn apply(&mut self, time: Time, command: Bytes) -> Outcome {
+        self.holdings.applied.fetch_add(1, Ordering::SeqCst);
+        self.bytes_since += command.len();
+        let command = decode(&command).expect("a replica of this release proposed the command");
+        self.view.apply(time, command, &mut self.changes)
+    }
+
+    fn publish(&mut self) {
+        self.holdings.publish(Arc::new(self.view.clone()), std::mem::take(&mut self.changes));
+    }
+
+    fn wants_checkpoint(&self) -> bool {
+        let state_bytes = self.holdings.state_bytes.load(Ordering::Relaxed);
+        let erasing = self.view.erasures != self.saved.erasures;
+        let rewriting = self.holdings.rewrite.load(Ordering::Relaxed);
+        self.bytes_since >= CHECKPOINT_BYTES.max(state_bytes)
+            || (erasing || rewriting) && self.saved_at.elapsed() >= CHECKPOINT_PAUSE
+    }
+
+    fn checkpoint(&mut self, mark: Vec<u8>) -> BoxFuture<'static, io::Result<()>> {
+        let (view, saved) = (Arc::new(self.view.clone()), self.saved.clone());
+        self.saving = Some(view.clone());
+        (self.saved_at, self.bytes_since) = (Instant::now(), 0);
+        let holdings = self.holdings.clone();
+        Box::pin(async move {
+            let threads = holdings.host.threads.clone();
+            threads
+                .background(move || holdings.save(&view, &saved, mark))
+                .await
+                .map_err(io::Error::other)
+        })
+    }
+
+    fn checkpoint_saved(&mut self) {
+        let Some(saved) = self.saving.take() else { return };
+        self.view.forget(&saved);
+        self.publish();
+        self.holdings.checkpointed(saved.erasures != self.saved.erasures);
+        self.saved = saved;
+    }
+
+    fn manifest(&self) -> Box<dyn FnOnce() -> Bytes + Send> {
+        let view = self.view.clone();
+        Box::new(move || encode(&Manifest::of(&view)).into())
+    }
+
+    fn fetch(&self, manifest: Bytes, from: usize) -> BoxFuture<'static, io::Result<View>> {
+        Box::pin(crate::upkeep::catch_up(self.holdings.clone(), self.view.fork(), manifest, from))
+    }
+
+    fn install(&mut self, staged: View) {
+        self.view = View { erasures: self.view.erasures + 1, ..staged };
+        self.holdings.applied.fetch_add(1, Ordering::SeqCst);
+        self.changes.reset = true;
+        self.publish();
+    }
+}

@@ -1,0 +1,200 @@
+//! Puts entries in order. The fold judges each within its stream; this adds the rules that span
+//! streams.
+
+use std::sync::Arc;
+
+use guildhall_protocol::limits::CIRCLES_MAX;
+use guildhall_protocol::{
+    Addressed, Class, Content, Entry, Facts, Header, PublicKey, Record, Refusal, Salt, StreamId,
+    Tag, Time, hash,
+};
+
+use super::group::RosterChange;
+use super::{Changes, Group, Known, Notice, Outcome, TenureId, View, Write, Written};
+use crate::history::Stream;
+
+/// One command's work on one group.
+pub(super) struct Sequencer<'a> {
+    pub group: &'a mut Group,
+    pub time: Time,
+    salt: Salt,
+    changes: &'a mut Changes,
+    erasures: &'a mut u64,
+    /// Who entered the group in this command. No tail of theirs is open yet.
+    newcomer: Option<PublicKey>,
+}
+
+impl View {
+    pub(super) fn sequencer<'a>(
+        &'a mut self,
+        id: TenureId,
+        salt: Salt,
+        changes: &'a mut Changes,
+    ) -> Option<Sequencer<'a>> {
+        let group = Arc::make_mut(self.groups.get_mut(&id)?);
+        let time = group.time(self.time);
+        Some(Sequencer { group, time, salt, changes, erasures: &mut self.erasures, newcomer: None })
+    }
+
+    pub(super) fn write(
+        &mut self,
+        id: TenureId,
+        writes: Vec<Write>,
+        salt: Salt,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        let mut sequencer =
+            self.sequencer(id, salt, changes).filter(|it| it.group.charge.takes_writes())?;
+        let records = sequencer.group.charge.chain.records().len();
+        let written = writes.into_iter().map(|write| sequencer.write(write)).collect();
+        if sequencer.group.charge.chain.records().len() > records {
+            let chain = sequencer.group.charge.chain.clone();
+            self.learn(Known { chain, card: None }, changes);
+        }
+        Some(Outcome::Written(written))
+    }
+
+    pub(super) fn expire(
+        &mut self,
+        id: TenureId,
+        stream: StreamId,
+        (before, cited): (u64, Facts),
+        salt: Salt,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        let mut sequencer =
+            self.sequencer(id, salt, changes).filter(|it| it.group.charge.takes_writes())?;
+        let held = sequencer.group.streams.get(&stream).filter(|held| held.expired() < before)?;
+        let content = Content::Expire { before, retention_s: held.state().settings.retention_s? };
+        Some(
+            sequencer
+                .author(stream, content, Some(cited))
+                .map_or_else(Outcome::Refused, |_| Outcome::Done),
+        )
+    }
+}
+
+impl Sequencer<'_> {
+    fn write(&mut self, write: Write) -> Written {
+        let stream = self.group.streams.get(&write.addressed.stream);
+        if let Some(stream) = stream
+            && let Some(position) = stream.position_of(&write.hashes.entry)
+        {
+            // The retry has put the text in the log again.
+            *self.erasures += u64::from(stream.purged_since(position));
+            return Written::Earlier(position);
+        }
+        self.write_new(write).map_or_else(Written::Refused, Written::New)
+    }
+
+    fn write_new(&mut self, write: Write) -> Result<Header, Refusal> {
+        let Addressed { stream, entry } = &write.addressed;
+        entry.check_form(self.time)?;
+        if entry.content.is_by_authority() {
+            return Err(Refusal::NoAccess);
+        }
+        if *stream != self.group.id().group.stream() {
+            self.check_circle_entry(*stream, entry)?;
+            return self.commit(write);
+        }
+        let (removed, chain) = (entry.removes(), self.chain_after(entry)?);
+        self.newcomer = entry.admits().filter(|user| self.group.member(user).is_none());
+        let header = self.commit(write).inspect_err(|_| self.newcomer = None)?;
+        if let Some(chain) = chain {
+            Arc::make_mut(&mut self.group.charge).chain = Arc::new(chain);
+        }
+        if let Some(user) = removed {
+            for circle in self.group.circles_of(&user).to_vec() {
+                self.author(circle, Content::Removal { user }, None)
+                    .expect("the index follows the rosters");
+            }
+        }
+        Ok(header)
+    }
+
+    /// Only members of the group are in circles. Nothing here depends on a circle that the author
+    /// is not in, and what is let through gets the same answer from an absent circle as from a
+    /// hidden one.
+    fn check_circle_entry(&self, stream: StreamId, entry: &Entry) -> Result<(), Refusal> {
+        let circles = self.group.circles_of(&entry.author);
+        let inside = circles.binary_search(&stream).is_ok();
+        let joining = matches!(entry.content, Content::Join { .. });
+        if self.group.member(&entry.author).is_none() {
+            return Err(if joining { Refusal::InviteInvalid } else { Refusal::NoAccess });
+        }
+        match entry.content {
+            Content::Create { .. } | Content::Join { .. }
+                if !inside && circles.len() >= CIRCLES_MAX =>
+            {
+                Err(Refusal::TooLarge)
+            }
+            Content::Add { user } if inside && self.group.member(&user).is_none() => {
+                Err(Refusal::NoSuchTarget)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The chain with the record that `entry` carries, if its author is the owner.
+    fn chain_after(&self, entry: &Entry) -> Result<Option<guildhall_protocol::Chain>, Refusal> {
+        let charge = &self.group.charge;
+        let Content::PassOwnership { record: Some(change), .. } = &entry.content else {
+            return Ok(None);
+        };
+        if entry.author != charge.chain.owner() {
+            return Ok(None);
+        }
+        if charge.outgoing().is_some() {
+            return Err(Refusal::HandoffUnderWay);
+        }
+        let record = Record::owner(change.clone(), &charge.key);
+        (*charge.chain).clone().appended(&[record]).map(Some).or(Err(Refusal::StaleChain))
+    }
+
+    /// Commits an entry of the tenure's own.
+    pub fn author(
+        &mut self,
+        stream: StreamId,
+        content: Content,
+        cited: Option<Facts>,
+    ) -> Result<Header, Refusal> {
+        let group = self.group.id().group;
+        let size = self.group.streams.get(&stream).map_or(0, |stream| stream.size());
+        // Entries of one command must not show, by their salts, that they belong together.
+        let salt = hash(Tag::Server, &("salt", self.salt, stream, size));
+        let salt = std::array::from_fn(|index| salt.0[index]);
+        let entry = Entry::sign(&self.group.charge.key, group, stream, salt, self.time, content);
+        let hashes = entry.hashes(group, stream);
+        self.commit(Write { addressed: Addressed { stream, entry }, hashes, cited })
+    }
+
+    fn commit(&mut self, write: Write) -> Result<Header, Refusal> {
+        let Write { addressed: Addressed { stream: id, entry }, hashes, cited } = write;
+        let (charge, change) = (&self.group.charge, RosterChange::of(&entry));
+        let commit =
+            |stream: &mut Stream| stream.commit(&charge.chain, entry, &hashes, self.time, cited);
+        let header = match self.group.streams.get_mut(&id) {
+            Some(stream) => commit(Arc::make_mut(stream))?,
+            None => {
+                // An absent stream is an empty one, and the fold refuses all but its creation.
+                let mut stream =
+                    Stream::new(charge.space(id), charge.id.group, id, charge.id.number);
+                let header = commit(&mut stream)?;
+                self.group.streams.insert(id, Arc::new(stream));
+                header
+            }
+        };
+        let tenure = self.group.id();
+        self.changes.streams.insert((tenure, id));
+        *self.erasures += u64::from(header.class == Class::Purge);
+        if let Some(change @ RosterChange { user, enters }) = change {
+            self.group.index(id, change);
+            if enters && self.newcomer != Some(user) {
+                self.changes
+                    .notices
+                    .push((tenure, Notice { user, stream: id, joined: header.position }));
+            }
+        }
+        Ok(header)
+    }
+}

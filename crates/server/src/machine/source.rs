@@ -1,0 +1,109 @@
+//! A handoff as the outgoing server decides it. Its log holds the one decision: release or abort.
+
+use std::sync::Arc;
+
+use guildhall_protocol::limits::CHAIN_RECORDS_MAX;
+use guildhall_protocol::{Content, Handoff, HandoffOutcome, Record, Refusal, Salt};
+
+use super::{Attempt, Changes, Known, Outcome, Phase, SourceStep, TenureId, View};
+
+impl View {
+    /// `None` if the step is not for the present attempt and phase.
+    pub(super) fn source_step(
+        &mut self,
+        id: TenureId,
+        attempt: u64,
+        step: SourceStep,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        let charge = self.groups.get(&id)?.charge.clone();
+        let beginning = matches!(step, SourceStep::Begin { .. });
+        if attempt != charge.attempt + u64::from(beginning) {
+            return None;
+        }
+        let phase = match (step, charge.phase.clone()) {
+            (SourceStep::Begin { order, target }, Phase::Serving) => {
+                if order.value != charge.chain.order(target.server) {
+                    return Some(Outcome::Refused(Refusal::StaleChain));
+                }
+                if charge.chain.records().len() >= CHAIN_RECORDS_MAX {
+                    return Some(Outcome::Refused(Refusal::TooLarge));
+                }
+                let charge = Arc::make_mut(&mut self.group_mut(id)?.charge);
+                (charge.attempt, charge.aborted) = (attempt, None);
+                Phase::Copying(Attempt { order, target, accepted: None })
+            }
+            (SourceStep::Accepted { succession, card }, Phase::Copying(now))
+                if now.accepted.is_none() =>
+            {
+                Phase::Copying(Attempt { accepted: Some((succession, card)), ..now })
+            }
+            (SourceStep::Freeze, Phase::Copying(now)) if now.accepted.is_some() => {
+                Phase::Frozen(now)
+            }
+            (SourceStep::Release { heads, salt }, Phase::Frozen(now))
+                if heads == self.groups[&id].heads_digest() =>
+            {
+                return self.release(id, now, salt, changes);
+            }
+            (SourceStep::Abort { outcome, salt }, Phase::Copying(now) | Phase::Frozen(now)) => {
+                self.abort(id, &now, outcome, salt, changes)?;
+                Phase::Serving
+            }
+            (SourceStep::Activated, Phase::Released { attempt, .. }) => {
+                Phase::Released { attempt, activated: true }
+            }
+            (SourceStep::Erase, Phase::Released { .. }) => {
+                self.erase(id, changes);
+                return Some(Outcome::Done);
+            }
+            _ => return None,
+        };
+        self.set_phase(id, phase, changes)
+    }
+
+    /// Seals every stream, and makes the record that lets the target begin.
+    fn release(
+        &mut self,
+        id: TenureId,
+        attempt: Attempt,
+        salt: Salt,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        let (succession, card) = attempt.accepted.clone()?;
+        let mut sequencer = self.sequencer(id, salt, changes)?;
+        let record = Record::Handoff(Handoff::release(succession, &sequencer.group.charge.key));
+        let chain = Arc::new((*sequencer.group.charge.chain).clone().appended(&[record]).ok()?);
+        let ends = sequencer
+            .group
+            .streams
+            .iter()
+            .map(|(id, held)| (*id, held.size(), held.tip().previous()));
+        for (stream, position, previous) in ends.collect::<Vec<_>>() {
+            let seal = Content::Seal { position, previous, server: attempt.target.server };
+            sequencer.author(stream, seal, None).expect("a seal at the tip is valid");
+        }
+        Arc::make_mut(&mut sequencer.group.charge).chain = chain.clone();
+        self.set_phase(id, Phase::Released { attempt, activated: false }, changes);
+        Some(self.learn(Known { chain, card: Some(card) }, changes))
+    }
+
+    fn abort(
+        &mut self,
+        id: TenureId,
+        attempt: &Attempt,
+        outcome: HandoffOutcome,
+        salt: Salt,
+        changes: &mut Changes,
+    ) -> Option<()> {
+        let mut sequencer = self.sequencer(id, salt, changes)?;
+        if attempt.accepted.is_some() {
+            let notice = Content::HandoffAborted { server: attempt.target.server };
+            sequencer
+                .author(id.group.stream(), notice, None)
+                .expect("an owner has made the stream");
+        }
+        Arc::make_mut(&mut sequencer.group.charge).aborted = Some(outcome);
+        Some(())
+    }
+}

@@ -1,0 +1,123 @@
+//! All that one log holds, as an immutable value.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use guildhall_protocol::{GroupId, PublicKey, StreamId, Time};
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use super::{Accounts, Charge, Command, Group, Known, Outcome, Phase, TenureId};
+
+/// Cloning is cheap. A reader that keeps to one view sees one atomic cut.
+#[derive(Clone, Debug, Default)]
+pub struct View {
+    /// The time of the last command.
+    pub time: Time,
+    /// An outgoing and an incoming tenure of one group can be here together.
+    pub groups: OrdMap<TenureId, Arc<Group>>,
+    /// The longest chain seen of each group that this server has met. Kept for good.
+    pub directory: OrdMap<GroupId, Arc<Known>>,
+    /// The latest tenure and attempt that each group has offered this server.
+    pub offers: OrdMap<GroupId, (u32, u64)>,
+    /// Only the first log has any.
+    pub accounts: Arc<Accounts>,
+    /// Rises whenever text or a key must leave the disk. Not replicated.
+    pub erasures: u64,
+}
+
+/// A member is in a circle since `joined`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Notice {
+    pub user: PublicKey,
+    pub stream: StreamId,
+    pub joined: u64,
+}
+
+/// What open tails must hear of since the last view.
+#[derive(Debug, Default)]
+pub struct Changes {
+    pub streams: BTreeSet<(TenureId, StreamId)>,
+    pub notices: Vec<(TenureId, Notice)>,
+    /// Tenures that changed phase or went away.
+    pub phases: BTreeSet<TenureId>,
+    /// The whole view was replaced, so notices were missed.
+    pub reset: bool,
+}
+
+impl View {
+    pub fn apply(&mut self, time: Time, command: Command, changes: &mut Changes) -> Outcome {
+        self.time = time;
+        let outcome = match command {
+            Command::Write { tenure, writes, salt } => self.write(tenure, writes, salt, changes),
+            Command::Expire { tenure, stream, before, cited, salt } => {
+                self.expire(tenure, stream, (before, cited), salt, changes)
+            }
+            Command::Found { known, key } => {
+                let id = TenureId { group: known.chain.group(), number: 0 };
+                if !self.directory.contains_key(&id.group) {
+                    let charge = Charge::new(id, 0, known.chain.clone(), key, Phase::Serving);
+                    self.groups.insert(id, Arc::new(Group::new(charge)));
+                    self.directory.insert(id.group, Arc::new(known));
+                }
+                Some(Outcome::Done)
+            }
+            Command::Learn(known) => Some(self.learn(known, changes)),
+            Command::Register { user, handle } => Some(self.register(user, handle)),
+            Command::Halt { tenure, halt } => self.set_phase(tenure, Phase::Halted(halt), changes),
+            Command::Source { tenure, attempt, step } => {
+                self.source_step(tenure, attempt, step, changes)
+            }
+            Command::Target { tenure, attempt, step } => {
+                self.target_step(tenure, attempt, step, changes)
+            }
+        };
+        outcome.unwrap_or(Outcome::NotNow)
+    }
+
+    pub(super) fn group_mut(&mut self, id: TenureId) -> Option<&mut Group> {
+        self.groups.get_mut(&id).map(Arc::make_mut)
+    }
+
+    pub(super) fn set_phase(
+        &mut self,
+        id: TenureId,
+        phase: Phase,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        Arc::make_mut(&mut self.group_mut(id)?.charge).phase = phase;
+        changes.phases.insert(id);
+        Some(Outcome::Done)
+    }
+
+    /// Drops a tenure's copy and key.
+    pub(super) fn erase(&mut self, id: TenureId, changes: &mut Changes) {
+        if self.groups.remove(&id).is_some() {
+            self.erasures += 1;
+            changes.phases.insert(id);
+        }
+    }
+
+    /// Lets go of the blocks and purges that the checkpoint of `saved` has stored.
+    pub fn forget(&mut self, saved: &Self) {
+        for (id, group) in &saved.groups {
+            for (name, stream) in group.streams.iter().filter(|(_, stream)| stream.has_unsaved()) {
+                let ours = self.group_mut(*id).and_then(|group| group.streams.get_mut(name));
+                if let Some(ours) = ours.filter(|ours| ours.space == stream.space) {
+                    Arc::make_mut(ours).forget(stream);
+                }
+            }
+        }
+    }
+
+    /// A clone whose streams can be written apart from this view's.
+    pub fn fork(&self) -> Self {
+        let group = |(id, group): (&TenureId, &Arc<Group>)| {
+            let mut fork = (**group).clone();
+            fork.streams =
+                group.streams.iter().map(|(id, stream)| (*id, Arc::new(stream.fork()))).collect();
+            (*id, Arc::new(fork))
+        };
+        Self { groups: self.groups.iter().map(group).collect(), ..self.clone() }
+    }
+}

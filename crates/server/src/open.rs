@@ -1,0 +1,105 @@
+//! Opens a log and its store from disk.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use guildhall_host::Host;
+use guildhall_log::Log;
+use guildhall_store::{PackStore, StoreError};
+
+use crate::Config;
+use crate::history::Archive;
+use crate::machine::{self, Machine, View};
+use crate::peer::{ReplicaRequest, all_replicas_say};
+use crate::shard::{Holdings, Shard};
+
+/// How many seconds a damaged replica looks for two whole peers.
+const PEER_WAIT_S: u32 = 60;
+
+/// Why a replica cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// The settings contradict each other or the data on disk.
+    #[error("{0}")]
+    Config(String),
+    /// The store cannot be opened.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The store is damaged, and no other copy is known to be whole.
+    #[error(
+        "{0}. It was left as it is, because two other replicas did not confirm that they hold \
+         whole copies. Start them, or check that the data and sealed directories are mounted"
+    )]
+    Damaged(StoreError),
+    /// The log cannot be opened.
+    #[error(transparent)]
+    Log(#[from] guildhall_log::OpenError),
+}
+
+impl Config {
+    pub(crate) fn check(&self, host: &Host) -> Result<(), OpenError> {
+        let wrong = |why: String| Err(OpenError::Config(why));
+        if !(1..=Self::LOGS_MAX).contains(&self.logs) {
+            return wrong(format!("a server runs 1 to {} logs", Self::LOGS_MAX));
+        }
+        if !self.hint().within_limits() {
+            return wrong("a server has 1 to 8 public addresses, each host:port".into());
+        }
+        // Groups are spread over logs by their count, so another count would lose track of them.
+        let names = host.disk.list(&self.directory).unwrap_or_default();
+        let counts = names.iter().filter_map(|name| name.strip_prefix("log-")?.split_once("-of-"));
+        match counts.map(|(_, count)| count).find(|count| *count != self.logs.to_string()) {
+            Some(count) => wrong(format!("the data was made with {count} logs, not {}", self.logs)),
+            None => Ok(()),
+        }
+    }
+}
+
+type Loaded = (Archive, View, Option<Vec<u8>>);
+
+async fn load(host: &Host, config: &Config, log: u8, discard: bool) -> Result<Loaded, StoreError> {
+    let (disk, [current, sealed]) = (host.disk.clone(), config.store_directories(log));
+    let load = move || {
+        if discard {
+            PackStore::discard(disk.clone(), &current, &sealed)?;
+        }
+        let archive = Archive::new(Arc::new(PackStore::open(disk, &current, &sealed)?));
+        let (view, mark) = machine::load(&archive)?;
+        Ok((archive, view, mark))
+    };
+    host.threads.blocking(load).await
+}
+
+/// A mistake that looks like damage, such as a disk left unmounted, may have struck all three.
+async fn peers_are_whole(host: &Host, config: &Config) -> bool {
+    for _ in (0..PEER_WAIT_S).filter(|_| config.can_govern()) {
+        if all_replicas_say(host, config, &ReplicaRequest::Intact).await {
+            return true;
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    false
+}
+
+pub async fn open_shard(host: &Host, config: &Arc<Config>, number: u8) -> Result<Shard, OpenError> {
+    let (archive, view, mark) = match load(host, config, number, false).await {
+        Err(damage @ (StoreError::Damaged(_) | StoreError::DamagedValue(_))) => {
+            tracing::warn!(log = number, %damage, "the store will be refilled from the other replicas");
+            if !peers_are_whole(host, config).await {
+                return Err(OpenError::Damaged(damage));
+            }
+            load(host, config, number, true).await?
+        }
+        loaded => loaded?,
+    };
+    let holdings = Arc::new(Holdings::new(host.clone(), config.clone(), archive, view));
+    let settings = guildhall_log::Config {
+        number,
+        server: config.key.public().0,
+        replica: config.replica,
+        addresses: config.replicas.iter().map(|address| address.as_str().into()).collect(),
+        directory: config.log_directory(number),
+    };
+    let log = Log::open(host.clone(), settings, Machine::new(holdings.clone(), mark)).await?;
+    Ok(Shard { holdings, log })
+}

@@ -1,0 +1,167 @@
+//! What servers say to each other, and replicas to their fellows.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use guildhall_host::{Call, Frames, Host, Lane, Route};
+use guildhall_protocol::limits::FRAME_BYTES_MAX;
+use guildhall_protocol::{
+    Card, DecodeError, Frame, Hash, Hint, Opening, Order, PublicKey, Record, Signature, Signed,
+    Slots, Statement, StreamId, Succession, VERSION, decode, encode,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Config;
+use crate::history::Block;
+use crate::machine::{Notice, Run, TenureId, Then};
+
+/// The first byte of a [`PeerFrame`], which no client frame starts with.
+const PEER_TAG: u8 = 0x7f;
+/// The first byte of a [`ReplicaRequest`]. Lower ones are the numbers of logs.
+pub const REPLICA_TAG: u8 = 0xff;
+/// Users in one [`PeerRequest::Memberships`].
+pub const MEMBERSHIPS_USERS_MAX: usize = 256;
+const REPLICA_WAIT: Duration = Duration::from_secs(10);
+
+/// From one server to another, which knows the caller's key from TLS.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerRequest {
+    /// By a home: a stream from `from` on, as `user` may see it. With `once`, one batch.
+    Follow { tenure: TenureId, stream: StreamId, user: PublicKey, from: u64, once: bool },
+    /// By a home: word of each circle that one of its members enters from now on.
+    Notices { tenure: TenureId },
+    /// By a home: the circles that these members of its own are in.
+    Memberships { tenure: TenureId, users: Vec<PublicKey> },
+    /// By a handoff's source, as often as it likes: take the group.
+    Offer { attempt: u64, records: Vec<Record>, order: Signed<Order>, source: Hint },
+    /// By a handoff's source: more history, and perhaps the next step.
+    Copy { tenure: TenureId, attempt: u64, runs: Vec<Run>, then: Then },
+    /// By a handoff's source: is the tenure active on all three replicas?
+    Settled { tenure: TenureId },
+    /// By a handoff's target: what became of the attempt to begin this tenure?
+    Fate { tenure: TenureId, attempt: u64 },
+}
+
+impl PeerRequest {
+    pub fn to_bytes(&self) -> Bytes {
+        encode(&(VERSION, self)).into()
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        match bytes.split_first() {
+            Some((&version, _)) if version != VERSION => Err(DecodeError::Version(version)),
+            _ => Ok(decode::<(u8, Self)>(bytes)?.1),
+        }
+    }
+}
+
+/// From one replica to another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ReplicaRequest {
+    /// Slots of a stream, from `start` and short of `end`, for a replica that is catching up.
+    Slots { tenure: TenureId, stream: StreamId, start: u64, end: u64 },
+    /// A current copy of a block, for a replica whose own is damaged.
+    Block { tenure: TenureId, stream: StreamId, index: u64 },
+    /// Has this replica activated the tenure?
+    Holds { tenure: TenureId },
+    /// Did this replica's stores open whole?
+    Intact,
+}
+
+/// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerFrame {
+    Yes,
+    No,
+    /// Starts a follow: where its first batch begins.
+    Opening(Opening),
+    /// Slots from `start` to a signed head, ending with any removal of `removed`.
+    Batch {
+        start: u64,
+        slots: Slots,
+        statement: Signed<Statement>,
+        removed: Option<PublicKey>,
+    },
+    /// Starts a stream of notices.
+    Listening(Signed<Card>),
+    Notices(Vec<Notice>),
+    /// The target's key, its addresses, and how much of each stream it has.
+    Accepted {
+        succession: Signed<Succession>,
+        card: Signed<Card>,
+        sizes: Vec<(StreamId, u64)>,
+    },
+    /// The new tenure's signature over the digest of the final heads, which are safe on a quorum.
+    Ready {
+        heads: Hash,
+        signature: Signature,
+    },
+    /// With the tenure in which the stream began, if they are its first.
+    Slots {
+        born: u32,
+        slots: Slots,
+    },
+    Block(Block),
+}
+
+impl PeerFrame {
+    pub fn to_bytes(&self) -> Bytes {
+        let slots = match self {
+            Self::Batch { slots, .. } | Self::Slots { slots, .. } => slots.0.len(),
+            _ => 0,
+        };
+        Frame::prefixed(&(PEER_TAG, self), slots + 256)
+    }
+}
+
+impl From<PeerFrame> for crate::answer::Early {
+    fn from(frame: PeerFrame) -> Self {
+        Self(frame.to_bytes())
+    }
+}
+
+/// A frame from another server.
+pub enum Heard {
+    Peer(PeerFrame),
+    Client(Frame),
+}
+
+impl Heard {
+    pub fn from_prefixed(frame: &[u8]) -> Option<Self> {
+        match frame.get(4..)? {
+            [PEER_TAG, rest @ ..] => decode(rest).ok().map(Self::Peer),
+            whole => decode(whole).ok().map(Self::Client),
+        }
+    }
+}
+
+/// Asks a fellow replica. `None` if it gave no answer in time.
+pub async fn ask_replica(
+    host: &Host,
+    config: &Config,
+    replica: usize,
+    request: &ReplicaRequest,
+) -> Option<PeerFrame> {
+    let call = Call {
+        server: config.key.public().0,
+        address: config.replicas.get(replica)?.as_str().into(),
+        lane: Lane::History,
+        route: Route::Replica,
+        body: encode(&(REPLICA_TAG, request)).into(),
+    };
+    let answer = async {
+        let mut frames = Frames::new(host.net.call(call).await.ok()?, FRAME_BYTES_MAX);
+        match Heard::from_prefixed(&frames.next_prefixed().await.ok()??)? {
+            Heard::Peer(frame) => Some(frame),
+            Heard::Client(_) => None,
+        }
+    };
+    tokio::time::timeout(REPLICA_WAIT, answer).await.ok()?
+}
+
+/// Whether every fellow replica answers `request` with a yes.
+pub async fn all_replicas_say(host: &Host, config: &Config, request: &ReplicaRequest) -> bool {
+    let answers = config.peers().map(|peer| ask_replica(host, config, peer, request));
+    let answers = futures::future::join_all(answers).await;
+    answers.iter().all(|answer| matches!(answer, Some(PeerFrame::Yes)))
+}

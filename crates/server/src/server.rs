@@ -1,0 +1,111 @@
+//! A running replica: its parts, and how it starts and stops.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use guildhall_host::Host;
+use guildhall_protocol::{Card, GroupId, Signed};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+
+use crate::authority::{Admission, Signatures};
+use crate::home::Home;
+use crate::open::open_shard;
+use crate::shard::Shard;
+use crate::{Config, OpenError, handoff, upkeep};
+
+/// How long requests that are under way get to finish at a shutdown.
+const DRAIN: Duration = Duration::from_millis(200);
+
+/// One replica. It answers calls as a [`guildhall_host::Handler`].
+pub struct Server {
+    pub(crate) host: Host,
+    pub(crate) config: Arc<Config>,
+    pub(crate) shards: Vec<Shard>,
+    pub(crate) signatures: Signatures,
+    pub(crate) admission: Admission,
+    pub(crate) home: Home,
+    pub(crate) draining: AtomicBool,
+    pub(crate) open_tails: Arc<AtomicUsize>,
+    card: Mutex<Signed<Card>>,
+    /// Shared tasks run here even when a history thread starts them.
+    live: Handle,
+    stop: CancellationToken,
+}
+
+fn sign_card(config: &Config, serial: u64) -> Signed<Card> {
+    let (name, web) = (config.name.clone(), config.web.clone());
+    config.key.sign(Card { hint: config.hint(), serial, name, web })
+}
+
+impl Server {
+    /// Opens the replica's data. It answers clients once it has met its peers and caught up.
+    pub async fn open(host: Host, config: Config) -> Result<Arc<Self>, OpenError> {
+        config.check(&host)?;
+        let card = sign_card(&config, 0);
+        if !card.is_valid() {
+            return Err(OpenError::Config("the server's name or web address is too long".into()));
+        }
+        let config = Arc::new(config);
+        let shards =
+            try_join_all((0..config.logs).map(|log| open_shard(&host, &config, log))).await?;
+        let server = Arc::new(Self {
+            host,
+            config,
+            shards,
+            signatures: Signatures::default(),
+            admission: Admission::default(),
+            home: Home::default(),
+            draining: AtomicBool::new(false),
+            open_tails: Arc::default(),
+            card: Mutex::new(card),
+            live: Handle::current(),
+            stop: CancellationToken::new(),
+        });
+        for _ in 0..server.live.metrics().num_workers() {
+            server.spawn(server.signatures.worker());
+        }
+        server.spawn(server.clone().date_card());
+        for shard in &server.shards {
+            server.spawn(handoff::supervise(server.clone(), shard.clone()));
+            upkeep::start(&server, shard);
+        }
+        Ok(server)
+    }
+
+    /// Passes leadership on, tells open tails to resume elsewhere, and stops.
+    pub async fn shutdown(&self) {
+        self.draining.store(true, Ordering::Relaxed);
+        join_all(self.shards.iter().map(|shard| shard.log.step_down())).await;
+        self.home.relays.renew_all();
+        self.shards.iter().for_each(|shard| shard.holdings.hubs.renew_all());
+        tokio::time::sleep(DRAIN).await;
+        self.stop.cancel();
+        join_all(self.shards.iter().map(|shard| shard.log.shutdown())).await;
+    }
+
+    /// Runs `task` on the live threads until it ends or the server stops.
+    pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.live.spawn(self.stop.clone().run_until_cancelled_owned(task));
+    }
+
+    pub(crate) fn shard(&self, group: GroupId) -> &Shard {
+        &self.shards[self.config.log_of(group)]
+    }
+
+    pub(crate) fn card(&self) -> Signed<Card> {
+        self.card.lock().clone()
+    }
+
+    /// The agreed time of this start is the card's serial, so new addresses replace old ones.
+    async fn date_card(self: Arc<Self>) {
+        let log = &self.shards[0].log;
+        while log.confirm().await.is_err() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        *self.card.lock() = sign_card(&self.config, log.now().into());
+    }
+}

@@ -1,0 +1,139 @@
+//! One log with the groups that go through it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+
+use guildhall_host::Host;
+use guildhall_log::{Log, Unavailable};
+use guildhall_protocol::encode;
+use guildhall_store::{Space, StoreError};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+
+use crate::Config;
+use crate::history::{Archive, Reach, ReadError, Stream};
+use crate::machine::{self, Changes, Command, Machine, Outcome, TenureId, View};
+use crate::tail::Hubs;
+
+/// What a log's machine shares with the rest of the replica.
+pub struct Holdings {
+    pub host: Host,
+    pub config: Arc<Config>,
+    pub archive: Archive,
+    views: watch::Sender<Arc<View>>,
+    /// Changes whenever a tenure changes phase.
+    pub phases: watch::Sender<()>,
+    /// The open tails of groups that are governed here.
+    pub hubs: Hubs<TenureId>,
+    /// Counts changes to the machine, so that a catch-up can tell that it has moved.
+    pub applied: AtomicU64,
+    /// How far an unfinished catch-up got, and the value of `applied` that it holds for.
+    pub fetched: Mutex<(u64, BTreeMap<Space, Stream>)>,
+    /// The size of the states in the last checkpoint.
+    pub state_bytes: AtomicUsize,
+    /// A stored state is damaged, so the next checkpoint writes them all.
+    pub rewrite: AtomicBool,
+    /// The store's files hold replaced values that must not stay.
+    pub erasure_due: AtomicBool,
+    pub checkpoints: Notify,
+}
+
+impl Holdings {
+    pub fn new(host: Host, config: Arc<Config>, archive: Archive, view: View) -> Self {
+        Self {
+            host,
+            config,
+            archive,
+            views: watch::Sender::new(Arc::new(view)),
+            phases: watch::Sender::new(()),
+            hubs: Hubs::default(),
+            applied: AtomicU64::new(0),
+            fetched: Mutex::default(),
+            state_bytes: AtomicUsize::new(0),
+            rewrite: AtomicBool::new(false),
+            // The last run may have stopped between a checkpoint and its erasure.
+            erasure_due: AtomicBool::new(true),
+            checkpoints: Notify::new(),
+        }
+    }
+
+    /// The latest view. It may be behind the log's other replicas.
+    pub fn view(&self) -> Arc<View> {
+        self.views.borrow().clone()
+    }
+
+    pub fn views(&self) -> watch::Receiver<Arc<View>> {
+        self.views.subscribe()
+    }
+
+    pub fn publish(&self, view: Arc<View>, changes: Changes) {
+        self.views.send_replace(view.clone());
+        crate::authority::wake_tails(&self.hubs, &view, &changes);
+        if changes.reset || !changes.phases.is_empty() {
+            self.phases.send_replace(());
+        }
+    }
+
+    /// Writes a checkpoint. Blocks.
+    pub fn save(&self, view: &View, saved: &View, mark: Vec<u8>) -> Result<(), StoreError> {
+        let rewrite = self.rewrite.load(Ordering::Relaxed);
+        let bytes = machine::save(&self.archive, view, saved, mark, rewrite)?;
+        self.state_bytes.store(bytes, Ordering::Relaxed);
+        self.rewrite.fetch_and(!rewrite, Ordering::Relaxed);
+        Ok(())
+    }
+
+    pub fn checkpointed(&self, erases: bool) {
+        if erases {
+            self.archive.forget_text();
+            self.erasure_due.store(true, Ordering::Relaxed);
+        }
+        self.checkpoints.notify_one();
+    }
+
+    /// Runs `read` here if memory is enough for it, and otherwise on a thread that may block.
+    pub async fn read<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl Fn(&Archive, Reach) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<T, ReadError> {
+        match read(&self.archive, Reach::Memory) {
+            Err(ReadError::NotInMemory) => {
+                let holdings = self.clone();
+                self.host.threads.blocking(move || read(&holdings.archive, Reach::Disk)).await
+            }
+            result => result,
+        }
+    }
+
+    /// Runs `read` on the history lane's threads.
+    pub async fn read_bulk<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(&Archive, Reach) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<T, ReadError> {
+        let holdings = self.clone();
+        self.host.threads.history(async move { read(&holdings.archive, Reach::Bulk) }).await
+    }
+}
+
+#[derive(Clone)]
+pub struct Shard {
+    pub holdings: Arc<Holdings>,
+    pub log: Log<Machine>,
+}
+
+impl Shard {
+    pub fn view(&self) -> Arc<View> {
+        self.holdings.view()
+    }
+
+    /// A view that holds everything committed before the call.
+    pub async fn confirmed_view(&self) -> Result<Arc<View>, Unavailable> {
+        self.log.confirm().await?;
+        Ok(self.view())
+    }
+
+    pub async fn propose(&self, command: &Command) -> Result<Outcome, Unavailable> {
+        self.log.propose(encode(command).into()).await
+    }
+}

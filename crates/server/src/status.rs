@@ -1,0 +1,108 @@
+//! What an operator sees. None of it may reach a member: it counts hidden circles.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use guildhall_protocol::{GroupId, PublicKey};
+use serde::{Deserialize, Serialize};
+
+use crate::Server;
+use crate::machine::{Group, Halt, Phase};
+
+/// One replica, now.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// The server's key.
+    pub server: PublicKey,
+    /// This replica's index.
+    pub replica: usize,
+    /// Whether every log is available, and the replica is not shutting down.
+    pub serving: bool,
+    /// Each log's leader, lag and start-up.
+    pub logs: Vec<guildhall_log::Status>,
+    /// Groups governed.
+    pub groups: usize,
+    /// Registered users.
+    pub accounts: usize,
+    /// Tails open to clients and homes.
+    pub open_tails: usize,
+    /// Stored values that wait for repair.
+    pub damaged_values: usize,
+    /// How often each limit has refused a request since the start.
+    pub limits_fired: BTreeMap<String, u64>,
+    /// Groups that are being handed off, or have stopped.
+    pub unsettled: Vec<GroupStatus>,
+}
+
+/// A group that is not simply being served.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GroupStatus {
+    /// The group.
+    pub group: GroupId,
+    /// The tenure that this server holds or is about to.
+    pub tenure: u32,
+    /// What is happening, in words.
+    pub phase: String,
+    /// The other side of the handoff.
+    pub other_server: Option<PublicKey>,
+    /// Commits held here. A copy is complete when the target's count meets the source's.
+    pub commits: u64,
+}
+
+impl GroupStatus {
+    fn of(group: &Arc<Group>) -> Option<Self> {
+        let charge = &group.charge;
+        let phase = match &charge.phase {
+            Phase::Serving => return None,
+            Phase::Incoming(incoming) if incoming.ready.is_some() => {
+                "ready, waiting for the release"
+            }
+            Phase::Incoming(_) => "receiving a copy",
+            Phase::Copying(_) => "sending a copy",
+            Phase::Frozen(_) => "frozen",
+            Phase::Released { activated: false, .. } => {
+                "released, waiting for the target to activate"
+            }
+            Phase::Released { .. } => "released, kept until all the target's replicas have it",
+            Phase::Halted(Halt::LongerChain) => {
+                "stood down: shown a later chain than this data has"
+            }
+            Phase::Halted(Halt::LostCommits) => "stopped: shown a head that it signed and has lost",
+        };
+        let target = charge.outgoing().map(|attempt| &attempt.target);
+        let other = target.or(charge.incoming().map(|incoming| &incoming.source));
+        Some(Self {
+            group: charge.id.group,
+            tenure: charge.id.number,
+            phase: phase.into(),
+            other_server: other.map(|hint| hint.server),
+            commits: group.streams.values().map(|stream| stream.size()).sum(),
+        })
+    }
+}
+
+impl Server {
+    /// The replica's status.
+    pub fn status(&self) -> Status {
+        let logs: Vec<_> = self.shards.iter().map(|shard| shard.log.status()).collect();
+        let views: Vec<_> = self.shards.iter().map(|shard| shard.view()).collect();
+        let groups = || views.iter().flat_map(|view| view.groups.values());
+        Status {
+            server: self.config.key.public(),
+            replica: self.config.replica,
+            serving: logs.iter().all(|log| log.available) && !self.draining.load(Ordering::Relaxed),
+            logs,
+            groups: groups().filter(|group| group.charge.governs()).count(),
+            accounts: views[0].accounts.len(),
+            open_tails: self.open_tails.load(Ordering::Relaxed),
+            damaged_values: self
+                .shards
+                .iter()
+                .map(|shard| shard.holdings.archive.damaged().len())
+                .sum(),
+            limits_fired: self.admission.fired(),
+            unsettled: groups().filter_map(GroupStatus::of).collect(),
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Consecutive commits under one signed head, encoded once for all their readers.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use guildhall_protocol::{
+    Frame, Hash, Header, PublicKey, RootChange, Roots, Signed, Slot, Slots, Statement, Step,
+    TailFrame, TailMode, Tip, tree,
+};
+
+use crate::history::subtree;
+use crate::peer::PeerFrame;
+
+/// A batch ends at any commit that removes someone, so that their tail can end there too.
+/// With no slots it is a heartbeat.
+pub struct Batch {
+    pub start: u64,
+    pub end: u64,
+    slots: Slots,
+    pub statement: Signed<Statement>,
+    pub removed: Option<PublicKey>,
+    /// The tip at `start`. Without it, light tails get every commit.
+    tip: Option<Tip>,
+    /// For each tail mode.
+    for_clients: [OnceLock<Bytes>; 3],
+    for_homes: OnceLock<Bytes>,
+}
+
+impl Batch {
+    pub fn new(
+        start: u64,
+        slots: Slots,
+        statement: Signed<Statement>,
+        removed: Option<PublicKey>,
+        tip: Option<Tip>,
+    ) -> Arc<Self> {
+        let (end, for_clients, for_homes) =
+            (start + slots.count(), <_>::default(), OnceLock::new());
+        Arc::new(Self { start, end, slots, statement, removed, tip, for_clients, for_homes })
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.slots.0.len()
+    }
+
+    /// The batch without what comes before `position`, which may lie below a reader's floor.
+    pub fn since(self: Arc<Self>, position: u64) -> Arc<Self> {
+        if position == self.start {
+            return self;
+        }
+        let slots = self.slots.slice(position - self.start, u64::MAX);
+        Self::new(position, slots, self.statement.clone(), self.removed, None)
+    }
+
+    pub fn for_home(&self) -> Bytes {
+        let Self { start, removed, .. } = *self;
+        let frame = || PeerFrame::Batch {
+            start,
+            slots: self.slots.clone(),
+            statement: self.statement.clone(),
+            removed,
+        };
+        self.for_homes.get_or_init(|| frame().to_bytes()).clone()
+    }
+
+    pub fn for_client(&self, mode: TailMode) -> Bytes {
+        let encode = || {
+            let whole = || Some(Step::Slots(self.slots.clone())).filter(|_| self.end > self.start);
+            let steps = self.light_steps(mode).unwrap_or_else(|| whole().into_iter().collect());
+            Frame::Tail(TailFrame { statement: self.statement.clone(), steps }).to_bytes()
+        };
+        self.for_clients[mode as usize].get_or_init(encode).clone()
+    }
+
+    /// Changes of settings are always delivered, so that a relay need not know the settings.
+    fn light_steps(&self, mode: TailMode) -> Option<Vec<Step>> {
+        let mut tip = self.tip.clone().filter(|_| mode != TailMode::Full)?;
+        let mut commits: Vec<(bool, Header, Hash, Roots)> = Vec::new();
+        for slot in self.slots.iter() {
+            let slot = slot.ok()?;
+            let (header, _) = tip.append(&slot).ok()?;
+            let settings = matches!(&slot, Slot::Full { changes, .. } if matches!(changes.first(), Some(RootChange::Settings(_))));
+            let delivered = settings || mode == TailMode::Messages && header.class.is_counted();
+            commits.push((delivered, header, tip.previous().into(), *tip.roots()));
+        }
+        let step = |run: &[(bool, Header, Hash, Roots)]| {
+            let (first, (delivered, header, _, roots)) = (run[0].1.position, run[run.len() - 1]);
+            if delivered {
+                return Step::Slots(self.slots.slice(first - self.start, run.len() as u64));
+            }
+            let ids: Vec<Hash> = run.iter().map(|(_, _, id, _)| *id).collect();
+            let under = |node: tree::Node| {
+                subtree(&ids[(node.start - first) as usize..(node.end() - first) as usize])
+            };
+            let subtrees = tree::cover(first, header.position).map(under).collect();
+            Step::Skip { subtrees, header: Box::new(header), roots, settings: None }
+        };
+        Some(commits.chunk_by(|left, right| left.0 == right.0).map(step).collect())
+    }
+}

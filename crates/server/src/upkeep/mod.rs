@@ -1,0 +1,86 @@
+//! Work that no request asks for: retention, erasure, repair, and catching up.
+
+mod catch_up;
+mod repair;
+mod retention;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+pub use catch_up::catch_up;
+
+use crate::Server;
+use crate::answer::Answer;
+use crate::history::{BLOCK_SLOTS, Reader};
+use crate::peer::{PeerFrame, ReplicaRequest};
+use crate::shard::{Holdings, Shard};
+
+/// Files are rewritten for purges at most this often.
+const ERASE_PAUSE: Duration = Duration::from_secs(20);
+/// The slots in one answer to a replica that is catching up.
+const SLOTS_BYTES: usize = 2 << 20;
+
+pub fn start(server: &Arc<Server>, shard: &Shard) {
+    server.spawn(erase(shard.holdings.clone()));
+    server.spawn(repair::patrol(shard.holdings.clone()));
+    server.spawn(repair::repair(shard.holdings.clone()));
+    server.spawn(retention::enforce(shard.clone()));
+}
+
+/// After checkpoints, rewrites the files that hold purged text, dead keys or mostly dead values.
+async fn erase(holdings: Arc<Holdings>) {
+    loop {
+        let (store, erasing) =
+            (holdings.archive.store.clone(), holdings.erasure_due.swap(false, Ordering::Relaxed));
+        let done = holdings
+            .host
+            .threads
+            .background(move || if erasing { store.erase() } else { store.tidy() })
+            .await;
+        if let Err(error) = &done {
+            tracing::warn!(%error, "cannot rewrite the store's files");
+            holdings.erasure_due.fetch_or(erasing, Ordering::Relaxed);
+        }
+        tokio::time::sleep(if erasing { ERASE_PAUSE } else { ERASE_PAUSE / 10 }).await;
+        if done.is_ok() {
+            holdings.checkpoints.notified().await;
+        }
+    }
+}
+
+pub async fn answer_replica(server: &Server, request: ReplicaRequest) -> Answer<PeerFrame> {
+    let (tenure, id, is_repair) = match request {
+        ReplicaRequest::Intact => return Ok(PeerFrame::Yes),
+        ReplicaRequest::Holds { tenure } => {
+            let holds = server.shard(tenure.group).view().has_activated(tenure);
+            return Ok(if holds { PeerFrame::Yes } else { PeerFrame::No });
+        }
+        ReplicaRequest::Slots { tenure, stream, .. } => (tenure, stream, false),
+        ReplicaRequest::Block { tenure, stream, .. } => (tenure, stream, true),
+    };
+    let shard = server.shard(tenure.group);
+    // A repair must not bring back what the asker has already purged.
+    let view = if is_repair { shard.confirmed_view().await? } else { shard.view() };
+    let stream = view
+        .groups
+        .get(&tenure)
+        .and_then(|group| group.streams.get(&id).cloned())
+        .ok_or(PeerFrame::No)?;
+    let read = move |archive: &_, reach| {
+        let reader = Reader::new(&stream, archive, reach);
+        Ok(match request {
+            ReplicaRequest::Slots { start, end, .. } if start < end && end <= stream.size() => {
+                PeerFrame::Slots {
+                    born: reader.born(start)?,
+                    slots: reader.slots(start..end, SLOTS_BYTES)?,
+                }
+            }
+            ReplicaRequest::Block { index, .. } if index < stream.size() / BLOCK_SLOTS => {
+                PeerFrame::Block((*reader.block(index)?).clone())
+            }
+            _ => PeerFrame::No,
+        })
+    };
+    Ok(shard.holdings.read_bulk(read).await?)
+}
