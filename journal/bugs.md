@@ -1,0 +1,4 @@
+# Bugs found, and how
+
+One line for each: the fault, then how it was found.
+
