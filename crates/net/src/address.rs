@@ -11,6 +11,7 @@ const CANDIDATES_MAX: usize = 8;
 pub(crate) async fn resolve(
     address: &str,
     allow_private: bool,
+    allow_loopback: bool,
 ) -> Result<Vec<SocketAddr>, NetError> {
     let mut found: Vec<_> = tokio::net::lookup_host(address)
         .await
@@ -20,7 +21,9 @@ pub(crate) async fn resolve(
     if found.is_empty() {
         return Err(NetError::Unreachable("the name has no address".into()));
     }
-    found.retain(|candidate| allow_private || is_public(candidate.ip()));
+    found.retain(|candidate| {
+        allow_private || is_public(candidate.ip()) || allow_loopback && candidate.ip().is_loopback()
+    });
     if found.is_empty() { Err(NetError::Forbidden) } else { Ok(found) }
 }
 
@@ -58,7 +61,17 @@ fn is_public_v6(address: Ipv6Addr) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use super::is_public;
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn allowing_loopback_opens_no_other_private_address() {
+        // A literal address resolves at once, and nothing is sent to it.
+        let allowed = |address| resolve(address, false, true).now_or_never().unwrap().map(drop);
+        assert_eq!(allowed("127.0.0.1:1"), Ok(()));
+        assert_eq!(allowed("10.0.0.1:1"), Err(NetError::Forbidden));
+    }
 
     #[test]
     fn only_globally_routed_addresses_are_public() {

@@ -36,6 +36,8 @@ pub struct NetOptions {
     pub identity: Option<Identity>,
     /// Whether loopback and private addresses may be called. [`Route::Replica`] always may.
     pub allow_private_addresses: bool,
+    /// Whether loopback may be called even if other private addresses may not.
+    pub allow_loopback: bool,
     /// The limit on resolving, connecting and the handshake together.
     pub connect_timeout: Duration,
     /// Open calls fail after this long without a byte from the peer, pings notwithstanding.
@@ -60,6 +62,7 @@ impl NetOptions {
         Self {
             identity: None,
             allow_private_addresses: true,
+            allow_loopback: false,
             connect_timeout: Duration::from_secs(10),
             dead_after: Duration::from_secs(30),
             idle_after: Duration::from_secs(60),

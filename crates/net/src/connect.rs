@@ -64,7 +64,8 @@ pub(crate) async fn connect(
     target: &Target,
     options: &NetOptions,
 ) -> Result<(SendRequest<Bytes>, Connection<Link>, Link), NetError> {
-    let candidates = address::resolve(&target.address, target.allow_private).await?;
+    let candidates =
+        address::resolve(&target.address, target.allow_private, options.allow_loopback).await?;
     let mut socket = dial_any(candidates, target.lane, options).await.map_err(unreachable)?;
     let name = ServerName::try_from(lane_name(target.lane)).map_err(unreachable)?;
     let config = Identity::calling(options.identity.as_ref());
