@@ -1,0 +1,277 @@
+//! One run's use of a profile: the client, the groups that it opened, and saving them again.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::str::FromStr;
+
+use guildhall_client::{Client, Environment, Fault, Group, Options};
+use guildhall_net::NetOptions;
+use guildhall_protocol::limits::LISTING_ROWS_MAX;
+use guildhall_protocol::verify::{Rows, VerifiedSnapshot, VerifiedStream};
+use guildhall_protocol::{GroupId, Hint, MapName, PublicKey, SecretKey, StreamId, encode};
+
+use crate::commits::Names;
+use crate::failure::{Failure, Outcome};
+use crate::files;
+use crate::names::Search;
+use crate::output::Output;
+use crate::store::{Home, SavedGroup, Store};
+
+/// `GROUP` for the group-wide stream, or `GROUP/CIRCLE`.
+#[derive(Clone)]
+pub struct Place {
+    pub group: String,
+    pub circle: Option<String>,
+}
+
+impl FromStr for Place {
+    type Err = Infallible;
+
+    fn from_str(text: &str) -> Result<Self, Infallible> {
+        let (group, circle) = text.split_once('/').map_or((text, None), |(a, b)| (a, Some(b)));
+        Ok(Self { group: group.into(), circle: circle.map(Into::into) })
+    }
+}
+
+struct Opened {
+    group: Group,
+    /// Set once this run has seen it.
+    name: Option<String>,
+    /// How far this run's `tail` has got.
+    unread: BTreeMap<StreamId, u64>,
+    /// The saved state that this run builds on, to tell whether another has saved since.
+    basis: Option<Vec<u8>>,
+}
+
+/// See the module.
+pub struct Account {
+    pub output: Output,
+    pub store: Store,
+    /// The most to wait, and whether to go around the home.
+    options: Options,
+    opened: Vec<Opened>,
+}
+
+impl Account {
+    pub fn new(output: Output, store: Store, options: Options) -> Self {
+        Self { output, store, options, opened: Vec::new() }
+    }
+
+    /// The user's key.
+    pub fn key(&self) -> Outcome<SecretKey> {
+        let path = self.store.key_file();
+        if !path.exists() {
+            return Err(Failure::local(format_args!("there is no key at {}", path.display()))
+                .next("guildhall key new, or name your profile with --profile"));
+        }
+        files::read_key(&path)
+    }
+
+    /// Makes a key if there is none, for the commands that a new user starts with.
+    pub fn ensure_key(&self) -> Outcome {
+        let path = self.store.key_file();
+        if !path.exists() {
+            files::create_key(&path)?;
+            self.output.note(format_args!("Made your key, {}. Back it up.", path.display()));
+        }
+        Ok(())
+    }
+
+    /// A client that goes by `name`, or else by the user's handle.
+    pub fn client(&self, name: Option<String>) -> Outcome<Client> {
+        self.client_at(self.store.home()?, name)
+    }
+
+    /// As [`Account::client`], with a home that need not be the saved one.
+    pub fn client_at(&self, home: Option<Home>, name: Option<String>) -> Outcome<Client> {
+        let (home, handle) = home.map(|home| (home.server, home.handle)).unzip();
+        let options =
+            Options { home, name: name.or(handle).unwrap_or_default(), ..self.options.clone() };
+        Ok(Client::new(self.key()?, environment(), options))
+    }
+
+    /// The saved group with this name or id prefix.
+    pub fn find_group(&self, wanted: &str) -> Outcome<GroupId> {
+        let mut search = Search::new("group", wanted);
+        self.store.groups()?.iter().for_each(|(id, name)| search.offer(*id, name));
+        search.finish("group list")
+    }
+
+    /// The group as it was saved, or else as `fresh` makes it.
+    pub fn open(
+        &mut self,
+        client: &Client,
+        id: GroupId,
+        fresh: impl FnOnce() -> Group,
+    ) -> Outcome<Group> {
+        let state = self.store.group(id)?.map(|saved| saved.state);
+        let basis = state.as_ref().map(encode);
+        let group = state.map_or_else(fresh, |state| client.restore(state));
+        // Read positions are kept in `unread`, because a session moves those of every stream.
+        group.clear_cursors();
+        self.opened.push(Opened {
+            group: group.clone(),
+            name: None,
+            unread: BTreeMap::new(),
+            basis,
+        });
+        Ok(group)
+    }
+
+    /// The current, verified state of `place`.
+    pub async fn visit(&mut self, place: &Place) -> Outcome<Visit> {
+        let id = self.find_group(&place.group)?;
+        let mut visit = self.visit_group(id, &[]).await?;
+        if let Some(circle) = &place.circle {
+            visit.stream = visit.find_circle(circle)?;
+        }
+        Ok(visit)
+    }
+
+    /// As [`Account::visit`], for a group-wide stream, with more servers to ask.
+    pub async fn visit_group(&mut self, id: GroupId, hints: &[Hint]) -> Outcome<Visit> {
+        let client = self.client(None)?;
+        let group = self.open(&client, id, || client.group(id, &[]))?;
+        hints.iter().for_each(|hint| group.add_hint(hint.clone()));
+        let snapshot = group.snapshot().await?;
+        self.saw(&snapshot);
+        Ok(Visit { group, snapshot, stream: id.stream() })
+    }
+
+    /// Notes the name of the group opened last. From now on it is worth saving.
+    pub fn name_group(&mut self, name: &str) {
+        self.opened.last_mut().into_iter().for_each(|opened| opened.name = Some(name.into()));
+    }
+
+    /// Takes that name from a snapshot.
+    pub fn saw(&mut self, snapshot: &VerifiedSnapshot) {
+        snapshot
+            .streams()
+            .first()
+            .into_iter()
+            .for_each(|stream| self.name_group(&stream.settings().name));
+    }
+
+    /// Notes that a stream of the group opened last has been shown up to `next`.
+    pub fn shown(&mut self, stream: StreamId, next: u64) {
+        self.opened.last_mut().map(|opened| opened.unread.insert(stream, next));
+    }
+
+    /// Saves what has been verified, and warns of each lie that was worked around.
+    pub fn save(&mut self) -> Outcome {
+        for opened in &mut self.opened {
+            if opened.basis.is_some() || opened.name.is_some() {
+                self.store.update_group(opened.group.id(), |saved| opened.merge(saved))?;
+            }
+            let incidents = opened.group.take_incidents().into_iter();
+            let lies = incidents.filter(|incident| matches!(incident.fault, Fault::Lied(_)));
+            lies.for_each(|lie| self.output.warn(lie));
+        }
+        Ok(())
+    }
+
+    /// Saves everything, whether or not the command succeeded: a failed one may have verified a
+    /// longer chain, or found evidence.
+    pub fn finish(mut self, outcome: Outcome) -> Outcome {
+        let outcome = outcome.or_else(|failure| {
+            let Some(evidence) = &failure.evidence else { return Err(failure) };
+            let path = self.store.save_evidence(evidence)?;
+            let check = format!("guildhall evidence check {}", path.display());
+            Err(failure
+                .next(format_args!("show the owner the evidence, which anyone can check: {check}")))
+        });
+        // The command's own result stands. Reporting a saved write as failed would get it repeated.
+        if let Err(failure) = self.save() {
+            self.output.warn(format_args!("what was verified is not saved: {}", failure.cause));
+        }
+        outcome
+    }
+}
+
+impl Opened {
+    fn merge(&mut self, saved: Option<SavedGroup>) -> SavedGroup {
+        let mut state = self.group.state();
+        let (mut name, mut unread) = Default::default();
+        let own = encode(&state);
+        if let Some(saved) = saved {
+            if self.basis != Some(encode(&saved.state)) {
+                state.merge(saved.state);
+            }
+            (name, unread) = (saved.name, saved.unread);
+        }
+        self.basis = Some(own);
+        BTreeMap::append(&mut unread, &mut self.unread);
+        SavedGroup { name: self.name.clone().unwrap_or(name), unread, state }
+    }
+}
+
+/// This machine's network, clock and randomness.
+pub fn environment() -> Environment {
+    Environment::from(&guildhall_net::system_host(NetOptions::user()))
+}
+
+/// A group with a current snapshot, and the stream that a command is about.
+pub struct Visit {
+    pub group: Group,
+    pub snapshot: VerifiedSnapshot,
+    pub stream: StreamId,
+}
+
+impl Visit {
+    /// The stream's state.
+    pub fn state(&self) -> &VerifiedStream {
+        self.snapshot.stream(self.stream).expect("the stream was found in this snapshot")
+    }
+
+    /// The user's circles.
+    pub fn circles(&self) -> &[VerifiedStream] {
+        &self.snapshot.streams()[1..]
+    }
+
+    pub fn find_circle(&self, wanted: &str) -> Outcome<StreamId> {
+        let mut search = Search::new("circle", wanted);
+        self.circles().iter().for_each(|circle| search.offer(circle.id(), &circle.settings().name));
+        search.finish("circle list GROUP")
+    }
+
+    /// A whole key, or the one member of the group with this name or key prefix.
+    pub async fn find_user(&self, wanted: &str) -> Outcome<PublicKey> {
+        self.find("member", wanted, self.group.id().stream(), MapName::Roster, "roster GROUP").await
+    }
+
+    /// A whole key, or the one row of a map that `wanted` names.
+    pub async fn find(
+        &self,
+        kind: &'static str,
+        wanted: &str,
+        stream: StreamId,
+        map: MapName,
+        list: &str,
+    ) -> Outcome<PublicKey> {
+        if let Ok(key) = wanted.parse() {
+            return Ok(key);
+        }
+        let mut search = Search::new(kind, wanted);
+        let mut pages = self.group.list(stream, map, LISTING_ROWS_MAX);
+        while let Some(page) = pages.next().await? {
+            match page.rows() {
+                Rows::Roster(rows) => {
+                    rows.iter().for_each(|(key, row)| search.offer(*key, &row.profile.name))
+                }
+                Rows::Bans(rows) => rows.iter().for_each(|(key, _)| search.offer(*key, "")),
+                Rows::Invites(rows) => rows.iter().for_each(|(key, _)| search.offer(*key, "")),
+            }
+        }
+        search.finish(list)
+    }
+}
+
+/// Members' names, from one page of the group's roster.
+pub async fn names(group: &Group) -> Outcome<Names> {
+    let mut names = Names::default();
+    let page = group.list(group.id().stream(), MapName::Roster, LISTING_ROWS_MAX).next().await?;
+    if let Some(Rows::Roster(rows)) = page.as_ref().map(|page| page.rows()) {
+        rows.iter().for_each(|(user, member)| names.learn(*user, &member.profile));
+    }
+    Ok(names)
+}

@@ -1,0 +1,70 @@
+//! What only an owner does: passing ownership on, and handing a group to another server.
+
+use guildhall_client::Error;
+use guildhall_protocol::{HandoffOutcome, Hint};
+use serde_json::json;
+
+use super::members::Subject;
+use super::saved;
+use crate::account::Account;
+use crate::failure::{Failure, Kind, Outcome};
+use crate::names::short;
+
+#[derive(clap::Subcommand)]
+pub enum GovernanceCommand {
+    /// Make another member the owner, and step down to moderator
+    Owner(Subject),
+    /// As the owner, hand a group to another server, which will be able to read all of it
+    Handoff {
+        /// The group
+        group: String,
+        /// The next authority, as KEY@HOST:PORT,...
+        #[arg(required_unless_present = "renew")]
+        server: Option<Hint>,
+        /// Hand it to the server that has it now, which renews the tenure key
+        #[arg(long, conflicts_with = "server")]
+        renew: bool,
+    },
+}
+
+impl GovernanceCommand {
+    pub async fn run(self, account: &mut Account) -> Outcome {
+        match self {
+            Self::Owner(Subject { place, user }) => {
+                let visit = account.visit(&place).await?;
+                let user = visit.find_user(&user).await?;
+                saved(
+                    account.output,
+                    "Ownership passed",
+                    visit.group.pass_ownership(visit.stream, user).await?,
+                )
+            }
+            Self::Handoff { group, server, .. } => hand_off(account, &group, server).await,
+        }
+    }
+}
+
+async fn hand_off(account: &mut Account, group: &str, server: Option<Hint>) -> Outcome {
+    let group = account.visit_group(account.find_group(group)?, &[]).await?.group;
+    group.locate().await?;
+    let unknown =
+        || Failure::usage("the authority's addresses are not known").next("name the server");
+    let target = server.or(group.card().map(|card| card.hint)).ok_or_else(unknown)?;
+    account.output.note(
+        "Copying the history. The handoff goes on if you interrupt this; repeat it to wait again.",
+    );
+    let tenure = group.hand_off(&target).await.map_err(|error| match error {
+        Error::HandoffFailed(HandoffOutcome::Stalled) => {
+            Failure { kind: Kind::Unreachable, ..error.into() }
+        }
+        Error::HandoffFailed(HandoffOutcome::Declined) => Failure::from(error).next(
+            "ask its operator to add your key (`guildhall key show`) to `handoffs` under [allow]",
+        ),
+        _ => error.into(),
+    })?;
+    let (number, server, key) = (tenure.number, short(tenure.server), short(tenure.key));
+    account.output.emit(
+        json!({ "tenure": number, "server": tenure.server, "key": tenure.key }),
+        format_args!("Handed off: server {server} governs tenure {number}, with the new key {key}"),
+    )
+}

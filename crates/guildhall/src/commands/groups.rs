@@ -1,0 +1,170 @@
+//! Founding, listing and inspecting groups and circles.
+
+use guildhall_protocol::Hint;
+use guildhall_protocol::verify::VerifiedStream;
+use serde_json::{Value, json};
+
+use super::values::{self, History};
+use crate::account::{Account, Visit};
+use crate::commits::role_name;
+use crate::failure::{Failure, Outcome};
+use crate::names::short;
+use crate::output::Output;
+
+#[derive(clap::Subcommand)]
+pub enum GroupCommand {
+    /// Found a group that you own
+    Create {
+        /// The group's name
+        name: String,
+        /// The server that will govern it [default: your home]
+        #[arg(long)]
+        server: Option<Hint>,
+        /// What new members may read
+        #[arg(long, value_name = "POLICY", default_value = "since-join")]
+        history: History,
+        /// Your own name in the group [default: your handle]
+        #[arg(long = "as", value_name = "NAME", value_parser = values::label)]
+        own_name: Option<String>,
+    },
+    /// List the groups that this profile knows, without calling anyone
+    List,
+    /// Show a group's verified chain of authorities, and your streams in it
+    Show {
+        /// The group. With --server it may be the whole id of one that this profile has not seen
+        group: String,
+        /// Another server to ask, when those that you know of have moved or gone
+        #[arg(long)]
+        server: Vec<Hint>,
+    },
+    /// Drop what this profile has verified of a group. It does not leave the group
+    Forget {
+        /// The group
+        group: String,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum CircleCommand {
+    /// Create a circle that you own
+    Create {
+        /// The group
+        group: String,
+        /// The circle's name
+        name: String,
+        /// What new members may read
+        #[arg(long, value_name = "POLICY", default_value = "since-join")]
+        history: History,
+    },
+    /// List the circles that you are in
+    List {
+        /// The group
+        group: String,
+    },
+}
+
+impl GroupCommand {
+    pub async fn run(self, account: &mut Account) -> Outcome {
+        let output = account.output;
+        match self {
+            Self::Create { name, server, history, own_name } => {
+                let server = server.or(account.store.home()?.map(|home| home.server));
+                let missing =
+                    || Failure::usage("you have no home").next("add --server KEY@HOST:PORT");
+                let server = server.ok_or_else(missing)?;
+                account.ensure_key()?;
+                let client = account.client(own_name)?;
+                let group = client.found(&server, &name, history.into()).await?;
+                let id = account.open(&client, group.id(), || group)?.id();
+                account.name_group(&name);
+                output.emit(
+                    json!({ "group": id, "name": name }),
+                    format_args!("Founded {name:?}: {id}"),
+                )
+            }
+            Self::List => account.store.groups()?.iter().try_for_each(|(id, name)| {
+                output.emit(json!({ "group": id, "name": name }), format_args!("{id} {name:?}"))
+            }),
+            Self::Show { group, server } => {
+                let whole = group.parse().ok().filter(|_| !server.is_empty());
+                let id = whole.map_or_else(|| account.find_group(&group), Ok)?;
+                show(output, &account.visit_group(id, &server).await?)
+            }
+            Self::Forget { group } => {
+                let id = account.find_group(&group)?;
+                account.store.forget_group(id)?;
+                output.emit(json!({ "group": id }), format_args!("Forgot {id}"))
+            }
+        }
+    }
+}
+
+impl CircleCommand {
+    pub async fn run(self, account: &mut Account) -> Outcome {
+        let (Self::Create { group, .. } | Self::List { group }) = &self;
+        let visit = account.visit_group(account.find_group(group)?, &[]).await?;
+        let output = account.output;
+        match self {
+            Self::Create { name, history, .. } => {
+                let id = visit.group.create_circle(&name, history.into()).await?;
+                output.emit(
+                    json!({ "circle": id, "name": name }),
+                    format_args!("Created {name:?}: {id}"),
+                )
+            }
+            Self::List { .. } => visit
+                .circles()
+                .iter()
+                .try_for_each(|circle| output.emit(stream_json(circle), stream_line(circle))),
+        }
+    }
+}
+
+fn show(output: Output, Visit { group, snapshot, .. }: &Visit) -> Outcome {
+    let chain = group.chain().expect("a snapshot is verified by a chain");
+    let card = group.card();
+    let mut lines = vec![format!("Group  {}", group.id()), format!("Owner  {}", chain.owner())];
+    lines.extend(card.iter().map(|card| format!("Server {:?} {}", card.name, card.hint)));
+    lines.extend(chain.tenures().iter().map(|tenure| {
+        format!(
+            "Tenure {}: server {}, key {}",
+            tenure.number,
+            short(tenure.server),
+            short(tenure.key)
+        )
+    }));
+    lines.extend(snapshot.streams().iter().map(|stream| format!("Stream {}", stream_line(stream))));
+    let value = json!({
+        "group": group.id(),
+        "owner": chain.owner(),
+        "server": card.map(|card| card.hint.to_string()),
+        "tenures": chain.tenures(),
+        "streams": snapshot.streams().iter().map(stream_json).collect::<Vec<_>>(),
+    });
+    output.emit_lines(value, lines)
+}
+
+/// A stream, and the user's place in it.
+pub fn stream_json(stream: &VerifiedStream) -> Value {
+    json!({
+        "stream": stream.id(),
+        "name": stream.settings().name,
+        "members": stream.tip().roots().members,
+        "role": role_name(stream.member().role),
+        "floor": stream.member().floor,
+        "head": stream.head().position,
+    })
+}
+
+/// [`stream_json`] for people.
+pub fn stream_line(stream: &VerifiedStream) -> String {
+    format!(
+        "{} {:?}: {} in it, you as {}, positions {}-{} readable",
+        short(stream.id()),
+        stream.settings().name,
+        stream.tip().roots().members,
+        role_name(stream.member().role),
+        stream.member().floor,
+        stream.head().position,
+    )
+}

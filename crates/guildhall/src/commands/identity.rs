@@ -1,0 +1,149 @@
+//! The user's key, home and name.
+
+use guildhall_client::{Client, Error};
+use guildhall_protocol::{GroupId, Hint, Profile};
+use serde_json::json;
+
+use super::{saved, values};
+use crate::account::Account;
+use crate::failure::{Failure, Outcome};
+use crate::files;
+use crate::store::Home;
+
+#[derive(clap::Subcommand)]
+pub enum IdentityCommand {
+    /// Make or show your key, which is your identity
+    #[command(subcommand)]
+    Key(KeyCommand),
+    /// Claim a handle at a server, and make it your home
+    Register {
+        /// The home, as KEY@HOST:PORT,...
+        server: Hint,
+        /// Also your name in the groups that you join
+        #[arg(value_parser = values::label)]
+        handle: String,
+    },
+    /// Show or change the server that relays for you
+    #[command(subcommand)]
+    Home(HomeCommand),
+    /// Change your name in a group
+    Name {
+        /// The group
+        group: String,
+        /// A label, which others may take too
+        #[arg(value_parser = values::label)]
+        name: String,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum KeyCommand {
+    /// Make a key. An existing one is never overwritten
+    New,
+    /// Print your public key
+    Show,
+}
+
+#[derive(clap::Subcommand)]
+pub enum HomeCommand {
+    /// Print your home and handle
+    Show,
+    /// Register at another server, and name it as your home in each of your groups
+    Change {
+        /// The new home, as KEY@HOST:PORT,...
+        server: Hint,
+        /// Your handle there [default: your present one]
+        #[arg(long, value_parser = values::label)]
+        handle: Option<String>,
+    },
+    /// Do without a home: tell each of your groups, and call their authorities directly
+    Clear,
+}
+
+impl IdentityCommand {
+    pub async fn run(self, account: &mut Account) -> Outcome {
+        match self {
+            Self::Key(command) => command.run(account),
+            Self::Register { server, handle } => {
+                account.ensure_key()?;
+                settle(account, Some(Home { server, handle })).await
+            }
+            Self::Home(HomeCommand::Show) => show_home(account),
+            Self::Home(HomeCommand::Change { server, handle }) => {
+                let handle = handle.or(account.store.home()?.map(|home| home.handle));
+                let missing =
+                    || Failure::usage("you have no handle yet").next("add --handle HANDLE");
+                settle(account, Some(Home { server, handle: handle.ok_or_else(missing)? })).await
+            }
+            Self::Home(HomeCommand::Clear) => settle(account, None).await,
+            Self::Name { group, name } => {
+                let visit = account.visit_group(account.find_group(&group)?, &[]).await?;
+                let profile = Profile { name, home: visit.state().member().profile.home };
+                saved(account.output, "Renamed", visit.group.set_profile(profile).await?)
+            }
+        }
+    }
+}
+
+impl KeyCommand {
+    fn run(self, account: &Account) -> Outcome {
+        let path = account.store.key_file();
+        let key = match self {
+            Self::New if path.exists() => {
+                return Err(Failure::local(format_args!("{} already exists", path.display()))
+                    .next("for a second identity, use another --profile"));
+            }
+            Self::New => files::create_key(&path)?,
+            Self::Show => account.key()?,
+        };
+        account
+            .output
+            .emit(json!({ "user": key.public(), "file": path.to_string_lossy() }), key.public())
+    }
+}
+
+fn show_home(account: &Account) -> Outcome {
+    match account.store.home()? {
+        Some(Home { server, handle }) => account.output.emit(
+            json!({ "home": server.to_string(), "handle": handle }),
+            format_args!("You are {handle:?} at {server}"),
+        ),
+        None => account.output.emit(json!({ "home": null }), "You have no home."),
+    }
+}
+
+/// Moves to `home`. Repeating it finishes a move that some group missed.
+async fn settle(account: &mut Account, home: Option<Home>) -> Outcome {
+    let client = account.client_at(home.clone(), None)?;
+    if let Some(home) = &home {
+        client.register(&home.handle).await?;
+    }
+    account.store.set_home(home.as_ref())?;
+    let mut missed = None;
+    for (id, name) in account.store.groups()? {
+        if let Err(failure) = tell_group(account, &client, id).await {
+            account.output.warn(format_args!("{name:?} was not told: {}", failure.cause));
+            missed = Some(failure);
+        }
+    }
+    match missed {
+        None => show_home(account),
+        Some(failure) => Err(failure.next(
+            "your home has changed, but an earlier one can read for you in the groups that were \
+            not told: repeat this command later",
+        )),
+    }
+}
+
+async fn tell_group(account: &mut Account, client: &Client, id: GroupId) -> Outcome {
+    let group = account.open(client, id, || client.group(id, &[]))?;
+    let snapshot = match group.snapshot().await {
+        Err(Error::NotMember) => return Ok(()),
+        result => result?,
+    };
+    let (old, home) = (&snapshot.streams()[0].member().profile, client.profile().home);
+    if old.home != home {
+        group.set_profile(Profile { name: old.name.clone(), home }).await?;
+    }
+    Ok(())
+}

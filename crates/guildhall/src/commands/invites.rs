@@ -1,0 +1,233 @@
+//! Making invites, using them, and finding out why one leads nowhere.
+
+use std::time::Duration;
+
+use guildhall_client::{Diagnosis, Event, SourceReport, View};
+use guildhall_protocol::limits::LISTING_ROWS_MAX;
+use guildhall_protocol::verify::Rows;
+use guildhall_protocol::{InviteLink, InviteTerms, MapName};
+use serde_json::json;
+
+use super::groups::{stream_json, stream_line};
+use super::reading::Screen;
+use super::{saved, values};
+use crate::account::{Account, Place};
+use crate::failure::{Failure, Kind, OrFail, Outcome};
+use crate::files;
+use crate::names::short;
+use crate::output::timestamp;
+
+/// A link as it was pasted. Not parsed by clap, whose errors would repeat the secret.
+#[derive(clap::Args)]
+pub struct Pasted {
+    /// The invite link. Without it, standard input is read, which keeps the secret from `ps`
+    #[arg(value_name = "LINK")]
+    words: Vec<String>,
+}
+
+impl Pasted {
+    fn parse(&self) -> Outcome<InviteLink> {
+        let text = match self.words.join(" ") {
+            text if !matches!(&*text, "" | "-") => text,
+            _ => files::read_text(std::io::stdin()).cannot("read standard input")?,
+        };
+        Ok(text.parse()?)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Join {
+    #[command(flatten)]
+    link: Pasted,
+    /// Your name in the group [default: your handle]
+    #[arg(long = "as", value_name = "NAME", value_parser = values::label)]
+    name: Option<String>,
+}
+
+impl Join {
+    pub async fn run(self, account: &mut Account) -> Outcome {
+        let (link, output) = (self.link.parse()?, account.output);
+        account.ensure_key()?;
+        let client = account.client(self.name)?;
+        let group = account.open(&client, link.group, || client.invited(&link))?;
+        let joining = group.join(&link, &View { tail: None, ..View::default() }).await;
+        let mut session = joining.map_err(|error| match Failure::from(error) {
+            failure if failure.kind != Kind::Unreachable => failure,
+            failure => failure.next("`guildhall invite diagnose LINK` shows what each source says"),
+        })?;
+        let snapshot = session.snapshot().clone();
+        account.saw(&snapshot);
+        for (stream, _) in link.invites.iter().filter(|(id, _)| snapshot.stream(*id).is_none()) {
+            output.warn(format_args!("the link's invite to circle {} is not valid", short(stream)));
+        }
+        let tenure = snapshot.statement().value.tenure;
+        let streams = snapshot.streams().iter();
+        let joined = format!("Joined {}, verified up to tenure {tenure}", link.group);
+        output.emit_lines(
+            json!({
+                "group": link.group,
+                "tenure": tenure,
+                "streams": streams.clone().map(stream_json).collect::<Vec<_>>(),
+            }),
+            [joined].into_iter().chain(streams.map(stream_line)),
+        )?;
+        let mut screen = Screen::new(output, &group).await?;
+        while let Some(event) = session.next().await? {
+            if !matches!(event, Event::CaughtUp) {
+                screen.show(account, event)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[derive(clap::Subcommand)]
+pub enum InviteCommand {
+    /// Print a new invite link. One to a circle alone works for members of the group only
+    Create {
+        /// GROUP or GROUP/CIRCLE
+        place: Place,
+        /// Also invite to this circle. May be repeated
+        #[arg(long, value_name = "CIRCLE")]
+        with: Vec<String>,
+        /// How long it admits anyone
+        #[arg(long, value_name = "TIME", default_value = "7d", value_parser = values::duration)]
+        expires: Duration,
+        /// How many it admits [default: any number]
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+        uses: Option<u32>,
+    },
+    /// List a stream's invites
+    List {
+        /// GROUP or GROUP/CIRCLE
+        place: Place,
+    },
+    /// Withdraw an invite
+    Revoke {
+        /// GROUP or GROUP/CIRCLE
+        place: Place,
+        /// Its id from `invite list`, or its link, which withdraws all the link's invites
+        invite: String,
+    },
+    /// Ask each of a link's sources on its own, and then the authority. It joins nothing
+    Diagnose(Pasted),
+}
+
+impl InviteCommand {
+    pub async fn run(self, account: &mut Account) -> Outcome {
+        match self {
+            Self::Create { place, with, expires, uses } => {
+                let visit = account.visit(&place).await?;
+                let mut streams = vec![visit.stream];
+                for circle in with {
+                    streams.push(visit.find_circle(&circle)?);
+                }
+                streams.sort();
+                streams.dedup();
+                let link = visit.group.invite(&streams, expires, uses).await?;
+                let ids = link
+                    .invites
+                    .iter()
+                    .map(|(stream, key)| json!({ "stream": stream, "invite": key.public() }));
+                let value = json!({ "link": link.to_string(), "invites": ids.collect::<Vec<_>>() });
+                account.output.emit(value, &link)
+            }
+            Self::List { place } => list(account, &place).await,
+            Self::Revoke { place, invite } => revoke(account, &place, &invite).await,
+            Self::Diagnose(link) => diagnose(account, &link.parse()?).await,
+        }
+    }
+}
+
+async fn list(account: &mut Account, place: &Place) -> Outcome {
+    let visit = account.visit(place).await?;
+    let mut pages = visit.group.list(visit.stream, MapName::Invites, LISTING_ROWS_MAX);
+    while let Some(page) = pages.next().await? {
+        let Rows::Invites(rows) = page.rows() else { continue };
+        for &(key, InviteTerms { expires, uses }) in rows {
+            let verb = if expires < visit.snapshot.time() { "expired" } else { "expires" };
+            let left = uses.map_or("any number".into(), |uses| uses.to_string());
+            account.output.emit(
+                json!({ "invite": key, "expires": expires, "uses": uses }),
+                format_args!("{} {verb} {}, uses left: {left}", short(key), timestamp(expires)),
+            )?;
+        }
+    }
+    Ok(())
+}
+
+async fn revoke(account: &mut Account, place: &Place, wanted: &str) -> Outcome {
+    let visit = account.visit(place).await?;
+    let invites = match wanted.contains(':') {
+        true => {
+            let link: InviteLink = wanted.parse()?;
+            if link.group != visit.group.id() {
+                return Err(Failure::usage("that link is to another group")
+                    .next("see `guildhall group list`"));
+            }
+            link.invites.iter().map(|(stream, key)| (*stream, key.public())).collect()
+        }
+        false => {
+            let key =
+                visit.find("invite", wanted, visit.stream, MapName::Invites, "invite list PLACE");
+            vec![(visit.stream, key.await?)]
+        }
+    };
+    // One that is gone already must not leave the link's others standing.
+    let mut outcome = Ok(());
+    for (stream, key) in invites {
+        match visit.group.revoke(stream, key).await {
+            Ok(receipt) => saved(account.output, "Revoked", receipt)?,
+            Err(error) => outcome = Err(error.into()),
+        }
+    }
+    outcome
+}
+
+async fn diagnose(account: &Account, link: &InviteLink) -> Outcome {
+    account.ensure_key()?;
+    let Diagnosis { sources, chain, authority } = account.client(None)?.diagnose(link).await;
+    let output = account.output;
+    output
+        .note(format_args!("The link is to group {}, made in tenure {}.", link.group, link.tenure));
+    let newest = chain.map(|chain| *chain.current());
+    for SourceReport { hint, is_home, elapsed, tenure } in sources {
+        let finding = match &tenure {
+            Ok(tenure) if Some(*tenure) == newest => {
+                format!(
+                    "its chain verifies up to tenure {}, at {}",
+                    tenure.number,
+                    short(tenure.server)
+                )
+            }
+            Ok(tenure) => {
+                format!("its chain verifies, but is stale: it ends at tenure {}", tenure.number)
+            }
+            Err(fault) => fault.to_string(),
+        };
+        let (role, elapsed_ms) =
+            (if is_home { "home" } else { "hint" }, elapsed.as_millis() as u64);
+        let addresses = hint.addresses.join(",");
+        output.emit(
+            json!({
+                "source": role,
+                "server": hint.to_string(),
+                "elapsed_ms": elapsed_ms,
+                "tenure": tenure.as_ref().ok().map(|tenure| tenure.number),
+                "fault": tenure.as_ref().err().map(ToString::to_string),
+            }),
+            format_args!(
+                "{role} {} at {addresses} ({elapsed_ms} ms): {finding}",
+                short(hint.server)
+            ),
+        )?;
+    }
+    let (time, tenure) = (authority?, newest.expect("an authority is known by its chain"));
+    output.emit(
+        json!({ "authority": tenure.server, "tenure": tenure.number, "time": time }),
+        format_args!(
+            "The link leads to the authority, {}. Only a join shows whether it still admits anyone.",
+            short(tenure.server)
+        ),
+    )
+}

@@ -1,0 +1,153 @@
+//! Who is in a stream, and putting people in or out.
+
+use guildhall_protocol::limits::LISTING_ROWS_MAX;
+use guildhall_protocol::verify::Rows;
+use guildhall_protocol::{Content, MapName, PublicKey, Role};
+use serde_json::json;
+
+use super::saved;
+use crate::account::{self, Account, Place};
+use crate::commits::role_name;
+use crate::failure::{Failure, Outcome};
+use crate::output::timestamp;
+
+#[derive(clap::Subcommand)]
+pub enum MemberCommand {
+    /// List a stream's members, checked against its state root
+    Roster {
+        /// GROUP or GROUP/CIRCLE
+        place: Place,
+    },
+    /// List a stream's bans
+    Bans {
+        /// GROUP or GROUP/CIRCLE
+        place: Place,
+    },
+    /// Add a member of the group to a circle
+    Add(Subject),
+    /// Leave a circle, or a group with all its circles. You can no longer read them
+    Leave {
+        /// GROUP or GROUP/CIRCLE
+        place: Place,
+    },
+    /// Remove a member of lower rank
+    Kick(Subject),
+    /// Remove a user, and keep them out
+    Ban(Subject),
+    /// Lift a ban
+    Unban(Subject),
+    /// As the owner, make a member a moderator or a plain member
+    Role {
+        #[command(flatten)]
+        subject: Subject,
+        /// Their new role
+        role: Rank,
+    },
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Rank {
+    Member,
+    Moderator,
+}
+
+/// A user in a stream.
+#[derive(clap::Args)]
+pub struct Subject {
+    /// GROUP or GROUP/CIRCLE
+    pub place: Place,
+    /// A name, the start of a key, or a whole key
+    pub user: String,
+}
+
+impl Subject {
+    async fn write(
+        self,
+        account: &mut Account,
+        done: &str,
+        content: impl FnOnce(PublicKey) -> Content,
+    ) -> Outcome {
+        let visit = account.visit(&self.place).await?;
+        let user = visit.find_user(&self.user).await?;
+        saved(account.output, done, visit.group.write(visit.stream, content(user)).await?)
+    }
+}
+
+impl MemberCommand {
+    pub async fn run(self, account: &mut Account) -> Outcome {
+        match self {
+            Self::Roster { place } => roster(account, &place).await,
+            Self::Bans { place } => bans(account, &place).await,
+            Self::Add(Subject { place: Place { circle: None, .. }, .. }) => {
+                Err(Failure::usage("people can be added to a circle, but join a group themselves")
+                    .next("name GROUP/CIRCLE, or use `guildhall invite create GROUP`"))
+            }
+            Self::Add(subject) => {
+                subject.write(account, "Added", |user| Content::Add { user }).await
+            }
+            Self::Leave { place } => {
+                let visit = account.visit(&place).await?;
+                saved(account.output, "Left", visit.group.leave(visit.stream).await?)
+            }
+            Self::Kick(subject) => {
+                subject.write(account, "Kicked", |user| Content::Kick { user }).await
+            }
+            Self::Ban(subject) => {
+                subject.write(account, "Banned", |user| Content::Ban { user }).await
+            }
+            Self::Unban(Subject { place, user }) => {
+                let visit = account.visit(&place).await?;
+                let user =
+                    visit.find("ban", &user, visit.stream, MapName::Bans, "bans PLACE").await?;
+                saved(account.output, "Unbanned", visit.group.unban(visit.stream, user).await?)
+            }
+            Self::Role { subject, role } => {
+                let role = match role {
+                    Rank::Member => Role::Member,
+                    Rank::Moderator => Role::Moderator,
+                };
+                subject.write(account, "Role set", |user| Content::SetRole { user, role }).await
+            }
+        }
+    }
+}
+
+async fn roster(account: &mut Account, place: &Place) -> Outcome {
+    let visit = account.visit(place).await?;
+    let roster = visit.group.roster(visit.stream).await?;
+    // Names live in the group-wide stream alone.
+    let names = match place.circle {
+        Some(_) => account::names(&visit.group).await?,
+        None => Default::default(),
+    };
+    let mut members: Vec<_> = roster.members.iter().collect();
+    members.sort_by_key(|(_, member)| member.joined);
+    members.into_iter().try_for_each(|(user, member)| {
+        let (name, role) =
+            (names.get(user).unwrap_or(&member.profile.name), role_name(member.role));
+        account.output.emit(
+            json!({
+                "user": user,
+                "name": name,
+                "role": role,
+                "joined": member.joined,
+                "floor": member.floor,
+                "home": member.profile.home,
+            }),
+            format_args!("{user} {role:<9} since {} {name:?}", timestamp(member.joined_at)),
+        )
+    })
+}
+
+async fn bans(account: &mut Account, place: &Place) -> Outcome {
+    let visit = account.visit(place).await?;
+    let mut pages = visit.group.list(visit.stream, MapName::Bans, LISTING_ROWS_MAX);
+    while let Some(page) = pages.next().await? {
+        let Rows::Bans(rows) = page.rows() else { continue };
+        for (user, position) in rows {
+            let line = format_args!("{user} banned at position {position}");
+            account.output.emit(json!({ "user": user, "position": position }), line)?;
+        }
+    }
+    Ok(())
+}

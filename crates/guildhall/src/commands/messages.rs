@@ -1,0 +1,93 @@
+//! Sending messages, and taking them back.
+
+use std::io::Read;
+
+use guildhall_protocol::Positions;
+use guildhall_protocol::limits::MESSAGE_BYTES_MAX;
+
+use super::{saved, values};
+use crate::account::{Account, Place};
+use crate::failure::{Failure, OrFail, Outcome};
+
+#[derive(clap::Subcommand)]
+pub enum MessageCommand {
+    /// Send a message, and print its signed receipt
+    Send {
+        /// GROUP or GROUP/CIRCLE
+        place: Place,
+        /// The message. Without it, standard input is sent byte for byte
+        text: Vec<String>,
+        /// Its content type
+        #[arg(long = "type", value_name = "TYPE", default_value = "text/plain")]
+        #[arg(value_parser = values::label)]
+        content_type: String,
+    },
+    /// Purge one of your own messages
+    Retract {
+        /// GROUP or GROUP/CIRCLE
+        place: Place,
+        /// The message's position
+        position: u64,
+    },
+    /// As a moderator, purge the messages at some positions. It cannot be undone
+    Purge {
+        /// GROUP or GROUP/CIRCLE
+        place: Place,
+        /// Such as 7, or 10-20 with both ends included
+        #[arg(required = true, value_delimiter = ',', value_parser = values::positions)]
+        positions: Vec<Positions>,
+    },
+}
+
+impl MessageCommand {
+    pub async fn run(self, account: &mut Account) -> Outcome {
+        let (done, receipt) = match self {
+            Self::Send { place, text, content_type } => {
+                let body = body(&text)?;
+                let visit = account.visit(&place).await?;
+                ("Sent", visit.group.send(visit.stream, &content_type, body.into()).await?)
+            }
+            Self::Retract { place, position } => {
+                let visit = account.visit(&place).await?;
+                ("Retracted", visit.group.retract(visit.stream, position).await?)
+            }
+            Self::Purge { place, positions } => {
+                let visit = account.visit(&place).await?;
+                ("Purged", visit.group.purge(visit.stream, disjoint(positions)).await?)
+            }
+        };
+        saved(account.output, done, receipt)
+    }
+}
+
+fn body(words: &[String]) -> Outcome<Vec<u8>> {
+    let mut body = words.join(" ").into_bytes();
+    if words.is_empty() {
+        let mut input = std::io::stdin().take(MESSAGE_BYTES_MAX as u64 + 1);
+        input.read_to_end(&mut body).cannot("read standard input")?;
+    }
+    match body.len() {
+        0 => Err(Failure::usage("the message is empty").next("give its text after the place")),
+        1..=MESSAGE_BYTES_MAX => Ok(body),
+        _ => Err(Failure::usage(format_args!("a message has at most {MESSAGE_BYTES_MAX} bytes"))
+            .next("split it, or send a link")),
+    }
+}
+
+/// The same positions as the ascending, disjoint ranges that the fold asks for.
+fn disjoint(mut ranges: Vec<Positions>) -> Vec<Positions> {
+    ranges.sort_by_key(|range| range.start);
+    ranges.dedup_by(|later, kept| {
+        let touches = later.start <= kept.end;
+        if touches {
+            kept.end = kept.end.max(later.end);
+        }
+        touches
+    });
+    ranges
+}
+
+#[test]
+fn ranges_are_sorted_and_joined() {
+    assert_eq!(disjoint(vec![9..10, 1..6, 2..3, 6..7]), [1..7, 9..10]);
+}

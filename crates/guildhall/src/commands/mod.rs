@@ -1,0 +1,179 @@
+//! The command line. A doc comment on an argument or a command is its `--help`.
+
+mod audit;
+mod governance;
+mod groups;
+mod identity;
+mod invites;
+mod members;
+mod messages;
+mod reading;
+mod server;
+mod settings;
+mod status;
+mod values;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::CommandFactory;
+use guildhall_client::Options;
+use guildhall_protocol::verify::Receipt;
+use serde_json::json;
+
+use crate::account::Account;
+use crate::demo::Demo;
+use crate::failure::Outcome;
+use crate::output::{self, Output};
+use crate::process;
+use crate::serve::Serve;
+use crate::store::Store;
+
+const AFTER_HELP: &str = "\
+Start with `guildhall demo`, or with `guildhall join LINK` if you were sent an invite.
+
+A PLACE is GROUP, or GROUP/CIRCLE. Groups, circles and users go by their name or by the first four
+or more digits of their id, if that fits only one. A SERVER is KEY@HOST:PORT,...
+
+Exit codes: 0 done, 1 a local file or port, 2 usage, 3 unreachable, 4 invite not valid,
+5 a server lied, 6 refused, 7 the write's outcome is unknown.";
+
+/// Federated group chat in which members verify everything that a server tells them
+#[derive(clap::Parser)]
+#[command(name = "guildhall", version, after_help = AFTER_HELP, max_term_width = 100)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Print one JSON object a line, and errors as JSON on standard error
+    #[arg(long, global = true, help_heading = "Common options")]
+    pub json: bool,
+    /// The directory of your key and verified state [default: ~/.local/share/guildhall]
+    #[arg(long, global = true, help_heading = "Common options")]
+    #[arg(value_name = "DIR", env = "GUILDHALL_PROFILE")]
+    profile: Option<PathBuf>,
+    /// Call a group's authority directly, not through your home
+    #[arg(long, global = true, help_heading = "Common options")]
+    direct: bool,
+    /// How long a request keeps trying
+    #[arg(long, global = true, help_heading = "Common options")]
+    #[arg(value_name = "TIME", default_value = "20s", value_parser = values::duration)]
+    timeout: Duration,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Start servers on this machine, hand a group between them, and verify a join
+    Demo(Demo),
+    #[command(flatten)]
+    User(UserCommand),
+    /// Check proof that an authority signed two histories
+    #[command(subcommand)]
+    Evidence(audit::EvidenceCommand),
+    /// Set a server up
+    #[command(subcommand)]
+    Server(server::ServerCommand),
+    /// Run one replica of a server, until SIGTERM
+    Serve(Serve),
+    /// Show replicas' leaders, lag, handoffs and limits. Fails unless all of them serve
+    Status(status::StatusCommand),
+    /// Print a completion script for a shell
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
+}
+
+/// The commands that act as the profile's user.
+#[derive(clap::Subcommand)]
+enum UserCommand {
+    #[command(flatten)]
+    Identity(identity::IdentityCommand),
+    /// Join a group or a circle by an invite link, and show the first screen
+    Join(invites::Join),
+    #[command(flatten)]
+    Messages(messages::MessageCommand),
+    /// Show the newest commits, and follow new ones
+    Tail(reading::Tail),
+    /// Export a verified range of a stream as JSON Lines
+    History(reading::History),
+    /// Found, list and inspect groups
+    #[command(subcommand)]
+    Group(groups::GroupCommand),
+    /// Create and list circles, which only their own members can see
+    #[command(subcommand)]
+    Circle(groups::CircleCommand),
+    /// Create, list, revoke and diagnose invites
+    #[command(subcommand)]
+    Invite(invites::InviteCommand),
+    #[command(flatten)]
+    Members(members::MemberCommand),
+    /// Show or change a stream's name, topic, history policy, retention and application keys
+    Settings(settings::SettingsCommand),
+    #[command(flatten)]
+    Governance(governance::GovernanceCommand),
+    /// Replay a stream from its start: every link, signature, purge and state root
+    Audit(audit::Audit),
+}
+
+impl Arguments {
+    pub async fn run(self, output: Output) -> Outcome {
+        process::start_logging(if matches!(self.command, Command::Serve(_)) {
+            "info"
+        } else {
+            "off"
+        })?;
+        match self.command {
+            Command::Demo(demo) => demo.run(output).await,
+            Command::Evidence(command) => command.run(output),
+            Command::Server(command) => command.run(output),
+            Command::Serve(serve) => serve.run().await,
+            Command::Status(status) => status.run(output),
+            Command::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Self::command(), "guildhall", &mut script);
+                output::print(&script)
+            }
+            Command::User(command) => {
+                let options =
+                    Options { direct: self.direct, time_limit: self.timeout, ..Options::default() };
+                let mut account = Account::new(output, Store::at(self.profile)?, options);
+                let outcome = command.run(&mut account).await;
+                account.finish(outcome)
+            }
+        }
+    }
+}
+
+impl UserCommand {
+    async fn run(self, account: &mut Account) -> Outcome {
+        match self {
+            Self::Identity(command) => command.run(account).await,
+            Self::Join(command) => command.run(account).await,
+            Self::Messages(command) => command.run(account).await,
+            Self::Tail(command) => command.run(account).await,
+            Self::History(command) => command.run(account).await,
+            Self::Group(command) => command.run(account).await,
+            Self::Circle(command) => command.run(account).await,
+            Self::Invite(command) => command.run(account).await,
+            Self::Members(command) => command.run(account).await,
+            Self::Settings(command) => command.run(account).await,
+            Self::Governance(command) => command.run(account).await,
+            Self::Audit(command) => command.run(account).await,
+        }
+    }
+}
+
+/// Prints the receipt for a write, after the word for what it did.
+fn saved(output: Output, done: &str, receipt: Receipt) -> Outcome {
+    let (header, id) = (receipt.header(), receipt.id());
+    let position = header.position;
+    output.emit(
+        json!({ "stream": header.stream, "position": position, "id": id, "tenure": header.tenure }),
+        format_args!("{done}: saved at position {position}, commit {id:.8}"),
+    )
+}
+
+#[test]
+fn the_arguments_are_consistent() {
+    Arguments::command().debug_assert();
+}

@@ -1,0 +1,250 @@
+//! `tail` and `history`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use guildhall_client::{Direction, Error, Event, Group, Session, View};
+use guildhall_protocol::verify::Commit;
+use guildhall_protocol::{Positions, StreamId, TailMode};
+use serde_json::json;
+
+use crate::account::{self, Account, Place};
+use crate::commits::{self, Names};
+use crate::failure::{Failure, Outcome};
+use crate::names::short;
+use crate::output::{self, Output};
+use crate::process::{self, Stop};
+
+const SAVE_INTERVAL: Duration = Duration::from_secs(2);
+const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
+/// An export holds at most this many parts of this many commits, whatever its length.
+const PARTS_MAX: usize = 8;
+const PART_SLOTS: u32 = 1024;
+
+/// Prints a session's events.
+pub struct Screen {
+    output: Output,
+    names: Names,
+    streams: BTreeMap<StreamId, String>,
+    /// The one stream to show, if not all.
+    only: Option<StreamId>,
+    /// The stream whose commits were printed last.
+    current: Option<StreamId>,
+}
+
+impl Screen {
+    pub async fn new(output: Output, group: &Group) -> Outcome<Self> {
+        let names = if output.json { Names::default() } else { account::names(group).await? };
+        Ok(Self { output, names, streams: BTreeMap::new(), only: None, current: None })
+    }
+
+    fn label(&self, stream: StreamId) -> String {
+        format!("{} {:?}", short(stream), self.streams.get(&stream).map_or("", |name| name))
+    }
+
+    pub fn show(&mut self, account: &mut Account, event: Event) -> Outcome {
+        let output = self.output;
+        match event {
+            Event::Snapshot(snapshot) => {
+                account.saw(&snapshot);
+                let streams = snapshot.streams().iter();
+                self.streams
+                    .extend(streams.map(|stream| (stream.id(), stream.settings().name.clone())));
+                Ok(())
+            }
+            Event::Commits { stream, .. }
+            | Event::StreamAdded(stream)
+            | Event::StreamRemoved(stream)
+                if self.only.is_some_and(|only| only != stream) =>
+            {
+                Ok(())
+            }
+            Event::Commits { stream, head, commits, .. } => {
+                if !output.json
+                    && !commits.is_empty()
+                    && self.current.replace(stream) != Some(stream)
+                {
+                    output.emit((), format_args!("-- {}", self.label(stream)))?;
+                }
+                self.print(&commits)?;
+                account.shown(stream, head.position + 1);
+                Ok(())
+            }
+            Event::CaughtUp if output.json => output.emit(json!({ "event": "caught_up" }), ""),
+            Event::CaughtUp => Ok(()),
+            Event::StreamAdded(stream) => output.emit(
+                json!({ "event": "added", "stream": stream }),
+                format_args!("-- you are now in {}", self.label(stream)),
+            ),
+            Event::StreamRemoved(stream) => output.emit(
+                json!({ "event": "removed", "stream": stream }),
+                format_args!("-- you are no longer in {}", self.label(stream)),
+            ),
+            Event::Handoff(tenure) => output.emit(
+                json!({ "event": "handoff", "tenure": tenure.number, "server": tenure.server }),
+                format_args!(
+                    "-- handoff verified: {} governs tenure {}",
+                    short(tenure.server),
+                    tenure.number
+                ),
+            ),
+        }
+    }
+
+    fn print(&mut self, commits: &[Commit]) -> Outcome {
+        match self.output.json {
+            true => output::print(json_lines(commits).as_bytes()),
+            false => self
+                .output
+                .emit_lines((), commits.iter().flat_map(|commit| self.names.describe(commit))),
+        }
+    }
+}
+
+fn json_lines(commits: &[Commit]) -> String {
+    let mut text = String::new();
+    commits.iter().for_each(|commit| output::push_json(&mut text, &commits::to_json(commit)));
+    text
+}
+
+#[derive(clap::Args)]
+pub struct Tail {
+    /// GROUP for all your streams in it, or GROUP/CIRCLE for one
+    place: Place,
+    /// How many of each stream's newest commits to start with
+    #[arg(long, short = 'n', value_name = "N", default_value_t = 20)]
+    #[arg(value_parser = clap::value_parser!(u32).range(0..=4096))]
+    last: u32,
+    /// Start where `tail` or `join` last stopped, with no gap
+    #[arg(long)]
+    resume: bool,
+    /// Exit once caught up
+    #[arg(long)]
+    no_follow: bool,
+    /// Skip other people's comings and goings, with proof that no message is skipped
+    #[arg(long)]
+    light: bool,
+}
+
+impl Tail {
+    pub async fn run(self, account: &mut Account) -> Outcome {
+        let visit = account.visit(&self.place).await?;
+        let group = &visit.group;
+        let only = self.place.circle.as_ref().map(|_| visit.stream);
+        let mut screen = Screen { only, ..Screen::new(account.output, group).await? };
+        let saved = account.store.group(group.id())?.filter(|_| self.resume);
+        let unread = saved.map(|saved| saved.unread).unwrap_or_default();
+        for stream in visit.snapshot.streams() {
+            let (id, readable) = (stream.id(), stream.readable());
+            let newest = readable.end.saturating_sub(self.last.into()).max(readable.start);
+            let start = match only.is_none_or(|only| only == id) {
+                true => unread.get(&id).copied().unwrap_or(newest),
+                false => readable.end,
+            };
+            group.set_cursor(id, Some(start));
+            if only.is_none_or(|only| only == id) {
+                account.shown(id, start);
+            }
+        }
+        let mode = if self.light { TailMode::Messages } else { TailMode::Full };
+        let view = View { tail: (!self.no_follow).then_some(mode), ..View::default() };
+        follow(account, group.resume(&view).await?, &mut screen).await
+    }
+}
+
+/// Shows events until the session ends or a signal comes. An outage does not end it.
+async fn follow(account: &mut Account, mut session: Session, screen: &mut Screen) -> Outcome {
+    let mut stop = Stop::catch()?;
+    let mut saves = tokio::time::interval(SAVE_INTERVAL);
+    let (mut unsaved, mut connected) = (false, true);
+    loop {
+        let next = tokio::select! {
+            next = session.next() => next,
+            _ = saves.tick(), if unsaved => {
+                account.save()?;
+                unsaved = false;
+                continue;
+            }
+            () = stop.requested() => return Ok(()),
+        };
+        match next {
+            Ok(None) => return Ok(()),
+            Ok(Some(event)) => {
+                let is_last = matches!(event, Event::StreamRemoved(id) if Some(id) == screen.only);
+                screen.show(account, event)?;
+                if is_last {
+                    return Ok(());
+                }
+                (unsaved, connected) = (true, true);
+            }
+            Err(error) if error.is_passing() => {
+                if std::mem::take(&mut connected) {
+                    screen
+                        .output
+                        .warn(format_args!("{}; still trying", Failure::from(error).cause));
+                }
+                tokio::time::sleep(RECONNECT_PAUSE).await;
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct History {
+    /// GROUP or GROUP/CIRCLE
+    place: Place,
+    /// The first position [default: your floor]
+    #[arg(long, value_name = "POSITION")]
+    from: Option<u64>,
+    /// The last position [default: the head]
+    #[arg(long, value_name = "POSITION")]
+    to: Option<u64>,
+    /// Print lines for people instead
+    #[arg(long)]
+    text: bool,
+}
+
+impl History {
+    pub async fn run(self, account: &mut Account) -> Outcome {
+        let visit = account.visit(&self.place).await?;
+        let readable = visit.state().readable();
+        if self.from.is_some_and(|from| from < readable.start) {
+            account.output.warn(format_args!("your history starts at position {}", readable.start));
+        }
+        let start = self.from.unwrap_or(0).max(readable.start);
+        let end = self.to.map_or(u64::MAX, |to| to.saturating_add(1)).min(readable.end);
+        let output = Output { json: account.output.json || !self.text };
+        let mut screen = Screen::new(output, &visit.group).await?;
+        // Signatures take most of the time, so parts are fetched and checked side by side.
+        let parts = (start..end).step_by(PART_SLOTS as usize).map(|first| {
+            let positions = first..end.min(first + u64::from(PART_SLOTS));
+            tokio::spawn(read_part(visit.group.clone(), visit.stream, positions))
+        });
+        let mut parts = stream::iter(parts).buffered(process::cores()?.clamp(2, PARTS_MAX));
+        while let Some(part) = parts.next().await {
+            screen.print(&part.expect("a panic ends the process")?)?;
+        }
+        Ok(())
+    }
+}
+
+async fn read_part(
+    group: Group,
+    stream: StreamId,
+    positions: Positions,
+) -> Result<Vec<Commit>, Error> {
+    let count = (positions.end - positions.start) as usize;
+    let mut pages = group.pages(stream, positions, Direction::Forwards, PART_SLOTS);
+    let mut commits = Vec::with_capacity(count);
+    while let Some(page) = pages.next().await? {
+        commits.extend(page);
+    }
+    // Only leaving and rejoining meanwhile can shorten a part, and an export must have no hole.
+    if commits.len() == count {
+        Ok(commits)
+    } else {
+        Err(guildhall_protocol::Refusal::NoAccess.into())
+    }
+}

@@ -1,0 +1,94 @@
+//! `server init` and `server show`.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use serde_json::json;
+
+use crate::config::{Address, Allowed, Config, Draft, DraftReplica, FILE_NAME, Who};
+use crate::failure::Outcome;
+use crate::files;
+use crate::output::Output;
+
+#[derive(clap::Subcommand)]
+pub enum ServerCommand {
+    /// Write a new server's key and a commented config file
+    Init(Init),
+    /// Check a config file, and print the KEY@ADDRESSES that members need
+    Show {
+        /// The server's config file
+        #[arg(long, value_name = "FILE", default_value = FILE_NAME)]
+        config: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Init {
+    /// Where to write server.key and guildhall.toml
+    #[arg(default_value = ".")]
+    directory: PathBuf,
+    /// A label that members see
+    #[arg(long)]
+    name: String,
+    /// The replicas: three, or one for a server that is a home only
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    #[arg(default_value = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402")]
+    replicas: Vec<Address>,
+    /// Replica 0's operator port, on loopback. The others follow it
+    #[arg(long, value_name = "PORT", default_value_t = 7410)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=65533))]
+    operator_port: u16,
+    /// Who may register: nobody, anyone, or KEY,KEY
+    #[arg(long, value_name = "WHO", default_value = "nobody")]
+    registrations: Who,
+    /// Who may found groups
+    #[arg(long, value_name = "WHO", default_value = "nobody")]
+    groups: Who,
+    /// Who may hand groups to this server: owners or servers
+    #[arg(long, value_name = "WHO", default_value = "nobody")]
+    handoffs: Who,
+}
+
+fn loopback(port: u16) -> SocketAddr {
+    ([127, 0, 0, 1], port).into()
+}
+
+impl ServerCommand {
+    pub fn run(self, output: Output) -> Outcome {
+        match self {
+            Self::Init(init) => init.run(output),
+            Self::Show { config } => {
+                let config = Config::load(&config)?;
+                let hint = config.hint(files::read_key(&config.key_file())?.public());
+                output.emit(json!({ "server": hint.to_string(), "name": config.name.0 }), hint)
+            }
+        }
+    }
+}
+
+impl Init {
+    fn run(self, output: Output) -> Outcome {
+        let Self { directory, name, replicas, operator_port, registrations, groups, handoffs } =
+            self;
+        let replica =
+            |(address, port)| DraftReplica { address, operator: loopback(port), web: None };
+        let draft = Draft {
+            name,
+            allow: Allowed { registrations, groups, handoffs },
+            web_url: None,
+            replicas: replicas.into_iter().zip(operator_port..=u16::MAX).map(replica).collect(),
+        };
+        let (config, hint) = draft.write(&directory)?;
+        let path = directory.join(FILE_NAME);
+        output.note(format_args!("Wrote {} and its key. To start it:", path.display()));
+        for replica in 0..config.replicas.len() {
+            let path = path.display();
+            output.note(format_args!("  guildhall serve --config {path} --replica {replica}"));
+        }
+        if config.allow == Allowed::default() {
+            output.note("It admits nobody until you change [allow] in that file.");
+        }
+        output.note("Members know it as:");
+        output.emit(json!({ "server": hint.to_string(), "config": path.to_string_lossy() }), hint)
+    }
+}

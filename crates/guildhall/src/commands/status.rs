@@ -1,0 +1,140 @@
+//! `guildhall status`: what replicas say on their operator ports.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use guildhall_server::{GroupStatus, Status};
+use serde_json::json;
+
+use super::values;
+use crate::config::{Config, FILE_NAME};
+use crate::failure::{Failure, Kind, Outcome};
+use crate::names::short;
+use crate::output::Output;
+use crate::serve::operator;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Agreed time is in whole seconds, so less than this changes nothing.
+const CLOCK_OFFSET_MS_SHOWN: i64 = 1000;
+
+#[derive(clap::Args)]
+pub struct StatusCommand {
+    /// The server's config file
+    #[arg(long, value_name = "FILE", default_value = FILE_NAME)]
+    config: PathBuf,
+    /// Ask only this replica [default: all]
+    #[arg(long, value_name = "N")]
+    replica: Option<usize>,
+    /// First wait up to this long for them to serve
+    #[arg(long, value_name = "TIME", value_parser = values::duration)]
+    wait: Option<Duration>,
+}
+
+impl StatusCommand {
+    pub fn run(self, output: Output) -> Outcome {
+        let config = Config::load(&self.config)?;
+        let replicas = match self.replica {
+            Some(_) => vec![config.choose_replica(self.replica)?],
+            None => (0..config.replicas.len()).collect(),
+        };
+        let port = |&replica: &usize| match &config.replicas[replica].operator {
+            Some(port) => Ok((replica, port.0)),
+            None => Err(Failure::local(format_args!("replica {replica} has no operator port"))
+                .next("add operator = \"127.0.0.1:7410\" to its table, and restart it")),
+        };
+        let ports = replicas.iter().map(port).collect::<Outcome<Vec<_>>>()?;
+        let deadline = Instant::now() + self.wait.unwrap_or_default();
+        let (answers, all_serve) = loop {
+            let answers: Vec<_> = ports.iter().map(|&(replica, port)| ask(replica, port)).collect();
+            let all_serve =
+                answers.iter().all(|answer| answer.as_ref().is_ok_and(|status| status.serving));
+            if all_serve || Instant::now() >= deadline {
+                break (answers, all_serve);
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        };
+        for ((replica, port), answer) in ports.into_iter().zip(answers) {
+            match answer {
+                Ok(status) => output.emit_lines(&status, describe(&status))?,
+                Err(error) => output.emit(
+                    json!({ "replica": replica, "serving": false, "error": error }),
+                    format_args!("replica {replica}: no status from {port}: {error}"),
+                )?,
+            }
+        }
+        all_serve.then_some(()).ok_or_else(|| {
+            Failure::new(Kind::Unreachable, "not every replica is serving").next(
+                "start or replace a missing one; one on another host is asked there, with --replica N",
+            )
+        })
+    }
+}
+
+fn ask(replica: usize, port: SocketAddr) -> Result<Status, String> {
+    let text = operator::fetch(port, "/status").map_err(|error| match error {
+        ureq::Error::StatusCode(503) => "it is still opening its files".into(),
+        error => error.to_string(),
+    })?;
+    let status: Status = serde_json::from_str(&text).map_err(|error| error.to_string())?;
+    if status.replica == replica {
+        Ok(status)
+    } else {
+        Err(format!("replica {} is there", status.replica))
+    }
+}
+
+fn describe(status: &Status) -> Vec<String> {
+    let Status { replica, groups, accounts, open_tails, damaged_values, .. } = status;
+    let mut lines = vec![format!(
+        "replica {replica} of {}: {}; groups {groups}, accounts {accounts}, open tails {open_tails}",
+        short(status.server),
+        if status.serving { "serving" } else { "NOT SERVING" },
+    )];
+    lines.extend(status.logs.iter().map(describe_log));
+    let offsets =
+        status.logs.first().into_iter().flat_map(|log| log.clock_offsets_ms.iter().enumerate());
+    lines.extend(offsets.filter_map(|(peer, offset)| {
+        let offset_ms = offset.filter(|offset| offset.abs() >= CLOCK_OFFSET_MS_SHOWN)?;
+        Some(format!("  replica {peer}'s clock is {offset_ms:+} ms from this one's"))
+    }));
+    lines.extend(
+        (*damaged_values > 0)
+            .then(|| format!("  damaged values awaiting repair: {damaged_values}")),
+    );
+    lines.extend(status.unsettled.iter().map(
+        |GroupStatus { group, tenure, phase, other_server, commits }| {
+            let other = other_server
+                .map_or(String::new(), |server| format!(", with server {}", short(server)));
+            format!(
+                "  group {}, tenure {tenure}: {phase}{other}; {commits} commits here",
+                short(group)
+            )
+        },
+    ));
+    let fired = status.limits_fired.iter().filter(|(_, count)| **count > 0);
+    lines.extend(
+        fired.map(|(limit, count)| format!("  requests refused by the limit on {limit}: {count}")),
+    );
+    lines
+}
+
+fn describe_log(log: &guildhall_log::Status) -> String {
+    let leader = log.leader.map_or("no leader".into(), |leader| format!("leader {leader}"));
+    let guildhall_log::Status { number, phase, term, applied_index, last_index, .. } = log;
+    let mut line = format!(
+        "  log {number}: {phase}; {leader}, term {term}, applied {applied_index} of {last_index}"
+    );
+    for follower in &log.followers {
+        line += &format!("; replica {} lags by {}", follower.replica, follower.lag_entries);
+        match follower.silent_ms {
+            Some(..1000) => {}
+            Some(silent_ms) => line += &format!(", silent for {} s", silent_ms / 1000),
+            None => line += ", never heard",
+        }
+    }
+    line.extend(
+        log.damage_found.iter().map(|damage| format!("; refetched after damage: {damage}")),
+    );
+    line
+}

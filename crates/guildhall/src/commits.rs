@@ -1,0 +1,223 @@
+//! How a verified commit is shown: as JSON for programs, and as a line for people.
+
+use std::collections::BTreeMap;
+
+use guildhall_protocol::verify::Commit;
+use guildhall_protocol::{Content, Policy, Profile, PublicKey, Role, Setting, Slot};
+use serde_json::{Value, json};
+
+use crate::names::short;
+use crate::output::{span, timestamp};
+
+/// A role as arguments and results spell it.
+pub fn role_name(role: Role) -> &'static str {
+    match role {
+        Role::Member => "member",
+        Role::Moderator => "moderator",
+        Role::Owner => "owner",
+    }
+}
+
+/// A history policy as results spell it.
+pub fn policy_name(policy: Policy) -> &'static str {
+    match policy {
+        Policy::SinceJoin => "since_join",
+        Policy::Full => "full",
+    }
+}
+
+/// Bytes as `{"text": ...}` if they are UTF-8, and otherwise as `{"base64": ...}`.
+pub fn bytes_json(bytes: &[u8]) -> Value {
+    match str::from_utf8(bytes) {
+        Ok(text) => json!({ "text": text }),
+        Err(_) => json!({ "base64": data_encoding::BASE64.encode(bytes) }),
+    }
+}
+
+/// One flat object. docs/cli.md lists its fields.
+pub fn to_json(commit: &Commit) -> impl serde::Serialize {
+    #[derive(serde::Serialize)]
+    struct Row {
+        stream: guildhall_protocol::StreamId,
+        position: u64,
+        id: guildhall_protocol::CommitId,
+        tenure: u32,
+        time: u32,
+        author: Option<PublicKey>,
+        kind: &'static str,
+        #[serde(flatten)]
+        fields: Value,
+    }
+    let (kind, fields) = match commit.slot() {
+        Slot::Full { entry, .. } => content_json(&entry.content),
+        Slot::Withheld { purge, .. } => ("withheld", json!({ "purge": purge })),
+    };
+    let guildhall_protocol::Header { stream, position, tenure, time, .. } = *commit.header();
+    let author = commit.entry().map(|entry| entry.author);
+    Row { stream, position, id: commit.id(), tenure, time, author, kind, fields }
+}
+
+fn content_json(content: &Content) -> (&'static str, Value) {
+    let about = |kind, user| (kind, json!({ "user": user }));
+    match content {
+        Content::Message { content_type, body } => {
+            let mut fields = bytes_json(body);
+            fields["content_type"] = json!(content_type);
+            ("message", fields)
+        }
+        Content::Create { name, history, profile } => (
+            "create",
+            json!({ "name": name, "history": policy_name(*history), "profile": profile }),
+        ),
+        Content::Join { invite, profile, .. } => {
+            ("join", json!({ "invite": invite, "profile": profile }))
+        }
+        Content::Add { user } => about("add", user),
+        Content::Leave => ("leave", json!({})),
+        Content::Kick { user } => about("kick", user),
+        Content::Ban { user } => about("ban", user),
+        Content::Unban { user } => about("unban", user),
+        Content::SetRole { user, role } => {
+            ("role", json!({ "user": user, "role": role_name(*role) }))
+        }
+        Content::SetProfile(profile) => ("profile", json!({ "profile": profile })),
+        Content::Set(setting) => ("set", setting_json(setting)),
+        Content::Invite { key, terms } => {
+            ("invite", json!({ "invite": key, "expires": terms.expires, "uses": terms.uses }))
+        }
+        Content::Revoke { key } => ("revoke", json!({ "invite": key })),
+        Content::Retract { position, .. } => ("retract", json!({ "target": position })),
+        Content::Purge { ranges } => ("purge", json!({ "ranges": ranges })),
+        Content::PassOwnership { user, .. } => about("ownership", user),
+        Content::Removal { user } => about("removal", user),
+        Content::Expire { before, retention_s } => {
+            ("expire", json!({ "before": before, "retention_s": retention_s }))
+        }
+        Content::Seal { server, .. } => ("seal", json!({ "server": server })),
+        Content::HandoffAborted { server } => ("handoff_aborted", json!({ "server": server })),
+    }
+}
+
+fn setting_json(setting: &Setting) -> Value {
+    let (setting, value) = match setting {
+        Setting::Name(name) => ("name", json!(name)),
+        Setting::Topic(topic) => ("topic", json!(topic)),
+        Setting::History(policy) => ("history", json!(policy_name(*policy))),
+        Setting::RetentionS(seconds) => ("retention_s", json!(seconds)),
+        Setting::KeysOpen(open) => ("keys_open", json!(open)),
+        Setting::Key { name, value } => {
+            return json!({ "setting": "key", "key": name, "value": value.as_deref().map(bytes_json) });
+        }
+    };
+    json!({ "setting": setting, "value": value })
+}
+
+/// Members' names, as far as they are known. A name is always shown with the start of its key,
+/// since anyone can take any name.
+#[derive(Default)]
+pub struct Names(BTreeMap<PublicKey, String>);
+
+impl Names {
+    /// In a larger group, the rest are shown by key alone.
+    pub const COUNT_MAX: usize = 4096;
+
+    /// Remembers a member's name.
+    pub fn learn(&mut self, user: PublicKey, profile: &Profile) {
+        let fits = self.0.len() < Self::COUNT_MAX || self.0.contains_key(&user);
+        if fits && !profile.name.is_empty() {
+            self.0.insert(user, profile.name.clone());
+        }
+    }
+
+    /// A member's name, if it is known.
+    pub fn get(&self, user: &PublicKey) -> Option<&String> {
+        self.0.get(user)
+    }
+
+    fn of(&self, user: &PublicKey) -> String {
+        self.get(user).map_or(short(user), |name| format!("{} {name:?}", short(user)))
+    }
+
+    /// The commit for people. Only a message takes more than a line, and its later lines are
+    /// marked, so that they cannot pass for other commits.
+    pub fn describe(&mut self, commit: &Commit) -> Vec<String> {
+        let lead = format!("{:>6} {}", commit.position(), timestamp(commit.header().time));
+        let entry = match commit.slot() {
+            Slot::Full { entry, .. } => entry,
+            Slot::Withheld { purge, .. } => {
+                return vec![format!("{lead} * a message, withheld by the purge at {purge}")];
+            }
+        };
+        if let Content::Create { profile, .. }
+        | Content::Join { profile, .. }
+        | Content::SetProfile(profile) = &entry.content
+        {
+            self.learn(entry.author, profile);
+        }
+        let author = match entry.content.is_by_authority() {
+            true => "the authority".into(),
+            false => self.of(&entry.author),
+        };
+        if let Content::Message { content_type, body } = &entry.content
+            && content_type.starts_with("text/")
+        {
+            let text = String::from_utf8_lossy(body);
+            let mut lines = text.lines();
+            let first = format!("{lead} {author}: {}", lines.next().unwrap_or_default());
+            return [first].into_iter().chain(lines.map(|line| format!("     | {line}"))).collect();
+        }
+        vec![format!("{lead} * {author} {}", self.action(&entry.content))]
+    }
+
+    fn action(&self, content: &Content) -> String {
+        match content {
+            Content::Message { content_type, body } => {
+                format!("sent {} bytes of {content_type:?}", body.len())
+            }
+            Content::Create { name, .. } => format!("created {name:?}"),
+            Content::Join { .. } => "joined".into(),
+            Content::Add { user } => format!("added {}", self.of(user)),
+            Content::Leave => "left".into(),
+            Content::Kick { user } => format!("kicked {}", self.of(user)),
+            Content::Ban { user } => format!("banned {}", self.of(user)),
+            Content::Unban { user } => format!("unbanned {}", self.of(user)),
+            Content::SetRole { user, role } => {
+                format!("made {} a {}", self.of(user), role_name(*role))
+            }
+            Content::SetProfile(Profile { home, .. }) => {
+                format!("set their name, with home {}", home.map_or("none".into(), short))
+            }
+            Content::Set(Setting::Key { name, .. }) => format!("set the key {name:?}"),
+            Content::Set(setting) => {
+                let fields = setting_json(setting);
+                format!(
+                    "set {} to {}",
+                    fields["setting"].as_str().unwrap_or_default(),
+                    fields["value"]
+                )
+            }
+            Content::Invite { key, .. } => format!("made the invite {}", short(key)),
+            Content::Revoke { key } => format!("revoked the invite {}", short(key)),
+            Content::Retract { position, .. } => format!("retracted their message at {position}"),
+            Content::Purge { ranges } => {
+                let ranges = ranges
+                    .iter()
+                    .map(|range| format!("{}-{}", range.start, range.end.saturating_sub(1)));
+                format!("purged the messages at {}", ranges.collect::<Vec<_>>().join(", "))
+            }
+            Content::PassOwnership { user, .. } => format!("made {} the owner", self.of(user)),
+            Content::Removal { user } => {
+                format!("removed {}, who is out of the group", self.of(user))
+            }
+            Content::Expire { before, retention_s } => {
+                format!("expired the messages before {before}, older than {}", span(*retention_s))
+            }
+            Content::Seal { server, .. } => {
+                format!("sealed its tenure; {} governs next", short(server))
+            }
+            Content::HandoffAborted { server } => {
+                format!("abandoned a handoff; {} may have received a copy", short(server))
+            }
+        }
+    }
+}

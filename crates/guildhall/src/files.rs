@@ -1,0 +1,98 @@
+//! Small files that belong to one user: keys, configs and saved state.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use guildhall_host::{Disk, Random, SystemDisk, SystemRandom};
+use guildhall_protocol::{Hash, SecretKey};
+use tempfile::NamedTempFile;
+
+use crate::failure::{Failure, OrFail, Outcome};
+
+const TEXT_BYTES_MAX: u64 = 16 << 20;
+
+/// Reads text as people save it: UTF-8, or whatever its byte-order mark says.
+pub fn read_text(source: impl Read) -> std::io::Result<String> {
+    let mut bytes = Vec::new();
+    if source.take(TEXT_BYTES_MAX + 1).read_to_end(&mut bytes)? as u64 > TEXT_BYTES_MAX {
+        return Err(std::io::Error::other("it is larger than 16 MiB"));
+    }
+    match encoding_rs::UTF_8.decode(&bytes) {
+        (text, _, false) => Ok(text.into_owned()),
+        (_, _, true) => Err(std::io::Error::other("it is not UTF-8 text; save it as UTF-8")),
+    }
+}
+
+/// [`read_text`] for a file.
+pub fn read_text_file(path: &Path) -> Outcome<String> {
+    File::open(path).and_then(read_text).at("read", path)
+}
+
+/// Creates a directory and its parents, private to this user.
+pub fn create_directory(path: &Path) -> Outcome {
+    SystemDisk.create_dir(path).at("create", path)
+}
+
+/// The directory that holds `path`.
+pub fn directory_of(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// Replaces a private file. A crash leaves either the old contents or the new.
+pub fn replace(path: &Path, bytes: &[u8]) -> Outcome {
+    staged(path, bytes)?.persist(path).at("write", path)?;
+    SystemDisk.sync_dir(directory_of(path)).at("write", path)
+}
+
+/// As [`replace`], but fails if the file exists.
+pub fn create(path: &Path, bytes: &[u8]) -> Outcome {
+    staged(path, bytes)?
+        .persist_noclobber(path)
+        .map_err(|failed| failed.error)
+        .at("create", path)?;
+    SystemDisk.sync_dir(directory_of(path)).at("write", path)
+}
+
+fn staged(path: &Path, bytes: &[u8]) -> Outcome<NamedTempFile> {
+    create_directory(directory_of(path))?;
+    let mut file = NamedTempFile::new_in(directory_of(path)).at("write", path)?;
+    file.write_all(bytes).and_then(|()| file.as_file().sync_all()).at("write", path)?;
+    Ok(file)
+}
+
+/// Opens the file whose lock guards `directory`.
+pub fn lock_file(directory: &Path) -> Outcome<File> {
+    create_directory(directory)?;
+    let path = directory.join("lock");
+    File::options().create(true).append(true).open(&path).at("open", &path)
+}
+
+/// A new random key.
+pub fn random_key() -> SecretKey {
+    SecretKey::from_seed(<dyn Random>::bytes(&SystemRandom))
+}
+
+/// Makes a key and saves it. An existing key is never overwritten.
+pub fn create_key(path: &Path) -> Outcome<SecretKey> {
+    let key = random_key();
+    save_key(path, &key).map(|()| key)
+}
+
+/// Saves a key in a new file.
+pub fn save_key(path: &Path, key: &SecretKey) -> Outcome {
+    create(path, format!("{}\n", hex::encode(key.seed())).as_bytes())
+}
+
+/// Reads a key file, unless other users could have read it too.
+pub fn read_key(path: &Path) -> Outcome<SecretKey> {
+    let shown = path.display();
+    let mode = fs::metadata(path).at("read the key", path)?.permissions().mode();
+    if mode & 0o077 != 0 {
+        let cause = format!("the key {shown} is open to other users (mode {:o})", mode & 0o777);
+        return Err(Failure::local(cause).next(format_args!("chmod 600 {shown}")));
+    }
+    let seed: Hash = read_text_file(path)?.parse().at("read the key", path)?;
+    Ok(SecretKey::from_seed(seed.0))
+}

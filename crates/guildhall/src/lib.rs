@@ -1,0 +1,53 @@
+//! The `guildhall` program: a server's replica, a command-line client, and a demo of both.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `commands` | The arguments and steps of each command, on the client library |
+//! | `account`, `store` | A user's key, home and verified state, between runs |
+//! | `output`, `commits`, `failure` | What is printed, and the exit code |
+//! | [`config`], `serve` | A server's file, and the process that runs one replica |
+//! | [`local`], `demo` | Whole servers as child processes, and a tour of them |
+
+mod account;
+mod commands;
+mod commits;
+pub mod config;
+mod demo;
+pub mod failure;
+mod files;
+pub mod local;
+mod names;
+mod output;
+mod process;
+mod serve;
+mod store;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::commands::Arguments;
+use crate::failure::Kind;
+use crate::output::Output;
+pub use crate::serve::operator::fetch;
+
+/// Runs the command that the process was started with.
+pub fn main() -> ExitCode {
+    process::abort_on_panic();
+    guildhall_net::raise_open_file_limit();
+    let arguments = Arguments::parse();
+    let output = Output { json: arguments.json };
+    let outcome = process::cores().and_then(process::runtime).and_then(|runtime| {
+        let outcome = runtime.block_on(arguments.run(output));
+        // Waiting for tasks would mean waiting for a silent server or a slow name lookup.
+        std::mem::forget(runtime);
+        outcome
+    });
+    match outcome {
+        Err(failure) if failure.kind != Kind::OutputClosed => {
+            output.failure(&failure);
+            ExitCode::from(failure.kind as u8)
+        }
+        _ => ExitCode::SUCCESS,
+    }
+}

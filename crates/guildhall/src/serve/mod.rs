@@ -1,0 +1,165 @@
+//! `guildhall serve`: runs one replica.
+
+pub mod operator;
+mod web;
+
+use std::fs::{File, TryLockError};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use guildhall_host::{Host, Task};
+use guildhall_net::{
+    Identity, NetOptions, ServeOptions, SystemThreads, WebCertificate, WebOptions,
+};
+use guildhall_protocol::SecretKey;
+use guildhall_server::{Allow, Server};
+use tokio::net::TcpListener;
+
+use crate::config::{Config, FILE_NAME, Text, Who};
+use crate::failure::{Failure, OrFail, Outcome};
+use crate::process::Stop;
+use crate::{files, process};
+
+/// Everything acknowledged is on disk already, so a drain that is stuck can be cut short.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The arguments of `serve`.
+#[derive(clap::Args)]
+pub struct Serve {
+    /// The server's config file, the same on every replica
+    #[arg(long, value_name = "FILE", default_value = FILE_NAME)]
+    config: PathBuf,
+    /// Which replica this process is: 0, 1 or 2. Not needed for a server of one
+    #[arg(long, value_name = "N")]
+    replica: Option<usize>,
+    /// End at once when standard input closes, as it does when a parent process dies
+    #[arg(long, hide = true)]
+    exit_with_stdin: bool,
+}
+
+impl Serve {
+    /// Serves until SIGTERM or SIGINT.
+    pub async fn run(self) -> Outcome {
+        let mut stop = Stop::catch()?;
+        if self.exit_with_stdin {
+            std::thread::spawn(|| {
+                drop(std::io::copy(&mut std::io::stdin(), &mut std::io::sink()));
+                std::process::exit(0);
+            });
+        }
+        let config = Config::load(&self.config)?;
+        let replica = config.choose_replica(self.replica)?;
+        let key = files::read_key(&config.key_file())?;
+        let directories = [config.directory(replica), config.sealed_directory(replica)];
+        lock(directories)?;
+
+        let (server, _listeners) = tokio::select! {
+            started = start(&config, replica, key) => started?,
+            () = stop.requested() => return Ok(()),
+        };
+        stop.requested().await;
+        tracing::info!("passing leadership on and draining");
+        tokio::select! {
+            () = server.shutdown() => tracing::info!("stopped"),
+            () = stop.requested() => tracing::warn!("stopped by a second signal"),
+            () = tokio::time::sleep(DRAIN_TIMEOUT) => tracing::warn!("stopped before the drain ended"),
+        }
+        Ok(())
+    }
+}
+
+/// Locks each directory until the process has ended, and with it every thread that writes there.
+fn lock(directories: [PathBuf; 2]) -> Outcome {
+    let mut locked = Vec::new();
+    for directory in directories {
+        let file = files::lock_file(&directory)?;
+        let real = directory.canonicalize().at("open", &directory)?;
+        if !locked.contains(&real) {
+            try_lock(&file, &directory)?;
+            locked.push(real);
+            std::mem::forget(file);
+        }
+    }
+    Ok(())
+}
+
+fn try_lock(file: &File, directory: &Path) -> Outcome {
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => {
+            Err(Failure::local(format_args!("another process is using {}", directory.display()))
+                .next("stop it first, or check that --replica names this host's replica"))
+        }
+        result => result.at("lock", directory),
+    }
+}
+
+async fn start(config: &Config, index: usize, key: SecretKey) -> Outcome<(Arc<Server>, Vec<Task>)> {
+    let replica = &config.replicas[index];
+    let certificate = config
+        .certificate_files()
+        .map(|(chain, key)| WebCertificate::from_pem_files(&chain, &key).cannot("serve the web"))
+        .transpose()?;
+    let public = listen(replica.listener())?;
+    let browsers = replica.web.as_ref().map(|web| listen(web.0)).transpose()?;
+    let opened = operator::Opened::default();
+    let mut listeners = Vec::new();
+    if let Some(Text(address)) = replica.operator {
+        listeners.push(Task::spawn(operator::serve(listen(address)?, opened.clone())?));
+    }
+
+    let identity = Identity::new(key.seed());
+    let host = host(config, index, identity.clone())?;
+    let options = ServeOptions::new(host.threads.clone());
+    let hint = config.hint(key.public());
+    let server = Server::open(host, server_config(config, index, key)).await;
+    let server = server.at("open", &config.directory(index))?;
+    listeners.push(Task::spawn(guildhall_net::serve(public, identity, options, server.clone())));
+    if let Some(listener) = browsers {
+        let options = WebOptions { certificate, files: web::files(), ..WebOptions::default() };
+        let serving = guildhall_net::serve_web(listener, options, server.clone());
+        listeners.push(Task::spawn(serving.cannot("serve the web")?));
+    }
+    opened.get_or_init(|| server.clone());
+    tracing::info!(replica = index, listen = %replica.listener(), server = %hint, "started");
+    Ok((server, listeners))
+}
+
+fn listen(address: SocketAddr) -> Outcome<TcpListener> {
+    guildhall_net::listen(address).cannot(format_args!("listen on {address}")).map_err(|failure| {
+        failure.next("check that this host has that address, and that no other program uses it")
+    })
+}
+
+fn host(config: &Config, replica: usize, identity: Identity) -> Outcome<Host> {
+    Ok(guildhall_net::system_host(NetOptions {
+        allow_private_addresses: config.allow_private_addresses == Some(true),
+        allow_loopback: config.allow_private_addresses.is_none() && config.is_on_loopback(),
+        source_ip: config.replicas[replica].source_ip.as_ref().map(|ip| ip.0),
+        threads: Some(Arc::new(SystemThreads::with_cores(process::cores()?))),
+        ..NetOptions::server(identity)
+    }))
+}
+
+fn server_config(config: &Config, replica: usize, key: SecretKey) -> guildhall_server::Config {
+    let allow = |who: &Who| match who {
+        Who::Nobody => Allow::Nobody,
+        Who::Keys(keys) => Allow::Keys(keys.clone()),
+        Who::Anyone => Allow::Anyone,
+    };
+    guildhall_server::Config {
+        addresses: config.hint(key.public()).addresses,
+        key,
+        name: config.name.0.clone(),
+        web: config.web_url(),
+        replica,
+        replicas: config.replicas.iter().map(|replica| replica.address.0.to_string()).collect(),
+        directory: config.directory(replica),
+        sealed_directory: Some(config.sealed_directory(replica)),
+        logs: config.logs.unwrap_or(guildhall_server::Config::LOGS_DEFAULT),
+        registrations: allow(&config.allow.registrations),
+        groups: allow(&config.allow.groups),
+        handoffs: allow(&config.allow.handoffs),
+    }
+}

@@ -1,0 +1,143 @@
+//! A profile directory: one user's key, their home, and what they have verified of each group.
+//!
+//! Every file is replaced whole, so a reader needs no lock and a crash leaves the old one.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use guildhall_client::GroupState;
+use guildhall_host::{Disk, SystemDisk};
+use guildhall_protocol::{Evidence, GroupId, Hint, StreamId, Tag, hash};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::failure::{Failure, OrFail, Outcome};
+use crate::files;
+use crate::names::short;
+
+const FORMAT_VERSION: u32 = 1;
+
+/// Where the user is registered.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Home {
+    pub server: Hint,
+    pub handle: String,
+}
+
+/// What is kept of one group.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SavedGroup {
+    /// Its name when it was last seen.
+    pub name: String,
+    /// For each stream, the first position that `tail` has not shown.
+    pub unread: BTreeMap<StreamId, u64>,
+    pub state: GroupState,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Versioned<T> {
+    version: u32,
+    contents: T,
+}
+
+/// See the module.
+pub struct Store(PathBuf);
+
+impl Store {
+    /// The profile in `directory`, or else in the usual place for a user's data.
+    pub fn at(directory: Option<PathBuf>) -> Outcome<Self> {
+        let data = std::env::var_os("XDG_DATA_HOME").map(PathBuf::from);
+        let data = data.filter(|path| path.is_absolute());
+        let data = data.or_else(|| Some(std::env::home_dir()?.join(".local/share")));
+        directory.or(data.map(|data| data.join("guildhall"))).map(Self).ok_or_else(|| {
+            Failure::usage("there is no home directory to keep a profile in")
+                .next("use --profile DIR")
+        })
+    }
+
+    pub fn key_file(&self) -> PathBuf {
+        self.0.join("user.key")
+    }
+
+    fn home_file(&self) -> PathBuf {
+        self.0.join("home.json")
+    }
+
+    fn group_file(&self, group: GroupId) -> PathBuf {
+        self.0.join("groups").join(format!("{group}.json"))
+    }
+
+    pub fn home(&self) -> Outcome<Option<Home>> {
+        Ok(load(&self.home_file())?.flatten())
+    }
+
+    pub fn set_home(&self, home: Option<&Home>) -> Outcome {
+        save(&self.home_file(), home)
+    }
+
+    pub fn group(&self, group: GroupId) -> Outcome<Option<SavedGroup>> {
+        load(&self.group_file(group))
+    }
+
+    /// Every saved group's id and name.
+    pub fn groups(&self) -> Outcome<Vec<(GroupId, String)>> {
+        #[derive(Deserialize)]
+        struct Named {
+            name: String,
+        }
+        let directory = self.0.join("groups");
+        if !directory.exists() {
+            return Ok(Vec::new());
+        }
+        let mut groups = Vec::new();
+        for file in SystemDisk.list(&directory).at("list", &directory)? {
+            let Some(Ok(id)) = file.strip_suffix(".json").map(str::parse) else { continue };
+            groups.extend(load::<Named>(&self.group_file(id))?.map(|named| (id, named.name)));
+        }
+        Ok(groups)
+    }
+
+    /// Replaces a group with what `change` makes of it, while no other command can.
+    pub fn update_group(
+        &self,
+        group: GroupId,
+        change: impl FnOnce(Option<SavedGroup>) -> SavedGroup,
+    ) -> Outcome {
+        let lock = files::lock_file(&self.0)?;
+        lock.lock().at("lock", &self.0)?;
+        save(&self.group_file(group), change(self.group(group)?))
+    }
+
+    pub fn forget_group(&self, group: GroupId) -> Outcome {
+        let path = self.group_file(group);
+        std::fs::remove_file(&path).at("remove", &path)
+    }
+
+    /// Saves proof of a fork, under a name that no other proof takes.
+    pub fn save_evidence(&self, evidence: &Evidence) -> Outcome<PathBuf> {
+        let name = [short(evidence.chain().group()), short(hash(Tag::Witness, evidence))].join("-");
+        let path = self.0.join("evidence").join(name + ".json");
+        save(&path, evidence).map(|()| path)
+    }
+}
+
+fn save(path: &Path, contents: impl Serialize) -> Outcome {
+    let text = serde_json::to_vec(&Versioned { version: FORMAT_VERSION, contents });
+    files::replace(path, &text.at("write", path)?)
+}
+
+fn load<T: DeserializeOwned>(path: &Path) -> Outcome<Option<T>> {
+    path.exists().then(|| read(path)).transpose().map_err(|failure| {
+        failure.next("restore that file from a backup, or remove it to start afresh")
+    })
+}
+
+/// Reads a file in the profile's format.
+pub fn read<T: DeserializeOwned>(path: &Path) -> Outcome<T> {
+    let text = files::read_text_file(path)?;
+    let outline: Versioned<serde::de::IgnoredAny> = serde_json::from_str(&text).at("read", path)?;
+    if outline.version != FORMAT_VERSION {
+        return Err(format!("it has format version {}", outline.version)).at("read", path);
+    }
+    Ok(serde_json::from_str::<Versioned<T>>(&text).at("read", path)?.contents)
+}

@@ -1,0 +1,9 @@
+//! The built program, run as a user would run it, against real server processes.
+
+mod demo;
+mod fixture;
+mod governance;
+mod members;
+mod offline;
+mod operating;
+mod serving;

@@ -1,0 +1,146 @@
+//! What members and moderators do.
+
+use guildhall::failure::Kind;
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::fixture::{World, assert_consecutive, eventually};
+
+#[test]
+fn members_join_write_and_read_from_their_floor() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, link) = world.guild(&server);
+    ada.ok("send Guild while history is full");
+    let bob = world.user("bob");
+    let pasted = format!("\u{feff}Join us: <{}\r\n  {}> see you\r\n", &link[..60], &link[60..]);
+    let (code, screen, errors) = bob.run("join --as bob", pasted.as_bytes());
+    assert!(code == 0 && screen.contains("\"ada\": while history is full"), "{screen}{errors}");
+
+    ada.ok("settings guild --history since-join --topic Lanterns --key colour=red");
+    let cyd = world.member("cyd", &link);
+    let receipt = cyd.json("send Guild later").remove(0);
+    assert_eq!(bob.messages("Guild"), ["while history is full", "later"]);
+    assert_eq!(cyd.messages("Guild --from 0"), ["later"]);
+    let position = &receipt["position"];
+    assert_eq!(
+        bob.column(&format!("history Guild --from {position} --to {position}"), "id"),
+        [receipt["id"].clone()]
+    );
+    assert_eq!(cyd.column("settings Guild", "keys"), [json!({ "colour": { "text": "red" } })]);
+    cyd.fails("audit Guild", Kind::Refused, "your history starts at");
+
+    cyd.ok("name Guild Кира");
+    let id = ada.column("group list", "group").remove(0);
+    let by_prefix = format!("roster {}", &id.as_str().unwrap()[..6]);
+    assert_eq!(ada.column(&by_prefix, "name"), ["ada", "bob", "Кира"]);
+    ada.fails("roster Guil", Kind::Usage, "no group has the name");
+    cyd.ok("leave Guild");
+    cyd.fails("history Guild", Kind::Refused, "not a member");
+}
+
+#[test]
+fn other_peoples_text_stays_text() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, link) = world.guild(&server);
+    let hostile = "\x1b]0;title\x07\u{9b}2J\u{202e}\rx";
+    let eve = world.user("eve");
+    assert!(
+        eve.command(&format!("join {link} --as")).arg(hostile).output().unwrap().status.success()
+    );
+    let message = format!("{hostile}\n     9 forged line");
+    assert_eq!(eve.run("send Guild", message.as_bytes()).0, 0);
+    assert_eq!(eve.run("send Guild --type image/png", &[0xff, 0x1b]).0, 0);
+
+    for line in ["tail Guild --no-follow", "history Guild", "history Guild --text", "roster Guild"]
+    {
+        let output = ada.ok(line);
+        assert!(!output.contains(['\x1b', '\x07', '\u{9b}', '\u{202e}', '\r']), "{output:?}");
+        assert!(output.contains("]0;title") && !output.contains("\n     9"), "{output}");
+    }
+    assert_eq!(ada.messages("Guild"), [message]);
+    assert_eq!(ada.column("history Guild", "base64"), ["/xs="]);
+}
+
+#[test]
+fn circles_are_seen_by_their_members_alone() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, link) = world.guild(&server);
+    ada.ok("circle create Guild Plans --history full");
+    ada.ok("send Guild/Plans first");
+    let bob = world.member("bob", &link);
+    assert!(bob.json("circle list Guild").is_empty());
+    bob.fails("send Guild/Plans hello", Kind::Usage, "no circle has the name");
+
+    ada.ok("add Guild/Plans bob");
+    let cyd = world.member("cyd", &ada.invite("Guild --with Plans"));
+    assert_eq!(cyd.messages("Guild/plans"), ["first"]);
+    assert_eq!(bob.column("roster Guild/Plans", "name"), ["ada", "bob", "cyd"]);
+
+    let tail = bob.spawn("tail Guild/Plans");
+    tail.until(|line| line["event"] == "caught_up");
+    ada.ok("kick Guild/Plans bob");
+    tail.until(|line| line["event"] == "removed");
+    assert!(tail.wait().success());
+    bob.ok(&format!("join {}", ada.invite("Guild/Plans")));
+    assert_eq!(bob.column("circle list Guild", "name"), ["Plans"]);
+
+    ada.ok("circle create Guild plans");
+    ada.fails("send Guild/Plans hello", Kind::Usage, "fits 2 circles");
+}
+
+#[test]
+fn moderators_invite_remove_and_purge() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, link) = world.guild(&server);
+    let (bob, cyd) =
+        (world.member("bob", &link), world.member("cyd", &ada.invite("Guild --uses 1")));
+    bob.fails("ban Guild cyd", Kind::Refused, "your role does not allow");
+    ada.ok("role Guild bob moderator");
+
+    let sent = ["one", "two", "three"]
+        .map(|text| cyd.json(&format!("send Guild {text}"))[0]["position"].clone());
+    bob.fails(&format!("retract Guild {}", sent[0]), Kind::Refused, "no such");
+    cyd.ok(&format!("retract Guild {}", sent[0]));
+    let purge = bob.json(&format!("purge Guild {}", sent[1]))[0]["position"].clone();
+    assert_eq!(ada.messages("Guild"), ["three"]);
+    assert_eq!(ada.column("history Guild", "purge")[1], purge);
+
+    bob.ok("ban Guild cyd");
+    assert_eq!(ada.column("bans Guild", "user"), [cyd.key()]);
+    cyd.fails(&format!("join {link}"), Kind::Refused, "banned");
+    bob.ok(&format!("unban Guild {}", &cyd.key()[..8]));
+    cyd.ok(&format!("join {link}"));
+
+    assert_eq!(ada.json("invite list Guild").len(), 1, "the used-up invite is gone");
+    bob.ok(&format!("invite revoke Guild {link}"));
+    world.user("dee").fails(&format!("join {link}"), Kind::InviteNotValid, "invite is not valid");
+    assert!(world.user("dee").json("group list").is_empty());
+
+    ada.ok("settings Guild --retention 1s");
+    eventually("the last message expires", || ada.messages("Guild").is_empty());
+    assert_eq!(ada.column("audit Guild", "withheld"), [3]);
+}
+
+#[test]
+fn a_tail_resumes_where_it_stopped() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, link) = world.guild(&server);
+    let bob = world.member("bob", &link);
+    let tail = bob.spawn("tail Guild -n 1");
+    let mut lines = tail.until(|line| line["event"] == "caught_up");
+    // Another command of the same profile runs, and saves, meanwhile.
+    bob.ok("send Guild live");
+    lines.extend(tail.until(|line| line["text"] == "live"));
+    assert!(tail.signal(Signal::INT).success());
+
+    (0..25).for_each(|number| drop(ada.ok(&format!("send Guild missed {number}"))));
+    lines.extend(bob.json("tail Guild --resume --no-follow"));
+    assert_consecutive(&lines);
+    assert_eq!(lines[lines.len() - 2]["text"], "missed 24");
+    assert!(bob.column("tail Guild --resume --no-follow", "position").is_empty());
+}

@@ -1,0 +1,184 @@
+//! The procedures of docs/operating.md.
+
+use std::fs;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+use guildhall::failure::Kind;
+use guildhall::local::{LocalServer, Port};
+use rustix::process::Signal;
+
+use crate::fixture::{
+    World, assert_consecutive, copy_tree, edit_config, eventually, start, stop_all,
+};
+
+fn status(server: &LocalServer) -> String {
+    format!("status --config {}", server.config_file().display())
+}
+
+fn restart(server: &mut LocalServer, replica: usize) {
+    assert!(server.stop(replica, Signal::TERM).unwrap().success());
+    start(server);
+}
+
+#[test]
+fn a_rolling_restart_fails_no_join() {
+    /// Ends the joiners also when the restarts panic.
+    struct Finish<'a>(&'a AtomicBool);
+    impl Drop for Finish<'_> {
+        fn drop(&mut self) {
+            self.0.store(true, Ordering::SeqCst);
+        }
+    }
+    let world = World::new();
+    let mut server = world.server("ember", 3);
+    let (ada, link) = world.guild(&server);
+    let tail = ada.spawn("tail Guild");
+    let mut lines = tail.until(|line| line["event"] == "caught_up");
+    let (done, joins) = (AtomicBool::new(false), AtomicUsize::new(0));
+    std::thread::scope(|scope| {
+        let _finish = Finish(&done);
+        for _ in 0..3 {
+            scope.spawn(|| {
+                while !done.load(Ordering::SeqCst) {
+                    world
+                        .member(&format!("joiner-{}", joins.fetch_add(1, Ordering::SeqCst)), &link);
+                }
+            });
+        }
+        for replica in 0..3 {
+            let before = joins.load(Ordering::SeqCst);
+            eventually("people are joining", || joins.load(Ordering::SeqCst) > before + 3);
+            restart(&mut server, replica);
+        }
+    });
+    assert_eq!(ada.json("roster Guild").len(), 1 + joins.into_inner());
+    ada.ok("send Guild done");
+    lines.extend(tail.until(|line| line["text"] == "done"));
+    assert_consecutive(&lines);
+}
+
+#[test]
+fn a_replica_is_replaced_by_an_empty_one_or_an_old_backup() {
+    let world = World::new();
+    let mut server = world.server("ember", 3);
+    let (ada, _) = world.guild(&server);
+    server.stop(2, Signal::TERM).unwrap();
+    copy_tree(&server.config.directory(2), &world.path().join("backup"));
+    ada.ok("send Guild after the backup");
+    start(&mut server);
+
+    // One at a time, every disk that held the message is lost.
+    for replica in 0..3 {
+        server.stop(replica, Signal::KILL).unwrap();
+        fs::remove_dir_all(server.config.directory(replica)).unwrap();
+        if replica == 2 {
+            copy_tree(&world.path().join("backup"), &server.config.directory(replica));
+        }
+        start(&mut server);
+    }
+    assert_eq!(ada.messages("Guild"), ["after the backup"]);
+    ada.ok("audit Guild");
+}
+
+#[test]
+fn a_restarted_replica_waits_for_the_replacement_of_a_lost_one() {
+    let world = World::new();
+    let mut server = world.server("ember", 3);
+    let (ada, _) = world.guild(&server);
+    ada.ok("send Guild kept");
+    server.stop(2, Signal::KILL).unwrap();
+    fs::remove_dir_all(server.config.directory(2)).unwrap();
+    server.stop(0, Signal::TERM).unwrap();
+    server.start(0).unwrap();
+    eventually("status names the cause", || {
+        ada.fails(&status(&server), Kind::Unreachable, "not every replica")
+            .contains("waiting for replica 2")
+    });
+    server.start(2).unwrap();
+    ada.ok(&format!("{} --wait 2m", status(&server)));
+    assert_eq!(ada.messages("Guild"), ["kept"]);
+}
+
+#[test]
+fn a_server_is_restored_from_a_backup_and_stops_if_it_lost_commits() {
+    let world = World::new();
+    let mut server = world.server("ember", 3);
+    let (ada, link) = world.guild(&server);
+    ada.ok("send Guild backed up");
+    let backup = world.path().join("backup");
+    server.stop(2, Signal::TERM).unwrap();
+    // A follower may not have the newest commit yet when it stops. One that has restarted does.
+    start(&mut server);
+    server.stop(2, Signal::TERM).unwrap();
+    copy_tree(&server.config.directory(2), &backup);
+    start(&mut server);
+    let restore = |server: &mut LocalServer| {
+        stop_all(server, Signal::KILL);
+        for replica in 0..3 {
+            fs::remove_dir_all(server.config.directory(replica)).unwrap();
+            copy_tree(&backup, &server.config.directory(replica));
+        }
+        start(server);
+    };
+    restore(&mut server);
+    assert_eq!(ada.messages("Guild"), ["backed up"]);
+    assert_eq!(world.member("bob", &link).messages("Guild"), ["backed up"]);
+    ada.ok("history Guild");
+
+    restore(&mut server);
+    ada.fails("history Guild", Kind::ServerLied, "earlier than one already verified");
+    eventually("the server stops the group", || {
+        ada.ok(&status(&server)).contains("stopped: shown a head")
+    });
+}
+
+#[test]
+fn a_server_survives_on_its_one_remaining_disk() {
+    let world = World::new();
+    let mut server = world.server("ember", 3);
+    let (ada, _) = world.guild(&server);
+    ada.ok("send Guild kept");
+    restart(&mut server, 1);
+    stop_all(&mut server, Signal::KILL);
+    for lost in [0, 2] {
+        fs::remove_dir_all(server.config.directory(lost)).unwrap();
+    }
+    start(&mut server);
+    assert_eq!(ada.messages("Guild"), ["kept"]);
+}
+
+#[test]
+fn members_follow_a_server_as_it_changes_every_address() {
+    let world = World::new();
+    let mut server = world.server("ember", 3);
+    let (ada, old_link) = world.guild(&server);
+    let ports = [(); 3].map(|()| Port::reserve().unwrap());
+    for (moved, port) in ports.iter().enumerate() {
+        let old = format!("\"{}\"", server.hint.addresses[moved]);
+        edit_config(&server, &old, &format!("\"{}\"", port.address));
+        (moved..moved + 3).for_each(|replica| restart(&mut server, replica % 3));
+        ada.ok(&format!("send Guild replica {moved} has moved"));
+        if moved < 2 {
+            world.member(&format!("joiner-{moved}"), &old_link);
+        }
+    }
+    assert_eq!(world.member("bob", &ada.invite("Guild")).messages("Guild").len(), 3);
+}
+
+#[test]
+fn a_tenure_key_is_renewed_by_a_handoff_to_the_same_server() {
+    let world = World::new();
+    let mut server = world.stopped_server("ember", 3);
+    edit_config(&server, "handoffs = \"anyone\"", "handoffs = \"nobody\"");
+    start(&mut server);
+    let (ada, link) = world.guild(&server);
+    ada.ok("send Guild before");
+    ada.ok("handoff Guild --renew");
+    let tenures = ada.column("group show Guild", "tenures").remove(0);
+    assert_eq!(tenures[0]["server"], tenures[1]["server"]);
+    assert_ne!(tenures[0]["key"], tenures[1]["key"]);
+    let bob = world.member("bob", &link);
+    assert_eq!(bob.column("send Guild after", "tenure"), [1]);
+    assert_eq!(bob.messages("Guild"), ["before", "after"]);
+    bob.ok("audit Guild");
+}
