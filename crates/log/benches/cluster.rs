@@ -169,7 +169,7 @@ fn saturate(replica: &Replica, span: Duration) {
 fn main() {
     let directory = tempfile::tempdir().unwrap();
     let mut replicas = start(directory.path());
-    sleep(Duration::from_secs(1));
+    sleep(Duration::from_secs(3));
     let cpu_before = cpu_seconds();
     sleep(Duration::from_secs(10));
     let percent = (cpu_seconds() - cpu_before) * 10.0 / 3.0;

@@ -35,6 +35,9 @@ impl Replica {
             return Vec::new();
         }
         self.clocks.lock().hear(peer, clock);
+        if !matches!(body, Request::Append(_)) {
+            self.wake();
+        }
         let mut attachment = Vec::new();
         let answer = self.answer(peer, body, &mut attachment).await.unwrap_or(Answer::Refused);
         [vec![self.letter(peer, nonce, answer).to_frame()], attachment].concat()
@@ -92,6 +95,8 @@ impl Replica {
         let last = request.last_log_id.map(Position::from);
         let raft = self.raft().filter(|_| self.state.lock().gate.may_vote_for(last))?;
         let response = match is_trial {
+            // openraft would grant this in a leader that has been resting.
+            true if *self.leads.borrow() => return None,
             true => raft.pre_vote(request).await.ok()?,
             false => raft.vote(request).await.ok()?,
         };
@@ -110,7 +115,16 @@ impl Replica {
         let raft = self.raft()?;
         // Noted before the entries are synced, so that a slow disk does not look like silence.
         if ballot.term >= self.wal.ballot().term {
-            self.touch(Instant::now());
+            self.touch(Instant::now(), purpose == Purpose::Resting);
+        }
+        // Kept from Raft, which would refuse votes for a while though a caller may be waiting.
+        if purpose == Purpose::Resting
+            && entries.is_empty()
+            && ballot == self.wal.ballot()
+            && previous == self.wal.progress().synced
+            && count_through(committed) <= *self.committed.borrow()
+        {
+            return Some(Answer::Appended { would_lead: self.would_lead() });
         }
         if purpose == Purpose::Pipelined {
             let arrived = |held: &Progress| held.last >= previous;

@@ -8,7 +8,7 @@
 //! | Durable entries and votes | `wal` |
 //! | Callers' writes and reads | `proposals`, `reads` |
 //! | Driving the [`Machine`] | `applier`, `refill` |
-//! | When to campaign, hand over, trim or refuse | `watchman`, with the figures in `timing` |
+//! | When to campaign, hand over, trim or refuse | `watchman` and `rest`, with the figures in `timing` |
 //! | Agreed time | `clocks` |
 //! | Messages between replicas | `wire`, `calls`, `answers` |
 //! | openraft's view of all that | `raft` |
@@ -29,6 +29,7 @@ mod raft;
 mod reads;
 mod refill;
 mod replica;
+mod rest;
 mod start;
 mod status;
 mod timing;

@@ -1,11 +1,12 @@
 //! Gathers callers' commands into batches, and sees each batch through to this replica's machine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use openraft::ReadPolicy;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
@@ -31,7 +32,7 @@ pub struct Proposals<Outcome> {
 }
 
 struct Queue<Outcome> {
-    commands: std::collections::VecDeque<(Bytes, oneshot::Sender<Outcome>)>,
+    commands: VecDeque<(Bytes, oneshot::Sender<Outcome>)>,
     weight: usize,
     is_closed: bool,
 }
@@ -157,7 +158,12 @@ impl<Outcome> Proposals<Outcome> {
 impl Replica {
     /// Stamps a batch and waits until it is committed, if this replica leads.
     pub async fn commit_as_leader(&self, batch: Arc<Batch>) -> Option<()> {
-        let stamped = Stamped { time: self.now(), batch };
-        self.raft()?.client_write(stamped).await.ok().map(drop)
+        let (raft, stamped) = (self.raft()?, Stamped { time: self.now(), batch });
+        if raft.client_write(stamped.clone()).await.is_err() {
+            // A leader that is new or has rested takes no write until a follower has answered it.
+            let _ = raft.get_read_linearizer(ReadPolicy::ReadIndex).await.ok()?;
+            raft.client_write(stamped).await.ok()?;
+        }
+        Some(())
     }
 }

@@ -54,6 +54,10 @@ pub struct State {
     pub contact_at: Option<Instant>,
     /// The last such contact at which this replica could serve, or else its start.
     pub served_at: Instant,
+    /// When a caller or a peer last wanted anything.
+    pub wanted_at: Instant,
+    /// Set in a leader that rests.
+    pub next_heartbeat_at: Option<Instant>,
     pub campaign_after: Instant,
     pub ballot_sync_time: Duration,
     pub is_saving_ballot: bool,
@@ -122,6 +126,8 @@ impl Replica {
             ballot: Ballot::spent(wal.ballot().term),
             contact_at: None,
             served_at: Instant::now(),
+            wanted_at: Instant::now(),
+            next_heartbeat_at: None,
             campaign_after: Instant::now(),
             ballot_sync_time: Duration::ZERO,
             is_saving_ballot: false,
@@ -181,6 +187,7 @@ impl Replica {
 
     pub async fn save_ballot(&self, ballot: Ballot) {
         let began = Instant::now();
+        self.wake();
         self.state.lock().is_saving_ballot = true;
         self.wal.save_ballot(ballot).await;
         self.update(|state| {
@@ -199,16 +206,6 @@ impl Replica {
                 "a leader is known"
             );
         }
-    }
-
-    /// This replica and one other were in touch `at` that time, one of them as leader.
-    pub fn touch(&self, at: Instant) {
-        self.update(|state| {
-            state.contact_at = state.contact_at.max(Some(at));
-            if state.is_caught_up() {
-                state.served_at = state.served_at.max(at);
-            }
-        });
     }
 
     /// Changes the state, and tells callers what follows from that and from the passing of time.
@@ -265,6 +262,7 @@ impl Replica {
             let service = self.until_service(|service| service.route().is_some()).await;
             let insist = async {
                 loop {
+                    self.wake();
                     match attempt(service.route().expect("it was waited for")).await {
                         Some(value) => return value,
                         None => sleep(RETRY).await,

@@ -10,6 +10,9 @@ const fn ms(count: u64) -> Duration {
 }
 
 pub const HEARTBEAT: Duration = ms(75);
+/// The time between the heartbeats of a log that nobody has wanted for `REST_AFTER`.
+pub const REST: Duration = ms(1000);
+pub const REST_AFTER: Duration = ms(1000);
 /// For this long after hearing a leader, a replica helps nobody unseat it. Reads never rely on it.
 pub const LEASE: Duration = ms(240);
 pub const CAMPAIGN_AFTER: Duration = ms(270);

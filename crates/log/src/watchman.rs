@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::entry::count_through;
 use crate::raft::Raft;
@@ -51,7 +51,11 @@ impl Watchman {
         let (replica, now) = (self.replica.clone(), Instant::now());
         let (contact_at, is_handing_over) =
             replica.update(|state| (state.contact_at, state.is_handing_over));
-        if let Some(raft) = replica.raft() {
+        let raft = replica.raft();
+        if raft.is_none() {
+            replica.state.lock().next_heartbeat_at = None;
+        }
+        if let Some(raft) = raft {
             if !is_handing_over && raft.runtime_config().is_elect_enabled() {
                 raft.runtime_config().elect(false);
             }
@@ -63,12 +67,36 @@ impl Watchman {
                 replica.hand_over(&raft, preferred).await;
             }
             self.trim(&raft).await;
+            self.pace_heartbeats(&raft).await;
         }
-        match contact_at.map(|at| at + CAMPAIGN_AFTER).filter(|overdue_at| *overdue_at > now) {
+        let state = replica.state.lock();
+        let is_trimming =
+            state.raft.is_some() && state.trim_through > replica.wal.progress().trimmed;
+        let next_trim_at = state.trims.front().map(|(at, _)| *at).filter(|at| *at > now);
+        let plans =
+            [state.next_heartbeat_at, next_trim_at, is_trimming.then_some(now + CAMPAIGN_AGAIN)];
+        let check_at = match contact_at.map(|at| at + CAMPAIGN_AFTER).filter(|at| *at > now) {
             _ if replica.config.is_alone() && !*replica.leads.borrow() => now + POLL,
             Some(overdue_at) => overdue_at,
             None if replica.service() == Service::Refusing => now + CAMPAIGN_AGAIN,
             None => now + POLL,
+        };
+        plans.into_iter().flatten().fold(check_at, Instant::min).max(now + POLL / 10)
+    }
+
+    async fn pace_heartbeats(&self, raft: &Raft) {
+        let (rests, is_due) = {
+            let (state, now) = (&mut *self.replica.state.lock(), Instant::now());
+            let rests = self.replica.may_rest(state);
+            let pending = state.next_heartbeat_at.filter(|at| *at > now);
+            state.next_heartbeat_at = rests.then(|| pending.unwrap_or(now + timing::REST));
+            (rests, rests && pending.is_none())
+        };
+        if raft.runtime_config().is_heartbeat_enabled() == rests {
+            raft.runtime_config().heartbeat(!rests);
+        }
+        if is_due {
+            let _ = raft.trigger().heartbeat().await;
         }
     }
 
@@ -129,6 +157,11 @@ impl Watchman {
 impl Replica {
     /// Passes leadership to the follower that is furthest along, and declines it for a while.
     pub async fn step_down(&self) {
+        if *self.leads.borrow() {
+            // After a rest, nothing recent is known of the followers.
+            self.wake();
+            sleep(timing::HEARTBEAT).await;
+        }
         let successor = self.update(|state| {
             state.resigned_until = Some(Instant::now() + RESIGNED_FOR);
             let willing =

@@ -69,6 +69,8 @@ pub enum Purpose {
     Pipelined,
     /// The leader has nothing older than `previous`, so a follower that lacks it must refill.
     Oldest,
+    /// The next heartbeat will be a long time coming.
+    Resting,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -40,6 +40,8 @@ pub async fn start(replica: &Arc<Replica>, applied: Option<Position>) -> std::io
         enable_leader_restore: Some(false),
         // Step 6 of the start rule: a rejection lowers the follower's match index.
         allow_log_reversion: Some(true),
+        // Requests are bounded by weight instead.
+        max_payload_entries: 1 << 14,
         snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: 0,
         backoff: Some("10ms 20ms ...160ms".into()),

@@ -64,10 +64,13 @@ impl Link {
         if !self.is_for_heartbeats && previous < self.replica.wal.progress().trimmed {
             return Err(CallError::NeedsRefill.into());
         }
-        let is_first = self.in_flight.fetch_add(1, Ordering::Relaxed) == 0;
-        let result =
-            self.append(request, if is_first { Purpose::Plain } else { Purpose::Pipelined });
-        let result = result.await;
+        let rests = self.replica.state.lock().next_heartbeat_at.is_some();
+        let purpose = match self.in_flight.fetch_add(1, Ordering::Relaxed) {
+            0 if rests && self.is_for_heartbeats => Purpose::Resting,
+            0 => Purpose::Plain,
+            _ => Purpose::Pipelined,
+        };
+        let result = self.append(request, purpose).await;
         self.in_flight.fetch_sub(1, Ordering::Relaxed);
         Ok(result?)
     }
@@ -96,7 +99,7 @@ impl Link {
             let is_current = replica.state.lock().ballot == ballot;
             if is_current {
                 note(&mut replica.state.lock().followers[*peer]);
-                replica.touch(sent_at);
+                replica.touch(sent_at, purpose == Purpose::Resting);
             }
         };
         match (answer, previous) {

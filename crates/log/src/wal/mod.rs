@@ -156,8 +156,11 @@ impl Wal {
     pub fn trim(&self, through: Position) {
         self.change(|state| {
             if Some(through) > state.slots.trimmed {
+                // A queued trim will do this one's work too, unless entries for it are yet to land.
+                let is_covered = Some(through) <= state.slots.synced()
+                    && state.queue.iter().any(|change| matches!(change, Change::Trim));
                 state.slots.trim(through);
-                state.queue.push_back(Change::Trim);
+                state.queue.extend((!is_covered).then_some(Change::Trim));
             }
         });
     }
@@ -173,7 +176,11 @@ impl Wal {
 
     /// Ends the segment here, so that a later trim to about this point has little to copy.
     pub fn roll(&self) {
-        self.change(|state| state.queue.push_back(Change::Roll));
+        self.change(|state| {
+            if !state.queue.iter().any(|change| matches!(change, Change::Roll)) {
+                state.queue.push_back(Change::Roll);
+            }
+        });
     }
 
     /// Notes how long the log is, so that the next start can tell a cut from a torn write.

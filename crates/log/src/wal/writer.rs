@@ -87,9 +87,14 @@ impl Writer {
             (slots.trimmed, slots.first_segment())
         };
         let before = self.files.lock().segments.clone();
-        let moved = self.persist(move |files| files.trim(trimmed, &kept)).await;
+        // Once the trim has worked it must not be repeated, whatever becomes of the sweep.
+        let trim =
+            move |files: &mut Files| Ok((files.trim(trimmed, &kept)?, files.sweep().is_ok()));
+        let (moved, is_swept) = self.persist(trim).await;
         self.wal.change(|state| state.slots.moved(count_through(trimmed), moved));
-        self.persist(Files::sweep).await;
+        if !is_swept {
+            self.persist(Files::sweep).await;
+        }
         // Closing a removed file is what frees its blocks, and that can be slow.
         self.wal.threads.spawn_background(Box::new(move || drop(before)));
     }

@@ -108,7 +108,8 @@ pub fn campaign(seed: u64) -> (Vec<String>, (usize, u32)) {
         let cluster = Cluster::new(seed, 3, seed as u8 % 3);
         cluster.set_checkpoint_every([10, 100, 100_000][(seed / 3 % 3) as usize]);
         cluster.start_all().await;
-        let load = cluster.load(ms(25));
+        // The slow load lets the log rest between calls.
+        let load = cluster.load(ms(if seed % 4 == 3 { 2500 } else { 25 }));
         let mut chaos = Chaos { cluster, backups: Default::default(), amnesiac: None };
         for _ in 0..80 {
             chaos.step().await;

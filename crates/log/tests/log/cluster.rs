@@ -15,6 +15,11 @@ use crate::ledger::{Ledger, Line, Window};
 
 pub const KEY: [u8; 32] = [7; 32];
 
+thread_local! {
+    /// How many requests the replicas of this test have received.
+    pub static REQUESTS: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
+
 pub const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
@@ -31,6 +36,7 @@ pub struct Process {
 
 impl Handler for Process {
     fn handle(self: Arc<Self>, request: Incoming) -> Response {
+        REQUESTS.set(REQUESTS.get() + 1);
         self.log.handle(request.body.slice(1..))
     }
 }
@@ -186,7 +192,8 @@ impl Cluster {
 
     pub async fn write(&self, replica: usize, count: usize) {
         for _ in 0..count {
-            self.propose(replica, b"").await.unwrap();
+            let (began, result) = (Instant::now(), self.propose(replica, b"").await);
+            assert!(result.is_ok(), "after {:?}: {:?}", began.elapsed(), self.status(replica));
         }
     }
 

@@ -6,7 +6,7 @@ use guildhall_log::Unavailable;
 use guildhall_testhost::run;
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{Cluster, ms, seconds, until};
+use crate::cluster::{Cluster, REQUESTS, ms, seconds, until};
 
 /// The longest time between two acknowledgements since `began`.
 fn longest_pause(cluster: &Cluster, began: Instant) -> Duration {
@@ -18,14 +18,18 @@ fn longest_pause(cluster: &Cluster, began: Instant) -> Duration {
 
 #[test]
 fn losing_the_leader_pauses_writes_for_under_500_ms_and_fails_no_follower() {
-    let pauses = (0..100).map(|seed| {
+    let pauses = (0..300).map(|seed| {
         run(async {
             let cluster = Cluster::running(seed).await;
             cluster.replicas().for_each(|r| cluster.node(r).set_disk_delay(ms(0), ms(5)));
-            let _load = (seed % 2 == 0).then(|| cluster.load(ms(2)));
+            let _load = (seed % 3 == 0).then(|| cluster.load(ms(2)));
+            if seed % 3 == 1 {
+                // Long enough for the log to rest.
+                sleep(ms(1000 + cluster.world.random().below(2000))).await;
+            }
             sleep(ms(500 + cluster.world.random().below(100))).await;
             let began = Instant::now();
-            match seed / 2 % 5 {
+            match seed / 3 % 5 {
                 0 => cluster.kill(0),
                 1 => cluster.node(0).pause(),
                 2 => cluster.world.isolate("r0"),
@@ -37,7 +41,12 @@ fn losing_the_leader_pauses_writes_for_under_500_ms_and_fails_no_follower() {
                     cluster.confirm(2).await.unwrap();
                 }
             };
-            tokio::join!(cluster.write(1, 60), cluster.write(2, 60), read);
+            if seed % 2 == 0 {
+                tokio::join!(cluster.write(1, 60), cluster.write(2, 60), read);
+            } else {
+                // The other follower has no caller to tell it that anything is wrong.
+                tokio::join!(cluster.write(2, 60), read);
+            }
             cluster.write(1, 1).await;
             let pause = match cluster
                 .record
@@ -56,7 +65,7 @@ fn losing_the_leader_pauses_writes_for_under_500_ms_and_fails_no_follower() {
     });
     let mut pauses: Vec<_> = pauses.collect();
     pauses.sort();
-    println!("median {:?}, longest {:?}", pauses[50], pauses[99]);
+    println!("median {:?}, longest {:?}", pauses[150], pauses[299]);
 }
 
 #[test]
@@ -83,10 +92,40 @@ fn a_cut_off_replica_turns_callers_away_and_disturbs_nobody() {
 }
 
 #[test]
+fn an_idle_log_rests_and_still_serves_at_once_and_replaces_a_lost_leader() {
+    run(async {
+        let cluster = Cluster::running(1).await;
+        sleep(seconds(2)).await;
+        let before = REQUESTS.get();
+        sleep(seconds(60)).await;
+        assert!(REQUESTS.get() - before <= 2 * 61, "{}", REQUESTS.get() - before);
+        for replica in (0..3).cycle().take(30) {
+            sleep(ms(1000 + cluster.world.random().below(3000))).await;
+            assert!(*cluster.log(0).leads().borrow() && cluster.status(replica).available);
+            let began = Instant::now();
+            match cluster.world.random().below(2) {
+                0 => cluster.write(replica, 1).await,
+                _ => cluster.confirm(replica).await.unwrap(),
+            }
+            assert!(began.elapsed() <= ms(10), "{:?}", began.elapsed());
+        }
+        for follower in [1, 2] {
+            sleep(seconds(3)).await;
+            cluster.start(follower).await;
+        }
+        sleep(seconds(3)).await;
+        assert_eq!(cluster.status(1).term, 1);
+        cluster.world.isolate("r0");
+        sleep(ms(1400)).await;
+        assert!(!*cluster.log(0).leads().borrow() && *cluster.log(1).leads().borrow());
+    });
+}
+
+#[test]
 fn a_slow_disk_causes_no_election() {
-    for slow in [0..1, 1..2, 1..3, 0..3] {
+    for (seed, slow) in (1..3).flat_map(|seed| [0..1, 1..2, 1..3, 0..3].map(|slow| (seed, slow))) {
         run(async {
-            let cluster = Cluster::running(1).await;
+            let cluster = Cluster::running(seed).await;
             cluster.set_checkpoint_every(5);
             slow.for_each(|replica| cluster.node(replica).set_disk_delay(ms(100), ms(900)));
             let _load = cluster.load(ms(10));
