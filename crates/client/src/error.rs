@@ -131,6 +131,11 @@ pub enum Fault {
 }
 
 impl Fault {
+    /// Whether the server knows less of the chain than the client needs.
+    pub(crate) fn is_behind(&self) -> bool {
+        matches!(self, Self::Behind | Self::Problem(Problem::UnknownGroup))
+    }
+
     /// Whether the server is running, and is likely to answer if asked again shortly.
     pub(crate) fn is_passing(&self) -> bool {
         matches!(

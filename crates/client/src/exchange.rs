@@ -38,7 +38,7 @@ struct Leg<Sent> {
     sent: Option<Sent>,
 }
 
-/// Telling a home that lacks the group where it is, which is tried once for each tenure.
+/// Telling a home that is behind where the group is, which is tried once for each tenure.
 #[derive(Clone, Copy, PartialEq)]
 enum Briefing {
     NotTried,
@@ -244,7 +244,7 @@ impl<'a, Q: Question> Exchange<'a, Q> {
         {
             self.slow_at = Instant::now();
             // A home that cannot find the group may still serve it once it is shown the way.
-            if !matches!(fault, Fault::Behind | Fault::Problem(Problem::UnknownGroup)) {
+            if !fault.is_behind() {
                 self.group.rest_home(&fault);
             }
         }
@@ -318,8 +318,8 @@ impl<'a, Q: Question> Exchange<'a, Q> {
     fn leg_failed(&mut self, index: usize, fault: Fault) {
         let Some(Leg { channel, .. }) = &mut self.legs[index] else { return };
         let (link, now) = (channel.link.clone(), Instant::now());
-        let unknown = fault == Fault::Problem(Problem::UnknownGroup);
-        if index == HOME && unknown && self.briefing == Briefing::NotTried {
+        let behind = fault.is_behind();
+        if index == HOME && behind && self.briefing == Briefing::NotTried {
             (self.briefing, self.legs[HOME]) = (Briefing::UnderWay, None);
             return self.search.hasten(&link);
         }
@@ -337,7 +337,7 @@ impl<'a, Q: Question> Exchange<'a, Q> {
             Fault::Call(_) => {
                 self.group.knowledge().directory.authority_failed(self.group.client(), &link);
             }
-            _ if unknown || fault == Fault::Behind => {
+            _ if behind => {
                 link.avoid(link.replica());
                 if first {
                     tokio::spawn(self.group.clone().witness(link, None));

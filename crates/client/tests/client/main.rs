@@ -1,0 +1,10 @@
+//! The client against real servers, in memory and on a clock that skips waits.
+
+mod federation;
+mod history;
+mod joins;
+mod lies;
+mod sessions;
+mod tamper;
+mod witness;
+mod writes;

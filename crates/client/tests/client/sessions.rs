@@ -1,0 +1,201 @@
+//! Sessions deliver each commit once and in order, whatever happens under them.
+
+use std::time::Duration;
+
+use guildhall_client::{Event, Fault, GroupState, View};
+use guildhall_protocol::{Class, Frame, Policy, Setting, TailMode};
+use guildhall_testhost::{Node, run};
+use tokio::time::{Instant, timeout};
+
+use crate::federation::*;
+
+#[test]
+fn a_tail_goes_on_through_handoffs_and_the_loss_of_its_connection() {
+    for via_home in [true, false] {
+        run(async {
+            let world = Federation::new(Policy::SinceJoin).await;
+            let (_user, mut session) = world.member(via_home).await;
+            let start = head(&session, world.stream) + 1;
+            let mut events = Vec::new();
+            for target in [&world.second, &world.first] {
+                world.post(5).await;
+                world.owner.hand_off(target).await.unwrap();
+                events.extend(reach(&mut session, world.stream, world.post(5).await).await);
+            }
+            assert_eq!(session.is_via_home(), via_home);
+            assert_eq!(session.group().take_incidents(), []);
+            world.each_replica(&world.home, Node::kill);
+            world.each_replica(&world.first, Node::kill);
+            start_again(&world).await;
+            let last = world.post(5).await;
+            events.extend(reach(&mut session, world.stream, last).await);
+            assert_eq!(positions(&events, world.stream), span(start..=last));
+            let tenures = events.iter().filter_map(|event| match event {
+                Event::Handoff(tenure) => Some(tenure.number),
+                _ => None,
+            });
+            assert_eq!(tenures.collect::<Vec<_>>(), [1, 2]);
+        });
+    }
+}
+
+async fn start_again(world: &Federation) {
+    start(&world.world, "first", 3).await;
+}
+
+#[test]
+fn a_stored_state_resumes_at_the_first_commit_not_handed_over() {
+    run(async {
+        let world = Federation::new(Policy::SinceJoin).await;
+        let (user, mut session) = world.member(true).await;
+        let read = world.post(3).await;
+        reach(&mut session, world.stream, read).await;
+        session.group().send_text(world.stream, "sent, but not read back").await.unwrap();
+        let stored = serde_json::to_string(&session.group().state()).unwrap();
+        drop(session);
+        world.post(3000).await;
+        world.owner.hand_off(&world.second).await.unwrap();
+        let last = world.post(3000).await;
+
+        let state: GroupState = serde_json::from_str(&stored).unwrap();
+        let view = View { tail: None, ..View::default() };
+        let mut session = user.client.restore(state.clone()).resume(&view).await.unwrap();
+        assert_eq!(positions(&catch_up(&mut session).await, world.stream), span(read + 1..=last));
+        assert!(session.next().await.unwrap().is_none());
+
+        let mut merged = state;
+        merged.merge(session.group().state());
+        assert_eq!(merged.chain().unwrap().current().number, 1);
+        assert_eq!(merged.heads().map(|head| head.position).collect::<Vec<_>>(), [last]);
+    });
+}
+
+#[test]
+fn circles_come_and_go_and_a_ban_ends_the_session() {
+    for via_home in [true, false] {
+        run(async {
+            let world = Federation::new(Policy::SinceJoin).await;
+            let (user, mut session) = world.member(via_home).await;
+            let user = user.client.user();
+            let circle = world.owner.create_circle("Officers", Policy::SinceJoin).await.unwrap();
+            for _ in 0..2 {
+                world.post_sized(circle, 2, 8).await;
+                let added = world.owner.add(circle, user).await.unwrap().position();
+                let mut events =
+                    reach(&mut session, circle, world.post_sized(circle, 70, 8).await).await;
+                assert!(
+                    events
+                        .iter()
+                        .any(|event| matches!(event, Event::StreamAdded(id) if *id == circle))
+                );
+                // Only a tail that is up to date is sure to end with the removal itself.
+                let live = world.post_sized(circle, 1, 8).await;
+                events.extend(reach(&mut session, circle, live).await);
+                let kicked = world.owner.kick(circle, user).await.unwrap().position();
+                events.extend(
+                    until(&mut session, |event| matches!(event, Event::StreamRemoved(_))).await,
+                );
+                assert_eq!(positions(&events, circle), span(added..=kicked));
+            }
+            let banned = world.owner.ban(world.stream, user).await.unwrap().position();
+            let events =
+                until(&mut session, |event| matches!(event, Event::StreamRemoved(_))).await;
+            assert_eq!(positions(&events, world.stream), [banned]);
+            assert!(session.next().await.unwrap().is_none());
+        });
+    }
+}
+
+#[test]
+fn light_tails_keep_up_with_heads_and_settings_and_miss_no_message() {
+    for (mode, via_home) in [TailMode::Messages, TailMode::Heads]
+        .into_iter()
+        .flat_map(|mode| [(mode, true), (mode, false)])
+    {
+        run(async {
+            let world = Federation::new(Policy::SinceJoin).await;
+            let user = if via_home { world.resident().await } else { world.homeless() };
+            let view = View { tail: Some(mode), ..View::default() };
+            let mut session = user.client.join(&world.link, &view).await.unwrap();
+            catch_up(&mut session).await;
+            let mut posted = Vec::new();
+            for _ in 0..3 {
+                world.member(false).await;
+                world.owner.set(world.stream, Setting::Topic("raid".into())).await.unwrap();
+                posted.push(world.post(1).await);
+            }
+            let events = reach(&mut session, world.stream, posted[2]).await;
+            let messages = commits(&events, world.stream)
+                .filter(|commit| commit.header().class == Class::Message);
+            if mode == TailMode::Messages {
+                assert_eq!(messages.map(|commit| commit.position()).collect::<Vec<_>>(), posted);
+            }
+            let follower = session.follower(world.stream).unwrap();
+            assert_eq!((&*follower.settings().topic, follower.tip().roots().members), ("raid", 5));
+        });
+    }
+}
+
+#[test]
+fn an_idle_tail_stays_open_even_if_it_is_read_in_short_or_rare_spells() {
+    run(async {
+        let world = Federation::new(Policy::SinceJoin).await;
+        let (_user, mut session) = world.member(true).await;
+        for _ in 0..300 {
+            assert!(timeout(Duration::from_millis(100), session.next()).await.is_err());
+        }
+        reach(&mut session, world.stream, world.post(1).await).await;
+        tokio::time::sleep(Duration::from_secs(25)).await;
+        reach(&mut session, world.stream, world.post(1).await).await;
+        assert_eq!(session.group().counts().attempts, 1);
+    });
+}
+
+#[test]
+fn a_relay_that_repeats_an_old_heartbeat_is_left_after_ten_seconds() {
+    run(async {
+        let world = Federation::new(Policy::SinceJoin).await;
+        let (user, mut session) = world.member(true).await;
+        let mut first: Option<Frame> = None;
+        user.net
+            .alter(&world.home, move |frame| *frame = first.get_or_insert(frame.clone()).clone());
+        assert!(timeout(Duration::from_secs(4), session.next()).await.is_err());
+        let (began, last) = (Instant::now(), world.post(2).await);
+        assert_eq!(
+            positions(&reach(&mut session, world.stream, last).await, world.stream),
+            [last - 1, last]
+        );
+        assert!(began.elapsed() < Duration::from_secs(11) && !session.is_via_home());
+        assert_eq!(session.group().take_incidents()[0].fault, Fault::Silent);
+    });
+}
+
+#[test]
+fn a_relay_that_holds_back_one_stream_is_left() {
+    run(async {
+        let world = Federation::new(Policy::SinceJoin).await;
+        let (user, mut session) = world.member(true).await;
+        let circle = session.group().create_circle("Quiet", Policy::Full).await.unwrap();
+        catch_up(&mut session).await;
+        user.net.rewrite(&world.home, move |_, frame| match &frame {
+            Frame::Tail(tail) if tail.statement.value.heads[0].stream == circle => Vec::new(),
+            _ => vec![frame],
+        });
+        let sent = session.group().send_text(circle, "held back").await.unwrap().position();
+        assert_eq!(positions(&reach(&mut session, circle, sent).await, circle), [sent]);
+        assert!(!session.is_via_home());
+    });
+}
+
+#[test]
+fn a_home_that_ends_every_tail_at_once_is_left_without_a_storm() {
+    run(async {
+        let world = Federation::new(Policy::SinceJoin).await;
+        let (user, mut session) = world.member(true).await;
+        user.net.rewrite(&world.home, |_, frame| vec![frame, Frame::Renew]);
+        while session.is_via_home() {
+            next(&mut session).await;
+        }
+        assert!(session.group().counts().attempts < 50, "{:?}", session.group().counts());
+    });
+}

@@ -1,0 +1,88 @@
+//! A network that counts calls, and lets a test rewrite what chosen servers send.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use futures::{StreamExt, stream};
+use guildhall_host::{Call, Frames, Net, NetError, Reply};
+use guildhall_protocol::limits::FRAME_BYTES_MAX;
+use guildhall_protocol::{Frame, Hint, PublicKey, Request, decode};
+use parking_lot::Mutex;
+
+/// The frames to send in place of one.
+type Rewrite = Arc<Mutex<dyn FnMut(&Request, Frame) -> Vec<Frame> + Send>>;
+
+pub struct Tamper {
+    net: Arc<dyn Net>,
+    rewrites: Arc<Mutex<BTreeMap<PublicKey, Rewrite>>>,
+    requests: Mutex<Vec<(PublicKey, Request)>>,
+}
+
+impl Tamper {
+    pub fn new(net: Arc<dyn Net>) -> Self {
+        Self { net, rewrites: Arc::default(), requests: Mutex::default() }
+    }
+
+    /// From now on, also in replies that are open.
+    pub fn rewrite(
+        &self,
+        server: &Hint,
+        rewrite: impl FnMut(&Request, Frame) -> Vec<Frame> + Send + 'static,
+    ) {
+        self.rewrites.lock().insert(server.server, Arc::new(Mutex::new(rewrite)));
+    }
+
+    pub fn alter(&self, server: &Hint, mut alter: impl FnMut(&mut Frame) + Send + 'static) {
+        self.rewrite(server, move |_, mut frame| {
+            alter(&mut frame);
+            vec![frame]
+        });
+    }
+
+    pub fn silence(&self, server: &Hint) {
+        self.rewrite(server, |_, _| Vec::new());
+    }
+
+    pub fn mend(&self) {
+        self.rewrites.lock().clear();
+    }
+
+    pub fn sent_to(&self, server: &Hint) -> Vec<Request> {
+        let requests = self.requests.lock();
+        requests.iter().filter(|(to, _)| *to == server.server).map(|row| row.1.clone()).collect()
+    }
+}
+
+impl Net for Tamper {
+    fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
+        let (server, request) = (PublicKey(call.server), Request::from_bytes(&call.body).unwrap());
+        self.requests.lock().push((server, request.clone()));
+        let (reply, rewrites) = (self.net.call(call), self.rewrites.clone());
+        Box::pin(async move {
+            let frames = Frames::new(reply.await?, FRAME_BYTES_MAX);
+            let frames = stream::unfold(frames, |mut frames| async {
+                frames.next().await.transpose().map(|frame| (frame, frames))
+            });
+            let swallowed = Arc::new(Mutex::new(false));
+            let swallowing = swallowed.clone();
+            let frames = frames.flat_map(move |frame| {
+                let rewrite = rewrites.lock().get(&server).cloned();
+                let frames = match (frame, rewrite) {
+                    (Ok(frame), Some(rewrite)) => rewrite.lock()(&request, decode(&frame).unwrap()),
+                    (Ok(frame), None) => vec![decode(&frame).unwrap()],
+                    (Err(error), _) => return stream::iter(vec![Err(error)]),
+                };
+                *swallowing.lock() = frames.is_empty();
+                stream::iter(frames.iter().map(|frame| Ok(frame.to_bytes())).collect::<Vec<_>>())
+            });
+            // A reply whose last frame was swallowed stays open and says nothing.
+            let end = stream::once(async move {
+                if *swallowed.lock() {
+                    std::future::pending::<()>().await;
+                }
+            });
+            Ok(frames.chain(end.filter_map(|()| async { None })).boxed())
+        })
+    }
+}

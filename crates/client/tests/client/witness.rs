@@ -1,0 +1,76 @@
+//! A server that is restored from a backup is caught, and is shown what it has lost.
+
+use std::time::Duration;
+
+use guildhall_client::{Error, Options, View};
+use guildhall_protocol::verify::Lie;
+use guildhall_protocol::{Policy, Request};
+use guildhall_testhost::{Image, Node, run};
+use tokio::time::sleep;
+
+use crate::federation::*;
+
+fn back_up(world: &Federation) -> Vec<Image> {
+    world.first.addresses.iter().map(|address| world.world.node(address).disk().image()).collect()
+}
+
+async fn restore(world: &Federation, images: &[Image]) {
+    world.each_replica(&world.first, Node::kill);
+    for (address, image) in world.first.addresses.iter().zip(images) {
+        world.world.node(address).disk().restore(image);
+    }
+    start(&world.world, "first", 3).await;
+}
+
+#[test]
+fn a_lost_receipt_is_a_rollback_and_stops_the_server() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (user, session) = world.member(true).await;
+        let images = back_up(&world);
+        session.group().send_text(world.stream, "saved").await.unwrap();
+        restore(&world, &images).await;
+        let lied = Error::Lied { server: world.first.server, lie: Lie::Rollback };
+        assert_eq!(session.group().snapshot().await.err(), Some(lied));
+        let shown =
+            |request: &Request| matches!(request, Request::Witness { statement: Some(_), .. });
+        assert!(user.net.sent_to(&world.first).iter().any(shown));
+        assert!(world.homeless().client.join(&world.link, &View::default()).await.is_err());
+    });
+}
+
+#[test]
+fn two_ids_for_one_position_are_returned_as_evidence() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (user, mut session) = world.member(false).await;
+        let images = back_up(&world);
+        let position = world.post(1).await;
+        reach(&mut session, world.stream, position).await;
+        restore(&world, &images).await;
+        let forgetful = world.device(user.key, Options::default()).client.invited(&world.link);
+        forgetful.send_text(world.stream, "another history").await.unwrap();
+        let Err(Error::Forked(evidence)) = session.next().await else { panic!("no evidence") };
+        assert_eq!(evidence.check().unwrap().position, position);
+    });
+}
+
+#[test]
+fn a_former_authority_that_forgot_its_release_stands_down() {
+    run(async {
+        let mut world = Federation::new(Policy::Full).await;
+        let images = back_up(&world);
+        world.owner.hand_off(&world.second).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        restore(&world, &images).await;
+        sleep(Duration::from_secs(5)).await;
+        let stale = world.link.clone();
+        (world.link.tenure, world.link.hints) =
+            (1, vec![world.first.clone(), world.second.clone()]);
+        let (user, _session) = world.member(false).await;
+        sleep(Duration::from_secs(1)).await;
+        assert!(matches!(user.net.sent_to(&world.first)[..], [.., Request::Witness { .. }]));
+        let session = world.homeless().client.join(&stale, &View::default()).await.unwrap();
+        assert_eq!(session.snapshot().statement().value.tenure, 1);
+    });
+}
