@@ -9,6 +9,7 @@ use guildhall_protocol::{Frame, GroupId, Operation, Problem, PublicKey, Request,
 
 use crate::answer::{Answer, Early, bad_request, respond};
 use crate::authority::Seat;
+use crate::home::Held;
 use crate::machine::TenureId;
 use crate::peer::{PeerRequest, REPLICA_TAG};
 use crate::{Server, handoff, upkeep};
@@ -26,7 +27,7 @@ impl Handler for Server {
                     Err(upkeep::answer_replica(&self, decode(&body[1..])?).await?.into())
                 }
                 _ if self.draining.load(Ordering::Relaxed) => Err(Problem::Unavailable.into()),
-                (Route::Client, caller) => self.client(caller, body).await,
+                (Route::Client, caller) => self.client(caller, body, Vec::new()).await,
                 (Route::Server, Some(caller)) => Box::pin(self.peer(caller, body)).await,
                 _ => Err(bad_request("not a request for this route")),
             }
@@ -35,7 +36,13 @@ impl Handler for Server {
 }
 
 impl Server {
-    async fn client(self: Arc<Self>, caller: Option<PublicKey>, body: Bytes) -> Answer {
+    /// `held` is what a calling home already has of the pages that it asks for.
+    async fn client(
+        self: Arc<Self>,
+        caller: Option<PublicKey>,
+        body: Bytes,
+        held: Vec<Held>,
+    ) -> Answer {
         let own = self.config.key.public();
         let frame = match Request::from_bytes(&body)? {
             Request::Submit(submit) => {
@@ -57,9 +64,9 @@ impl Server {
                     ));
                 }
                 return match ask.value.operation {
-                    Operation::Open(_) => seat.open(ask, caller).await,
+                    Operation::Open(_) => seat.open(ask, caller, held).await,
                     Operation::HandOff { .. } => Box::pin(handoff::order(seat, ask, caller)).await,
-                    _ => self.host.threads.history(seat.read(ask, caller)).await,
+                    _ => self.host.threads.history(seat.read(ask, caller, held)).await,
                 };
             }
             Request::Chain { group, known } => self.chain(group, known).await?,
@@ -75,6 +82,7 @@ impl Server {
 
     async fn peer(self: Arc<Self>, caller: PublicKey, body: Bytes) -> Answer {
         let frame = match PeerRequest::from_bytes(&body)? {
+            PeerRequest::Pass { body, held } => return self.client(Some(caller), body, held).await,
             PeerRequest::Follow { tenure, stream, user, from, once } => {
                 return self.seat(tenure).follow(caller, (stream, user, from), once).await;
             }

@@ -7,12 +7,13 @@ use guildhall_host::{Call, Frames, Host, Lane, Route};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
     Card, DecodeError, Frame, Hash, Hint, Opening, Order, PublicKey, Record, Signature, Signed,
-    Slots, Statement, StreamId, Succession, VERSION, decode, encode,
+    Slots, Statement, StreamId, StreamSnapshot, Succession, VERSION, decode, encode,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
 use crate::history::Block;
+use crate::home::Held;
 use crate::machine::{Notice, Run, TenureId, Then};
 
 /// The first byte of a [`PeerFrame`], which no client frame starts with.
@@ -26,6 +27,8 @@ const REPLICA_WAIT: Duration = Duration::from_secs(10);
 /// From one server to another, which knows the caller's key from TLS.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PeerRequest {
+    /// By a home: a client's request, and what the home already has of the pages in its answer.
+    Pass { body: Bytes, held: Vec<Held> },
     /// By a home: a stream from `from` on, as `user` may see it. With `once`, one batch.
     Follow { tenure: TenureId, stream: StreamId, user: PublicKey, from: u64, once: bool },
     /// By a home: word of each circle that one of its members enters from now on.
@@ -73,6 +76,12 @@ pub enum ReplicaRequest {
 pub enum PeerFrame {
     Yes,
     No,
+    /// A snapshot whose pages lack the slots in `gaps`.
+    Thin {
+        statement: Signed<Statement>,
+        streams: Vec<StreamSnapshot>,
+        gaps: Vec<Held>,
+    },
     /// Starts a follow: where its first batch begins.
     Opening(Opening),
     /// Slots from `start` to a signed head, ending with any removal of `removed`.

@@ -69,6 +69,8 @@ impl Server {
             server.spawn(server.signatures.worker());
         }
         server.spawn(server.clone().date_card());
+        let sweeper = server.clone();
+        server.spawn(async move { sweeper.home.cache.sweep().await });
         for shard in &server.shards {
             server.spawn(handoff::supervise(server.clone(), shard.clone()));
             upkeep::start(&server, shard);

@@ -2,15 +2,21 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use guildhall_protocol::limits::LISTING_ROWS_MAX;
-use guildhall_protocol::{Ask, Frame, Operation, PublicKey, Refusal, Signed, Verdict, Want};
+use guildhall_protocol::{
+    Ask, Frame, Operation, PublicKey, Refusal, Signed, Statement, StreamId, StreamSnapshot,
+    Verdict, Want,
+};
 
 use super::access::Grant;
 use super::{Load, Seat};
 use crate::answer::{Answer, bad_request, one};
 use crate::history::{Archive, PAGE_BYTES_MAX, Reach, ReadError};
+use crate::home::{Held, thin};
 use crate::machine::Written;
+use crate::peer::PeerFrame;
 use crate::tail::Tail;
 
 /// Once a snapshot's pages reach this size, each further one holds a single slot.
@@ -18,10 +24,10 @@ const SNAPSHOT_PAGE_BYTES: usize = 2 << 20;
 
 fn parts(
     grants: &[Grant],
-    wants: &BTreeMap<guildhall_protocol::StreamId, Want>,
+    wants: &BTreeMap<StreamId, Want>,
     archive: &Archive,
     reach: Reach,
-) -> Result<Vec<guildhall_protocol::StreamSnapshot>, ReadError> {
+) -> Result<Vec<StreamSnapshot>, ReadError> {
     let mut left = SNAPSHOT_PAGE_BYTES;
     let part = |grant: &Grant| {
         let part = grant.snapshot(
@@ -37,9 +43,21 @@ fn parts(
     grants.iter().map(part).collect()
 }
 
+fn snapshot_frame(
+    statement: Signed<Statement>,
+    mut streams: Vec<StreamSnapshot>,
+    held: &[Held],
+) -> Bytes {
+    if held.is_empty() {
+        return Frame::Snapshot { statement, streams }.to_bytes();
+    }
+    let gaps = thin(&mut streams, held);
+    PeerFrame::Thin { statement, streams, gaps }.to_bytes()
+}
+
 impl Seat {
     /// Join, snapshot and tail. `relay` is the home that passed it on, which carries the tail itself.
-    pub async fn open(self, ask: Signed<Ask>, relay: Option<PublicKey>) -> Answer {
+    pub async fn open(self, ask: Signed<Ask>, relay: Option<PublicKey>, held: Vec<Held>) -> Answer {
         let Operation::Open(open) = &ask.value.operation else {
             return Err(bad_request("not an open"));
         };
@@ -71,7 +89,7 @@ impl Seat {
         };
         let statement =
             cut.sign(Some(claim.digest), heads.clone(), written.into_iter().map(verdict).collect());
-        let snapshot = one(Frame::Snapshot { statement, streams }.to_bytes());
+        let snapshot = one(snapshot_frame(statement, streams, &held));
         metrics::counter!("guildhall_snapshots_total").increment(1);
         Ok(match tail {
             Some((tail, mode)) => {
@@ -82,7 +100,7 @@ impl Seat {
     }
 
     /// A page or a listing. Runs on the history lane's threads, and may block there.
-    pub async fn read(self, ask: Signed<Ask>, relay: Option<PublicKey>) -> Answer {
+    pub async fn read(self, ask: Signed<Ask>, relay: Option<PublicKey>, held: Vec<Held>) -> Answer {
         let (user, admission) = (ask.value.user, &self.server.admission);
         let recent = self.recent().await?;
         let _queued = admission.admit(vec![Load::History])?;
@@ -104,17 +122,17 @@ impl Seat {
                     (grant(want.stream)?, &self.shard().holdings.archive);
                 let part =
                     grant.snapshot(archive, Reach::Bulk, Some(&want), false, PAGE_BYTES_MAX)?;
-                Frame::Snapshot { statement, streams: vec![part] }
+                snapshot_frame(statement, vec![part], &held)
             }
             Operation::List { stream, map, from, rows } => {
                 let (statement, grant) = grant(stream)?;
-                grant.listing(statement, map, from, rows.clamp(1, LISTING_ROWS_MAX))
+                grant.listing(statement, map, from, rows.clamp(1, LISTING_ROWS_MAX)).to_bytes()
             }
             _ => return Err(bad_request("not a read")),
         };
         metrics::counter!("guildhall_pages_total").increment(1);
         // The share is held until the response is gone, so a reader who stalls uses up only their own.
-        Ok(one(frame.to_bytes())
+        Ok(one(frame)
             .inspect(move |_| {
                 let _held = &share;
             })

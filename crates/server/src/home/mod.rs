@@ -1,6 +1,7 @@
 //! The server as its users' home: an untrusted directory, proxy and relay.
 
 mod accounts;
+mod cache;
 mod directory;
 mod links;
 mod proxy;
@@ -12,6 +13,8 @@ use std::sync::Arc;
 use guildhall_protocol::GroupId;
 use parking_lot::RwLock;
 
+pub use cache::{Held, thin};
+
 use crate::machine::Known;
 use crate::tail::Hubs;
 
@@ -20,5 +23,6 @@ pub struct Home {
     /// Chains that were just learned, and are still on their way into the log.
     learning: RwLock<BTreeMap<GroupId, Arc<Known>>>,
     links: links::Links,
+    pub cache: cache::Cache,
     pub relays: Hubs<GroupId>,
 }

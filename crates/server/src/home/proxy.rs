@@ -8,9 +8,10 @@ use futures::StreamExt;
 use guildhall_host::{Lane, Route};
 use guildhall_protocol::{Ask, Frame, GroupId, Operation, Problem, Submit};
 
+use super::cache;
 use crate::Server;
 use crate::answer::{Answer, one};
-use crate::peer::Heard;
+use crate::peer::{Heard, PeerFrame, PeerRequest};
 use crate::tail::Tail;
 
 const LIVE_WAIT: Duration = Duration::from_secs(6);
@@ -22,7 +23,7 @@ impl Server {
     pub(crate) async fn forward_submit(self: &Arc<Self>, submit: &Submit, body: Bytes) -> Answer {
         self.check_registered(submit.entries.iter().map(|addressed| addressed.entry.author))
             .await?;
-        Ok(one(self.forward(submit.group, Lane::Live, body, LIVE_WAIT).await?))
+        Ok(one(self.forward(submit.group, Route::Client, Lane::Live, body, LIVE_WAIT).await?))
     }
 
     pub(crate) async fn forward_ask(self: &Arc<Self>, ask: &Ask, body: Bytes) -> Answer {
@@ -34,7 +35,13 @@ impl Server {
         };
         let tail =
             mode.map(|mode| (Tail::new(self.relay(ask.group), ask.user, &self.open_tails), mode));
-        let answer = self.forward(ask.group, lane, body, limit).await?;
+        let answer = match ask.operation {
+            Operation::Read(_) => self.forward_cached(ask, lane, body, limit).await?,
+            Operation::Open(_) if cache::screens_at_home() => {
+                self.forward_cached(ask, lane, body, limit).await?
+            }
+            _ => self.forward(ask.group, Route::Client, lane, body, limit).await?,
+        };
         // The authority has checked the user's signature, and its snapshot says where each of
         // their streams starts. The user gets nothing from before that.
         Ok(match tail.and_then(|tail| Some((tail, Frame::snapshot_heads(&answer)?))) {
@@ -45,16 +52,46 @@ impl Server {
         })
     }
 
+    /// Has the authority leave out the slots that are in the cache, and keeps those that are not.
+    async fn forward_cached(
+        self: &Arc<Self>,
+        ask: &Ask,
+        lane: Lane,
+        body: Bytes,
+        limit: Duration,
+    ) -> Answer<Bytes> {
+        let pieces = self.home.cache.pieces_for(ask);
+        let request =
+            PeerRequest::Pass { body, held: pieces.iter().map(|piece| piece.held()).collect() };
+        let answer =
+            self.forward(ask.group, Route::Server, lane, request.to_bytes(), limit).await?;
+        match Heard::from_prefixed(&answer) {
+            Some(Heard::Peer(PeerFrame::Thin { statement, mut streams, gaps })) => {
+                cache::fill(&mut streams, &gaps, &pieces).ok_or(Problem::Unavailable)?;
+                let hits = gaps.iter().map(|gap| gap.positions.end - gap.positions.start).sum();
+                metrics::counter!("guildhall_cached_slots_served_total").increment(hits);
+                self.home.cache.keep(ask, &streams);
+                Ok(Frame::Snapshot { statement, streams }.to_bytes())
+            }
+            Some(Heard::Client(Frame::Snapshot { streams, .. })) => {
+                self.home.cache.keep(ask, &streams);
+                Ok(answer)
+            }
+            _ => Ok(answer),
+        }
+    }
+
     async fn forward(
         self: &Arc<Self>,
         group: GroupId,
+        route: Route,
         lane: Lane,
         body: Bytes,
         limit: Duration,
     ) -> Answer<Bytes> {
         let known = self.known(group).ok_or(Problem::UnknownGroup)?;
         let hint = known.hint().ok_or(Problem::UnknownGroup)?;
-        let (answer, _) = self.call(hint, Route::Client, lane, body, limit).await?;
+        let (answer, _) = self.call(hint, route, lane, body, limit).await?;
         if Frame::is_chain(&answer)
             && let Some(Heard::Client(Frame::Chain(part))) = Heard::from_prefixed(&answer)
         {

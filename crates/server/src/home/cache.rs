@@ -1,0 +1,202 @@
+//! History that a home has passed on, kept so that the authority need not send it again.
+//!
+//! The authority still decides every answer, after a quorum round. The home says which positions
+//! it holds, and the authority leaves out those that this reader may see and no purge has touched.
+//! So a cached page obeys floors, removals and purges by the authority's own check.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use guildhall_protocol::{
+    Ask, GroupId, Operation, Positions, Slot, Slots, Span, StreamId, StreamSnapshot, Want, Window,
+};
+use quick_cache::Weighter;
+use quick_cache::sync::Cache as Lru;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::history::BLOCK_SLOTS;
+
+/// The cache is in memory only, so purged text never reaches a home's disk.
+const CACHE_BYTES: u64 = 128 << 20;
+/// A piece goes when the authority has not vouched for it for this long, and any purged text with it.
+const PIECE_AGE: Duration = Duration::from_secs(40);
+const SWEEP_PAUSE: Duration = Duration::from_secs(10);
+/// In place of a block's index: a stream's last first screen.
+const SCREEN: u64 = u64::MAX;
+
+/// Which side of the trade-off runs: whether a home also fills in first screens.
+pub fn screens_at_home() -> bool {
+    static ON: std::sync::LazyLock<bool> =
+        std::sync::LazyLock::new(|| std::env::var_os("GUILDHALL_SCREENS_AT_HOME").is_some());
+    *ON
+}
+
+/// Positions of a stream: held by a home, or left out of an answer to it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Held {
+    pub stream: StreamId,
+    pub positions: Positions,
+}
+
+pub struct Piece {
+    stream: StreamId,
+    start: u64,
+    end: u64,
+    slots: Slots,
+    vouched: Instant,
+}
+
+impl Piece {
+    pub fn held(&self) -> Held {
+        Held { stream: self.stream, positions: self.start..self.end }
+    }
+}
+
+#[derive(Clone)]
+struct BySize;
+
+impl<K> Weighter<K, Arc<Piece>> for BySize {
+    fn weight(&self, _: &K, piece: &Arc<Piece>) -> u64 {
+        piece.slots.0.len() as u64 + 256
+    }
+}
+
+pub struct Cache(Lru<(GroupId, StreamId, u64), Arc<Piece>, BySize>);
+
+impl Default for Cache {
+    fn default() -> Self {
+        Self(Lru::with_weighter(1024, CACHE_BYTES, BySize))
+    }
+}
+
+impl Cache {
+    /// The pieces that the answer to `ask` may need, ascending within each stream.
+    pub fn pieces_for(&self, ask: &Ask) -> Vec<Arc<Piece>> {
+        let get = |want: &Want, index| self.0.get(&(ask.group, want.stream, index));
+        match &ask.operation {
+            Operation::Read(want) => {
+                let positions = want.window.within(0..guildhall_protocol::tree::SIZE_MAX);
+                let blocks = positions.start / BLOCK_SLOTS..positions.end.div_ceil(BLOCK_SLOTS);
+                blocks.filter_map(|index| get(want, index)).collect()
+            }
+            Operation::Open(open) if screens_at_home() => {
+                let screens =
+                    open.wants.iter().filter(|want| matches!(want.window, Window::Before { .. }));
+                screens.filter_map(|want| get(want, SCREEN)).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// Keeps what an answer to `ask` holds.
+    pub fn keep(&self, ask: &Ask, streams: &[StreamSnapshot]) {
+        for (stream, span) in
+            streams.iter().filter_map(|part| Some((part.header.stream, &part.page.as_ref()?.span)))
+        {
+            let put = |index, start: u64, slots: Slots| {
+                let key = (ask.group, stream, index);
+                let same = self
+                    .0
+                    .peek(&key)
+                    .filter(|old| old.start == start && old.slots.0.len() == slots.0.len());
+                // A copy, so that the rest of the answer is not kept alive with it.
+                let slots =
+                    same.map_or_else(|| Slots(slots.0.to_vec().into()), |old| old.slots.clone());
+                let end = start.saturating_add(slots.count());
+                self.0.insert(
+                    key,
+                    Arc::new(Piece { stream, start, end, slots, vouched: Instant::now() }),
+                );
+            };
+            if matches!(ask.operation, Operation::Open(_)) {
+                put(SCREEN, span.opening.position, span.slots.clone());
+                continue;
+            }
+            let mut start = span
+                .opening
+                .position
+                .min(guildhall_protocol::tree::SIZE_MAX)
+                .next_multiple_of(BLOCK_SLOTS);
+            let mut rest = span.slots.slice(start.saturating_sub(span.opening.position), u64::MAX);
+            while let block = rest.slice(0, BLOCK_SLOTS)
+                && block.count() == BLOCK_SLOTS
+            {
+                rest = Slots(rest.0.slice(block.0.len()..));
+                put(start / BLOCK_SLOTS, start, block);
+                start += BLOCK_SLOTS;
+            }
+        }
+    }
+
+    pub async fn sweep(&self) {
+        loop {
+            tokio::time::sleep(SWEEP_PAUSE).await;
+            self.0.retain(|_, piece| piece.vouched.elapsed() < PIECE_AGE);
+        }
+    }
+}
+
+fn spans(streams: &mut [StreamSnapshot]) -> impl Iterator<Item = (StreamId, &mut Span)> {
+    streams.iter_mut().filter_map(|part| Some((part.header.stream, &mut part.page.as_mut()?.span)))
+}
+
+/// At the authority: takes out of the pages what `held` covers, unless it is now withheld.
+/// Returns what was taken out, in order. No run spans two of `held`.
+pub fn thin(streams: &mut [StreamSnapshot], held: &[Held]) -> Vec<Held> {
+    let mut gaps: Vec<Held> = Vec::new();
+    for (stream, span) in spans(streams) {
+        let mut held =
+            held.iter().filter(|held| held.stream == stream).map(|held| &held.positions).peekable();
+        let (mut kept, mut offset) = (Vec::new(), 0);
+        for (position, slot) in (span.opening.position..).zip(span.slots.encoded()) {
+            let packed = &span.slots.0[offset..offset + slot.len() + 2];
+            offset += packed.len();
+            while held.next_if(|held| held.end <= position).is_some() {}
+            match held
+                .peek()
+                .filter(|held| held.contains(&position) && Slot::purge_of(slot).is_none())
+            {
+                None => kept.extend_from_slice(packed),
+                Some(held) => match gaps.last_mut() {
+                    Some(gap)
+                        if (gap.stream, gap.positions.end) == (stream, position)
+                            && position > held.start =>
+                    {
+                        gap.positions.end += 1;
+                    }
+                    _ => gaps.push(Held { stream, positions: position..position + 1 }),
+                },
+            }
+        }
+        span.slots = Slots(kept.into());
+    }
+    gaps
+}
+
+/// At the home: undoes [`thin`]. `None` if a gap is not one of `pieces`' to fill.
+pub fn fill(streams: &mut [StreamSnapshot], gaps: &[Held], pieces: &[Arc<Piece>]) -> Option<()> {
+    let mut gaps = gaps.iter().peekable();
+    for (stream, span) in spans(streams) {
+        let (mut parts, mut position, mut sent) =
+            (Vec::new(), span.opening.position, span.slots.clone());
+        while let Some(Held { positions: gap, .. }) = gaps.next_if(|gap| gap.stream == stream) {
+            let covers = |piece: &&Arc<Piece>| {
+                piece.stream == stream && piece.start <= gap.start && gap.end <= piece.end
+            };
+            let (piece, before) =
+                (pieces.iter().find(covers)?, sent.slice(0, gap.start.checked_sub(position)?));
+            sent = Slots(sent.0.slice(before.0.len()..));
+            parts.extend([
+                before.0,
+                piece.slots.slice(gap.start - piece.start, gap.end.checked_sub(gap.start)?).0,
+            ]);
+            position = gap.end;
+        }
+        if !parts.is_empty() {
+            parts.push(sent.0);
+            span.slots = Slots(parts.concat().into());
+        }
+    }
+    gaps.next().is_none().then_some(())
+}
