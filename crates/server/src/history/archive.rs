@@ -1,6 +1,7 @@
 //! One log's stored blocks, and what is cached of them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use guildhall_protocol::tree::Node;
@@ -89,6 +90,15 @@ impl Archive {
                 Err(ReadError::Unreadable)
             }
         }
+    }
+
+    /// Those of some adjacent blocks that can be read. [`Self::load`] says why another cannot.
+    pub fn load_run(&self, space: Space, indices: Range<u64>) -> BTreeMap<u64, Block> {
+        let values = self.store.get_run(space, indices.clone()).unwrap_or_default();
+        indices
+            .zip(values)
+            .filter_map(|(index, bytes)| Some((index, decode(&bytes?).ok()?)))
+            .collect()
     }
 
     pub fn report_damage(&self, key: Key) {

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use guildhall_protocol::tree::{self, Node};
@@ -32,13 +33,17 @@ pub struct Reader<'a> {
     reach: Reach,
     /// The blocks last used. A page returns to its first and last for proofs.
     held: RefCell<BTreeMap<u64, Arc<Block>>>,
+    /// The blocks that are being read through, and those of them that the last disk read brought.
+    ahead: RefCell<(Range<u64>, BTreeMap<u64, Block>)>,
 }
 
 const HELD_MAX: usize = 128;
+/// Blocks in one disk read: enough for a page of 1,000 slots.
+const RUN_BLOCKS: u64 = 17;
 
 impl<'a> Reader<'a> {
     pub fn new(stream: &'a Stream, archive: &'a Archive, reach: Reach) -> Self {
-        Self { stream, archive, reach, held: RefCell::default() }
+        Self { stream, archive, reach, held: RefCell::default(), ahead: RefCell::default() }
     }
 
     fn names(&self) -> (GroupId, StreamId) {
@@ -78,11 +83,21 @@ impl<'a> Reader<'a> {
         if self.reach == Reach::Memory {
             return Err(ReadError::NotInMemory);
         }
-        let block = Arc::new(self.archive.load(key.0)?);
+        let block = Arc::new(self.read_ahead(index).map_or_else(|| self.archive.load(key.0), Ok)?);
         if self.reach == Reach::Disk {
             self.archive.blocks.insert(key, block.clone());
         }
         Ok(block)
+    }
+
+    fn read_ahead(&self, index: u64) -> Option<Block> {
+        let (wanted, fetched) = &mut *self.ahead.borrow_mut();
+        if wanted.contains(&index) && !fetched.contains_key(&index) {
+            let start = index - (index - wanted.start) % RUN_BLOCKS;
+            *fetched =
+                self.archive.load_run(self.stream.space, start..wanted.end.min(start + RUN_BLOCKS));
+        }
+        fetched.remove(&index)
     }
 
     /// The part of `positions` that lies in each block, in order.
@@ -93,6 +108,7 @@ impl<'a> Reader<'a> {
         let Positions { start, end } = positions;
         let blocks =
             if start < end { start / BLOCK_SLOTS..end.div_ceil(BLOCK_SLOTS) } else { 0..0 };
+        self.ahead.borrow_mut().0 = blocks.clone();
         blocks.map(move |index| {
             let block = self.block(index)?;
             let first = start.max(block.start());
