@@ -18,6 +18,8 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = socket_for(address)?;
     socket.set_reuseaddr(true)?;
+    // A connection that waits in the backlog inherits this when it arrives, not when it is taken.
+    socket.set_nodelay(true)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
 }
@@ -75,5 +77,17 @@ pub(crate) async fn accept_all<F: Future<Output = ()> + Send + 'static>(
                 tokio::time::sleep(ACCEPT_RETRY).await;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_connection_that_comes_before_serving_starts_is_not_delayed() {
+        let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let _caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        assert!(listener.accept().await.unwrap().0.nodelay().unwrap());
     }
 }
