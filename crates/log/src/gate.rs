@@ -10,7 +10,8 @@
 //! 5. It serves nobody until its synced log is not behind that. While it is behind and leaderless,
 //!    it starts again.
 //!
-//! The sixth step binds leaders, and is kept in `raft::network`.
+//! The sixth step is kept in `raft`: a leader commits only what its own disk holds, and lowers a
+//! follower's match index when that rejects an entry.
 
 use std::collections::BTreeMap;
 

@@ -19,7 +19,7 @@ use crate::replica::Replica;
 use crate::timing;
 
 openraft::declare_raft_types!(
-    // One leader in a term, as in the model that the start rule was checked against.
+    // One vote and one leader in a term, which the start rule assumes.
     pub Types: D = Stamped, R = (), Node = EmptyNode, LeaderId = LeaderId<u64, u64>
 );
 

@@ -1,0 +1,49 @@
+# Elections, rest and the log's speed
+
+## A timer of our own
+
+Writes may stop for 500 ms when the leader is lost. openraft waits out a lease and then a whole
+election timeout, so that budget would leave a lease too short for a busy machine. Its timer is off.
+A follower grants votes after 240 ms of silence and campaigns, with a pre-vote, after 270 ms, or 310
+if it is second in line. Nothing waits for a disk to count as contact. An election gets extra time in
+proportion to the last vote's sync, and a timer that fired late is excused once.
+
+In simulation (round trip up to 2 ms, syncs up to 5 ms), over 300 kills, pauses, partitions, one-way
+partitions and full disks, the pause had a median of 288 ms and a maximum of 384 ms. No caller on a
+follower was refused, and each took one election.
+
+A follower's read needs one round trip, not two: it and the leader are a quorum, so the leader has
+only to check that their terms agree.
+
+## Rest
+
+The guess was that heartbeats every 75 ms would be cheap. An idle replica with three logs took 2.5 to
+2.9% of a core, which is over 30 cores for 1,200 of them. Slower heartbeats would miss the 500 ms.
+But nobody waits on an idle log, so it now drops to one heartbeat a second, and silence counts from
+the moment that a caller turns up. That costs 0.20 to 0.23%. The first write after a rest takes one
+more round trip, and a resting leader that is cut off claims to lead for up to 1.3 seconds.
+
+The first version paused for 530 ms in one seed. A leader that could send but not hear went on
+resting, and its heartbeat restarted the wait of a follower that had a caller. Such a heartbeat is
+now no sign of life to that follower, and renews nobody's lease.
+
+## Speed
+
+`taskset -c 0-5 cargo bench -p guildhall-log`: three replicas of two threads in one process, loopback
+TLS, one ext4 disk (0.3 ms a sync), and a machine that does nothing. Ranges are over four runs on a
+shared AMD EPYC VM with a load average of 11 to 28, the first two before the last small changes.
+Commands are 300 bytes.
+
+| Load | Result |
+|---|---|
+| One writer on the leader | median 1.0 to 2.3 ms |
+| One writer on a follower | median 1.4 to 3.2 ms |
+| One reader, leader or follower | median 0.13 to 0.27 ms |
+| 1,000 writers on each replica | 272,000 to 409,000 a second, p99 20 to 30 ms |
+| 8 writers of 1 MiB on a follower | 213 to 270 MB/s |
+| Every thread saturated by other tasks, for 3 s | no election, nothing refused |
+| The same, and the leader dies | longest write 374 to 397 ms, nothing refused |
+
+The very first run had a median of 35 ms for one writer, and 88 ms for a read on the leader. Steps of
+about 40 ms pointed at delayed acknowledgements. The listener turned off Nagle's algorithm only when
+it began to serve, and a peer had connected before that. It is now turned off when the socket is made.
