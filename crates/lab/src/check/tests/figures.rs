@@ -1,0 +1,61 @@
+//! Figures and exit statuses of the sound history, whose timings are known.
+
+use super::history::{CIRCLE, History, JOINER, at, visit};
+use crate::record::{Fact, Motive, Outcome, Purpose};
+
+const JOIN: Purpose = Purpose::Join { block: 0, cold: false, misled: false };
+
+#[test]
+fn figures_follow_the_record_and_unexercised_ones_are_absent() {
+    let report = History::sound().report();
+    assert_eq!(report.exit_status(), 0, "{report}");
+    assert_eq!(report.figures["join_p99_calm_ms"], 20.0);
+    assert_eq!(report.figures["commit_p99_ms"], 10.0);
+    assert_eq!(report.figures["handoff_done_s"], 0.5);
+    assert_eq!(report.figures["recover_s"], 0.5);
+    assert_eq!(report.joins["rush"].count, 1);
+    for absent in
+        ["join_p99_switch_ms", "join_p99_disturbed_ms", "reconnect_p99_ms", "write_gap_ms"]
+    {
+        assert!(!report.figures.contains_key(absent), "{absent}");
+    }
+}
+
+#[test]
+fn the_switch_and_the_write_gap_come_from_acknowledgements() {
+    let mut history = History::sound();
+    history.write(CIRCLE, 12.1, Motive::Traffic, Fact::Message);
+    history.write(CIRCLE, 12.3, Motive::Traffic, Fact::Message);
+    history.record.writes.last_mut().unwrap().sent = at(12.15);
+    for scheduled_s in [11.0, 11.2, 13.3, 13.4] {
+        let join = visit(JOINER, JOIN, scheduled_s, Outcome::Finished);
+        history
+            .record
+            .visits
+            .push(crate::record::Visit { tenure: (scheduled_s > 13.0).into(), ..join });
+    }
+    let figures = history.report().figures;
+    assert_eq!((figures["joins_in_switch"], figures["write_gap_ms"]), (2.0, 160.0));
+}
+
+#[test]
+fn exit_statuses_rank_gates_over_voids_over_budgets() {
+    let mut history = History::sound();
+    history.record.visits[0].ended = at(1.2);
+    assert_eq!(history.report().exit_status(), 3);
+    history.record.visits[0].began = at(1.15);
+    assert_eq!(history.report().exit_status(), 4);
+    (history.record.visits[0].outcome, history.record.visits[0].ended) =
+        (Outcome::Unfinished, at(9.0));
+    let report = history.report();
+    assert_eq!((report.exit_status(), report.joins["rush"].unfinished), (1, 1));
+    assert_eq!(report.figures["join_p99_calm_ms"], f64::MAX);
+}
+
+#[test]
+fn the_plot_marks_events_and_keeps_names_as_text() {
+    let mut history = History::sound();
+    history.plan.scenario.name = "<script>".into();
+    let svg = crate::report::plot(&history.plan, &history.record);
+    assert!(svg.contains(">handoff<") && svg.contains(">kill<") && !svg.contains("<script>"));
+}

@@ -1,0 +1,67 @@
+//! Which cores run what.
+
+use std::collections::HashMap;
+
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+use crate::plan::{Plan, ServerNumber};
+
+/// With fewer cores than this left over, nothing is pinned.
+const SHARED_CORES_MIN: usize = 4;
+/// Roughly what a pager spends on one slot.
+const PAGED_SLOT_S: f64 = 4e-6;
+
+/// The cores of each part of a run.
+#[derive(Clone, Debug)]
+pub struct Cores {
+    /// For the generator, and for all servers that are not pinned.
+    pub shared: Vec<usize>,
+    pub pagers: Vec<usize>,
+    pinned: HashMap<(ServerNumber, usize), Vec<usize>>,
+    /// Set if the scenario asks for more cores than there are.
+    pub shortage: Option<String>,
+}
+
+impl Cores {
+    /// `turn` rotates the choice, so that runs side by side seldom pin the same cores.
+    pub fn new(plan: &Plan, turn: usize) -> std::io::Result<Self> {
+        let allowed = sched_getaffinity(None)?;
+        let mut shared = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)));
+        let count = shared.len();
+        shared.rotate_left(turn % count);
+        let named = plan.federation.servers.iter().enumerate().filter(|(_, server)| server.named);
+        let replicas =
+            Vec::from_iter(named.flat_map(|(server, _)| (0..3).map(move |one| (server, one))));
+        let each = plan.scenario.federation.replica_cores.unwrap_or(0);
+        let wanted = replicas.len() * each;
+        let (mut pinned, mut shortage) = (HashMap::new(), None);
+        if wanted > 0 && wanted + SHARED_CORES_MIN > count {
+            shortage =
+                Some(format!("replicas were not pinned: they want {wanted} of {count} cores"));
+        } else if wanted > 0 {
+            let mut take = || shared.split_off(shared.len() - each);
+            pinned.extend(replicas.into_iter().map(|replica| (replica, take())));
+        }
+        let busy_pagers = plan.scenario.pagers.iter().map(|block| {
+            let page_s = f64::from(block.page_commits) * PAGED_SLOT_S;
+            f64::from(block.count) * page_s / (page_s + block.think_ms / 1e3)
+        });
+        let for_pagers = (busy_pagers.sum::<f64>().ceil() as usize).min(shared.len() * 2 / 3);
+        let pagers = match shared.len() >= SHARED_CORES_MIN && for_pagers > 0 {
+            true => shared.split_off(shared.len() - for_pagers),
+            false => shared.clone(),
+        };
+        Ok(Self { shared, pagers, pinned, shortage })
+    }
+
+    pub fn of_replica(&self, server: ServerNumber, replica: usize) -> &[usize] {
+        self.pinned.get(&(server, replica)).unwrap_or(&self.shared)
+    }
+}
+
+/// Confines this thread, and those that it starts, to `cores`.
+pub fn pin(cores: &[usize]) -> std::io::Result<()> {
+    let mut set = CpuSet::new();
+    cores.iter().filter(|core| **core < CpuSet::MAX_CPU).for_each(|core| set.set(*core));
+    Ok(sched_setaffinity(None, &set)?)
+}

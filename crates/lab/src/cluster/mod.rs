@@ -1,0 +1,231 @@
+//! A run's `guildhall` processes: their files, their lives and what they use.
+
+pub mod binary;
+pub mod cores;
+pub mod disk;
+mod operator;
+pub mod process;
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use cores::Cores;
+use disk::DiskControl;
+use guildhall_protocol::{Hint, SecretKey};
+use parking_lot::Mutex;
+use process::Process;
+use rustix::process::Signal;
+use tokio::time::{Instant, sleep};
+
+use crate::keys::Keys;
+use crate::network::{Addresses, Network, ReplicaId};
+use crate::plan::{Micros, Plan, ServerNumber};
+use crate::record::Usage;
+use crate::scenario::FaultKind;
+
+const POLL: Duration = Duration::from_millis(20);
+/// With more processes than this, the servers that no block names get few threads.
+const CROWD: usize = 64;
+const LOG_LINES_SHOWN: usize = 8;
+
+/// The name in a server's card and of its directory.
+pub fn server_name(server: ServerNumber) -> String {
+    format!("server-{}", server + 1)
+}
+
+/// A server's replicas.
+pub fn replicas(plan: &Plan, server: ServerNumber) -> impl Iterator<Item = ReplicaId> + use<> {
+    (0..plan.federation.servers[server].replicas())
+        .map(move |replica| ReplicaId { server, replica })
+}
+
+/// A server's key and public addresses.
+pub fn hint(plan: &Plan, keys: &Keys, addresses: &Addresses, server: ServerNumber) -> Hint {
+    let addresses = replicas(plan, server).map(|id| addresses.public(id).to_string()).collect();
+    Hint { server: keys.servers[server].public(), addresses }
+}
+
+/// One replica over all its lives.
+#[derive(Default)]
+struct Replica {
+    process: Option<Process>,
+    /// Processor time of earlier lives, less what was used before the run began.
+    cpu: Micros,
+    peak_rss_bytes: u64,
+}
+
+impl Replica {
+    fn end_life(&mut self) {
+        if let Some(process) = self.process.take() {
+            self.cpu += process.cpu();
+            self.peak_rss_bytes = self.peak_rss_bytes.max(process.peak_rss_bytes());
+        }
+    }
+}
+
+/// The replicas on this machine. Dropping it kills them.
+pub struct Cluster {
+    plan: Arc<Plan>,
+    network: Arc<Network>,
+    cores: Cores,
+    binary: PathBuf,
+    directory: PathBuf,
+    pub ids: Vec<ReplicaId>,
+    replicas: HashMap<ReplicaId, Mutex<Replica>>,
+}
+
+impl Cluster {
+    /// Writes the files of the replicas in `ids`, whose data is cloned from `seeded`.
+    pub fn install(
+        (plan, keys, network): (&Arc<Plan>, &Keys, &Arc<Network>),
+        ids: Vec<ReplicaId>,
+        cores: Cores,
+        binary: &Path,
+        (directory, seeded): (&Path, &Path),
+    ) -> anyhow::Result<Self> {
+        let replicas = ids.iter().map(|id| (*id, Mutex::default())).collect();
+        let (plan, network) = (plan.clone(), network.clone());
+        let (binary, directory) = (binary.into(), directory.into());
+        let cluster = Self { plan, network, cores, binary, directory, ids, replicas };
+        fs::write(cluster.directory.join("disk_shim.so"), disk::SHIM)?;
+        for id in &cluster.ids {
+            cluster.write_config(id.server, &keys.servers[id.server])?;
+            disk::clone_directory(&seeded.join(server_name(id.server)), &cluster.data(*id))?;
+            cluster.disk(*id).reset(&cluster.data(*id))?;
+        }
+        Ok(cluster)
+    }
+
+    /// A path in a server's directory.
+    pub fn path(&self, server: ServerNumber, name: &str) -> PathBuf {
+        self.directory.join(server_name(server)).join(name)
+    }
+
+    pub fn data(&self, id: ReplicaId) -> PathBuf {
+        self.path(id.server, &format!("data/replica-{}", id.replica))
+    }
+
+    pub fn disk(&self, id: ReplicaId) -> DiskControl {
+        DiskControl { directory: self.path(id.server, &format!("disk-{}", id.replica)) }
+    }
+
+    fn log(&self, id: ReplicaId) -> PathBuf {
+        self.path(id.server, &format!("replica-{}.log", id.replica))
+    }
+
+    fn write_config(&self, server: ServerNumber, key: &SecretKey) -> std::io::Result<()> {
+        fs::create_dir_all(self.path(server, ""))?;
+        let mut key_file = File::options();
+        key_file.write(true).create(true).truncate(true).mode(0o600);
+        key_file
+            .open(self.path(server, "server.key"))?
+            .write_all(hex::encode(key.seed()).as_bytes())?;
+        let governed =
+            if self.plan.federation.servers[server].governs { "anyone" } else { "nobody" };
+        let mut config = format!(
+            "key_file = 'server.key'\nname = '{}'\nallow_private_addresses = true\n\n\
+             [allow]\nregistrations = 'anyone'\ngroups = '{governed}'\nhandoffs = '{governed}'\n",
+            server_name(server),
+        );
+        let addresses = &self.network.addresses;
+        for id in replicas(&self.plan, server) {
+            let (public, listen) = (addresses.public(id), addresses.listen(id));
+            config += &format!(
+                "\n[[replica]]\naddress = '{public}'\nlisten = '{listen}'\noperator = '{}'\n\
+                 source_ip = '{}'\n",
+                addresses.operator(id),
+                listen.ip(),
+            );
+        }
+        fs::write(self.path(server, "server.toml"), config)
+    }
+
+    pub fn start(&self, id: ReplicaId) -> anyhow::Result<()> {
+        let cores = self.cores.of_replica(id.server, id.replica);
+        let mut command = process::tethered(&self.binary, cores)?;
+        command.arg("serve").arg("--config").arg(self.path(id.server, "server.toml"));
+        command.args(["--replica", &id.replica.to_string()]);
+        let log = File::options().append(true).create(true).open(self.log(id))?;
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        if self.ids.len() > CROWD && !self.plan.federation.servers[id.server].named {
+            command.env("TOKIO_WORKER_THREADS", "2");
+        }
+        let needs_shim = |kind| matches!(kind, FaultKind::PowerLoss | FaultKind::SlowDisk);
+        if self.plan.scenario.faults.iter().any(|fault| needs_shim(fault.kind)) {
+            command.env("LD_PRELOAD", self.directory.join("disk_shim.so"));
+            command.env("GUILDHALL_LAB_DISK", self.disk(id).directory);
+        }
+        let process = Process::spawn(command).with_context(|| format!("cannot start {id}"))?;
+        self.replicas[&id].lock().process = Some(process);
+        Ok(())
+    }
+
+    /// Kills the replicas at one moment, and waits until they are gone.
+    pub fn kill(&self, ids: &[ReplicaId]) {
+        ids.iter().for_each(|id| self.signal(*id, Signal::STOP));
+        ids.iter().for_each(|id| self.replicas[id].lock().end_life());
+    }
+
+    pub fn signal(&self, id: ReplicaId, signal: Signal) {
+        self.replicas[&id].lock().process.iter_mut().for_each(|process| process.signal(signal));
+    }
+
+    pub fn is_frozen(&self, id: ReplicaId) -> bool {
+        self.replicas[&id].lock().process.as_ref().is_none_or(Process::is_frozen)
+    }
+
+    /// How a replica ended that the lab did not kill, with the end of its log.
+    pub fn crash(&self, id: ReplicaId) -> Option<String> {
+        let status = self.replicas[&id].lock().process.as_mut()?.exit_status()?;
+        let log = fs::read_to_string(self.log(id)).unwrap_or_default();
+        let lines = Vec::from_iter(log.lines().map(|line| line.replace(char::is_control, " ")));
+        let last = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n    ");
+        Some(format!("{id} ended by itself ({status}):\n    {last}"))
+    }
+
+    /// Waits until each of `ids` says that it serves.
+    pub async fn wait_until_serving(
+        &self,
+        ids: &[ReplicaId],
+        limit: Duration,
+    ) -> anyhow::Result<()> {
+        let due = Instant::now() + limit;
+        for id in ids {
+            while !self.is_serving(*id).await {
+                if let Some(crash) = self.crash(*id) {
+                    bail!("{crash}");
+                } else if Instant::now() > due {
+                    bail!("{id} did not come to serve within {limit:?}");
+                }
+                sleep(POLL).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Leaves all processor time so far out of [`Self::usage`].
+    pub fn start_measuring(&self) {
+        for mut replica in self.replicas.values().map(Mutex::lock) {
+            replica.cpu = -replica.process.as_ref().map_or(0, Process::cpu);
+        }
+    }
+
+    pub fn usage(&self) -> Vec<Usage> {
+        let usage = |id: &ReplicaId| {
+            let disk_bytes = disk::files(&self.data(*id)).iter().map(|(_, file)| file.len()).sum();
+            let past = self.replicas[id].lock();
+            let cpu = past.cpu + past.process.as_ref().map_or(0, Process::cpu);
+            let rss_bytes = past.process.as_ref().map_or(0, Process::peak_rss_bytes);
+            let peak_rss_bytes = past.peak_rss_bytes.max(rss_bytes);
+            Usage { server: id.server, replica: id.replica, cpu, peak_rss_bytes, disk_bytes }
+        };
+        self.ids.iter().map(usage).collect()
+    }
+}

@@ -1,0 +1,56 @@
+//! What the lab asks of replicas' operator ports. No gate rests on the answers.
+
+use std::time::Duration;
+
+use guildhall_protocol::GroupId;
+use guildhall_server::Status;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Cluster, POLL, replicas};
+use crate::network::ReplicaId;
+use crate::plan::ServerNumber;
+
+/// A frozen replica accepts connections and says nothing.
+const PATIENCE: Duration = Duration::from_secs(1);
+const RESPONSE_BYTES_MAX: u64 = 16 << 20;
+
+impl Cluster {
+    async fn status(&self, id: ReplicaId) -> Option<Status> {
+        let get = async {
+            let mut socket = TcpStream::connect(self.network.addresses.operator(id)).await?;
+            socket.write_all(b"GET /status HTTP/1.0\r\nHost: localhost\r\n\r\n").await?;
+            let mut response = String::new();
+            socket.take(RESPONSE_BYTES_MAX).read_to_string(&mut response).await.map(|_| response)
+        };
+        let response = timeout(PATIENCE, get).await.ok()?.ok()?;
+        serde_json::from_str(response.split_once("\r\n\r\n")?.1).ok()
+    }
+
+    pub(super) async fn is_serving(&self, id: ReplicaId) -> bool {
+        self.status(id).await.is_some_and(|status| status.serving)
+    }
+
+    /// The replica that leads the log of `group`, or the first log. `None` if none does in time.
+    pub async fn writer(
+        &self,
+        server: ServerNumber,
+        group: Option<GroupId>,
+        limit: Duration,
+    ) -> Option<usize> {
+        let due = Instant::now() + limit;
+        while Instant::now() < due {
+            for id in replicas(&self.plan, server) {
+                let Some(Status { logs, .. }) = self.status(id).await else { continue };
+                let log =
+                    logs.get(group.map_or(0, |group| usize::from(group.0[0])) % logs.len().max(1));
+                if log.is_some_and(|log| log.available && log.leader == Some(id.replica)) {
+                    return Some(id.replica);
+                }
+            }
+            sleep(POLL).await;
+        }
+        None
+    }
+}

@@ -1,0 +1,238 @@
+//! Strikes replicas, heals them, and records when.
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::Context;
+use futures::future::{join_all, try_join_all};
+use rustix::process::Signal;
+use tokio::sync::Mutex;
+use tokio::task::spawn_blocking;
+
+use super::World;
+use super::clock::duration;
+use crate::cluster::disk::{Image, clone_directory, remove_directory};
+use crate::cluster::{Cluster, replicas};
+use crate::network::{Cut, ReplicaId};
+use crate::plan::{GroupNumber, ServerNumber, micros};
+use crate::record;
+use crate::scenario::{Fault, FaultKind, FaultTarget, ReplicaChoice};
+
+/// Copies of replicas' data, for `old_disk`.
+type Images = HashMap<ReplicaId, PathBuf>;
+
+/// Carries out the `[[fault]]` blocks.
+pub struct Faults {
+    world: Arc<World>,
+    cluster: Arc<Cluster>,
+    /// Held for a server while one of its replicas is bad. True once one is bad for good.
+    turns: Vec<Mutex<bool>>,
+}
+
+impl Faults {
+    pub fn new(world: Arc<World>, cluster: Arc<Cluster>) -> Self {
+        let turns = world.plan.federation.servers.iter().map(|_| Mutex::default()).collect();
+        Self { world, cluster, turns }
+    }
+
+    /// An error means that the lab could not do what the block says.
+    pub async fn run(&self, block: usize) -> anyhow::Result<()> {
+        let world = &self.world;
+        let spec = &world.plan.scenario.faults[block];
+        let cue = world.wait_for_cue(spec.at_s, spec.after.as_ref(), spec.delay_s);
+        let (images, is_due) = tokio::join!(self.take_images(block, spec), cue);
+        if !is_due {
+            world.recorder.note(format!("fault {} was not due before the end", block + 1));
+            return Ok(());
+        }
+        let images = &images?;
+        let strike = |server| self.strike_server(block, spec, server, images);
+        let struck = try_join_all(self.servers(spec).into_iter().map(strike)).await;
+        world.cues.give(spec.label.as_deref(), true, world.clock.now());
+        struck.map(drop).with_context(|| format!("fault {}", block + 1))
+    }
+
+    /// Of a family, a fault means the largest group.
+    fn group(&self, spec: &Fault) -> Option<GroupNumber> {
+        Some(self.world.plan.family_named(spec.group.as_ref()?).start)
+    }
+
+    fn servers(&self, spec: &Fault) -> Vec<ServerNumber> {
+        let plan = &self.world.plan;
+        let governance = || self.world.governance(self.group(spec).unwrap_or(0));
+        match &spec.target {
+            FaultTarget::Server(server) => vec![*server],
+            FaultTarget::Authority => vec![governance().authority()],
+            FaultTarget::HandoffSource => {
+                vec![governance().source.unwrap_or(governance().authority())]
+            }
+            FaultTarget::Site(name) => {
+                let mut sites = plan.scenario.network.iter().flat_map(|network| &network.sites);
+                let site = sites.position(|site| site.name == *name);
+                let servers = plan.federation.servers.iter().enumerate();
+                servers
+                    .filter(|(_, one)| Some(one.site) == site)
+                    .map(|(server, _)| server)
+                    .collect()
+            }
+        }
+    }
+
+    async fn strike_server(
+        &self,
+        block: usize,
+        spec: &Fault,
+        server: ServerNumber,
+        images: &Images,
+    ) -> anyhow::Result<()> {
+        let (world, clock) = (&self.world, &self.world.clock);
+        let mut ids = Vec::from_iter(replicas(&world.plan, server));
+        let whole_server = spec.replica == ReplicaChoice::All || ids.len() == 1;
+        let mut turn = None;
+        if !whole_server {
+            if **turn.insert(self.turns[server].lock().await) {
+                world
+                    .recorder
+                    .note(format!("fault {} waited for a replica that never healed", block + 1));
+                return Ok(());
+            }
+            let mut groups = 0..world.plan.groups.len() as GroupNumber;
+            let governed = || groups.find(|group| world.governance(*group).authority() == server);
+            let group = self.group(spec).or_else(governed).map(|group| world.group_id(group));
+            let writer = self.cluster.writer(server, group, duration(world.deadline())).await;
+            let writer = writer.unwrap_or_else(|| {
+                world.recorder.note(format!(
+                    "fault {} found no writer, and took replica 0 for it",
+                    block + 1
+                ));
+                0
+            });
+            ids =
+                vec![ids[(writer + usize::from(spec.replica == ReplicaChoice::Other)) % ids.len()]];
+        }
+        let began = clock.now();
+        world.cues.give(spec.label.as_deref(), false, began);
+        self.strike(spec, &ids, images).await?;
+        let (mut ended, mut recovered) = (None, None);
+        if let Some(for_s) = spec.for_s {
+            clock.sleep_until((began + micros(for_s)).min(world.drain_end())).await;
+            ids.iter().try_for_each(|id| self.heal(spec, *id))?;
+            let healed = *ended.insert(clock.now());
+            if whole_server {
+                world.outage_ended.fetch_max(healed, Ordering::Relaxed);
+            }
+            let limit = duration((world.drain_end() - healed).max(world.deadline()));
+            match self.cluster.wait_until_serving(&ids, limit).await {
+                Ok(()) => recovered = Some(clock.now()),
+                Err(error) => world.recorder.note(format!("after fault {}, {error}", block + 1)),
+            }
+        }
+        turn.iter_mut().for_each(|broken| **broken = recovered.is_none());
+        let fault = record::Fault { block, server, whole_server, began, ended, recovered };
+        world.recorder.part().faults.push(fault);
+        Ok(())
+    }
+
+    async fn strike(&self, spec: &Fault, ids: &[ReplicaId], images: &Images) -> anyhow::Result<()> {
+        let cluster = &self.cluster;
+        if !matches!(spec.kind, FaultKind::Pause | FaultKind::Partition | FaultKind::SlowDisk) {
+            tokio::task::block_in_place(|| cluster.kill(ids));
+        }
+        for &id in ids {
+            let (data, disk) = (cluster.data(id), cluster.disk(id));
+            match spec.kind {
+                FaultKind::Kill => {}
+                FaultKind::Pause => cluster.signal(id, Signal::STOP),
+                FaultKind::Partition => {
+                    cut(spec, id).into_iter().for_each(|cut| self.world.network.cut(cut))
+                }
+                FaultKind::PowerLoss if disk.is_loaded() => {
+                    let lost = disk.lose_unsynced(&data)?;
+                    self.world
+                        .recorder
+                        .note(format!("power loss took {lost} unsynced bytes from {id}"));
+                }
+                FaultKind::PowerLoss => {
+                    self.world
+                        .recorder
+                        .note(format!("power loss was not exercised: {id} was only killed"));
+                }
+                FaultKind::SlowDisk => {
+                    anyhow::ensure!(disk.is_loaded(), "the disk shim is not loaded in {id}");
+                    disk.limit(spec.disk_iops)?;
+                }
+                FaultKind::EmptyDisk | FaultKind::OldDisk => {
+                    let image = images.get(&id).cloned();
+                    anyhow::ensure!(
+                        image.is_some() || spec.kind == FaultKind::EmptyDisk,
+                        "no image of {id}"
+                    );
+                    let replace = move || {
+                        remove_directory(&data)?;
+                        image.map_or(Ok(()), |image| clone_directory(&image, &data))?;
+                        disk.reset(&data)
+                    };
+                    spawn_blocking(replace).await??;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn heal(&self, spec: &Fault, id: ReplicaId) -> anyhow::Result<()> {
+        match spec.kind {
+            FaultKind::Pause => self.cluster.signal(id, Signal::CONT),
+            FaultKind::Partition => {
+                cut(spec, id).into_iter().for_each(|cut| self.world.network.heal(cut))
+            }
+            FaultKind::SlowDisk => self.cluster.disk(id).limit(None)?,
+            _ => self.cluster.start(id)?,
+        }
+        Ok(())
+    }
+
+    /// Which replica the fault will strike is not known yet, so all that it might are copied.
+    async fn take_images(&self, block: usize, spec: &Fault) -> anyhow::Result<Images> {
+        let (plan, mut images) = (&self.world.plan, Images::new());
+        let Some(at_s) = spec.image_at_s else { return Ok(images) };
+        self.world.clock.sleep_until(micros(at_s).min(self.world.drain_end())).await;
+        let moves = plan.handoffs.iter().filter(|handoff| Some(handoff.group) == self.group(spec));
+        let mut servers = self.servers(spec);
+        servers.extend(moves.flat_map(|handoff| handoff.targets));
+        servers.sort();
+        servers.dedup();
+        for id in servers.into_iter().flat_map(|server| replicas(plan, server)) {
+            let directory = self.cluster.path(id.server, &format!("image-{block}-{}", id.replica));
+            let cluster = self.cluster.clone();
+            images.insert(id, spawn_blocking(move || image(&cluster, id, directory)).await??);
+        }
+        Ok(images)
+    }
+
+    /// Runs every block.
+    pub async fn run_all(&self) -> anyhow::Result<()> {
+        let blocks = 0..self.world.plan.scenario.faults.len();
+        join_all(blocks.map(|block| self.run(block))).await.into_iter().collect()
+    }
+}
+
+fn cut(spec: &Fault, replica: ReplicaId) -> Option<Cut> {
+    spec.cuts().map(|from| Cut { replica, from, one_way: spec.one_way })
+}
+
+/// Freezes the replica only while its files are listed and linked.
+fn image(cluster: &Cluster, id: ReplicaId, directory: PathBuf) -> std::io::Result<PathBuf> {
+    let was_running = !cluster.is_frozen(id);
+    cluster.signal(id, Signal::STOP);
+    while !cluster.is_frozen(id) {
+        std::thread::sleep(Duration::from_micros(100));
+    }
+    let image = Image::capture(&cluster.data(id), directory);
+    if was_running {
+        cluster.signal(id, Signal::CONT);
+    }
+    image?.detach()
+}

@@ -1,0 +1,92 @@
+//! `[[handoff]]`.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use guildhall_client::Group;
+
+use super::World;
+use super::member::{Member, Style};
+use crate::plan::{GroupNumber, MILLISECOND, Micros, PlannedHandoff, ServerNumber};
+use crate::record::Handoff;
+
+/// The pause before an order that failed is given again.
+const REPEAT_AFTER: Micros = 100 * MILLISECOND;
+
+/// Hands off each group of a block whose time has come.
+pub async fn hand_off_block(world: &Arc<World>, block: usize) {
+    let (label, began) = (world.plan.scenario.handoffs[block].label.as_deref(), world.clock.now());
+    let planned =
+        world.plan.handoffs.iter().filter(|one| one.block == block && world.share.has(one.group));
+    let start = |planned: &PlannedHandoff| {
+        let (world, planned) = (world.clone(), planned.clone());
+        tokio::spawn(async move {
+            world.clock.sleep_until(began + planned.delay).await;
+            hand_off(&world, &planned).await;
+        })
+    };
+    join_all(Vec::from_iter(planned.map(start))).await;
+    world.cues.give(label, true, world.clock.now());
+}
+
+async fn hand_off(world: &Arc<World>, planned: &PlannedHandoff) {
+    let (block, group) = (planned.block, planned.group);
+    let spec = &world.plan.scenario.handoffs[block];
+    let owner = Member::up_to_date(world, (world.plan.members(group)[0], group), Style::Operator);
+    let before = world.governance(group);
+    let (from, requested) = (before.authority(), world.clock.now());
+    world.governance[group as usize].write().source = Some(from);
+    world.cues.give(spec.label.as_deref(), false, requested);
+    let Some(to) = planned.targets.into_iter().find(|target| *target != from) else {
+        return world
+            .recorder
+            .note(format!("handoff {} named the server that governed already", block + 1));
+    };
+    let first = before.chain.current().number;
+    let order = order(&owner, (first, to), spec.may_fail);
+    let won = world.patiently(requested, order).await.flatten();
+    let ended = world.clock.now();
+    world.learn_chain(group, &owner.group);
+    let tenure = won.map_or(first, |tenure| tenure - 1);
+    let from = world.governance(group).servers[tenure as usize];
+    let handoff = Handoff { block, group, from, to, tenure, requested, ended, done: won.is_some() };
+    world.recorder.part().handoffs.push(handoff);
+}
+
+/// The tenure after `first` in which `to` serves, or `None` after a clean failure that is allowed.
+async fn order(owner: &Member, (first, to): (u32, ServerNumber), may_fail: bool) -> Option<u32> {
+    let (world, target) = (&owner.world, owner.world.hint(to));
+    loop {
+        let error = match owner.group.hand_off(&target).await {
+            Ok(tenure) => return Some(tenure.number),
+            Err(error) => error,
+        };
+        owner.complain(&error);
+        // The answer may have been lost while the handoff went through.
+        if let Ok(chain) = owner.group.locate().await {
+            let mut later = chain.tenures().iter().skip(first as usize + 1);
+            if let Some(tenure) = later.find(|tenure| tenure.server == target.server) {
+                return Some(tenure.number);
+            }
+        }
+        if may_fail && !error.is_passing() {
+            return None;
+        }
+        world.recorder.note(format!("a handoff was ordered again after: {error}"));
+        world.clock.sleep_until(world.clock.now() + REPEAT_AFTER).await;
+    }
+}
+
+impl World {
+    /// Takes over a client's chain if it is longer.
+    pub fn learn_chain(&self, number: GroupNumber, group: &Group) {
+        let governance = &mut *self.governance[number as usize].write();
+        let longer =
+            group.chain().filter(|chain| chain.records().len() > governance.chain.records().len());
+        let Some(chain) = longer else { return };
+        let servers = chain.tenures().iter().map(|tenure| self.keys.server_number(&tenure.server));
+        if let Some(servers) = servers.collect() {
+            (governance.servers, governance.chain) = (servers, chain);
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! One user's client in one group.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use guildhall_client::{Client, Environment, Error, Fault, Group, GroupState, Options};
+use guildhall_host::{Net, SystemClock, SystemRandom};
+use guildhall_protocol::verify::{AuthorCheck, CheckAll, Commit};
+
+use super::World;
+use super::authors::SampledCheck;
+use super::tap::{Seen, Tap};
+use crate::keys::Keys;
+use crate::plan::{GroupNumber, StreamNumber, UserNumber};
+use crate::record::{Complaint, Gate, RunBuilder, Sighting, digest};
+use crate::scenario::RouteChoice;
+use crate::translate;
+
+/// The lab decides when to give up, so that until then all retries are the product's own.
+const NO_LIMIT: Duration = Duration::from_secs(30 * 86_400);
+
+/// How a client goes about its work.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Style {
+    /// Shares its checks of authors' signatures.
+    Shared,
+    /// Shares nothing.
+    Cold,
+    /// Checks one author's signature in a hundred.
+    Pager,
+    /// The lab on its own behalf: as a pager, but never slow and never through a home.
+    Operator,
+}
+
+/// A client whose reads are watched. Dropping it records what it has to complain of.
+pub struct Member {
+    pub world: Arc<World>,
+    pub user: UserNumber,
+    pub number: GroupNumber,
+    pub group: Group,
+    pub seen: Arc<Seen>,
+    /// The latest tenure that it has verified a snapshot or a chain of.
+    pub tenure_known: u32,
+}
+
+impl World {
+    pub fn client(&self, user: UserNumber, style: Style, net: Arc<dyn Net>) -> Client {
+        let authors: Arc<dyn AuthorCheck> = match style {
+            Style::Shared => self.shared_check.clone(),
+            Style::Cold => Arc::new(CheckAll),
+            Style::Pager | Style::Operator => Arc::new(SampledCheck::default()),
+        };
+        let options = Options {
+            home: Some(self.hint(self.plan.federation.home(user))),
+            direct: style == Style::Operator
+                || self.plan.scenario.clients.route == RouteChoice::Direct,
+            name: Keys::handle(user),
+            authors,
+            time_limit: NO_LIMIT,
+            outage_limit: NO_LIMIT,
+        };
+        let environment =
+            Environment { net, clock: Arc::new(SystemClock), random: Arc::new(SystemRandom) };
+        Client::new(self.keys.user(user).clone(), environment, options)
+    }
+
+    /// What a member who is up to date has stored of a group, heads aside.
+    pub fn current_state(&self, group: GroupNumber) -> GroupState {
+        let governance = self.governance(group);
+        GroupState::from_chain((*governance.chain).clone(), &[self.hint(governance.authority())])
+    }
+
+    /// Records each lie of a real server that `group` has come across.
+    pub fn take_complaints(&self, reader: UserNumber, number: GroupNumber, group: &Group) {
+        for incident in group.take_incidents() {
+            if let Fault::Lied(lie) = incident.fault {
+                self.complain(reader, number, &Error::Lied { server: incident.server, lie });
+            }
+        }
+    }
+
+    /// Records `error` if it shows a real server to be wrong.
+    pub fn complain(&self, reader: UserNumber, group: GroupNumber, error: &Error) {
+        let (gate, text) = match error {
+            Error::Lied { server, lie } => match self.keys.server_number(server) {
+                Some(server) => (translate::gate(lie), format!("server:{}: {lie}", server + 1)),
+                None => return,
+            },
+            Error::Forked(_) => (Gate::NoFork, error.to_string()),
+            _ => return,
+        };
+        let at = self.clock.now();
+        self.recorder.part().complaints.push(Complaint { gate, reader, group, at, text });
+    }
+
+    pub fn push_commits(&self, run: &mut RunBuilder, stream: StreamNumber, commits: &[Commit]) {
+        let starting = self.starting_stream(stream);
+        for commit in commits {
+            run.push(starting, commit.position(), digest(&commit.id().0), commit.entry().is_none());
+        }
+    }
+}
+
+impl Member {
+    /// A new client with connections of its own. `open` gives it what it knows of the group.
+    pub fn new(
+        world: &Arc<World>,
+        (user, number): (UserNumber, GroupNumber),
+        style: Style,
+        open: impl FnOnce(&Client) -> Group,
+    ) -> Self {
+        let seen = Arc::<Seen>::default();
+        let net =
+            world.net(world.plan.federation.home(user), (style != Style::Operator).then_some(user));
+        let tap = Tap { world: world.clone(), net, seen: seen.clone() };
+        let group = open(&world.client(user, style, Arc::new(tap)));
+        let tenure_known = group.chain().map_or(0, |chain| chain.current().number);
+        Self { world: world.clone(), user, number, group, seen, tenure_known }
+    }
+
+    /// A member who knows the group's present chain.
+    pub fn up_to_date(world: &Arc<World>, who: (UserNumber, GroupNumber), style: Style) -> Self {
+        Self::new(world, who, style, |client| client.restore(world.current_state(who.1)))
+    }
+
+    pub fn complain(&self, error: &Error) {
+        self.world.complain(self.user, self.number, error);
+    }
+}
+
+impl Drop for Member {
+    fn drop(&mut self) {
+        let (world, reader, group) = (&self.world, self.user, self.number);
+        world.take_complaints(reader, group, &self.group);
+        let (at, circles) = (world.clock.now(), std::mem::take(&mut *self.seen.circles.lock()));
+        world.recorder.part().sightings.push(Sighting { reader, group, at, circles });
+    }
+}

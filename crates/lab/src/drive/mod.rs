@@ -1,0 +1,99 @@
+//! Plays a plan's clients and faults against running servers, and records what happens.
+
+mod authors;
+mod churn;
+mod clock;
+mod commits;
+mod crowd;
+mod cues;
+mod faults;
+mod final_check;
+mod handoffs;
+mod joins;
+mod mask;
+mod member;
+mod mocks;
+mod observers;
+mod overload;
+mod pagers;
+mod raw;
+mod recorder;
+mod scan;
+mod schedule;
+mod tap;
+mod visit;
+mod watcher;
+mod world;
+mod writers;
+
+use std::sync::Arc;
+
+use faults::Faults;
+use futures::{StreamExt, stream};
+use mocks::Mocks;
+use schedule::Schedule;
+use tokio::runtime::Handle;
+pub use world::World;
+
+use crate::cluster::Cluster;
+use crate::cluster::cores::{Cores, pin};
+use crate::plan::{Micros, SECOND};
+use crate::record::Record;
+
+/// From the end of setup to time zero, in which the lanes sign their first entries.
+const LEAD: Micros = SECOND / 2;
+const RESIDENTS_CONNECTING_MAX: usize = 64;
+
+/// Starts the mocks, and brings online the members who are online from the start.
+pub async fn prepare(world: &Arc<World>) -> anyhow::Result<()> {
+    let mocks = Mocks::start(world).await?;
+    world.mocks.get_or_init(|| mocks);
+    let residents = (0..).zip(&world.plan.groups).flat_map(|(group, plan)| {
+        plan.online.iter().filter(|user| world.share.has(**user)).map(move |user| (*user, group))
+    });
+    let reside = |(user, group)| tokio::spawn(visit::reside(world.clone(), user, group));
+    stream::iter(residents).map(reside).buffer_unordered(RESIDENTS_CONNECTING_MAX).count().await;
+    Ok(())
+}
+
+/// Runs the scenario from time zero until the drain is over and all tails are closed.
+pub fn play(
+    world: &Arc<World>,
+    cluster: &Arc<Cluster>,
+    cores: &Cores,
+    [runtime, pager_runtime]: [&Handle; 2],
+) -> anyhow::Result<()> {
+    let (schedule, lanes) = (Schedule::new(world), commits::lanes(world, cores.shared.len()));
+    let faults = Faults::new(world.clone(), cluster.clone());
+    cluster.start_measuring();
+    world.clock.start_after(LEAD);
+    let struck = runtime.spawn(async move { faults.run_all().await });
+    std::thread::scope(|scope| {
+        let pinned = |job: &dyn Fn()| pin(&cores.shared).map(|()| job());
+        let lanes =
+            lanes.into_iter().map(|lane| scope.spawn(move || pinned(&|| lane.run(world, runtime))));
+        let mut threads = Vec::from_iter(lanes);
+        threads.push(scope.spawn(move || pinned(&|| schedule.run(runtime, pager_runtime))));
+        threads.into_iter().try_for_each(|thread| thread.join().expect("a pacer panicked"))
+    })?;
+    runtime.block_on(async {
+        world.clock.sleep_until(world.plan.duration()).await;
+        world.work.close();
+        world.work.wait().await;
+        struck.await??;
+        world.closing.cancel();
+        world.tails.close();
+        world.tails.wait().await;
+        world.recorder.part().usage = cluster.usage();
+        Ok(())
+    })
+}
+
+/// Reads every group's final state, and returns the record.
+pub async fn conclude(world: &Arc<World>, cluster: &Cluster) -> Record {
+    final_check::check_all(world).await;
+    world.close_writers();
+    let mut record = world.recorder.take();
+    record.crashes = cluster.ids.iter().filter_map(|id| cluster.crash(*id)).collect();
+    record
+}

@@ -1,0 +1,228 @@
+//! Getting online, and staying there.
+
+use std::future::pending;
+use std::sync::Arc;
+
+use guildhall_client::{Error, Group, Session, View};
+use guildhall_protocol::{InviteLink, StreamId};
+use rand::seq::IndexedRandom;
+use tokio::sync::mpsc;
+
+use super::World;
+use super::member::{Member, Style};
+use super::watcher::{Cursors, Watcher};
+use crate::plan::{
+    GroupNumber, MILLISECOND, Micros, PlannedReconnect, StreamNumber, UserNumber, micros, sequence,
+};
+use crate::record::{Outcome, Purpose, Visit};
+
+/// The pause before a client that gave up on a liar starts again.
+const RETRY_AFTER: Micros = 100 * MILLISECOND;
+
+/// When a client stops trying of its own accord.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Patience {
+    Endless,
+    /// It drops the connection this long after asking to join.
+    Abandons(Micros),
+    /// It is load beyond the brief, which is not retried.
+    UntilRefused,
+}
+
+/// What a client sets out to do.
+pub struct Errand {
+    pub purpose: Purpose,
+    pub scheduled: Micros,
+    /// Without a link it resumes.
+    pub link: Option<InviteLink>,
+    pub circles: Vec<StreamNumber>,
+    pub cursors: Cursors,
+    pub patience: Patience,
+}
+
+impl Errand {
+    pub fn new(purpose: Purpose, scheduled: Micros) -> Self {
+        let (link, circles, cursors) = Default::default();
+        Self { purpose, scheduled, link, circles, cursors, patience: Patience::Endless }
+    }
+}
+
+impl Member {
+    /// Gets online and caught up, and records how that went.
+    pub async fn visit(self, errand: Errand) -> Option<Watcher> {
+        let Errand { purpose, scheduled, link, circles, cursors, patience } = errand;
+        let (world, group) = (self.world.clone(), self.group.clone());
+        let mut visit = Visit::begin(self.user, self.number, purpose, scheduled, world.clock.now());
+        let groupwide = group.id().stream();
+        let screens =
+            [groupwide].into_iter().chain(circles.first().map(|one| world.stream_id(*one)));
+        let screens: Vec<StreamId> = screens.collect();
+        let first_screen = world.plan.scenario.clients.first_screen_commits;
+        let view = View { first_screen, streams: Some(screens.clone()), ..View::default() };
+        let attempt = async {
+            tokio::select! {
+                biased;
+                session = self.open(link.as_ref(), &view) => session.ok_or(Outcome::Refused),
+                () = self.lose_patience(patience) => Err(Outcome::Abandoned),
+                never = self.give_fallback_hints() => never,
+            }
+        };
+        let opened = world.patiently(scheduled, attempt).await.unwrap_or(Err(Outcome::Unfinished));
+        visit.ended = world.clock.now();
+        let counts = group.counts();
+        (visit.attempts, visit.round_trips) = (counts.attempts as u32, counts.round_trips as u32);
+        (visit.bytes, visit.circles) = (counts.received_bytes, circles);
+        let mut online = None;
+        match opened {
+            Ok(session) => {
+                visit.tenure = session.snapshot().statement().value.tenure;
+                let mut watcher = Watcher::new(self, session, cursors, screens);
+                visit.outcome = match world.patiently(scheduled, watcher.catch_up()).await {
+                    Some(true) => Outcome::Finished,
+                    Some(false) => Outcome::Refused,
+                    None => Outcome::Unfinished,
+                };
+                if link.is_none() {
+                    visit.ended = world.clock.now();
+                }
+                match visit.outcome {
+                    Outcome::Finished => online = Some(watcher),
+                    _ => drop(watcher.close()),
+                }
+            }
+            Err(outcome) => visit.outcome = outcome,
+        }
+        world.recorder.part().visits.push(visit);
+        online
+    }
+
+    /// `None` if the authority says no.
+    async fn open(&self, link: Option<&InviteLink>, view: &View) -> Option<Session> {
+        loop {
+            let result = match link {
+                Some(link) => self.group.join(link, view).await,
+                None => self.group.resume(view).await,
+            };
+            match result {
+                Ok(session) => return Some(session),
+                Err(Error::InviteInvalid | Error::NotMember | Error::Refused(_)) => return None,
+                Err(error) => self.complain(&error),
+            }
+            let clock = &self.world.clock;
+            clock.sleep_until(clock.now() + RETRY_AFTER).await;
+        }
+    }
+
+    async fn lose_patience(&self, patience: Patience) {
+        match patience {
+            Patience::Endless => pending().await,
+            Patience::UntilRefused => self.seen.turned_away.notified().await,
+            Patience::Abandons(after) => {
+                self.seen.opened.notified().await;
+                self.world.clock.sleep_until(self.world.clock.now() + after).await;
+            }
+        }
+    }
+
+    /// Gives a client that is still looking the home of a member, and later of another.
+    async fn give_fallback_hints<T>(&self) -> T {
+        let World { plan, clock, .. } = &*self.world;
+        let Some(after_s) = plan.scenario.clients.fallback_hint_after_s else {
+            return pending().await;
+        };
+        clock.sleep_until(clock.now() + micros(after_s)).await;
+        let random = &mut sequence(plan.seed, "fallback", self.user.into());
+        loop {
+            let member = plan.members(self.number).choose(random);
+            member.iter().for_each(|user| {
+                self.group.add_hint(self.world.hint(plan.federation.home(**user)))
+            });
+            clock.sleep_until(clock.now() + micros(after_s).max(RETRY_AFTER)).await;
+        }
+    }
+}
+
+impl Watcher {
+    /// Stays online in the background: a resident until the run closes, others for `tail_hold_s`.
+    pub fn stay(self) {
+        let Member { world, user, number, .. } = &self.member;
+        let (world, user, group) = (world.clone(), *user, *number);
+        let hold = micros(world.plan.scenario.clients.tail_hold_s);
+        let (sender, orders) = mpsc::channel(1);
+        let mut crowd = world.crowds.of(group);
+        let until = (!crowd.residents.contains(&user)).then(|| world.clock.now() + hold);
+        if hold == 0 && until.is_some() {
+            drop(crowd);
+            return drop(self.close());
+        }
+        crowd.online.insert(user, sender.clone());
+        drop(crowd);
+        world.tails.clone().spawn(async move {
+            self.hold(until, orders).await;
+            let online = &mut world.crowds.of(group).online;
+            if online.get(&user).is_some_and(|current| current.same_channel(&sender)) {
+                online.swap_remove(&user);
+            }
+        });
+    }
+
+    async fn hold(mut self, until: Option<Micros>, mut orders: mpsc::Receiver<PlannedReconnect>) {
+        let world = self.member.world.clone();
+        let is_slow = world.plan.slowness(self.member.user).is_some();
+        let mut time_up = std::pin::pin!(async {
+            match until {
+                Some(until) => world.clock.sleep_until(until).await,
+                None => pending().await,
+            }
+        });
+        let mut closing = std::pin::pin!(world.closing.cancelled());
+        loop {
+            let follow = async { while self.step().await {} };
+            tokio::select! {
+                () = follow => break,
+                () = &mut time_up => break,
+                () = &mut closing => {
+                    if !is_slow {
+                        self.finish_tails().await;
+                    }
+                    break;
+                }
+                Some(order) = orders.recv() => {
+                    let _work = world.work.token();
+                    match Box::pin(self.drop_out(&order)).await {
+                        Some(again) => self = again,
+                        None => return,
+                    }
+                }
+            }
+        }
+        self.close();
+    }
+
+    async fn drop_out(self, order: &PlannedReconnect) -> Option<Self> {
+        let (member, cursors) = self.close();
+        let (world, who) = (member.world.clone(), (member.user, member.number));
+        let (state, locator) = (member.group.state(), member.group.link(Vec::new()));
+        drop(member);
+        let back = world.clock.now() + order.away;
+        if back > world.drain_end() {
+            return None;
+        }
+        world.clock.sleep_until(back).await;
+        let cursors = if order.keeps_cache { cursors } else { Cursors::new() };
+        let open = |client: &guildhall_client::Client| -> Group {
+            if order.keeps_cache { client.restore(state) } else { client.invited(&locator) }
+        };
+        let errand = Errand { cursors, ..Errand::new(Purpose::Reconnect, back) };
+        let again = Member::new(&world, who, Style::Shared, open).visit(errand).await;
+        world.crowds.of(who.1).away.remove(&who.0);
+        again
+    }
+}
+
+/// Brings a member online who is to stay for the whole run.
+pub async fn reside(world: Arc<World>, user: UserNumber, group: GroupNumber) {
+    let member = Member::up_to_date(&world, (user, group), Style::Shared);
+    let online = member.visit(Errand::new(Purpose::Online, world.clock.now())).await;
+    online.into_iter().for_each(Watcher::stay);
+}

@@ -1,0 +1,266 @@
+//! Records all that a session delivers. It keeps its own cursors, so that a gap which the client
+//! library let through would show.
+
+use std::collections::BTreeMap;
+
+use guildhall_client::{Event, Origin, Session};
+use guildhall_protocol::verify::{Commit, VerifiedSnapshot, VerifiedStream};
+use guildhall_protocol::{Role, StreamId};
+
+use super::member::Member;
+use crate::plan::{MILLISECOND, Micros, StreamNumber};
+use crate::record::*;
+use crate::translate;
+
+/// The pause before a session that failed is asked to try again.
+const RETRY_AFTER: Micros = 100 * MILLISECOND;
+
+/// For each stream, the position of the next commit.
+pub type Cursors = BTreeMap<StreamId, u64>;
+
+struct Followed {
+    number: StreamNumber,
+    screen: Option<RunBuilder>,
+    tail: RunBuilder,
+    /// Where the reader was admitted, if this is the first that they see of the stream.
+    admitted: Option<u64>,
+}
+
+/// An open session.
+pub struct Watcher {
+    pub member: Member,
+    session: Session,
+    streams: BTreeMap<StreamId, Followed>,
+    cursors: Cursors,
+    screens: Vec<StreamId>,
+    /// When the request behind the latest snapshot was sent.
+    began: Micros,
+    is_caught_up: bool,
+    has_snapshot: bool,
+    /// Since when the client has been reopening its tail by itself.
+    resuming_since: Option<Micros>,
+    is_timed: bool,
+}
+
+impl Watcher {
+    /// `screens` are the streams whose first screens were asked for.
+    pub fn new(member: Member, session: Session, cursors: Cursors, screens: Vec<StreamId>) -> Self {
+        let is_timed = member.world.plan.slowness(member.user).is_none();
+        let (streams, began, resuming_since) = Default::default();
+        let (is_caught_up, has_snapshot) = (false, false);
+        Self {
+            member,
+            session,
+            streams,
+            cursors,
+            screens,
+            began,
+            is_caught_up,
+            has_snapshot,
+            resuming_since,
+            is_timed,
+        }
+    }
+
+    /// Takes in one event. False once the session is over. Safe to cancel.
+    pub async fn step(&mut self) -> bool {
+        match self.session.next().await {
+            Ok(Some(event)) => self.take(event),
+            Ok(None) => return false,
+            Err(error) => {
+                self.member.complain(&error);
+                let clock = &self.member.world.clock;
+                clock.sleep_until(clock.now() + RETRY_AFTER).await;
+                return error.is_passing();
+            }
+        }
+        true
+    }
+
+    /// Takes in all up to the latest snapshot's heads. False if the session ends first.
+    pub async fn catch_up(&mut self) -> bool {
+        while !self.is_caught_up {
+            if !self.step().await {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Waits for all that has been saved so far, which the checker will then expect.
+    pub async fn finish_tails(&mut self) {
+        let world = self.member.world.clone();
+        let now = world.clock.now();
+        let length =
+            |(id, stream): (&StreamId, &Followed)| (*id, world.saved_length(stream.number));
+        let owed = BTreeMap::from_iter(self.streams.iter().map(length));
+        let is_behind = |watcher: &Self| {
+            watcher.streams.iter().any(|(id, stream)| owed.get(id) > Some(&stream.tail.end()))
+        };
+        world.patiently(now, async { while is_behind(self) && self.step().await {} }).await;
+        let owed = self.streams.iter_mut().filter(|(id, _)| owed.contains_key(id));
+        owed.for_each(|(_, stream)| stream.tail.lasted_until(now));
+    }
+
+    /// Closes the session.
+    pub fn close(mut self) -> (Member, Cursors) {
+        self.close_runs();
+        let world = &self.member.world;
+        let reopening = self.member.seen.opens.lock().first().map(|open| open.1);
+        if let Some(since) =
+            self.resuming_since.or(reopening.filter(|_| !self.session.is_connected()))
+        {
+            let is_late = world.clock.now() > since + world.deadline();
+            self.record_resume(
+                since,
+                if is_late { Outcome::Unfinished } else { Outcome::Abandoned },
+            );
+        }
+        (self.member, self.cursors)
+    }
+
+    fn take(&mut self, event: Event) {
+        match event {
+            Event::Snapshot(snapshot) => self.take_snapshot(&snapshot),
+            Event::Commits { stream, commits, origin, .. } => {
+                self.take_commits(stream, &commits, origin)
+            }
+            Event::CaughtUp => {
+                self.is_caught_up = true;
+                let (now, world) = (self.member.world.clock.now(), &self.member.world);
+                let screens = self.streams.values_mut().filter_map(|stream| stream.screen.take());
+                world.recorder.part().runs.extend(screens.flat_map(|screen| screen.finish(now)));
+                if let Some(since) = self.resuming_since.take() {
+                    self.record_resume(since, Outcome::Finished);
+                }
+            }
+            // Before catching up it tells of an absence that the snapshot has already ended.
+            Event::StreamRemoved(stream) if self.is_caught_up => {
+                let world = &self.member.world;
+                let runs = self
+                    .streams
+                    .remove(&stream)
+                    .map(|stream| stream.tail.finish(world.clock.now()));
+                world.recorder.part().runs.extend(runs.into_iter().flatten());
+            }
+            Event::Handoff(tenure) => {
+                self.member.tenure_known = self.member.tenure_known.max(tenure.number)
+            }
+            Event::StreamRemoved(_) | Event::StreamAdded(_) => {}
+        }
+    }
+
+    fn close_runs(&mut self) {
+        let world = &self.member.world;
+        let (now, mut record) = (world.clock.now(), world.recorder.part());
+        if self.has_snapshot {
+            self.cursors.clear();
+        }
+        for (id, stream) in std::mem::take(&mut self.streams) {
+            self.cursors.insert(id, stream.tail.end());
+            record.runs.extend(stream.tail.finish(now));
+        }
+    }
+
+    fn take_snapshot(&mut self, snapshot: &VerifiedSnapshot) {
+        self.close_runs();
+        let opens = std::mem::take(&mut *self.member.seen.opens.lock());
+        if std::mem::replace(&mut self.has_snapshot, true) {
+            self.resuming_since = self.resuming_since.or(opens.first().map(|open| open.1));
+        }
+        let (world, reader) = (self.member.world.clone(), self.member.user);
+        let statement = &snapshot.statement().value;
+        let request = opens.iter().find(|open| Some(open.0) == statement.request);
+        (self.began, self.is_caught_up) = (request.map_or(self.began, |open| open.1), false);
+        let views = snapshot.streams().iter().filter_map(|stream| self.follow(stream)).collect();
+        self.screens.clear();
+        let chain = self.member.group.chain();
+        let signer = chain.and_then(|chain| Some(digest(&chain.tenure(statement.tenure)?.key.0)));
+        let tenure_known = self.member.tenure_known;
+        self.member.tenure_known = tenure_known.max(statement.tenure);
+        world.recorder.part().snapshots.push(Snapshot {
+            reader,
+            group: self.member.number,
+            began: self.began,
+            received: world.clock.now(),
+            tenure: statement.tenure,
+            signer: signer.unwrap_or_default(),
+            tenure_known,
+            is_own: request.is_some() && statement.group == world.group_id(self.member.number),
+            views,
+        });
+        world.take_complaints(reader, self.member.number, &self.member.group);
+    }
+
+    /// Starts the runs of one stream of a snapshot.
+    fn follow(&mut self, stream: &VerifiedStream) -> Option<View> {
+        let (world, reader, id) = (&self.member.world, self.member.user, stream.id());
+        let Some(number) = world.stream_number(id) else {
+            let (group, at, text) =
+                (self.member.number, self.began, format!("unknown stream {id}"));
+            world.recorder.part().complaints.push(Complaint {
+                gate: Gate::Fold,
+                reader,
+                group,
+                at,
+                text,
+            });
+            return None;
+        };
+        let (head, row) = (stream.head(), stream.member());
+        world.note_saved(number, head.position);
+        let run = |kind, expect| RunBuilder::new(reader, number, kind, expect, self.began);
+        let cursor = self.cursors.get(&id).map(|cursor| row.floor.max(*cursor));
+        let has_screen = cursor.is_none() && self.screens.contains(&id);
+        let followed = Followed {
+            number,
+            screen: has_screen
+                .then(|| run(ReadKind::Screen, Expect::EndsBefore(head.position + 1))),
+            tail: run(ReadKind::Tail, Expect::StartsAt(cursor.unwrap_or(head.position + 1))),
+            admitted: cursor.is_none().then_some(row.joined),
+        };
+        self.streams.insert(id, followed);
+        Some(View {
+            stream: number,
+            head: head.position,
+            head_id: digest(&head.id.0),
+            floor: row.floor,
+            is_owner: row.role == Role::Owner,
+            members: stream.tip().roots().members as u32,
+            settings: translate::settings(stream.settings()),
+        })
+    }
+
+    fn take_commits(&mut self, id: StreamId, commits: &[Commit], origin: Origin) {
+        let (world, reader) = (&self.member.world, self.member.user);
+        let Some(stream) = self.streams.get_mut(&id) else { return };
+        if let Some(admitted) = stream.admitted.take().filter(|_| origin == Origin::Gap) {
+            let expect = Expect::StartsAt(admitted);
+            stream.tail =
+                RunBuilder::new(reader, stream.number, ReadKind::Tail, expect, self.began);
+        }
+        let screen = stream.screen.as_mut().filter(|_| origin == Origin::FirstScreen);
+        world.push_commits(screen.unwrap_or(&mut stream.tail), stream.number, commits);
+        if origin == Origin::Tail {
+            let (at, mut record) = (world.clock.now(), world.recorder.part());
+            record.count_deliveries(at, commits.len() as u64);
+            let is_timed = |position: &u64| {
+                self.is_timed
+                    && (position + u64::from(reader)).is_multiple_of(world.delivery_stride)
+            };
+            let timed = commits.iter().map(Commit::position).filter(is_timed);
+            record.deliveries.extend(timed.map(|position| Delivery {
+                stream: stream.number,
+                position,
+                at,
+            }));
+        }
+    }
+
+    fn record_resume(&self, since: Micros, outcome: Outcome) {
+        let Member { world, user, number, tenure_known, .. } = &self.member;
+        let begun = Visit::begin(*user, *number, Purpose::Resume, since, since);
+        let visit = Visit { ended: world.clock.now(), outcome, tenure: *tenure_known, ..begun };
+        world.recorder.part().visits.push(visit);
+    }
+}

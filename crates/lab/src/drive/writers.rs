@@ -1,0 +1,130 @@
+//! Signs entries, sends them, and records what became of them.
+
+use std::sync::Arc;
+
+use guildhall_client::{Client, Error, Group, Writer};
+use guildhall_protocol::verify;
+use guildhall_protocol::{Addressed, Content, Entry};
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+
+use super::World;
+use super::member::Style;
+use super::raw::VALID_S;
+use crate::plan::{Author, GroupNumber, Micros, ServerNumber, UserNumber};
+use crate::record::{Answer, Motive, Receipt, Write, digest, long_digest};
+use crate::translate;
+
+/// The authors of one home share its connections, and one batching writer for each group.
+#[derive(Default)]
+pub struct Writers {
+    clients: RwLock<FxHashMap<ServerNumber, Client>>,
+    writers: RwLock<FxHashMap<(ServerNumber, GroupNumber), (Writer, Group)>>,
+}
+
+/// An entry that is ready to go, and its record so far.
+#[derive(Clone)]
+pub struct Prepared {
+    pub entry: Addressed,
+    pub write: Write,
+}
+
+impl World {
+    fn writer(&self, author: UserNumber, group: GroupNumber) -> Writer {
+        let home = self.plan.federation.home(author);
+        if let Some((writer, _)) = self.writers.writers.read().get(&(home, group)) {
+            return writer.clone();
+        }
+        let client = || self.client(author, Style::Shared, Arc::new(self.net(home, None)));
+        let client = self.writers.clients.write().entry(home).or_insert_with(client).clone();
+        let new = || {
+            let group = client.restore(self.current_state(group));
+            (Writer::new(group.clone()), group)
+        };
+        self.writers.writers.write().entry((home, group)).or_insert_with(new).0.clone()
+    }
+
+    /// Records the lies that the writers came across, and ends them.
+    pub fn close_writers(&self) {
+        for ((_, number), (_, group)) in self.writers.writers.write().drain() {
+            self.take_complaints(self.keys.user_number(&group.client().user()), number, &group);
+        }
+    }
+
+    /// Signs `content`. A creation gives the planned circle its id.
+    pub fn prepare(
+        &self,
+        author: Author,
+        content: Content,
+        motive: Motive,
+        scheduled: Micros,
+    ) -> Prepared {
+        let group = self.group_id(self.plan.stream(author.stream).group);
+        let (key, deadline) = (self.keys.user(author.user), self.clock.wall(scheduled) + VALID_S);
+        let entry = Entry::sign(
+            key,
+            group,
+            self.stream_id(author.stream),
+            rand::random(),
+            deadline,
+            content,
+        );
+        let message_bytes = match &entry.content {
+            Content::Message { body, .. } => body.len() as u32,
+            Content::Create { .. } => {
+                self.name_circle(author.stream, entry.circle(group));
+                0
+            }
+            _ => 0,
+        };
+        let stream = self.stream_id(author.stream);
+        let write = Write {
+            stream: author.stream,
+            author: author.user,
+            motive,
+            fact: translate::fact(&self.keys, Some(&entry)),
+            entry: long_digest(&entry.hashes(group, stream).entry.0),
+            message_bytes,
+            scheduled,
+            sent: scheduled,
+            answered: scheduled,
+            answer: Answer::Unknown,
+        };
+        Prepared { entry: Addressed { stream, entry }, write }
+    }
+
+    /// Sends an entry the way its author would.
+    pub async fn send(&self, Prepared { entry, mut write }: Prepared) -> Answer {
+        let group = self.plan.stream(write.stream).group;
+        let writer = self.writer(write.author, group);
+        write.sent = self.clock.now();
+        let answer = match self.patiently(write.sent, writer.commit(entry)).await {
+            Some(Ok(receipt)) => self.saved(&write, &receipt),
+            Some(Err(Error::Refused(_) | Error::InviteInvalid)) => Answer::Refused,
+            Some(Err(error)) => {
+                self.complain(write.author, group, &error);
+                Answer::Unknown
+            }
+            None => Answer::Unknown,
+        };
+        self.record_write(write, answer);
+        answer
+    }
+
+    pub fn saved(&self, write: &Write, receipt: &verify::Receipt) -> Answer {
+        let (position, tenure) = (receipt.position(), receipt.header().tenure);
+        self.note_saved(write.stream, position);
+        Answer::Saved(Receipt { position, id: digest(&receipt.id().0), tenure })
+    }
+
+    pub fn record_write(&self, write: Write, answer: Answer) {
+        let write = Write { answered: self.clock.now(), answer, ..write };
+        self.recorder.part().writes.push(write);
+    }
+
+    /// Writes something that is not traffic. True if it was saved.
+    pub async fn control(&self, author: Author, content: Content) -> bool {
+        let prepared = self.prepare(author, content, Motive::Control, self.clock.now());
+        matches!(self.send(prepared).await, Answer::Saved(_))
+    }
+}

@@ -1,0 +1,29 @@
+//! Runs scenarios against real Guildhall processes, and checks what their clients saw.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | [`scenario`] | Reads and checks a scenario file |
+//! | [`plan`] | Works out users, groups, history and every event from the seed |
+//! | [`setup`] | Builds the servers' starting data through the product's own fold and store |
+//! | [`cluster`], [`network`] | Processes, disks and cores, and the wires between them |
+//! | [`drive`] | Plays the clients and the faults |
+//! | [`record`] | What the clients sent and saw |
+//! | [`check`], [`report`] | Gates and figures, from the record alone |
+//!
+//! `plan`, `record`, `check` and `report` use nothing of the product's.
+
+// Most fields are keys of a scenario file or a report, which `docs/lab.md` describes.
+#![allow(missing_docs)]
+
+pub mod check;
+pub mod cluster;
+pub mod drive;
+pub mod keys;
+pub mod network;
+pub mod plan;
+pub mod record;
+pub mod report;
+pub mod run;
+pub mod scenario;
+pub mod setup;
+mod translate;

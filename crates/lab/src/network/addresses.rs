@@ -1,0 +1,99 @@
+//! Where each process listens.
+//!
+//! Each replica has a loopback address of its own. So a relay can tell its callers apart, and no
+//! outgoing connection can take a killed replica's port.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+
+use tokio::net::TcpSocket;
+
+use crate::plan::{Plan, ServerNumber};
+use crate::scenario::FaultKind;
+
+/// Below the range from which the system picks outgoing ports.
+const FIRST_PORT: u16 = 17_400;
+const PORTS_PER_BLOCK: u16 = 4;
+const BLOCKS: std::ops::Range<u8> = 16..250;
+/// Hosts 0 and 1 of a block are the lab's own.
+const FIRST_HOST: usize = 2;
+
+/// One process of one server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct ReplicaId {
+    pub server: ServerNumber,
+    pub replica: usize,
+}
+
+/// The addresses of one run: `127.BLOCK.0.0/16`.
+pub struct Addresses {
+    pub block: u8,
+    /// Other servers reach each replica through a relay.
+    pub relayed: bool,
+    /// Bound and never listening: it claims the block, and refuses connections.
+    claim: TcpSocket,
+}
+
+impl Addresses {
+    /// Claims the first block that no other run holds.
+    pub fn claim(plan: &Plan) -> io::Result<Self> {
+        let scenario = &plan.scenario;
+        let partitions = scenario.faults.iter().any(|fault| fault.kind == FaultKind::Partition);
+        let relayed = partitions || scenario.network.is_some();
+        for block in BLOCKS {
+            let addresses = Self { block, relayed, claim: TcpSocket::new_v4()? };
+            if addresses.claim.bind(addresses.dead()).is_ok() {
+                return Ok(addresses);
+            }
+        }
+        Err(io::Error::other("no block of loopback addresses is free"))
+    }
+
+    fn at(&self, host: usize, port: u16) -> SocketAddr {
+        let [high, low] = (host as u16).to_be_bytes();
+        let port = FIRST_PORT + u16::from(self.block) * PORTS_PER_BLOCK + port;
+        (Ipv4Addr::new(127, self.block, high, low), port).into()
+    }
+
+    fn of(&self, id: ReplicaId, port: u16) -> SocketAddr {
+        self.at(FIRST_HOST + id.server * 3 + id.replica, port)
+    }
+
+    /// Where the replica itself listens. Its own connections come from the same IP address.
+    pub fn listen(&self, id: ReplicaId) -> SocketAddr {
+        self.of(id, 0)
+    }
+
+    /// What cards and fellow replicas name.
+    pub fn public(&self, id: ReplicaId) -> SocketAddr {
+        self.of(id, self.relayed.into())
+    }
+
+    pub fn operator(&self, id: ReplicaId) -> SocketAddr {
+        self.of(id, 2)
+    }
+
+    /// Refuses every connection.
+    pub fn dead(&self) -> SocketAddr {
+        self.at(1, 3)
+    }
+
+    /// For a mock to bind: the lab's own address, with any free port.
+    pub fn mock(&self) -> SocketAddr {
+        SocketAddr::new(self.dead().ip(), 0)
+    }
+
+    /// The replica that has this IP address.
+    pub fn owner(&self, address: IpAddr) -> Option<ReplicaId> {
+        let IpAddr::V4(address) = address else { return None };
+        let [127, block, high, low] = address.octets() else { return None };
+        let index = usize::from(u16::from_be_bytes([high, low])).checked_sub(FIRST_HOST)?;
+        (block == self.block).then_some(ReplicaId { server: index / 3, replica: index % 3 })
+    }
+}
+
+impl std::fmt::Display for ReplicaId {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(out, "replica {} of server:{}", self.replica, self.server + 1)
+    }
+}

@@ -1,0 +1,224 @@
+//! The network between a run's processes: delay, partitions and slow readers.
+//!
+//! Servers reach each other through relays. The lab's clients pass the relays by, and put the
+//! same [`wire`] under their own connections.
+
+mod addresses;
+mod wire;
+
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use addresses::{Addresses, ReplicaId};
+use futures::future::BoxFuture;
+use guildhall_host::{Lane, Task};
+use guildhall_net::{ByteStream, Dial};
+use rand::Rng;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use wire::{Bottleneck, SlowReading, Wire};
+
+use crate::plan::{Plan, ServerNumber, UserNumber, sequence};
+use crate::scenario::{self, CutFrom};
+
+/// What a slow client's socket and the wire after it may hold.
+const SLOW_BUFFER_BYTES: u32 = 16 << 10;
+const BUFFER_BYTES: usize = 256 << 10;
+
+/// One replica's partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cut {
+    pub replica: ReplicaId,
+    pub from: CutFrom,
+    pub one_way: bool,
+}
+
+impl Cut {
+    fn blocks(&self, from: Option<ReplicaId>, to: Option<ReplicaId>) -> bool {
+        let loses = |other: Option<ReplicaId>| {
+            self.from == CutFrom::Everyone
+                || other.is_some_and(|peer| peer.server == self.replica.server)
+        };
+        let struck = Some(self.replica);
+        (from == struck && loses(to)) || (!self.one_way && to == struck && loses(from))
+    }
+}
+
+/// A link between sites, with the rate of one of its directions.
+type OneWay = (scenario::Link, Option<Arc<Bottleneck>>);
+
+/// The conditions of one run.
+pub struct Network {
+    pub addresses: Addresses,
+    plan: Arc<Plan>,
+    spec: scenario::Network,
+    /// By the sites at the sending and the receiving end.
+    links: HashMap<(usize, usize), OneWay>,
+    cuts: watch::Sender<Vec<Cut>>,
+    /// Every client connection needs a wire, not only those of slow clients.
+    wires_clients: bool,
+}
+
+impl Network {
+    pub fn new(plan: Arc<Plan>) -> io::Result<Arc<Self>> {
+        let spec = plan.scenario.network.clone().unwrap_or_default();
+        let mut links = HashMap::new();
+        for link in &spec.links {
+            let site =
+                |name: &String| spec.sites.iter().position(|site| site.name == *name).unwrap_or(0);
+            let [near, far] = link.between.each_ref().map(site);
+            for ends in [(near, far), (far, near)] {
+                links.insert(
+                    ends,
+                    (link.clone(), link.mbit_s.map(|mbit| Bottleneck::new(mbit * 1e6))),
+                );
+            }
+        }
+        let cuts_clients =
+            plan.scenario.faults.iter().any(|fault| fault.cuts() == Some(CutFrom::Everyone));
+        let wires_clients = cuts_clients || plan.scenario.network.is_some();
+        let (addresses, cuts) = (Addresses::claim(&plan)?, watch::Sender::default());
+        Ok(Arc::new(Self { addresses, plan, spec, links, cuts, wires_clients }))
+    }
+
+    pub fn cut(&self, cut: Cut) {
+        self.cuts.send_modify(|cuts| cuts.push(cut));
+    }
+
+    pub fn heal(&self, healed: Cut) {
+        self.cuts.send_modify(|cuts| _ = cuts.extract_if(.., |cut| *cut == healed).next());
+    }
+
+    /// The wire between two ends, each a server or else a user of that server.
+    fn wire(&self, from: (ServerNumber, Option<usize>), to: (ServerNumber, Option<usize>)) -> Wire {
+        let site = |server: ServerNumber| self.plan.federation.servers[server].site;
+        let link = self.links.get(&(site(from.0), site(to.0))).filter(|_| from.0 != to.0);
+        let has_client = from.1.is_none() || to.1.is_none();
+        let rtt_ms = match (from.0 == to.0, has_client) {
+            (true, true) => 0.0,
+            (true, false) => self.spec.replica_rtt_ms,
+            (false, _) => link.map_or(self.spec.site_rtt_ms, |link| link.0.rtt_ms),
+        } + if has_client { self.spec.client_rtt_ms } else { 0.0 };
+        let one_way = |rtt_ms: f64| Duration::from_secs_f64(rtt_ms / 2e3);
+        let end =
+            |(server, replica): (_, Option<usize>)| Some(ReplicaId { server, replica: replica? });
+        Wire {
+            from: end(from),
+            to: end(to),
+            delay: one_way(rtt_ms),
+            jitter: one_way(link.map_or(0.0, |link| link.0.jitter_ms)),
+            loss_share: link.map_or(0.0, |link| link.0.loss_share),
+            rate: link.and_then(|link| link.1.clone()),
+            slow: None,
+            cuts: self.cuts.subscribe(),
+        }
+    }
+
+    /// Starts a relay in front of each of `replicas`, if the run needs relays.
+    pub fn relay(self: &Arc<Self>, replicas: &[ReplicaId]) -> io::Result<Vec<Task>> {
+        let relay = |id: &ReplicaId| {
+            let listener = guildhall_net::listen(self.addresses.public(*id))?;
+            Ok(Task::spawn(self.clone().accept(listener, *id)))
+        };
+        replicas.iter().filter(|_| self.addresses.relayed).map(relay).collect()
+    }
+
+    async fn accept(self: Arc<Self>, listener: TcpListener, id: ReplicaId) {
+        loop {
+            let Ok((caller, address)) = listener.accept().await else {
+                sleep(Duration::from_millis(50)).await;
+                continue;
+            };
+            let Some(from) = self.addresses.owner(address.ip()) else { continue };
+            let (from, to) = ((from.server, Some(from.replica)), (id.server, Some(id.replica)));
+            let (there, back) = (self.wire(from, to), self.wire(to, from));
+            let listen = self.addresses.listen(id);
+            tokio::spawn(async move {
+                if let (Ok(()), Ok(callee)) =
+                    (caller.set_nodelay(true), connect(listen, &there, false).await)
+                {
+                    join(caller, callee, there, back).await;
+                }
+            });
+        }
+    }
+
+    /// How a user's client connects. `None` is the lab itself, which is never slow.
+    pub fn dialer(self: &Arc<Self>, home: ServerNumber, user: Option<UserNumber>) -> Arc<dyn Dial> {
+        let slow = user.and_then(|user| {
+            let block = self.plan.slowness(user)?;
+            let stall_every = Duration::from_secs_f64(block.stall_every_s.unwrap_or(1.0));
+            let phase =
+                stall_every.mul_f64(sequence(self.plan.seed, "stall", user.into()).random());
+            Some(SlowReading {
+                rate: block.kbit_s.map(|kbit| Bottleneck::new(kbit * 1e3)),
+                stall: Duration::from_secs_f64(block.stall_s),
+                stall_every,
+                first_stall: Instant::now() + phase,
+            })
+        });
+        Arc::new(Dialer { network: self.clone(), home, slow })
+    }
+}
+
+/// Connects after the round trip that TCP's handshake takes on `wire`.
+async fn connect(address: SocketAddr, wire: &Wire, slow: bool) -> io::Result<TcpStream> {
+    if !wire.delay.is_zero() {
+        sleep(wire.delay * 2).await;
+    }
+    let socket = TcpSocket::new_v4()?;
+    socket.set_nodelay(true)?;
+    // Users have machines of their own. Here their closed connections would use up the ports.
+    if wire.from.is_none() {
+        socket.set_zero_linger()?;
+    }
+    if slow {
+        socket.set_recv_buffer_size(SLOW_BUFFER_BYTES)?;
+    }
+    socket.connect(address).await
+}
+
+async fn join(caller: impl ByteStream, callee: TcpStream, there: Wire, back: Wire) {
+    let (from_caller, to_caller) = tokio::io::split(caller);
+    let (from_callee, to_callee) = callee.into_split();
+    tokio::select! {
+        () = there.carry(from_caller, to_callee) => {}
+        () = back.carry(from_callee, to_caller) => {}
+    }
+}
+
+struct Dialer {
+    network: Arc<Network>,
+    home: ServerNumber,
+    slow: Option<SlowReading>,
+}
+
+impl Dial for Dialer {
+    fn dial(
+        &self,
+        address: SocketAddr,
+        _: Lane,
+    ) -> BoxFuture<'static, io::Result<Box<dyn ByteStream>>> {
+        let network = &self.network;
+        let id = network.addresses.owner(address.ip());
+        let address = id.map_or(address, |id| network.addresses.listen(id));
+        let near = (self.home, None);
+        let far = id.map_or(near, |id| (id.server, Some(id.replica)));
+        let there = network.wire(near, far);
+        let back = (network.wires_clients || self.slow.is_some())
+            .then(|| Wire { slow: self.slow.clone(), ..network.wire(far, near) });
+        let slow = self.slow.is_some();
+        Box::pin(async move {
+            let socket = connect(address, &there, slow).await?;
+            let Some(back) = back else { return Ok(Box::new(socket) as Box<dyn ByteStream>) };
+            let (ours, theirs) =
+                tokio::io::duplex(if slow { SLOW_BUFFER_BYTES as usize } else { BUFFER_BYTES });
+            tokio::spawn(join(theirs, socket, there, back));
+            Ok(Box::new(ours))
+        })
+    }
+}

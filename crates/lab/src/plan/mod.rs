@@ -1,0 +1,192 @@
+//! Everything that follows from a scenario and a seed. Every machine of a run works out the same
+//! plan, and carries out its own [`Share`] of it.
+
+mod federation;
+mod groups;
+mod history;
+mod random;
+mod traffic;
+
+use std::ops::Range;
+
+pub use federation::Federation;
+pub use groups::{GroupPlan, StreamKind, StreamPlan};
+pub use history::{Content, Step, TAG_BYTES, expire};
+use rand::Rng;
+pub use random::{Sequence, derive, pair, sequence};
+pub use traffic::{
+    Author, BadInvite, Locator, PlannedChurn, PlannedCommit, PlannedHandoff, PlannedJoin,
+    PlannedReconnect,
+};
+
+use crate::scenario::{self, Scenario, SlowClients};
+
+/// A server's rank by size, less one.
+pub type ServerNumber = usize;
+/// Users are numbered by home, and their keys derive from the number.
+pub type UserNumber = u32;
+/// An index into [`Plan::groups`].
+pub type GroupNumber = u32;
+/// An index into [`Plan::streams`], which holds the streams of all groups.
+pub type StreamNumber = u32;
+/// A length of time, or a time since the end of setup.
+pub type Micros = i64;
+
+pub const MILLISECOND: Micros = 1_000;
+pub const SECOND: Micros = 1_000_000;
+
+/// Converts from seconds.
+pub fn micros(seconds: f64) -> Micros {
+    (seconds * SECOND as f64) as Micros
+}
+
+/// One event of a traffic block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Arrival {
+    pub at: Micros,
+    /// Index among the blocks of its kind.
+    pub block: u32,
+    /// Index within the block.
+    pub serial: u32,
+    pub group: GroupNumber,
+}
+
+/// One machine's part of the clients' work.
+#[derive(Clone, Copy, Debug)]
+pub struct Share {
+    pub index: u32,
+    pub count: u32,
+}
+
+impl Share {
+    /// Everything, on one machine.
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+
+    /// Whether this machine plays the user, group or serial with this number.
+    pub fn has(self, number: u32) -> bool {
+        number % self.count == self.index
+    }
+}
+
+/// A run, worked out in full.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub scenario: Scenario,
+    pub seed: u64,
+    /// This is run B of a twin scenario.
+    pub with_hidden: bool,
+    pub federation: Federation,
+    /// The groups of each `[[group]]` block.
+    pub families: Vec<Range<GroupNumber>>,
+    pub groups: Vec<GroupPlan>,
+    pub streams: Vec<StreamPlan>,
+    /// In order of time, as are the lists below.
+    pub commits: Vec<PlannedCommit>,
+    pub joins: Vec<PlannedJoin>,
+    pub churn: Vec<PlannedChurn>,
+    pub reconnects: Vec<PlannedReconnect>,
+    pub pagers: Vec<Arrival>,
+    /// By block.
+    pub handoffs: Vec<PlannedHandoff>,
+}
+
+impl Plan {
+    pub fn new(scenario: &Scenario, seed: u64, with_hidden: bool) -> Self {
+        let mut plan = Self {
+            scenario: scenario.clone(),
+            seed,
+            with_hidden,
+            federation: Federation::new(scenario, seed),
+            families: Vec::new(),
+            groups: Vec::new(),
+            streams: Vec::new(),
+            commits: Vec::new(),
+            joins: Vec::new(),
+            churn: Vec::new(),
+            reconnects: Vec::new(),
+            pagers: Vec::new(),
+            handoffs: Vec::new(),
+        };
+        for (family, spec) in scenario.groups.iter().enumerate() {
+            plan.add_family(family, spec);
+        }
+        for (block, spec) in scenario.churn.iter().enumerate() {
+            plan.add_churn(block, spec);
+        }
+        if let Some(twin) = scenario.twin.as_ref().filter(|_| with_hidden) {
+            plan.add_hidden_circles(twin);
+        }
+        plan.add_other_traffic(scenario);
+        plan.commits.sort_by_key(|commit| commit.arrival.at);
+        plan.joins.sort_by_key(|join| join.arrival.at);
+        plan.churn.sort_by_key(|churn| churn.arrival.at);
+        plan.reconnects.sort_by_key(|reconnect| reconnect.arrival.at);
+        plan.pagers.sort_by_key(|pager| pager.at);
+        plan
+    }
+
+    fn add_other_traffic(&mut self, scenario: &Scenario) {
+        let mut taken = Default::default();
+        for (block, spec) in scenario.joins.iter().enumerate() {
+            self.add_joins(block, spec, &mut taken);
+        }
+        for (block, spec) in scenario.commits.iter().enumerate() {
+            self.add_commits(block, spec);
+        }
+        for (block, spec) in scenario.reconnects.iter().enumerate() {
+            self.add_reconnects(block, spec);
+        }
+        for (block, spec) in scenario.pagers.iter().enumerate() {
+            self.add_pagers(block, spec);
+        }
+        for (block, spec) in scenario.handoffs.iter().enumerate() {
+            self.add_handoffs(block, spec);
+        }
+    }
+
+    pub fn group(&self, group: GroupNumber) -> &GroupPlan {
+        &self.groups[group as usize]
+    }
+
+    pub fn stream(&self, stream: StreamNumber) -> &StreamPlan {
+        &self.streams[stream as usize]
+    }
+
+    /// The block that a group comes from.
+    pub fn spec(&self, group: GroupNumber) -> &scenario::Group {
+        &self.scenario.groups[self.group(group).family]
+    }
+
+    /// A group's first members. The first is its owner.
+    pub fn members(&self, group: GroupNumber) -> &[UserNumber] {
+        &self.stream(self.group(group).groupwide).members
+    }
+
+    /// The groups of the `[[group]]` block with this name.
+    pub fn family_named(&self, name: &str) -> Range<GroupNumber> {
+        self.scenario.family(name).map_or(0..0, |family| self.families[family].clone())
+    }
+
+    /// When arrivals stop.
+    pub fn duration(&self) -> Micros {
+        micros(self.scenario.duration_s)
+    }
+
+    /// The `[[slow_clients]]` block that a user falls in.
+    pub fn slowness(&self, user: UserNumber) -> Option<&SlowClients> {
+        let blocks = &self.scenario.slow_clients;
+        blocks.first()?;
+        let mut point: f64 = sequence(self.seed, "slow", user.into()).random();
+        blocks.iter().find(|block| {
+            point -= block.share;
+            point < 0.0
+        })
+    }
+}
+
+/// What an event draws when it is due comes from a sequence of its own.
+impl Arrival {
+    pub fn sequence(&self, seed: u64, purpose: &str) -> Sequence {
+        sequence(seed, purpose, pair(self.block, self.serial))
+    }
+}

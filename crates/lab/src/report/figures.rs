@@ -1,0 +1,235 @@
+//! The figures of a run. One that the run did not exercise is absent.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::FxHashMap;
+
+use super::samples::{Samples, best_rate_per_s, joins, latency};
+use super::switch;
+use crate::check::timeline::{self, Timeline};
+use crate::plan::{Micros, Plan, SECOND, micros};
+use crate::record::{BUCKET, Motive, Outcome, Purpose, ReadKind, Record, StartingStream, Visit};
+
+/// Figures by their keys.
+pub type Figures = BTreeMap<&'static str, f64>;
+
+/// A run's record, with what is needed to classify its requests.
+pub(super) struct Measured<'a> {
+    pub plan: &'a Plan,
+    pub starting: &'a [StartingStream],
+    pub record: &'a Record,
+    pub timeline: Timeline<'a>,
+    /// The joins that the budgets apply to, in order of arrival.
+    pub joins: Vec<&'a Visit>,
+    /// Arrival and latency of the commits that the budgets apply to, in order of arrival.
+    pub commits: Vec<(Micros, Micros)>,
+}
+
+impl<'a> Measured<'a> {
+    pub fn new(plan: &'a Plan, starting: &'a [StartingStream], record: &'a Record) -> Self {
+        let timeline = Timeline::new(plan, record);
+        let recover = micros(plan.scenario.recover_s());
+        let is_budgeted = |join: &&Visit| {
+            let mut outages = timeline.outages(Some(join.user), join.group);
+            matches!(join.purpose, Purpose::Join { misled: false, .. })
+                && plan.slowness(join.user).is_none()
+                && !outages
+                    .any(|(from, to)| (from - SECOND..=to + recover).contains(&join.scheduled))
+        };
+        let mut joins = Vec::from_iter(joins(record).filter(is_budgeted));
+        joins.sort_by_key(|join| join.scheduled);
+        let mut commits = Vec::from_iter(record.writes.iter().filter_map(|write| {
+            let latency = match write.answer {
+                crate::record::Answer::Saved(_) => write.answered - write.scheduled,
+                crate::record::Answer::Unknown => timeline::NEVER,
+                crate::record::Answer::Refused => return None,
+            };
+            let counts =
+                matches!(write.motive, Motive::Traffic | Motive::After(..) | Motive::Resent);
+            counts.then_some((write.scheduled, latency))
+        }));
+        commits.sort_unstable();
+        Self { plan, starting, record, timeline, joins, commits }
+    }
+
+    pub fn figures(&self) -> Figures {
+        let timeline = &self.timeline;
+        let switch = switch::joins_in_switch(self);
+        let calm_commits = self.commits.iter().filter(|commit| timeline.is_calm(commit.0));
+        let attempts = self.joins_where(|_| true).map(|join| join.attempts.into());
+        let done =
+            self.record.handoffs.iter().filter(|handoff| {
+                handoff.done || !self.plan.scenario.handoffs[handoff.block].may_fail
+            });
+        let done =
+            done.map(|one| if one.done { one.ended - one.requested } else { timeline::NEVER });
+        let saved = self.record.writes.iter().filter(|write| write.motive != Motive::Dropped);
+        let saved =
+            saved.filter(|write| write.motive != Motive::Control && write.receipt().is_some());
+        let finished = joins(self.record).filter(|join| join.outcome == Outcome::Finished);
+        let delivered =
+            (0..).map(|bucket| bucket * BUCKET).zip(self.record.deliveries_by_bucket.clone());
+        let rate = |events: &mut dyn Iterator<Item = (Micros, u64)>| {
+            best_rate_per_s(events, self.plan.duration())
+        };
+        let figures = [
+            ("join_p99_switch_ms", switch.p99_ms()),
+            ("joins_in_switch", Some(switch.len() as f64).filter(|count| *count > 0.0)),
+            ("join_p99_calm_ms", self.join_p99_ms(|at| timeline.is_calm(at))),
+            ("join_p99_disturbed_ms", self.join_p99_ms(|at| timeline.is_disturbed(at))),
+            ("reconnect_p99_ms", self.reconnects().p99_ms()),
+            ("write_gap_ms", switch::write_gaps(self).max_ms()),
+            ("commit_p99_ms", Samples::from_iter(calm_commits.map(|commit| commit.1)).p99_ms()),
+            ("tail_lag_p99_ms", self.tail_lags().p99_ms()),
+            ("attempts_per_join", Samples::from_iter(attempts).mean()),
+            ("pager_slowdown", self.pager_slowdown()),
+            ("pager_commits_per_s", self.pager_commits_per_s()),
+            ("handoff_done_s", Samples::from_iter(done).max_ms().map(|ms| ms / 1e3)),
+            ("recover_s", switch::recoveries(self).max_ms().map(|ms| ms / 1e3)),
+            ("joins_per_s", rate(&mut finished.map(|join| (join.ended, 1)))),
+            ("commits_per_s", rate(&mut saved.map(|write| (write.answered, 1)))),
+            ("deliveries_per_s", rate(&mut { delivered })),
+            ("offered_per_s", self.offered_per_s()),
+            ("generator_lag_p99_ms", self.generator_lags().p99_ms()),
+        ];
+        let figures = figures.into_iter().chain(self.resources());
+        figures.filter_map(|(key, value)| Some((key, value?))).collect()
+    }
+
+    /// Budgeted joins outside any overload, chosen by their time of arrival.
+    pub fn joins_where(&self, wanted: impl Fn(Micros) -> bool) -> impl Iterator<Item = &'a Visit> {
+        let counts = move |at| wanted(at) && !self.timeline.lapses(at, at);
+        self.joins.iter().copied().filter(move |join| counts(join.scheduled))
+    }
+
+    fn join_p99_ms(&self, wanted: impl Fn(Micros) -> bool) -> Option<f64> {
+        Samples::from_iter(self.joins_where(wanted).map(latency)).p99_ms()
+    }
+
+    /// A member can return only once a server that was lost and is needed is back.
+    fn reconnects(&self) -> Samples {
+        let visits = self.record.visits.iter().filter(|visit| {
+            let follows_fault = self.record.faults.iter().any(|fault| {
+                let ended =
+                    fault.ended.unwrap_or(fault.began) + micros(self.plan.scenario.recover_s());
+                (fault.began..=ended).contains(&visit.scheduled)
+            });
+            (visit.purpose == Purpose::Reconnect
+                || visit.purpose == Purpose::Resume && follows_fault)
+                && matches!(visit.outcome, Outcome::Finished | Outcome::Unfinished)
+                && self.plan.slowness(visit.user).is_none()
+                && !self.timeline.lapses(visit.scheduled, visit.ended)
+        });
+        Samples::from_iter(visits.map(|visit| {
+            let ends = self.timeline.outages(Some(visit.user), visit.group).map(|outage| outage.1);
+            let back = ends.filter(|end| *end <= visit.ended).fold(visit.scheduled, Micros::max);
+            latency(visit) - (back - visit.scheduled)
+        }))
+    }
+
+    fn tail_lags(&self) -> Samples {
+        let deliveries = &self.record.deliveries;
+        let mut answered =
+            FxHashMap::from_iter(deliveries.iter().map(|one| ((one.stream, one.position), None)));
+        for write in &self.record.writes {
+            if let Some(receipt) = write.receipt() {
+                answered.entry((write.stream, receipt.position)).and_modify(|first| {
+                    *first = Some(write.answered.min(first.unwrap_or(Micros::MAX)));
+                });
+            }
+        }
+        Samples::from_iter(deliveries.iter().filter_map(|delivery| {
+            let answered = answered[&(delivery.stream, delivery.position)]?;
+            self.timeline.is_calm(answered).then_some((delivery.at - answered).max(0))
+        }))
+    }
+
+    fn pager_slowdown(&self) -> Option<f64> {
+        let blocks = &self.plan.scenario.pagers;
+        let paged =
+            |at| blocks.iter().any(|one| (micros(one.from_s)..=micros(one.to_s)).contains(&at));
+        let p99_ms = |with| self.join_p99_ms(|at| paged(at) == with && self.timeline.is_calm(at));
+        Some(p99_ms(true)? / p99_ms(false)?).filter(|ratio| !ratio.is_nan())
+    }
+
+    fn pager_commits_per_s(&self) -> Option<f64> {
+        let blocks = &self.plan.scenario.pagers;
+        let from = blocks.iter().map(|block| micros(block.from_s)).max()?;
+        let to = blocks.iter().map(|block| micros(block.to_s)).min()?.min(self.plan.duration());
+        let pages = self.record.runs.iter().filter(|run| run.kind == ReadKind::Page);
+        let pages = pages.filter(|page| (from..=to).contains(&page.ended));
+        let slots = pages.map(|page| page.positions.end - page.positions.start).sum::<u64>();
+        (from < to).then(|| slots as f64 * SECOND as f64 / (to - from) as f64)
+    }
+
+    /// The time at which each open-loop request was due, and at which it was made.
+    fn departures(&self) -> impl Iterator<Item = (Micros, Micros)> {
+        let writes = self.record.writes.iter().filter(|write| write.motive == Motive::Traffic);
+        let joins = joins(self.record).map(|join| (join.scheduled, join.began));
+        writes.map(|write| (write.scheduled, write.sent)).chain(joins)
+    }
+
+    fn generator_lags(&self) -> Samples {
+        let counted = self.departures().filter(|(due, _)| !self.timeline.lapses(*due, *due));
+        counted.map(|(due, made)| made - due).collect()
+    }
+
+    /// The rate of requests that the generator reached during load beyond the brief.
+    fn offered_per_s(&self) -> Option<f64> {
+        let rates =
+            timeline::overloads(self.plan).filter(|(from, to)| from < to).map(|(from, to)| {
+                let made = self.departures().filter(|(_, made)| (from..=to).contains(made)).count();
+                made as f64 * SECOND as f64 / (to - from) as f64
+            });
+        rates.reduce(f64::max)
+    }
+
+    fn resources(&self) -> [(&'static str, Option<f64>); 3] {
+        let (plan, record) = (self.plan, self.record);
+        let joined = BTreeSet::from_iter(joins(record).map(|join| join.group));
+        let groups = 0..plan.groups.len() as u32;
+        let governs = |server, group| self.timeline.governs(server, group, 0, timeline::NEVER);
+        let for_joins = record
+            .usage
+            .iter()
+            .filter(|used| joined.iter().any(|group| governs(used.server, *group)));
+        let cpu = for_joins.map(|used| used.cpu).reduce(|sum, cpu| sum + cpu);
+        let finished = joins(record).filter(|join| join.outcome == Outcome::Finished).count();
+        let cpu_per_join = cpu.filter(|_| finished > 0).map(|cpu| cpu as f64 / finished as f64);
+        let authorities = record
+            .usage
+            .iter()
+            .filter(|used| groups.clone().any(|group| governs(used.server, group)));
+        let peak_rss = authorities.map(|used| used.peak_rss_bytes).max();
+        [
+            ("authority_cpu_us_per_join", cpu_per_join),
+            ("authority_peak_rss_mib", peak_rss.map(|bytes| bytes as f64 / f64::from(1 << 20))),
+            ("disk_bytes_per_commit", self.disk_bytes_per_commit()),
+        ]
+    }
+
+    /// On one replica of the server that holds the most commits at the end.
+    fn disk_bytes_per_commit(&self) -> Option<f64> {
+        let finals = self.record.final_groups.iter();
+        let holders =
+            FxHashMap::from_iter(finals.filter_map(|one| Some((one.group, one.tenures.last()?.0))));
+        let mut held = BTreeMap::<_, (u64, u64)>::new();
+        let mut add = |stream, commits, message_bytes| {
+            if let Some(server) = holders.get(&self.plan.stream(stream).group) {
+                let sums = held.entry(*server).or_default();
+                *sums = (sums.0 + commits, sums.1 + message_bytes);
+            }
+        };
+        (0..)
+            .zip(self.starting)
+            .for_each(|(stream, one)| add(stream, one.length, one.message_bytes));
+        self.record.final_streams.iter().for_each(|one| add(one.stream, one.slots.len() as u64, 0));
+        let saved = self.record.writes.iter().filter(|write| write.receipt().is_some());
+        let saved = saved.filter(|write| write.motive != Motive::Dropped);
+        saved.for_each(|write| add(write.stream, 0, write.message_bytes.into()));
+        let (server, (commits, message_bytes)) = held.into_iter().max_by_key(|held| held.1)?;
+        let replicas = self.record.usage.iter().filter(|used| used.server == server);
+        let disk_bytes = replicas.map(|used| used.disk_bytes).max()?;
+        Some(disk_bytes.saturating_sub(message_bytes) as f64 / commits.max(1) as f64)
+    }
+}

@@ -1,0 +1,211 @@
+//! Writes one stream's starting history through the product's fold.
+
+use anyhow::Context;
+use guildhall_protocol::limits::PURGE_RANGES_MAX;
+use guildhall_protocol::{
+    Content, Entry, GroupId, Head, InviteTerms, Profile, SecretKey, Setting, StreamId, Time,
+};
+use guildhall_server::seed::{GroupSeed, StreamSeed};
+use rand::Rng;
+use rayon::prelude::*;
+
+use super::{HISTORY_S, Seeded, Setup};
+use crate::plan::{Sequence, Step, StreamKind, StreamNumber, UserNumber, expire, pair, sequence};
+use crate::record::{Fact, StartingStream, digest};
+use crate::translate;
+
+/// Steps signed by one task.
+const PIECE_STEPS: usize = 256;
+/// Steps signed ahead of the fold.
+const CHUNK_STEPS: usize = PIECE_STEPS * 64;
+
+/// Signs the entries of one stream.
+struct Signer<'a> {
+    setup: &'a Setup<'a>,
+    stream: StreamNumber,
+    group: GroupId,
+    id: StreamId,
+    steps: &'a [Step],
+}
+
+/// Commits them, and keeps the generator's own account.
+struct Folder<'a> {
+    setup: &'a Setup<'a>,
+    seed: StreamSeed,
+    account: StartingStream,
+    /// Position and size of each message.
+    messages: Vec<(u64, u16)>,
+    /// The positions whose whole ids are wanted, last first.
+    wanted_heads: Vec<u64>,
+    heads: Vec<Head>,
+}
+
+pub(super) fn write(
+    setup: &Setup,
+    group: (GroupId, &GroupSeed),
+    stream: StreamNumber,
+) -> anyhow::Result<Seeded> {
+    let plan = setup.plan.stream(stream);
+    let steps = setup.plan.history(stream);
+    let mut signer = Signer { setup, stream, group: group.0, id: group.0.stream(), steps: &steps };
+    let random = &mut sequence(setup.plan.seed, "prelude", stream.into());
+    let (owner, began) = (setup.keys.user(plan.members[0]), signer.time(0));
+    let (name, history) = (setup.plan.stream_name(stream), translate::policy(plan.full_history));
+    let create = Content::Create { name, history, profile: signer.profile(plan.members[0]) };
+    if plan.kind != StreamKind::Groupwide {
+        signer.id = StreamId::ZERO;
+    }
+    let create = signer.sign(random, owner, began, create);
+    if plan.kind != StreamKind::Groupwide {
+        signer.id = create.circle(group.0);
+    }
+    let mut folder = Folder::new(setup, group.1.stream(signer.id, 0), steps.len() as u64);
+    folder.commit(create, began)?;
+    let terms = InviteTerms { expires: Time::MAX, uses: None };
+    let invite = Content::Invite { key: setup.keys.invite(stream).public(), terms };
+    for content in [Content::Set(Setting::KeysOpen(true)), invite] {
+        folder.commit(signer.sign(random, owner, began, content), began)?;
+    }
+    let mut signed = signer.chunk(0);
+    for start in (0..steps.len()).step_by(CHUNK_STEPS) {
+        let fold = || folder.commit_chunk(&signer, start, signed);
+        let (folded, next) = rayon::join(fold, || signer.chunk(start + CHUNK_STEPS));
+        signed = folded.map(|()| next)?;
+    }
+    folder.expire(&signer, random)?;
+    folder.finish(signer.id)
+}
+
+impl Signer<'_> {
+    fn time(&self, step: usize) -> Time {
+        let elapsed = u64::from(HISTORY_S) * step as u64 / self.steps.len().max(1) as u64;
+        self.setup.epoch - HISTORY_S + elapsed as Time
+    }
+
+    fn profile(&self, user: UserNumber) -> Profile {
+        match self.setup.plan.stream(self.stream).kind {
+            StreamKind::Groupwide => self.setup.keys.profile(self.setup.plan, user),
+            _ => Profile::default(),
+        }
+    }
+
+    fn sign(&self, random: &mut Sequence, key: &SecretKey, time: Time, content: Content) -> Entry {
+        Entry::sign(key, self.group, self.id, random.random(), time, content)
+    }
+
+    /// The entries from step `start` on. A seal names its place, so it is signed when it gets there.
+    fn chunk(&self, start: usize) -> Vec<Vec<Option<Entry>>> {
+        let Setup { plan, keys, .. } = self.setup;
+        let piece = |first: usize| {
+            let random = &mut sequence(plan.seed, "entries", pair(self.stream, first as u32));
+            let entry = |index: usize| {
+                let (user, content) = match self.steps[index] {
+                    Step::Seal => return None,
+                    Step::Join(user) => {
+                        let (invite, key) = (keys.invite(self.stream), keys.public(user));
+                        (user, Content::join(self.group, self.id, invite, key, self.profile(user)))
+                    }
+                    step @ (Step::Message(user) | Step::Set(user)) => {
+                        let sets = step == Step::Set(user);
+                        (user, translate::content(plan.content(random, self.stream, sets)))
+                    }
+                };
+                Some(self.sign(random, keys.user(user), self.time(index), content))
+            };
+            (first..self.steps.len().min(first + PIECE_STEPS)).map(entry).collect()
+        };
+        let end = self.steps.len().min(start + CHUNK_STEPS);
+        (start..end.max(start)).into_par_iter().step_by(PIECE_STEPS).map(piece).collect()
+    }
+}
+
+impl<'a> Folder<'a> {
+    /// Members who return with a cache need whole ids: densely near the head, sparsely far back.
+    fn new(setup: &'a Setup<'a>, seed: StreamSeed, steps: u64) -> Self {
+        let distances = std::iter::successors(Some(1), |back: &u64| Some(back + back.div_ceil(4)));
+        let wanted_heads = distances.map_while(|back| steps.checked_sub(back)).collect();
+        let (account, messages, heads) = Default::default();
+        Self { setup, seed, account, messages, wanted_heads, heads }
+    }
+
+    fn commit(&mut self, entry: Entry, time: Time) -> anyhow::Result<()> {
+        let (position, account) = (self.account.length, &mut self.account);
+        match (translate::fact(self.setup.keys, Some(&entry)), &entry.content) {
+            (_, Content::Message { body, .. }) => {
+                account.messages.insert(position);
+                self.messages.push((position, body.len() as u16));
+            }
+            (Fact::Create { owner, settings }, _) => {
+                account.joins.push((owner, position));
+                account.settings.extend(settings);
+            }
+            (Fact::Join(user), _) => account.joins.push((user, position)),
+            (Fact::Set { key, value }, _) => account.settings.extend([(key, value)]),
+            _ => {}
+        }
+        self.seed.commit(entry, time).with_context(|| format!("position {position}"))?;
+        account.push(digest(&self.seed.tip().previous().0));
+        if self.wanted_heads.pop_if(|wanted| *wanted == position).is_some() {
+            self.keep_head();
+        }
+        Ok(())
+    }
+
+    fn keep_head(&mut self) {
+        let tip = self.seed.tip();
+        self.heads.push(Head {
+            stream: tip.stream(),
+            position: tip.size() - 1,
+            id: tip.previous(),
+        });
+    }
+
+    fn commit_chunk(
+        &mut self,
+        signer: &Signer,
+        start: usize,
+        entries: Vec<Vec<Option<Entry>>>,
+    ) -> anyhow::Result<()> {
+        for (step, entry) in (start..).zip(entries.into_iter().flatten()) {
+            let entry = entry.unwrap_or_else(|| self.seal(signer, step));
+            self.commit(entry, signer.time(step))?;
+        }
+        Ok(())
+    }
+
+    fn seal(&self, signer: &Signer, step: usize) -> Entry {
+        let Setup { plan, keys, .. } = self.setup;
+        let (group, tip) = (plan.stream(signer.stream).group, self.seed.tip());
+        let server = keys.servers[plan.group(group).tenures[tip.tenure() as usize + 1]].public();
+        let seal = Content::Seal { position: tip.size(), previous: tip.previous(), server };
+        let random = &mut sequence(plan.seed, "seal", pair(signer.stream, tip.tenure()));
+        signer.sign(random, &keys.tenure(group, tip.tenure()), signer.time(step), seal)
+    }
+
+    fn expire(&mut self, signer: &Signer, random: &mut Sequence) -> anyhow::Result<()> {
+        let Setup { plan, keys, epoch, .. } = *self.setup;
+        let stream = plan.stream(signer.stream);
+        let history = plan.spec(stream.group).history;
+        let positions = Vec::from_iter(self.messages.iter().map(|message| message.0));
+        let ranges = expire(random, &positions, history.expired_share, history.expired_layout);
+        for ranges in ranges.chunks(PURGE_RANGES_MAX) {
+            let purge = Content::Purge { ranges: ranges.into() };
+            self.commit(signer.sign(random, keys.user(stream.members[0]), epoch, purge), epoch)?;
+        }
+        let StartingStream { messages, expired, .. } = &mut self.account;
+        ranges
+            .into_iter()
+            .flatten()
+            .filter(|at| messages.contains(*at))
+            .for_each(|at| expired.insert(at));
+        let kept = self.messages.iter().filter(|message| !expired.contains(message.0));
+        self.account.message_bytes = kept.map(|message| u64::from(message.1)).sum();
+        Ok(())
+    }
+
+    fn finish(mut self, id: StreamId) -> anyhow::Result<Seeded> {
+        self.keep_head();
+        self.seed.finish()?;
+        Ok(Seeded { id, heads: self.heads, account: self.account })
+    }
+}

@@ -1,0 +1,112 @@
+//! Whole runs of the `guildhall-lab` command, against real `guildhall` processes.
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+
+/// Runs take turns, so that two cores are enough for each.
+static MACHINE: Mutex<()> = Mutex::new(());
+
+fn scenario(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(path)
+}
+
+fn lab(scenario: &Path, directory: &Path) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_guildhall-lab"));
+    command.arg("run").arg(scenario).arg("--dir").arg(directory.join("run"));
+    command
+}
+
+fn is_empty(directory: &Path) -> bool {
+    std::fs::read_dir(directory).unwrap().next().is_none()
+}
+
+/// Expects every gate to hold. Being too slow to offer the load is the machine's fault, not the
+/// product's, so that alone may void the run.
+fn passes_every_gate(path: &str) -> Value {
+    let _turn = MACHINE.lock();
+    let directory = tempfile::tempdir().unwrap();
+    let (report, plot) = (directory.path().join("report.json"), directory.path().join("plot.svg"));
+    let mut command = lab(&scenario(path), directory.path());
+    let output = command.arg("--report").arg(&report).arg("--plot").arg(&plot).output().unwrap();
+    let text = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
+    let report: Value = serde_json::from_slice(&std::fs::read(report).unwrap()).expect(&text);
+    let gates = report["gates"].as_object().unwrap();
+    assert_eq!(gates.len(), 12);
+    for (gate, tally) in gates {
+        assert!(tally["violations"] == 0 && tally["checked"] != 0, "{gate}:\n{text}");
+    }
+    let was_late = report["void"].as_str().is_some_and(|why| why.contains("behind schedule"));
+    let slow_setup = report["budgets"]["setup_s"]["met"] == false;
+    let expected = if was_late {
+        4
+    } else if slow_setup {
+        3
+    } else {
+        0
+    };
+    assert_eq!(output.status.code(), Some(expected), "{text}");
+    assert!(std::fs::read_to_string(plot).unwrap().contains("<polyline"));
+    assert!(is_empty(&directory.path().join("run")));
+    report
+}
+
+#[test]
+fn smoke_passes_every_gate() {
+    let report = passes_every_gate("../../scenarios/smoke.toml");
+    let joins = |label: &str| report["joins"][label]["count"].as_u64().unwrap();
+    assert_eq!((joins("rush"), joins("rush/cold")), (495, 5));
+    assert!(report["figures"]["handoff_done_s"].is_number());
+    assert!(report["figures"].get("pager_slowdown").is_none());
+}
+
+#[test]
+fn a_bad_call_or_file_exits_with_2_and_names_the_cause() {
+    let directory = tempfile::tempdir().unwrap();
+    let (bad, smoke) = (directory.path().join("bad.toml"), scenario("../../scenarios/smoke.toml"));
+    std::fs::write(&bad, std::fs::read_to_string(&smoke).unwrap() + "colour = 1\n").unwrap();
+    for (scenario, arguments, named) in [
+        (&bad, &[][..], "colour"),
+        (&directory.path().join("absent.toml"), &[], "absent.toml"),
+        (&smoke, &["--seed", "many"], "many"),
+        (&smoke, &["--guildhall", "absent-binary"], "absent-binary"),
+    ] {
+        let output = lab(scenario, directory.path()).args(arguments).output().unwrap();
+        assert_eq!(output.status.code(), Some(2));
+        assert!(String::from_utf8_lossy(&output.stderr).contains(named), "{output:?}");
+    }
+}
+
+/// How many processes were started with a path under `directory`.
+fn processes_in(directory: &Path) -> usize {
+    let mark = format!("{}/", directory.display());
+    let processes = std::fs::read_dir("/proc").unwrap().flatten();
+    let lines = processes.filter_map(|process| std::fs::read(process.path().join("cmdline")).ok());
+    lines.filter(|line| String::from_utf8_lossy(line).contains(&mark)).count()
+}
+
+fn wait_until(what: &str, holds: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < Duration::from_secs(1_800), "never saw that {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+#[test]
+fn a_killed_lab_leaves_no_process_and_no_file() {
+    let _turn = MACHINE.lock();
+    let directory = tempfile::tempdir().unwrap();
+    let run = directory.path().join("run");
+    let mut command = lab(&scenario("../../scenarios/smoke.toml"), directory.path());
+    let mut lab = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    let lab_ended = Mutex::new(|| lab.try_wait().unwrap().is_some());
+    wait_until("servers run", || processes_in(&run) > 4 || lab_ended.lock().unwrap()());
+    assert!(lab.try_wait().unwrap().is_none(), "the lab ended by itself");
+    lab.kill().unwrap();
+    lab.wait().unwrap();
+    wait_until("all is gone", || processes_in(&run) == 0 && is_empty(&run));
+}
