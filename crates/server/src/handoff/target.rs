@@ -69,9 +69,10 @@ pub async fn offer(
     {
         return Err(bad_request("the offer is not the authority's, on its owner's order"));
     }
-    if !config.can_govern()
-        || !(config.handoffs.admits(&chain.owner()) || config.handoffs.admits(&caller))
-    {
+    // Renewing a tenure key brings no new group in, and must work on a closed server too.
+    let is_renewal = caller == config.key.public();
+    let is_admitted = config.handoffs.admits(&chain.owner()) || config.handoffs.admits(&caller);
+    if !config.can_govern() || !(is_renewal || is_admitted) {
         return Err(Problem::NotAllowed.into());
     }
     let key = SecretKey::from_seed(server.host.random.bytes());
