@@ -7,7 +7,7 @@ use guildhall_protocol::{Content, Policy, Profile, PublicKey, Role, Setting, Slo
 use serde_json::{Value, json};
 
 use crate::names::short;
-use crate::output::{span, timestamp};
+use crate::output::{quoted, span, timestamp};
 
 /// A role as arguments and results spell it.
 pub fn role_name(role: Role) -> &'static str {
@@ -135,7 +135,7 @@ impl Names {
     }
 
     fn of(&self, user: &PublicKey) -> String {
-        self.get(user).map_or(short(user), |name| format!("{} {name:?}", short(user)))
+        self.get(user).map_or(short(user), |name| format!("{} {}", short(user), quoted(name)))
     }
 
     /// The commit for people. Only a message takes more than a line, and its later lines are
@@ -172,9 +172,9 @@ impl Names {
     fn action(&self, content: &Content) -> String {
         match content {
             Content::Message { content_type, body } => {
-                format!("sent {} bytes of {content_type:?}", body.len())
+                format!("sent {} bytes of {}", body.len(), quoted(content_type))
             }
-            Content::Create { name, .. } => format!("created {name:?}"),
+            Content::Create { name, .. } => format!("created {}", quoted(name)),
             Content::Join { .. } => "joined".into(),
             Content::Add { user } => format!("added {}", self.of(user)),
             Content::Leave => "left".into(),
@@ -187,7 +187,7 @@ impl Names {
             Content::SetProfile(Profile { home, .. }) => {
                 format!("set their name, with home {}", home.map_or("none".into(), short))
             }
-            Content::Set(Setting::Key { name, .. }) => format!("set the key {name:?}"),
+            Content::Set(Setting::Key { name, .. }) => format!("set the key {}", quoted(name)),
             Content::Set(setting) => {
                 let fields = setting_json(setting);
                 format!(

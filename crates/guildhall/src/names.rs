@@ -2,7 +2,10 @@
 
 use std::fmt::Display;
 
+use unicode_normalization::UnicodeNormalization;
+
 use crate::failure::{Failure, Outcome};
+use crate::output::quoted;
 
 /// A shorter prefix would too often be an ordinary word, or a slip.
 const PREFIX_DIGITS_MIN: usize = 4;
@@ -26,13 +29,13 @@ pub struct Search<'a, Id> {
 impl<'a, Id: Display> Search<'a, Id> {
     /// Starts looking for a `kind` of thing.
     pub fn new(kind: &'static str, wanted: &'a str) -> Self {
-        Self { kind, wanted, folded: wanted.trim().to_lowercase(), matches: Vec::new(), count: 0 }
+        Self { kind, wanted, folded: fold(wanted), matches: Vec::new(), count: 0 }
     }
 
     /// Considers one candidate.
     pub fn offer(&mut self, id: Id, name: &str) {
         let is_whole_id = self.folded.parse::<guildhall_protocol::Hash>().is_ok();
-        let by_name = !is_whole_id && !name.is_empty() && name.trim().to_lowercase() == self.folded;
+        let by_name = !is_whole_id && !name.is_empty() && fold(name) == self.folded;
         let by_id =
             || self.folded.len() >= PREFIX_DIGITS_MIN && id.to_string().starts_with(&self.folded);
         if by_name || by_id() {
@@ -45,22 +48,27 @@ impl<'a, Id: Display> Search<'a, Id> {
 
     /// The one match. `list` is the command that shows what there is.
     pub fn finish(mut self, list: &str) -> Outcome<Id> {
-        let Self { kind, wanted, count, .. } = self;
+        let (kind, wanted, count) = (self.kind, quoted(self.wanted), self.count);
         match count {
             1 => Ok(self.matches.remove(0).0),
-            0 => Err(Failure::usage(format_args!("no {kind} has the name or id {wanted:?}")).next(
+            0 => Err(Failure::usage(format_args!("no {kind} has the name or id {wanted}")).next(
                 format_args!(
                     "see `guildhall {list}`; an id needs {PREFIX_DIGITS_MIN} digits or more"
                 ),
             )),
             _ => {
-                let rows = self.matches.iter().map(|(id, name)| format!("\n{id} {name:?}"));
+                let rows = self.matches.iter().map(|(id, name)| format!("\n{id} {}", quoted(name)));
                 let rows: String = rows.collect();
-                Err(Failure::usage(format_args!("{wanted:?} fits {count} {kind}s:{rows}"))
+                Err(Failure::usage(format_args!("{wanted} fits {count} {kind}s:{rows}"))
                     .next("give the id of the one you mean"))
             }
         }
     }
+}
+
+/// Ignores case, outer spaces, and whether an accent is typed with its letter or after it.
+fn fold(name: &str) -> String {
+    name.trim().nfc().collect::<String>().to_lowercase()
 }
 
 /// The start of an id.
@@ -86,7 +94,7 @@ mod tests {
 
     #[test]
     fn finds_by_name_in_any_case_or_by_prefix() {
-        assert_eq!(find(" åDA ", "x"), Ok(ADA));
+        assert_eq!(find(" a\u{30a}DA ", "x"), Ok(ADA));
         assert_eq!(find("ABAB", "x"), Ok(ADA));
         assert!(find("aba", "x").unwrap_err().starts_with("no user"));
         assert!(find("", "").unwrap_err().starts_with("no user"));

@@ -112,6 +112,12 @@ pub fn push_json(text: &mut String, value: &impl Serialize) {
     push_escaped(text, &serde_json::to_string(value).expect("results have only string keys"));
 }
 
+/// A name between quotes that it cannot break out of. Debug formatting would also escape the
+/// vowel signs of many scripts.
+pub fn quoted(name: &str) -> String {
+    serde_json::Value::from(name).to_string()
+}
+
 /// A time as `2027-01-05T14:00:00Z`.
 pub fn timestamp(time: Time) -> impl Display {
     humantime::format_rfc3339_seconds(std::time::UNIX_EPOCH + seconds(time))

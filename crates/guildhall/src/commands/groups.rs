@@ -9,7 +9,7 @@ use crate::account::{Account, Visit};
 use crate::commits::role_name;
 use crate::failure::{Failure, Outcome};
 use crate::names::short;
-use crate::output::Output;
+use crate::output::{Output, quoted};
 
 #[derive(clap::Subcommand)]
 pub enum GroupCommand {
@@ -79,11 +79,14 @@ impl GroupCommand {
                 account.name_group(&name);
                 output.emit(
                     json!({ "group": id, "name": name }),
-                    format_args!("Founded {name:?}: {id}"),
+                    format_args!("Founded {}: {id}", quoted(&name)),
                 )
             }
             Self::List => account.store.groups()?.iter().try_for_each(|(id, name)| {
-                output.emit(json!({ "group": id, "name": name }), format_args!("{id} {name:?}"))
+                output.emit(
+                    json!({ "group": id, "name": name }),
+                    format_args!("{id} {}", quoted(name)),
+                )
             }),
             Self::Show { group, server } => {
                 let whole = group.parse().ok().filter(|_| !server.is_empty());
@@ -109,7 +112,7 @@ impl CircleCommand {
                 let id = visit.group.create_circle(&name, history.into()).await?;
                 output.emit(
                     json!({ "circle": id, "name": name }),
-                    format_args!("Created {name:?}: {id}"),
+                    format_args!("Created {}: {id}", quoted(&name)),
                 )
             }
             Self::List { .. } => visit
@@ -124,7 +127,7 @@ fn show(output: Output, Visit { group, snapshot, .. }: &Visit) -> Outcome {
     let chain = group.chain().expect("a snapshot is verified by a chain");
     let card = group.card();
     let mut lines = vec![format!("Group  {}", group.id()), format!("Owner  {}", chain.owner())];
-    lines.extend(card.iter().map(|card| format!("Server {:?} {}", card.name, card.hint)));
+    lines.extend(card.iter().map(|card| format!("Server {} {}", quoted(&card.name), card.hint)));
     lines.extend(chain.tenures().iter().map(|tenure| {
         format!(
             "Tenure {}: server {}, key {}",
@@ -159,9 +162,9 @@ pub fn stream_json(stream: &VerifiedStream) -> Value {
 /// [`stream_json`] for people.
 pub fn stream_line(stream: &VerifiedStream) -> String {
     format!(
-        "{} {:?}: {} in it, you as {}, positions {}-{} readable",
+        "{} {}: {} in it, you as {}, positions {}-{} readable",
         short(stream.id()),
-        stream.settings().name,
+        quoted(&stream.settings().name),
         stream.tip().roots().members,
         role_name(stream.member().role),
         stream.member().floor,

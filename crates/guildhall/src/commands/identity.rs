@@ -8,6 +8,7 @@ use super::{saved, values};
 use crate::account::Account;
 use crate::failure::{Failure, Outcome};
 use crate::files;
+use crate::output::quoted;
 use crate::store::Home;
 
 #[derive(clap::Subcommand)]
@@ -106,7 +107,7 @@ fn show_home(account: &Account) -> Outcome {
     match account.store.home()? {
         Some(Home { server, handle }) => account.output.emit(
             json!({ "home": server.to_string(), "handle": handle }),
-            format_args!("You are {handle:?} at {server}"),
+            format_args!("You are {} at {server}", quoted(&handle)),
         ),
         None => account.output.emit(json!({ "home": null }), "You have no home."),
     }
@@ -122,7 +123,7 @@ async fn settle(account: &mut Account, home: Option<Home>) -> Outcome {
     let mut missed = None;
     for (id, name) in account.store.groups()? {
         if let Err(failure) = tell_group(account, &client, id).await {
-            account.output.warn(format_args!("{name:?} was not told: {}", failure.cause));
+            account.output.warn(format_args!("{} was not told: {}", quoted(&name), failure.cause));
             missed = Some(failure);
         }
     }

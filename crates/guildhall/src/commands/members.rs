@@ -9,7 +9,7 @@ use super::saved;
 use crate::account::{self, Account, Place};
 use crate::commits::role_name;
 use crate::failure::{Failure, Outcome};
-use crate::output::timestamp;
+use crate::output::{quoted, timestamp};
 
 #[derive(clap::Subcommand)]
 pub enum MemberCommand {
@@ -134,7 +134,7 @@ async fn roster(account: &mut Account, place: &Place) -> Outcome {
                 "floor": member.floor,
                 "home": member.profile.home,
             }),
-            format_args!("{user} {role:<9} since {} {name:?}", timestamp(member.joined_at)),
+            format_args!("{user} {role:<9} since {} {}", timestamp(member.joined_at), quoted(name)),
         )
     })
 }

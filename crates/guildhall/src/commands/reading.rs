@@ -13,7 +13,7 @@ use crate::account::{self, Account, Place};
 use crate::commits::{self, Names};
 use crate::failure::{Failure, Outcome};
 use crate::names::short;
-use crate::output::{self, Output};
+use crate::output::{self, Output, quoted};
 use crate::process::{self, Stop};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
@@ -40,7 +40,7 @@ impl Screen {
     }
 
     fn label(&self, stream: StreamId) -> String {
-        format!("{} {:?}", short(stream), self.streams.get(&stream).map_or("", |name| name))
+        format!("{} {}", short(stream), quoted(self.streams.get(&stream).map_or("", |name| name)))
     }
 
     pub fn show(&mut self, account: &mut Account, event: Event) -> Outcome {
@@ -138,23 +138,26 @@ impl Tail {
         for stream in visit.snapshot.streams() {
             let (id, readable) = (stream.id(), stream.readable());
             let newest = readable.end.saturating_sub(self.last.into()).max(readable.start);
-            let start = match only.is_none_or(|only| only == id) {
-                true => unread.get(&id).copied().unwrap_or(newest),
-                false => readable.end,
-            };
-            group.set_cursor(id, Some(start));
+            let mut start = readable.end;
             if only.is_none_or(|only| only == id) {
+                start = unread.get(&id).copied().unwrap_or(newest);
                 account.shown(id, start);
             }
+            group.set_cursor(id, Some(start));
         }
         let mode = if self.light { TailMode::Messages } else { TailMode::Full };
         let view = View { tail: (!self.no_follow).then_some(mode), ..View::default() };
-        follow(account, group.resume(&view).await?, &mut screen).await
+        follow(account, group.resume(&view).await?, &mut screen, !self.no_follow).await
     }
 }
 
-/// Shows events until the session ends or a signal comes. An outage does not end it.
-async fn follow(account: &mut Account, mut session: Session, screen: &mut Screen) -> Outcome {
+/// Shows events until the session ends or a signal comes.
+async fn follow(
+    account: &mut Account,
+    mut session: Session,
+    screen: &mut Screen,
+    outlasts_outages: bool,
+) -> Outcome {
     let mut stop = Stop::catch()?;
     let mut saves = tokio::time::interval(SAVE_INTERVAL);
     let (mut unsaved, mut connected) = (false, true);
@@ -178,7 +181,7 @@ async fn follow(account: &mut Account, mut session: Session, screen: &mut Screen
                 }
                 (unsaved, connected) = (true, true);
             }
-            Err(error) if error.is_passing() => {
+            Err(error) if outlasts_outages && error.is_passing() => {
                 if std::mem::take(&mut connected) {
                     screen
                         .output

@@ -8,7 +8,7 @@ use super::values::{self, History};
 use crate::account::{Account, Place};
 use crate::commits::{bytes_json, policy_name};
 use crate::failure::Outcome;
-use crate::output::{Output, span};
+use crate::output::{Output, quoted, span};
 
 #[derive(clap::Args)]
 pub struct SettingsCommand {
@@ -82,8 +82,8 @@ fn show(output: Output, settings: &Settings) -> Outcome {
     let Settings { name, topic, retention_s, keys_open, keys, .. } = settings;
     let history = policy_name(settings.policy());
     let lines = [
-        format!("name       {name:?}"),
-        format!("topic      {topic:?}"),
+        format!("name       {}", quoted(name)),
+        format!("topic      {}", quoted(topic)),
         format!("history    {history}"),
         format!(
             "retention  {}",
@@ -91,9 +91,9 @@ fn show(output: Output, settings: &Settings) -> Outcome {
         ),
         format!("keys open  {keys_open}"),
     ];
-    let key_lines = keys
-        .iter()
-        .map(|(name, value)| format!("key        {name:?} = {:?}", String::from_utf8_lossy(value)));
+    let key_lines = keys.iter().map(|(name, value)| {
+        format!("key        {} = {}", quoted(name), quoted(&String::from_utf8_lossy(value)))
+    });
     let keys: Map<_, _> =
         keys.iter().map(|(name, value)| (name.clone(), bytes_json(value))).collect();
     let value = json!({

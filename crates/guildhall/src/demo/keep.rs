@@ -27,9 +27,9 @@ pub async fn offer(
         SavedGroup { name: GROUP_NAME.into(), unread: Default::default(), state: group.state() };
     store.update_group(group.id(), |_| saved)?;
 
-    let program = quoted(&std::env::current_exe().cannot("find this program")?);
+    let program = shell_word(&std::env::current_exe().cannot("find this program")?);
     let as_user = |name| {
-        format!("{name}() {{ {program} --profile {} \"$@\"; }}", quoted(&directory.join(name)))
+        format!("{name}() {{ {program} --profile {} \"$@\"; }}", shell_word(&directory.join(name)))
     };
     let commands = [
         as_user("you"),
@@ -40,7 +40,7 @@ pub async fn offer(
         format!("owner handoff {GROUP_NAME} {}", ember.hint),
         format!("you group show {GROUP_NAME}"),
         format!("you audit {GROUP_NAME}/{CIRCLE_NAME}"),
-        format!("{program} status --config {}", quoted(&ember.config_file())),
+        format!("{program} status --config {}", shell_word(&ember.config_file())),
         format!("you tail {GROUP_NAME}"),
     ];
     let web = hearth.config.web_url().map(|url| format!("{url}#{link}"));
@@ -60,7 +60,7 @@ pub async fn offer(
 }
 
 /// A path as one word of a shell's.
-fn quoted(path: &Path) -> String {
+fn shell_word(path: &Path) -> String {
     let text = path.to_string_lossy();
     match text.chars().all(|letter| letter.is_ascii_alphanumeric() || "/._-".contains(letter)) {
         true => text.into_owned(),

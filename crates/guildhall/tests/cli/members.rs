@@ -30,10 +30,11 @@ fn members_join_write_and_read_from_their_floor() {
     assert_eq!(cyd.column("settings Guild", "keys"), [json!({ "colour": { "text": "red" } })]);
     cyd.fails("audit Guild", Kind::Refused, "your history starts at");
 
-    cyd.ok("name Guild Кира");
+    cyd.ok("name Guild प्रिया");
+    assert!(ada.ok("roster Guild").contains("\"प्रिया\""));
     let id = ada.column("group list", "group").remove(0);
     let by_prefix = format!("roster {}", &id.as_str().unwrap()[..6]);
-    assert_eq!(ada.column(&by_prefix, "name"), ["ada", "bob", "Кира"]);
+    assert_eq!(ada.column(&by_prefix, "name"), ["ada", "bob", "प्रिया"]);
     ada.fails("roster Guil", Kind::Usage, "no group has the name");
     cyd.ok("leave Guild");
     cyd.fails("history Guild", Kind::Refused, "not a member");

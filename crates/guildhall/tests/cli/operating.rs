@@ -156,7 +156,14 @@ fn members_follow_a_server_as_it_changes_every_address() {
     for (moved, port) in ports.iter().enumerate() {
         let old = format!("\"{}\"", server.hint.addresses[moved]);
         edit_config(&server, &old, &format!("\"{}\"", port.address));
-        (moved..moved + 3).for_each(|replica| restart(&mut server, replica % 3));
+        server.stop(moved, Signal::TERM).unwrap();
+        server.start(moved).unwrap();
+        for other in [(moved + 1) % 3, (moved + 2) % 3] {
+            server.stop(other, Signal::TERM).unwrap();
+            server.start(other).unwrap();
+            ada.ok(&format!("{} --replica {other} --wait 2m", status(&server)));
+        }
+        start(&mut server);
         ada.ok(&format!("send Guild replica {moved} has moved"));
         if moved < 2 {
             world.member(&format!("joiner-{moved}"), &old_link);
