@@ -4,3 +4,6 @@ One line for each: the fault, then how it was found.
 
 - A connection that reached the backlog before the server began to accept kept Nagle's delay for life, which added 40 ms to every commit. Found by the log's latency figures, and again in the demo's timings.
 - A server that took no handoffs also refused to renew a tenure key of its own. Found by running the operator's procedure on the default config.
+- A member who called the authority directly never refreshed its addresses while one replica answered, and was stranded once all three had moved. Found by the end-to-end test of changing addresses.
+- Two starts within one second gave a server's card the same serial, so the second one's addresses could be ignored. Found by reading the code while mending the bug above.
+- The Prometheus exporter pulled in a second version of the `metrics` crate, so `/metrics` was empty. Found by the operator port's test; `deny.toml` now forbids two versions.

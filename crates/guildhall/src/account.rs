@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::str::FromStr;
 
+use futures::FutureExt;
+use futures::future::OptionFuture;
 use guildhall_client::{Client, Environment, Fault, Group, Options};
 use guildhall_net::NetOptions;
 use guildhall_protocol::limits::LISTING_ROWS_MAX;
@@ -133,7 +135,11 @@ impl Account {
         let client = self.client(None)?;
         let group = self.open(&client, id, || client.group(id, &[]))?;
         hints.iter().for_each(|hint| group.add_hint(hint.clone()));
-        let snapshot = group.snapshot().await?;
+        // A snapshot names no addresses. Without this, a member whose last known replica keeps
+        // answering would not hear that the others have moved. A home keeps track by itself.
+        let is_direct = client.options().direct || client.options().home.is_none();
+        let refresh = OptionFuture::from(is_direct.then(|| group.locate()));
+        let (snapshot, _) = tokio::try_join!(group.snapshot(), refresh.map(Ok))?;
         self.saw(&snapshot);
         Ok(Visit { group, snapshot, stream: id.stream() })
     }

@@ -108,6 +108,9 @@ impl Server {
         while log.confirm().await.is_err() {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
-        *self.card.lock() = sign_card(&self.config, log.now().into());
+        // The local clock orders two starts within one second, and can add no more than that.
+        let agreed_ms = u64::from(log.now()) * 1000;
+        let serial = (self.host.clock.wall().as_millis() as u64).clamp(agreed_ms, agreed_ms + 999);
+        *self.card.lock() = sign_card(&self.config, serial);
     }
 }
