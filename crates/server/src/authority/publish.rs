@@ -11,11 +11,10 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::{Cut, Seat};
 use crate::history::{Archive, Reach, ReadError, Reader, Stream};
 use crate::machine::{Changes, Phase, TenureId, View};
-use crate::tail::{BACKFILL_SLOTS_MAX, Batch, Close, Feed, Hub, Hubs, Source};
+use crate::tail::{BACKFILL_SLOTS_MAX, BATCH_BYTES_MAX, Batch, Close, Feed, Hub, Hubs, Source};
 
 /// After a batch, a stream's next waits this long. The first commit after a lull does not wait.
 const PACE: Duration = Duration::from_millis(20);
-const BATCH_BYTES_MAX: usize = 256 << 10;
 pub const HEARTBEAT: Duration = Duration::from_secs(HEARTBEAT_S);
 
 /// Tells the hubs of a log what a new view changed.
@@ -129,7 +128,7 @@ impl Seat {
             drop(cut);
             if beating || is_behind {
                 feed.wake();
-                sleep(PACE).await;
+                sleep(PACE.max(feed.pace())).await;
             }
             let _ = timeout_at(beat_due, feed.stirred.notified()).await;
         }

@@ -7,12 +7,12 @@ use futures::future::BoxFuture;
 use guildhall_host::{Frames, Lane, Route};
 use guildhall_protocol::limits::HEARTBEAT_S;
 use guildhall_protocol::{ChainPart, Frame, GroupId, PublicKey, StreamId, Tip};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Server;
 use crate::machine::TenureId;
 use crate::peer::{Heard, MEMBERSHIPS_USERS_MAX, PeerFrame, PeerRequest};
-use crate::tail::{Batch, Close, Feed, Hub, Source};
+use crate::tail::{Batch, Close, Feed, Gather, Hub, Source};
 
 const CALL_WAIT: Duration = Duration::from_secs(6);
 /// A follow that misses a heartbeat by this much is made again.
@@ -126,9 +126,10 @@ impl Relay {
             _ => return Err(Ended::Failed),
         };
         let mut ended = Ended::Failed;
-        while let Some(heard) = next(&mut frames).await {
+        let mut gather = Gather::new(feed);
+        while let Some(heard) = next_gathering(&mut frames, &mut gather).await {
             match heard {
-                Heard::Peer(frame) => feed.push(link(frame, &mut tip).ok_or(Ended::Failed)?),
+                Heard::Peer(frame) => gather.add(link(frame, &mut tip).ok_or(Ended::Failed)?),
                 Heard::Client(Frame::Chain(part)) => drop(self.server.learn(self.group, &part)),
                 // A replica that is leaving says so too. One batch shows whether the gap can be had.
                 Heard::Client(Frame::Renew)
@@ -139,7 +140,6 @@ impl Relay {
                 }
                 Heard::Client(_) => break,
             }
-            feed.wake();
             ended = Ended::Moved;
             if hub.retire(feed) {
                 return Ok(Ended::Finished);
@@ -207,6 +207,16 @@ impl Relay {
 
 async fn next(frames: &mut Frames) -> Option<Heard> {
     Heard::from_prefixed(&timeout(SILENCE, frames.next_prefixed()).await.ok()?.ok()??)
+}
+
+async fn next_gathering(frames: &mut Frames, gather: &mut Gather<'_>) -> Option<Heard> {
+    if let Some(due) = gather.due() {
+        match timeout_at(due, next(frames)).await {
+            Ok(heard) => return heard,
+            Err(_) => gather.flush(),
+        }
+    }
+    next(frames).await
 }
 
 /// The batch in `frame`, if it leads from `tip` to its signed head. Readers check the signature.

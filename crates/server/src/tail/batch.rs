@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::{
     Frame, Hash, Header, PublicKey, RootChange, Roots, Signed, Slot, Slots, Statement, Step,
     TailFrame, TailMode, Tip, tree,
@@ -10,6 +11,8 @@ use guildhall_protocol::{
 
 use crate::history::subtree;
 use crate::peer::PeerFrame;
+
+pub const BATCH_BYTES_MAX: usize = 256 << 10;
 
 /// A batch ends at any commit that removes someone, so that their tail can end there too.
 /// With no slots it is a heartbeat.
@@ -37,6 +40,30 @@ impl Batch {
         let (end, for_clients, for_homes) =
             (start + slots.count(), <_>::default(), OnceLock::new());
         Arc::new(Self { start, end, slots, statement, removed, tip, for_clients, for_homes })
+    }
+
+    /// As many of consecutive `batches` as make one under the last one's head, and their number.
+    pub fn join(batches: &[Arc<Self>]) -> Option<(Arc<Self>, usize)> {
+        let first = batches.first()?;
+        let mut bytes = first.size_bytes();
+        let joins = |pair: &&[Arc<Self>]| {
+            let (last, next) = (&pair[0], &pair[1]);
+            bytes += next.size_bytes();
+            last.removed.is_none()
+                && last.statement.value.tenure == next.statement.value.tenure
+                && next.end - first.start <= PAGE_SLOTS_MAX.into()
+                && bytes <= BATCH_BYTES_MAX
+        };
+        let count = 1 + batches.windows(2).take_while(joins).count();
+        if count == 1 {
+            return Some((first.clone(), 1));
+        }
+        let packed: Vec<&[u8]> = batches[..count].iter().map(|batch| &batch.slots.0[..]).collect();
+        let (slots, last) = (Slots(packed.concat().into()), &batches[count - 1]);
+        Some((
+            Self::new(first.start, slots, last.statement.clone(), last.removed, first.tip.clone()),
+            count,
+        ))
     }
 
     pub fn size_bytes(&self) -> usize {

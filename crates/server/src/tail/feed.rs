@@ -20,6 +20,11 @@ const RING_BYTES: usize = 8 << 20;
 /// A feed outlives its last reader by this long, in case another comes.
 const LINGER: Duration = Duration::from_secs(2);
 
+/// Waking a reader costs about 20 µs, so at this pace a feed uses at most a fifth of a core,
+const PACE_PER_READER: Duration = Duration::from_micros(100);
+/// until its commits would wait longer than this.
+const PACE_MAX: Duration = Duration::from_millis(120);
+
 /// How a feed ends.
 #[derive(Clone, Debug)]
 pub enum Close {
@@ -85,6 +90,11 @@ impl Feed {
 
     pub fn end(&self) -> u64 {
         self.state.read().end
+    }
+
+    /// How long to wait between two wakes.
+    pub fn pace(&self) -> Duration {
+        (PACE_PER_READER * self.state.read().readers.len() as u32).min(PACE_MAX)
     }
 
     pub(super) fn version(&self) -> u64 {

@@ -4,10 +4,12 @@
 
 mod batch;
 mod feed;
+mod gather;
 mod hub;
 mod reader;
 
-pub use batch::Batch;
+pub use batch::{BATCH_BYTES_MAX, Batch};
 pub use feed::{Close, Feed};
+pub use gather::Gather;
 pub use hub::{Hub, Hubs, Source};
 pub use reader::{BACKFILL_SLOTS_MAX, Tail};
