@@ -1,0 +1,333 @@
+//! What users do. They act on what they last saw, so many actions are rightly refused.
+
+use std::sync::Arc;
+
+use guildhall_client::{Error, Group};
+use guildhall_protocol::{
+    Addressed, Content, Entry, Positions, Profile, Refusal, Role, Setting, StreamId, Window,
+};
+
+use crate::Cast;
+use crate::cast::{FOR_GOOD, Guild, KEEPERS, NO_TAIL};
+use crate::marker::Marker;
+use crate::record::Seen;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    Send,
+    /// Enough messages at once to fill blocks, and at times a handoff's requests.
+    Flood,
+    /// Writes to two streams in turn while another user takes snapshots.
+    Zigzag,
+    Resend,
+    Snapshot,
+    Page,
+    Roster,
+    Retract,
+    Leave,
+    JoinCircle,
+    ChangeProfile,
+    // The rest are for keepers.
+    CreateCircle,
+    InviteToCircle,
+    Add,
+    Kick,
+    Ban,
+    Unban,
+    SetRole,
+    Set,
+    Retention,
+    Purge,
+    PassOwnership,
+}
+
+pub const ACTIONS: &[(Action, u64)] = {
+    use Action::*;
+    &[
+        (Send, 20),
+        (Flood, 2),
+        (Zigzag, 1),
+        (Resend, 4),
+        (Snapshot, 6),
+        (Page, 8),
+        (Roster, 1),
+        (Retract, 2),
+        (Leave, 2),
+        (JoinCircle, 3),
+        (ChangeProfile, 1),
+        (CreateCircle, 2),
+        (InviteToCircle, 2),
+        (Add, 6),
+        (Kick, 3),
+        (Ban, 1),
+        (Unban, 2),
+        (SetRole, 1),
+        (Set, 4),
+        (Retention, 1),
+        (Purge, 3),
+        (PassOwnership, 1),
+    ]
+};
+
+/// One user in one group.
+pub struct Actor<'a> {
+    cast: &'a Cast,
+    guild: &'a Guild,
+    user: usize,
+    handle: &'a Group,
+    /// The streams of the last snapshot, each with the size last seen.
+    streams: Vec<(StreamId, u64)>,
+    sent: Vec<Addressed>,
+    /// The user's own committed messages.
+    posted: Vec<(StreamId, u64, Entry)>,
+}
+
+pub async fn run(cast: Arc<Cast>, group: usize, user: usize) {
+    let (mut actor, stage) = (Actor::new(&cast, group, user), &cast.stage);
+    loop {
+        stage.dice.pause(0..stage.plan.action_gap_ms).await;
+        let action = stage.dice.weighted(&stage.plan.actions);
+        let is_for_keepers = action as u8 >= Action::CreateCircle as u8;
+        // Keepers act for everyone who draws one of their actions, which keeps those common.
+        let result = match is_for_keepers && user >= KEEPERS {
+            true => Actor::new(&cast, group, user % KEEPERS).act(action).await,
+            false => actor.act(action).await,
+        };
+        if result.is_ok() {
+            stage.record.count(&format!("action: {action:?}"));
+        }
+    }
+}
+
+impl<'a> Actor<'a> {
+    pub fn new(cast: &'a Cast, group: usize, user: usize) -> Self {
+        let guild = &cast.groups[group];
+        let own = guild.streams.lock().clone().into_iter().filter(|(_, keeper)| *keeper == user);
+        let streams = [guild.id.stream()].into_iter().chain(own.map(|(stream, _)| stream));
+        let streams = streams.map(|stream| (stream, 0)).collect();
+        let handle = &guild.handles[user];
+        Self { cast, guild, user, handle, streams, sent: Vec::new(), posted: Vec::new() }
+    }
+
+    async fn act(&mut self, action: Action) -> Result<(), Error> {
+        let (dice, handle) = (&self.cast.stage.dice, self.handle);
+        let (stream, size) = match dice.index(8) {
+            0 => (dice.pick(&self.guild.streams.lock()).0, 0),
+            1 | 2 => self.streams[0],
+            _ => dice.pick(&self.streams),
+        };
+        let result = match action {
+            Action::Send => self.send(stream, 1, 0).await,
+            Action::Flood if dice.one_in(8) => self.send(stream, 30, 24 << 10).await,
+            Action::Flood => self.send(stream, 20 + dice.index(80), 0).await,
+            Action::Zigzag => self.zigzag(stream).await,
+            Action::Resend if !self.sent.is_empty() => {
+                self.submit(vec![dice.pick(&self.sent)]).await
+            }
+            Action::Resend | Action::Snapshot => self.snapshot().await.map(drop),
+            Action::Page => self.page(stream, size).await,
+            Action::Roster => self.roster(stream).await,
+            Action::JoinCircle => self.join_circle().await,
+            Action::CreateCircle => match self.cast.sign_circle(self.guild, self.user).await {
+                Ok(entry) => self.submit(vec![entry]).await,
+                Err(error) => Err(error),
+            },
+            Action::InviteToCircle => {
+                let link =
+                    handle.invite(&[stream], FOR_GOOD, dice.pick(&[None, Some(1), Some(2)])).await;
+                link.map(|link| self.guild.circle_links.lock().push(link))
+            }
+            Action::PassOwnership => {
+                let heir = self.cast.users[(self.user + 1) % KEEPERS].client.user();
+                handle.pass_ownership(self.guild.id.stream(), heir).await.map(drop)
+            }
+            _ => self.write(action, stream).await,
+        };
+        self.cast.stage.record.vet(handle, result)
+    }
+
+    /// The actions that are one entry.
+    async fn write(&mut self, action: Action, mut stream: StreamId) -> Result<(), Error> {
+        let (dice, users) = (&self.cast.stage.dice, &self.cast.users);
+        let user = users[KEEPERS + dice.index(users.len() - KEEPERS)].client.user();
+        let content = match action {
+            Action::Retract if !self.posted.is_empty() => {
+                let (place, position, entry) = dice.pick(&self.posted);
+                stream = place;
+                Content::Retract { position, salt_hash: entry.salt_hash() }
+            }
+            Action::Leave if self.user >= KEEPERS => Content::Leave,
+            Action::ChangeProfile => {
+                stream = self.guild.id.stream();
+                let home = self.handle.client().profile().home.filter(|_| dice.one_in(2));
+                Content::SetProfile(Profile { name: dice.within(0..100).to_string(), home })
+            }
+            Action::Add => Content::Add { user: self.cast.any_user().client.user() },
+            Action::Kick => Content::Kick { user },
+            Action::Ban => Content::Ban { user },
+            Action::Unban => Content::Unban { user },
+            Action::SetRole => {
+                Content::SetRole { user, role: dice.pick(&[Role::Member, Role::Moderator]) }
+            }
+            Action::Set => Content::Set(self.setting()),
+            Action::Retention => {
+                Content::Set(Setting::RetentionS(dice.pick(&[None, Some(2), Some(6)])))
+            }
+            Action::Purge => {
+                let size = self.handle.read(stream, Window::NONE).await?.stream.readable().end;
+                Content::Purge { ranges: self.ranges(size) }
+            }
+            _ => return Err(Refusal::NoSuchTarget.into()),
+        };
+        let entry = self.handle.sign(stream, content).await?;
+        self.submit(vec![entry]).await
+    }
+
+    fn setting(&self) -> Setting {
+        let dice = &self.cast.stage.dice;
+        let text = dice.within(0..4).to_string();
+        match dice.index(5) {
+            0 => Setting::Name(text),
+            1 => Setting::Topic(text),
+            2 => Setting::Key { name: text, value: dice.one_in(2).then(|| "value".into()) },
+            _ => Setting::History(self.cast.policy()),
+        }
+    }
+
+    fn ranges(&self, size: u64) -> Vec<Positions> {
+        let dice = &self.cast.stage.dice;
+        let mut ends: Vec<_> = (0..4).map(|_| dice.within(0..size + 1)).collect();
+        ends.sort_unstable();
+        ends.chunks(2).map(|pair| pair[0]..pair[1]).filter(|range| !range.is_empty()).collect()
+    }
+
+    pub async fn send(
+        &mut self,
+        stream: StreamId,
+        count: usize,
+        padding_bytes: usize,
+    ) -> Result<(), Error> {
+        let (stage, mut entries) = (&self.cast.stage, Vec::new());
+        for _ in 0..count {
+            let marker = Marker(stage.dice.within(0..u64::MAX));
+            let content =
+                Content::Message { content_type: "text".into(), body: marker.body(padding_bytes) };
+            let signed = self.handle.sign(stream, content).await?;
+            stage
+                .record
+                .notes()
+                .markers
+                .insert(signed.entry.hashes(self.guild.id, stream).entry, marker);
+            entries.push(signed);
+        }
+        self.submit(entries).await
+    }
+
+    async fn submit(&mut self, entries: Vec<Addressed>) -> Result<(), Error> {
+        let record = &self.cast.stage.record;
+        let began = record.tick();
+        self.sent.push(entries[0].clone());
+        let hash = |it: &Addressed| it.entry.hashes(self.guild.id, it.stream).entry;
+        let hashes: Vec<_> = entries.iter().map(hash).collect();
+        hashes.iter().for_each(|hash| _ = record.notes().sent.entry(*hash).or_insert(began));
+        let verdicts = self.handle.submit(entries.clone()).await?;
+        for ((Addressed { stream, entry }, hash), result) in
+            entries.into_iter().zip(hashes).zip(verdicts.results())
+        {
+            let seen = match *result {
+                Ok(receipt) => Seen::Receipt(*receipt.header()),
+                Err(refusal) => Seen::Refusal { entry: hash, refusal },
+            };
+            record.see(self.handle, began, seen);
+            if let (Ok(receipt), Content::Message { .. }) = (result, &entry.content) {
+                self.posted.push((stream, receipt.header().position, entry));
+            }
+        }
+        Ok(verdicts.results()[0].map(drop)?)
+    }
+
+    async fn zigzag(&mut self, stream: StreamId) -> Result<(), Error> {
+        let mut watcher =
+            Self { streams: self.streams.clone(), sent: Vec::new(), posted: Vec::new(), ..*self };
+        let streams = [self.guild.id.stream(), stream];
+        let write = async {
+            for turn in 0..6 {
+                self.send(streams[turn % 2], 1, 0).await?;
+            }
+            Ok(())
+        };
+        let watch = async {
+            for _ in 0..3 {
+                watcher.snapshot().await?;
+            }
+            Ok(())
+        };
+        futures::future::try_join(write, watch).await.map(drop)
+    }
+
+    /// Returns the user's streams with their sizes.
+    pub async fn snapshot(&mut self) -> Result<Vec<(StreamId, u64)>, Error> {
+        let record = &self.cast.stage.record;
+        let began = record.tick();
+        let streams = match self.handle.snapshot().await {
+            Err(Error::NotMember) => Vec::new(),
+            snapshot => snapshot?.streams().to_vec(),
+        };
+        let sizes: Vec<_> =
+            streams.iter().map(|stream| (stream.id(), stream.readable().end)).collect();
+        record.see(self.handle, began, Seen::Snapshot(streams));
+        if !sizes.is_empty() {
+            self.streams = sizes.clone();
+        }
+        Ok(sizes)
+    }
+
+    async fn page(&self, stream: StreamId, size: u64) -> Result<(), Error> {
+        let dice = &self.cast.stage.dice;
+        let (position, count) = (dice.within(0..size + 20), dice.pick(&[1, 10, 100]));
+        let windows = [
+            Window::From { start: position, count },
+            Window::Before { end: position, count },
+            Window::newest(count),
+        ];
+        read(self.cast, self.handle, stream, dice.pick(&windows)).await.map(drop)
+    }
+
+    async fn roster(&self, stream: StreamId) -> Result<(), Error> {
+        let began = self.cast.stage.record.tick();
+        let roster = self.handle.roster(stream).await?;
+        let members = roster.members.iter().map(|(user, member)| (*user, member.clone())).collect();
+        self.cast.stage.record.see(self.handle, began, Seen::Roster { head: roster.head, members });
+        Ok(())
+    }
+
+    async fn join_circle(&self) -> Result<(), Error> {
+        let (links, stage) = (self.guild.circle_links.lock().clone(), &self.cast.stage);
+        let link = links.get(stage.dice.index(links.len())).ok_or(Error::InviteInvalid)?;
+        let began = stage.record.tick();
+        let session = self.handle.join(link, &NO_TAIL).await?;
+        stage.record.see(self.handle, began, Seen::Snapshot(session.snapshot().streams().to_vec()));
+        Ok(())
+    }
+}
+
+/// Reads a page and records it.
+pub async fn read(
+    cast: &Cast,
+    handle: &Group,
+    stream: StreamId,
+    window: Window,
+) -> Result<guildhall_client::Reading, Error> {
+    let record = &cast.stage.record;
+    let began = record.tick();
+    let result = handle.read(stream, window).await;
+    match &result {
+        Ok(reading) => {
+            let (stream, commits) = (reading.stream.clone(), reading.page.clone());
+            record.see(handle, began, Seen::Page { stream, window, commits });
+        }
+        Err(Error::Refused(Refusal::NoAccess)) => record.see(handle, began, Seen::NoAccess(stream)),
+        Err(_) => {}
+    }
+    result
+}

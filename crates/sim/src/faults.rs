@@ -1,0 +1,216 @@
+//! What goes wrong, within what the promises cover: a server has one bad disk and one wrong clock
+//! at most, and a home of one process keeps its disk.
+
+use std::sync::Arc;
+
+use guildhall_testhost::{Image, WriteFault};
+
+use crate::dice::ms;
+use crate::operator::Operator;
+use crate::{Cast, Stage};
+
+const HOUR_S: i64 = 3600;
+const YEAR_S: i64 = 365 * 24 * HOUR_S;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Mend,
+    Kill,
+    Restart,
+    Shutdown,
+    PowerLoss,
+    Blackout,
+    Pause,
+    Isolate,
+    Cut,
+    CutOneWay,
+    CutServers,
+    WrongClock,
+    SlowDisk,
+    FullDisk,
+    FailedWrites,
+    OldDisk,
+    EmptyDisk,
+    Replace,
+    FlippedBit,
+    CutOffFile,
+}
+
+pub const FAULTS: &[(Fault, u64)] = {
+    use Fault::*;
+    &[
+        (Mend, 22),
+        (Kill, 2),
+        (Restart, 2),
+        (Shutdown, 1),
+        (PowerLoss, 3),
+        (Blackout, 1),
+        (Pause, 2),
+        (Isolate, 2),
+        (Cut, 1),
+        (CutOneWay, 2),
+        (CutServers, 1),
+        (WrongClock, 2),
+        (SlowDisk, 1),
+        (FullDisk, 2),
+        (FailedWrites, 2),
+        (OldDisk, 3),
+        (EmptyDisk, 3),
+        (Replace, 1),
+        (FlippedBit, 3),
+        (CutOffFile, 2),
+    ]
+};
+
+/// What has been done to one server.
+#[derive(Default)]
+struct Harm {
+    backups: [Image; 3],
+    /// The replica that lost data, until it serves again.
+    amnesiac: Option<usize>,
+    /// Damage to a file may lie unnoticed for hours, so its disk counts as bad for good.
+    damaged: Option<usize>,
+    wrong_clock: Option<usize>,
+    replaced: bool,
+}
+
+pub async fn run(cast: Arc<Cast>) {
+    let Stage { dice, plan, record, .. } = &*cast.stage;
+    let mut harms: Vec<Harm> = cast.operators.iter().map(|_| Harm::default()).collect();
+    loop {
+        dice.pause(0..plan.fault_gap_ms).await;
+        let server = dice.index(harms.len() * 2 - 1) / 2;
+        let (operator, harm) = (&cast.operators[server], &mut harms[server]);
+        let (fault, mut replica) =
+            (dice.weighted(&plan.faults), dice.index(operator.replicas().end));
+        harm.amnesiac.take_if(|replica| operator.trouble(*replica).is_none());
+        if dice.one_in(2) {
+            harm.backups[replica] = operator.node(replica).disk().image();
+        }
+        match fault {
+            Fault::WrongClock => replica = *harm.wrong_clock.get_or_insert(replica),
+            _ if !fault.loses_data() => {}
+            // With two addresses gone, one more fault would leave an old invite with none.
+            Fault::Replace if harm.replaced => continue,
+            _ if operator.replicas().len() == 1 => continue,
+            _ => replica = *harm.amnesiac.get_or_insert(harm.damaged.unwrap_or(replica)),
+        }
+        tracing::info!("{fault:?} at {}", operator.node(replica).address());
+        record.count(&format!("fault: {fault:?}"));
+        match fault.loses_data() {
+            true => lose_data(&cast.stage, operator, replica, fault, harm),
+            false => strike(&cast, operator, replica, fault),
+        }
+    }
+}
+
+impl Fault {
+    fn loses_data(self) -> bool {
+        use Fault::*;
+        matches!(self, OldDisk | EmptyDisk | Replace | FlippedBit | CutOffFile)
+    }
+}
+
+/// Brings about a fault that loses nothing which was synced.
+pub fn strike(cast: &Cast, operator: &Arc<Operator>, replica: usize, fault: Fault) {
+    let (Stage { dice, world, .. }, node) = (&*cast.stage, operator.node(replica));
+    let fellow = operator.node((replica + 1 + dice.index(2)) % operator.replicas().end);
+    let restart = |replica| {
+        operator.cut_power(replica);
+        operator.start(replica);
+    };
+    match fault {
+        Fault::Mend => mend(cast),
+        Fault::Kill => operator.kill(replica),
+        Fault::Restart => {
+            operator.kill(replica);
+            operator.start(replica);
+        }
+        Fault::Shutdown => operator.restart_gently(replica),
+        Fault::PowerLoss => restart(replica),
+        Fault::Blackout => operator.replicas().for_each(restart),
+        Fault::Pause => node.pause(),
+        Fault::Isolate => world.isolate(node.address()),
+        Fault::Cut => world.cut(node.address(), fellow.address()),
+        Fault::CutOneWay => world.cut_one_way(node.address(), fellow.address()),
+        Fault::CutServers => {
+            let others = cast.operators.iter().filter(|other| other.name != operator.name);
+            let (others, inbound) =
+                (others.flat_map(|other| other.hint().addresses), dice.one_in(2));
+            for other in others {
+                for own in operator.hint().addresses {
+                    let (from, to) = if inbound { (&other, &own) } else { (&own, &other) };
+                    world.cut_one_way(from, to);
+                }
+            }
+        }
+        Fault::WrongClock => {
+            node.set_clock_offset(dice.pick(&[0, HOUR_S, -HOUR_S, YEAR_S, -YEAR_S]))
+        }
+        Fault::SlowDisk => node.set_disk_delay(ms(0), ms(dice.within(20..400))),
+        Fault::FullDisk => node.disk().set_full(true),
+        Fault::FailedWrites => {
+            let kind = dice.pick(&[WriteFault::Lost, WriteFault::Kept]);
+            node.disk().fail_writes(kind, dice.within(0..30), dice.within(1..5));
+        }
+        _ => unreachable!("{fault:?} needs to know what else was done to the server"),
+    }
+}
+
+fn lose_data(
+    stage: &Stage,
+    operator: &Arc<Operator>,
+    replica: usize,
+    fault: Fault,
+    harm: &mut Harm,
+) {
+    let (dice, node) = (&stage.dice, operator.node(replica));
+    let mut image = node.disk().image();
+    let files = image.files.iter_mut().filter(|(_, bytes)| !bytes.is_empty());
+    let mut files: Vec<_> = files.collect();
+    let chosen = dice.index(files.len());
+    match (fault, files.get_mut(chosen)) {
+        (Fault::Replace, _) => {
+            harm.replaced = true;
+            operator.replace(replica);
+            operator.replicas().for_each(|replica| operator.kill(replica));
+            return operator.replicas().for_each(|replica| operator.start(replica));
+        }
+        (Fault::OldDisk, _) => image = harm.backups[replica].clone(),
+        (Fault::FlippedBit, Some((path, bytes))) => {
+            harm.damaged = Some(replica);
+            tracing::info!("in {}", path.display());
+            node.disk().flip_bit(path, dice.within(0..bytes.len() as u64 * 8));
+            if dice.one_in(2) {
+                return;
+            }
+            image = node.disk().image();
+        }
+        (Fault::CutOffFile, Some((path, bytes))) => {
+            harm.damaged = Some(replica);
+            tracing::info!("in {}", path.display());
+            bytes.truncate(dice.index(bytes.len()));
+        }
+        _ => image = Image::default(),
+    }
+    operator.kill(replica);
+    node.disk().restore(&image);
+    operator.start(replica);
+}
+
+/// Ends every fault but a wrong clock, which must do no harm however long it lasts.
+pub fn mend(cast: &Cast) {
+    cast.stage.world.heal();
+    for (operator, replica) in cast.replicas() {
+        let node = operator.node(replica);
+        node.resume();
+        node.disk().mend();
+        node.set_disk_delay(ms(0), cast.stage.plan.disk_delay_max);
+        operator.start(replica);
+    }
+}
+
+/// A wrong clock for a user, now and then.
+pub fn user_clock_offset_s(stage: &Stage) -> i64 {
+    stage.dice.weighted(&[(0, 12), (HOUR_S, 1), (-HOUR_S, 1), (YEAR_S, 1), (-YEAR_S, 1)])
+}

@@ -1,0 +1,106 @@
+//! Owners hand groups on, and an ambush strikes one side at a chosen step.
+
+use std::sync::Arc;
+
+use futures::future::join3;
+use guildhall_client::Error;
+use guildhall_protocol::{GroupId, Hint};
+use tokio::time::{sleep, timeout};
+
+use crate::dice::{ms, seconds};
+use crate::faults::{self, Fault};
+use crate::operator::Operator;
+use crate::record::Seen;
+use crate::{Cast, Stage};
+
+/// How the status of a replica begins at each step, on the outgoing or the incoming side.
+pub const STEPS: [&str; 6] =
+    ["sending", "receiving", "frozen", "ready", "released, waiting", "released, kept"];
+
+/// Hands one group from server to server for as long as the run lasts.
+pub async fn run(cast: Arc<Cast>, group: usize, gap_ms: u64) {
+    let dice = &cast.stage.dice;
+    loop {
+        dice.pause(0..gap_ms).await;
+        let rival = async {
+            if dice.one_in(4) {
+                dice.pause(0..30).await;
+                cast.stage.record.count("handoff: raced by another order");
+                order(&cast, group, &pick_target(&cast)).await;
+            }
+        };
+        let target = pick_target(&cast);
+        let ambush = async {
+            if !dice.one_in(4) {
+                ambush(&cast, cast.groups[group].id, &target).await;
+            }
+        };
+        join3(order(&cast, group, &target), rival, ambush).await;
+    }
+}
+
+/// Now and then the home, which has to decline.
+fn pick_target(cast: &Cast) -> Hint {
+    let Stage { dice, plan, .. } = &*cast.stage;
+    cast.operators[dice.index(plan.authorities + usize::from(dice.one_in(4)))].hint()
+}
+
+async fn order(cast: &Cast, group: usize, target: &Hint) {
+    let record = &cast.stage.record;
+    let Some(handle) = cast.owner(group) else { return };
+    let began = record.tick();
+    tracing::info!("handing {:.6} to {}", handle.id(), target.addresses[0]);
+    let result = record.vet(&handle, handle.hand_off(target).await);
+    tracing::info!("handing {:.6} to {}: {result:?}", handle.id(), target.addresses[0]);
+    if let Err(Error::HandoffFailed(outcome)) = result {
+        record.count(&format!("handoff: aborted as {outcome:?}"));
+    }
+    if let Some(chain) = handle.chain() {
+        record.see(&handle, began, Seen::Chain(chain));
+    }
+}
+
+async fn ambush(cast: &Cast, group: GroupId, target: &Hint) {
+    let Stage { dice, record, .. } = &*cast.stage;
+    let (step, at_target) = (dice.pick(&STEPS), dice.one_in(2));
+    let witness = || {
+        cast.replicas().find_map(|(operator, replica)| {
+            let mut groups = operator.status(replica)?.unsettled.into_iter();
+            let found = groups.find(|it| it.group == group && it.phase.starts_with(step))?;
+            Some((operator, replica, found.other_server?))
+        })
+    };
+    let watch = async {
+        loop {
+            match witness() {
+                Some(found) => return found,
+                None => sleep(ms(1)).await,
+            }
+        }
+    };
+    let Ok((operator, replica, other)) = timeout(seconds(1), watch).await else { return };
+    let is_target = |operator: &Operator| operator.hint().server == target.server;
+    let victim = match is_target(operator) == at_target {
+        true => operator,
+        false => cast.operator(other),
+    };
+    use Fault::*;
+    let fault = dice.weighted(&[
+        (Blackout, 4),
+        (PowerLoss, 3),
+        (Kill, 1),
+        (Pause, 1),
+        (CutServers, 2),
+        (FullDisk, 1),
+    ]);
+    let replica = if dice.one_in(2) { replica } else { dice.index(3) } % victim.replicas().end;
+    tracing::info!("ambush at \"{step}\": {fault:?} at {}", victim.node(replica).address());
+    record.count(&format!("ambush: {step}: {}", if at_target { "target" } else { "source" }));
+    faults::strike(cast, victim, replica, fault);
+    if fault == Blackout && dice.one_in(3) {
+        // Long enough, at times, for the other side to give up.
+        victim.replicas().for_each(|replica| victim.kill(replica));
+        dice.pause(0..5000).await;
+        faults::mend(cast);
+    }
+}

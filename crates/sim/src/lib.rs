@@ -1,0 +1,32 @@
+//! A seeded simulation of the real server and client, on a simulated network, disks and clocks.
+//!
+//! A seed fixes a world, what its users do and what goes wrong. Everything that clients are told is
+//! recorded, and checked at the end against each [`Rule`]. See `docs/simulation.md`.
+//!
+//! ```
+//! assert_eq!(guildhall_sim::run(1).violations, []);
+//! ```
+
+mod actions;
+mod cast;
+mod check;
+mod dice;
+mod faults;
+mod handoffs;
+mod marker;
+mod model;
+mod operator;
+mod plan;
+mod record;
+mod report;
+mod run;
+mod settle;
+mod sweep;
+mod tails;
+mod wire;
+
+use cast::Cast;
+pub use report::{Coverage, Report, Rule, Violation};
+use run::Stage;
+pub use run::run;
+pub use sweep::sweep;

@@ -1,0 +1,160 @@
+//! One server's machines, run as an operator would: a process that fails to start is tried again.
+
+use std::sync::Arc;
+
+use guildhall_host::Task;
+use guildhall_protocol::{Hint, SecretKey};
+use guildhall_server::{Allow, Config, Server, Status};
+use guildhall_testhost::Node;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::dice::ms;
+use crate::{Stage, wire};
+
+pub struct Operator {
+    stage: Arc<Stage>,
+    pub name: String,
+    key: SecretKey,
+    logs: u8,
+    sealed_apart: bool,
+    machines: Mutex<Vec<Machine>>,
+}
+
+struct Machine {
+    node: Node,
+    /// Set from a start until the next stop.
+    starter: Option<Task>,
+    server: Option<Arc<Server>>,
+    start_error: Option<String>,
+}
+
+impl Operator {
+    pub fn new(stage: &Arc<Stage>, name: &str, replicas: usize) -> Arc<Self> {
+        let machine = |replica| Machine::new(stage, &format!("{name}{replica}:1"));
+        Arc::new(Self {
+            stage: stage.clone(),
+            name: name.into(),
+            key: stage.dice.key(),
+            logs: stage.plan.logs,
+            sealed_apart: stage.dice.one_in(2),
+            machines: Mutex::new((0..replicas).map(machine).collect()),
+        })
+    }
+
+    pub fn replicas(&self) -> std::ops::Range<usize> {
+        0..self.machines.lock().len()
+    }
+
+    pub fn node(&self, replica: usize) -> Node {
+        self.machines.lock()[replica].node.clone()
+    }
+
+    pub fn hint(&self) -> Hint {
+        let addresses = self.replicas().map(|replica| self.node(replica).address().into());
+        Hint { server: self.key.public(), addresses: addresses.collect() }
+    }
+
+    pub fn status(&self, replica: usize) -> Option<Status> {
+        let server = self.machines.lock()[replica].server.clone();
+        server.map(|server| server.status())
+    }
+
+    /// Why `replica` does not serve, if it does not.
+    pub fn trouble(&self, replica: usize) -> Option<String> {
+        let address = self.node(replica).address().to_owned();
+        let Some(status) = self.status(replica) else {
+            return Some(format!(
+                "{address} has not opened: {:?}",
+                self.machines.lock()[replica].start_error
+            ));
+        };
+        (!status.serving).then(|| format!("{address} does not serve: {:?}", status.logs))
+    }
+
+    fn config(&self, replica: usize) -> Config {
+        let addresses = self.hint().addresses;
+        Config {
+            key: self.key.clone(),
+            name: self.name.clone(),
+            addresses: addresses.clone(),
+            web: None,
+            replica,
+            replicas: addresses,
+            directory: "/data".into(),
+            sealed_directory: self.sealed_apart.then(|| "/sealed".into()),
+            logs: self.logs,
+            registrations: Allow::Anyone,
+            groups: Allow::Anyone,
+            handoffs: Allow::Anyone,
+        }
+    }
+
+    /// Starts the replica, unless it has been started.
+    pub fn start(self: &Arc<Self>, replica: usize) {
+        let start = || Task::spawn(self.clone().open(replica));
+        self.machines.lock()[replica].starter.get_or_insert_with(start);
+    }
+
+    async fn open(self: Arc<Self>, replica: usize) {
+        let node = self.node(replica);
+        loop {
+            let host = node.start(Some(self.key.public().0));
+            let host = wire::tap(&self.stage, node.address(), host, None);
+            match Server::open(host, self.config(replica)).await {
+                Ok(server) => {
+                    node.serve(server.clone());
+                    return self.machines.lock()[replica].server = Some(server);
+                }
+                Err(error) => {
+                    tracing::info!("{} cannot start: {error}", node.address());
+                    self.machines.lock()[replica].start_error = Some(error.to_string());
+                }
+            }
+            node.kill();
+            sleep(ms(500)).await;
+        }
+    }
+
+    pub fn kill(&self, replica: usize) {
+        self.node(replica).kill();
+        let machine = &mut self.machines.lock()[replica];
+        machine.starter = None;
+        // It can reach nothing any more. This only ends its tasks.
+        if let Some(server) = machine.server.take() {
+            tokio::spawn(async move { server.shutdown().await });
+        }
+    }
+
+    pub fn cut_power(&self, replica: usize) {
+        self.kill(replica);
+        self.node(replica).power_loss();
+    }
+
+    /// Lets a running replica drain, and then starts it again.
+    pub fn restart_gently(self: &Arc<Self>, replica: usize) {
+        let (operator, machine) = (self.clone(), &mut self.machines.lock()[replica]);
+        let Some(server) = machine.server.clone() else { return };
+        machine.starter = Some(Task::spawn(async move {
+            server.shutdown().await;
+            operator.machines.lock()[replica].server = None;
+            operator.open(replica).await;
+        }));
+    }
+
+    /// Puts a new machine at a new address in the replica's place. The other replicas learn of it
+    /// when they next start.
+    pub fn replace(&self, replica: usize) {
+        self.kill(replica);
+        let address = format!("new-{}", self.node(replica).address());
+        self.machines.lock()[replica] = Machine::new(&self.stage, &address);
+    }
+}
+
+impl Machine {
+    fn new(stage: &Stage, address: &str) -> Self {
+        let node = stage.world.node(address);
+        node.set_disk_delay(ms(0), stage.plan.disk_delay_max);
+        Self { node, starter: None, server: None, start_error: None }
+    }
+}

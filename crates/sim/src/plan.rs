@@ -1,0 +1,59 @@
+//! The shape of a run. Each seed leaves some kinds of fault and action out, so that the rest
+//! come often enough to meet each other.
+
+use std::time::Duration;
+
+use crate::actions::{ACTIONS, Action};
+use crate::dice::{Dice, ms};
+use crate::faults::{FAULTS, Fault};
+
+#[derive(Debug)]
+pub struct Plan {
+    /// Servers of three replicas. A home of one process comes after them.
+    pub authorities: usize,
+    pub logs: u8,
+    pub groups: usize,
+    pub users: usize,
+    /// Circles that each group starts with.
+    pub circles: usize,
+    pub length: Duration,
+    /// The longest pause between a user's actions, between faults, and between handoffs.
+    pub action_gap_ms: u64,
+    pub fault_gap_ms: u64,
+    pub handoff_gap_ms: Option<u64>,
+    pub delay_max: Duration,
+    pub disk_delay_max: Duration,
+    /// One call in this many loses its answer, or arrives a second time.
+    pub mishap_odds: Option<u64>,
+    pub actions: Vec<(Action, u64)>,
+    pub faults: Vec<(Fault, u64)>,
+}
+
+impl Plan {
+    pub fn draw(dice: &Dice) -> Self {
+        let groups = dice.weighted(&[(1, 5), (2, 3), (3, 1)]);
+        Self {
+            authorities: dice.weighted(&[(2, 3), (3, 1)]),
+            logs: dice.weighted(&[(1, 12), (2, 2), (3, 1)]),
+            groups,
+            users: 4 + dice.index(4),
+            circles: if dice.one_in(12) { 20 + dice.index(60) } else { dice.index(4) },
+            length: ms(dice.pick(&[6_000, 12_000, 24_000]) + dice.within(0..4000)),
+            action_gap_ms: dice.pick(&[500, 1000, 2000]) * groups as u64,
+            fault_gap_ms: dice.pick(&[400, 1200, 4000]),
+            handoff_gap_ms: dice.pick(&[None, Some(1500), Some(4000), Some(12_000)]),
+            delay_max: ms(dice.pick(&[1, 2, 2, 8, 25])),
+            disk_delay_max: ms(dice.pick(&[0, 1, 3, 15])),
+            mishap_odds: dice.pick(&[None, Some(8), Some(40)]),
+            actions: thinned(dice, ACTIONS),
+            faults: thinned(dice, FAULTS),
+        }
+    }
+}
+
+/// The first choice always stays.
+fn thinned<T: Copy>(dice: &Dice, choices: &[(T, u64)]) -> Vec<(T, u64)> {
+    let rest =
+        choices[1..].iter().map(|&(choice, weight)| (choice, weight * dice.pick(&[0, 1, 1, 3])));
+    choices[..1].iter().copied().chain(rest).filter(|(_, weight)| *weight > 0).collect()
+}

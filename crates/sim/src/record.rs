@@ -1,0 +1,142 @@
+//! What clients sent and were told, in the order in which it happened.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash as _, Hasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use guildhall_client::{Error, Fault, Group};
+use guildhall_protocol::verify::{Commit, VerifiedStream};
+use guildhall_protocol::{
+    Chain, GroupId, Hash, Head, Header, Member, PublicKey, Refusal, StreamId, TailMode,
+};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::time::Instant;
+
+use crate::marker::Marker;
+use crate::{Report, Rule, Violation};
+
+/// Orders what happens within one instant too: the number of observations made so far.
+pub type Tick = usize;
+
+pub struct Observation {
+    pub user: PublicKey,
+    pub group: GroupId,
+    /// When the request was made. It ended at the observation's own index.
+    pub began: Tick,
+    pub at: Duration,
+    pub seen: Seen,
+}
+
+pub enum Seen {
+    Receipt(Header),
+    Refusal {
+        entry: Hash,
+        refusal: Refusal,
+    },
+    /// All the user's streams, or none if they are not a member.
+    Snapshot(Vec<VerifiedStream>),
+    Page {
+        stream: VerifiedStream,
+        window: guildhall_protocol::Window,
+        commits: Vec<Commit>,
+    },
+    NoAccess(StreamId),
+    Roster {
+        head: Head,
+        members: BTreeMap<PublicKey, Member>,
+    },
+    /// A session's next commits. `from` follows what it delivered before, if anything.
+    Delivery {
+        mode: TailMode,
+        from: Option<u64>,
+        head: Head,
+        commits: Vec<Commit>,
+    },
+    Chain(Arc<Chain>),
+}
+
+#[derive(Default)]
+pub struct Notes {
+    pub observations: Vec<Observation>,
+    /// The marker in each message that was signed, by the entry's hash.
+    pub markers: BTreeMap<Hash, Marker>,
+    /// When each entry was first sent.
+    pub sent: BTreeMap<Hash, Tick>,
+    /// The markers in all that each address was sent in replies.
+    pub received: BTreeMap<String, BTreeSet<Marker>>,
+    report: Report,
+    trace: DefaultHasher,
+}
+
+pub struct Record {
+    began: Instant,
+    notes: Mutex<Notes>,
+}
+
+impl Record {
+    pub fn new() -> Self {
+        Self { began: Instant::now(), notes: Mutex::default() }
+    }
+
+    pub fn notes(&self) -> MutexGuard<'_, Notes> {
+        self.notes.lock()
+    }
+
+    pub fn elapsed(&self) -> Duration {
+        self.began.elapsed()
+    }
+
+    pub fn tick(&self) -> Tick {
+        self.notes().observations.len()
+    }
+
+    pub fn see(&self, group: &Group, began: Tick, seen: Seen) {
+        let (user, at) = (group.client().user(), self.elapsed());
+        self.notes().observations.push(Observation { user, group: group.id(), began, at, seen });
+    }
+
+    pub fn trace(&self, address: &str, bytes: &[u8]) {
+        (self.elapsed(), address, bytes).hash(&mut self.notes().trace);
+    }
+
+    pub fn count(&self, what: &str) {
+        self.add(what, 1);
+    }
+
+    pub fn add(&self, what: &str, count: u64) {
+        *self.notes().report.coverage.entry(what.into()).or_default() += count;
+    }
+
+    pub fn violate(&self, rule: Rule, detail: String) {
+        tracing::error!("{rule:?}: {detail}");
+        self.notes().report.violations.push(Violation { rule, detail });
+    }
+
+    /// Passes `result` on. No server here lies, so a client that catches one has found a bug, also
+    /// if it got its answer another way.
+    pub fn vet<T>(&self, group: &Group, result: Result<T, Error>) -> Result<T, Error> {
+        let (user, at) = (group.client().user(), self.elapsed());
+        for incident in group.take_incidents() {
+            if matches!(incident.fault, Fault::Lied(_)) {
+                self.violate(Rule::Honest, format!("{at:?}: user {user:.6}: {incident}"));
+            }
+        }
+        let Err(error) = &result else { return result };
+        tracing::debug!("user {user:.6} in {:.6}: {error}", group.id());
+        let cause = if let Error::OutcomeUnknown { cause, .. } = error { cause } else { error };
+        let rule = match cause {
+            Error::Forked(_) => Rule::OneHistory,
+            Error::AuditFailed { .. } => Rule::Whole,
+            Error::Lied { .. } => Rule::Honest,
+            _ => return result,
+        };
+        self.violate(rule, format!("{at:?}: user {user:.6}: {error}"));
+        result
+    }
+
+    pub fn report(&self) -> Report {
+        let notes = self.notes();
+        Report { trace: notes.trace.finish(), ..notes.report.clone() }
+    }
+}

@@ -1,0 +1,134 @@
+//! One seed from start to verdict.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Once};
+
+use guildhall_host::Task;
+use guildhall_protocol::PublicKey;
+use guildhall_testhost::World;
+use tokio::time::sleep;
+
+use crate::dice::{Dice, ms};
+use crate::plan::Plan;
+use crate::record::Record;
+use crate::tails::Progress;
+use crate::{Cast, Report, Rule, Violation, actions, check, faults, handoffs, settle, tails, wire};
+
+/// What every part of a run shares.
+pub struct Stage {
+    pub dice: Dice,
+    pub plan: Plan,
+    pub world: World,
+    pub record: Record,
+    stormy: AtomicBool,
+}
+
+impl Stage {
+    /// Whether faults are striking and users are acting.
+    pub fn is_stormy(&self) -> bool {
+        self.stormy.load(Ordering::Relaxed)
+    }
+}
+
+// A runtime swallows the panics of its tasks, and a log even restarts a Raft that panicked.
+thread_local!(static PANICS: RefCell<Option<Vec<String>>> = const { RefCell::new(None) });
+
+/// Runs the world that `seed` stands for, on this thread.
+pub fn run(seed: u64) -> Report {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let others = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            PANICS.with_borrow_mut(|panics| {
+                panics.iter_mut().for_each(|list| list.push(panic.to_string()))
+            });
+            others(panic);
+        }));
+    });
+    PANICS.set(Some(Vec::new()));
+    let mut report =
+        std::panic::catch_unwind(|| guildhall_testhost::run(simulate(seed))).unwrap_or_default();
+    let panics = PANICS.take().into_iter().flatten();
+    report.violations.splice(..0, panics.map(|detail| Violation { rule: Rule::Sound, detail }));
+    report
+}
+
+async fn simulate(seed: u64) -> Report {
+    let (dice, world) = (Dice::new(seed), World::new(!seed));
+    let plan = Plan::draw(&dice);
+    tracing::info!("{plan:?}");
+    world.set_delay(ms(0), plan.delay_max);
+    let stage = Arc::new(Stage { dice, plan, world, record: Record::new(), stormy: false.into() });
+    let mut cast = Cast::new(&stage);
+    let populated = cast.populate().await;
+    let cast = Arc::new(cast);
+    let played = match populated {
+        Ok(()) => play(&cast).await,
+        Err(error) => Err((Rule::Live, format!("before any fault: {error}"))),
+    };
+    if let Err((rule, detail)) = played {
+        stage.record.violate(rule, detail);
+    }
+    let disagreements = check::agreement(&stage.record.notes());
+    disagreements.into_iter().for_each(|found| stage.record.violate(found.rule, found.detail));
+    stage.record.add("simulated seconds", stage.record.elapsed().as_secs());
+    stage.record.add("answers checked", stage.record.tick() as u64);
+    let report = stage.record.report();
+    // A server and the world that it runs in hold each other.
+    cast.replicas().for_each(|(operator, replica)| operator.kill(replica));
+    report
+}
+
+async fn play(cast: &Arc<Cast>) -> Result<(), (Rule, String)> {
+    let Stage { plan, record, stormy, .. } = &*cast.stage;
+    stormy.store(true, Ordering::Relaxed);
+    let (mut storm, mut apps) = (vec![Task::spawn(faults::run(cast.clone()))], Vec::new());
+    let mut progress = BTreeMap::<_, Progress>::new();
+    for group in 0..plan.groups {
+        storm.extend(
+            plan.handoff_gap_ms
+                .map(|gap_ms| Task::spawn(handoffs::run(cast.clone(), group, gap_ms))),
+        );
+        for user in 0..plan.users {
+            storm.push(Task::spawn(actions::run(cast.clone(), group, user)));
+            let progress = progress.entry((group, user)).or_default().clone();
+            apps.push(Task::spawn(tails::run(cast.clone(), group, user, progress)));
+        }
+    }
+    sleep(plan.length).await;
+
+    tracing::info!("the faults end");
+    stormy.store(false, Ordering::Relaxed);
+    drop(storm);
+    faults::mend(cast);
+    sleep(ms(wire::ECHO_MS_MAX)).await;
+    // A broken promise says more than the outage that it leads to, so the checks go on.
+    let live = async {
+        settle::servers(cast).await?;
+        settle::users(cast, &progress).await
+    };
+    let live = live.await;
+    drop(apps);
+    if let Err((rule, detail)) = live {
+        record.violate(rule, detail);
+    }
+
+    let (histories, chains) = settle::histories(cast).await?;
+    let found = check::promises(&record.notes(), &histories, &readers(cast));
+    found.into_iter().for_each(|found| record.violate(found.rule, found.detail));
+    let erased = settle::disks(cast, &histories, &chains).await;
+    settle::tally(cast, &histories, &chains);
+    erased
+}
+
+/// Each user reads for themselves, and the home that governs nothing for its users.
+fn readers(cast: &Cast) -> BTreeMap<String, Vec<PublicKey>> {
+    let home = cast.home().hint();
+    let tenants = cast.users.iter().filter(|user| user.client.profile().home == Some(home.server));
+    let mut tenants: Vec<_> = tenants.map(|user| user.client.user()).collect();
+    tenants.push(cast.newcomer.public());
+    let users = cast.users.iter().map(|user| (user.address.clone(), vec![user.client.user()]));
+    users.chain([(home.addresses[0].clone(), tenants)]).collect()
+}

@@ -1,0 +1,225 @@
+//! After the last fault: everything must work again, and the final histories are read.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use guildhall_client::{Error, Group};
+use guildhall_protocol::verify::Commit;
+use guildhall_protocol::{Chain, Refusal, StreamId, Window};
+use tokio::time::{Instant, sleep};
+
+use crate::actions::{self, Actor};
+use crate::cast::NO_TAIL;
+use crate::dice::{ms, seconds};
+use crate::marker::Marker;
+use crate::model::{Histories, History};
+use crate::record::Seen;
+use crate::tails::Progress;
+use crate::{Cast, Rule};
+
+/// How long servers get to serve again and to end their handoffs.
+const RECOVERY: Duration = seconds(60);
+/// How long a tail gets: it may have to notice a stall, and to go around its home.
+const CATCH_UP: Duration = seconds(30);
+/// How long text gets to leave the disks.
+const ERASURE: Duration = seconds(90);
+
+type Settled<T = ()> = Result<T, (Rule, String)>;
+
+/// Waits until `trouble` finds none.
+async fn until(
+    rule: Rule,
+    limit: Duration,
+    pause: Duration,
+    trouble: impl Fn() -> Option<String>,
+) -> Settled {
+    let began = Instant::now();
+    while let Some(trouble) = trouble() {
+        if began.elapsed() > limit {
+            return Err((rule, format!("after {limit:?}, {trouble}")));
+        }
+        sleep(pause).await;
+    }
+    Ok(())
+}
+
+fn works<T>(cast: &Cast, handle: &Group, what: &str, result: Result<T, Error>) -> Settled<T> {
+    let (user, at) = (handle.client().user(), cast.stage.record.elapsed());
+    let failed = |error| {
+        (Rule::Live, format!("{at:?}: user {user:.6} cannot {what} in {:.6}: {error}", handle.id()))
+    };
+    cast.stage.record.vet(handle, result).map_err(failed)
+}
+
+/// Every replica serves, no handoff is left unfinished, and each group has one authority.
+pub async fn servers(cast: &Cast) -> Settled {
+    let unsettled = |(operator, replica): (&std::sync::Arc<crate::operator::Operator>, usize)| {
+        let groups = operator.status(replica)?.unsettled;
+        groups
+            .first()
+            .map(|group| format!("{} still has {group:?}", operator.node(replica).address()))
+    };
+    let trouble = || {
+        let down = cast.replicas().find_map(|(operator, replica)| operator.trouble(replica));
+        down.or_else(|| cast.replicas().find_map(unsettled)).or_else(|| {
+            let statuses =
+                cast.replicas().filter_map(|(operator, replica)| operator.status(replica));
+            let copies: usize = statuses.map(|status| status.groups).sum();
+            let groups = cast.groups.len();
+            (copies != 3 * groups)
+                .then(|| format!("replicas govern {copies} copies of {groups} groups"))
+        })
+    };
+    until(Rule::Live, RECOVERY, ms(100), trouble).await
+}
+
+/// A newcomer gets in by the oldest link, every stream takes a message, and all tails show it.
+pub async fn users(cast: &Cast, tails: &BTreeMap<(usize, usize), Progress>) -> Settled {
+    let newcomer = cast
+        .new_user("newcomer", cast.newcomer.clone())
+        .await
+        .map_err(|error| (Rule::Live, format!("cannot register: {error}")))?;
+    let mut wanted = Vec::new();
+    for (group, guild) in cast.groups.iter().enumerate() {
+        let handle = newcomer.client.invited(&guild.link);
+        works(cast, &handle, "join", handle.join(&guild.link, &NO_TAIL).await)?;
+        let streams = guild.streams.lock().clone();
+        for (stream, keeper) in streams {
+            let sent = match Actor::new(cast, group, keeper).send(stream, 1, 0).await {
+                // Its creation never arrived. The checker knows whether that is so.
+                Err(Error::Refused(Refusal::NoAccess)) => Ok(()),
+                sent => sent,
+            };
+            works(cast, &guild.handles[keeper], "write", sent)?;
+        }
+        for (user, handle) in guild.handles.iter().enumerate() {
+            let sizes =
+                works(cast, handle, "resume", Actor::new(cast, group, user).snapshot().await)?;
+            wanted.extend(sizes.into_iter().map(|(stream, size)| (group, user, stream, size)));
+        }
+    }
+    let lagging = |&(group, user, stream, size): &(usize, usize, StreamId, u64)| {
+        let reached = tails[&(group, user)].lock().get(&stream).copied();
+        (reached < Some(size))
+            .then(|| format!("user{user}'s tail of {stream:.6} is at {reached:?} of {size}"))
+    };
+    until(Rule::Live, CATCH_UP, ms(100), || wanted.iter().find_map(lagging)).await
+}
+
+/// Reads every stream whole from each replica alone. All reads are recorded, so the checker holds
+/// the earlier ones against the last.
+pub async fn histories(cast: &Cast) -> Settled<(Histories, Vec<std::sync::Arc<Chain>>)> {
+    let (mut histories, mut chains) = (Histories::new(), Vec::new());
+    for guild in &cast.groups {
+        let (handle, began) = (&guild.handles[0], cast.stage.record.tick());
+        let chain = works(cast, handle, "locate the authority", handle.locate().await)?;
+        cast.stage.record.see(handle, began, Seen::Chain(chain.clone()));
+        let (hint, streams) =
+            (cast.operator(chain.current().server).hint(), guild.streams.lock().clone());
+        for address in &hint.addresses {
+            for &(stream, keeper) in &streams {
+                let client = cast.client("auditor", &cast.users[keeper].key, None, Some(address));
+                let handle = client.restore(guildhall_client::GroupState::from_chain(
+                    (*chain).clone(),
+                    std::slice::from_ref(&hint),
+                ));
+                let commits = read_whole(cast, &handle, stream).await;
+                let commits = works(cast, &handle, &format!("read from {address}"), commits)?;
+                if !commits.is_empty() {
+                    histories.insert(stream, History::new(guild.id, commits));
+                }
+            }
+        }
+        chains.push(chain);
+    }
+    Ok((histories, chains))
+}
+
+async fn read_whole(cast: &Cast, handle: &Group, stream: StreamId) -> Result<Vec<Commit>, Error> {
+    let mut commits = Vec::new();
+    loop {
+        let window = Window::From { start: commits.len() as u64, count: 4096 };
+        let reading = match actions::read(cast, handle, stream, window).await {
+            Err(Error::Refused(Refusal::NoAccess)) => return Ok(commits),
+            reading => reading?,
+        };
+        commits.extend(reading.page);
+        if commits.len() as u64 >= reading.stream.readable().end {
+            return Ok(commits);
+        }
+    }
+}
+
+/// Purged text leaves every disk, and all of a group's text leaves those of other servers.
+pub async fn disks(
+    cast: &Cast,
+    histories: &Histories,
+    chains: &[std::sync::Arc<Chain>],
+) -> Settled {
+    let mut messages = BTreeMap::new();
+    for (stream, history) in histories {
+        let chain = chains.iter().find(|chain| chain.group() == history.group);
+        for commit in &history.commits {
+            let keeper = chain.filter(|_| history.purged_by(commit.position()).is_none());
+            let keeper = keeper.map(|chain| chain.current().server);
+            let marker = cast.stage.record.notes().markers.get(&commit.header().entry).copied();
+            messages.extend(marker.map(|marker| (marker, (*stream, commit.position(), keeper))));
+        }
+    }
+    let purged = messages.values().filter(|(_, _, keeper)| keeper.is_none()).count();
+    cast.stage.record.add("history: messages purged", purged as u64);
+    let leftover = || {
+        cast.replicas().find_map(|(operator, replica)| {
+            let (node, server) = (operator.node(replica), operator.hint().server);
+            node.disk().image().files.iter().find_map(|(path, bytes)| {
+                let found: BTreeSet<_> = Marker::all_in(bytes).collect();
+                let mut found = found.iter().filter_map(|marker| messages.get(marker));
+                let (stream, position, keeper) =
+                    found.find(|(_, _, keeper)| *keeper != Some(server))?;
+                let why = if keeper.is_some() { "another server's" } else { "purged" };
+                Some(format!(
+                    "{} holds {why} position {position} of {stream:.6} in {}",
+                    node.address(),
+                    path.display()
+                ))
+            })
+        })
+    };
+    until(Rule::Erased, ERASURE, seconds(2), leftover).await
+}
+
+/// Counts what the histories and the replicas show to have happened.
+pub fn tally(cast: &Cast, histories: &Histories, chains: &[std::sync::Arc<Chain>]) {
+    let record = &cast.stage.record;
+    record.add("history: streams", histories.len() as u64);
+    record.add("history: commits", histories.values().map(History::size).sum());
+    record.add("history: full blocks", histories.values().map(|history| history.size() / 64).sum());
+    for entry in histories.values().flat_map(|history| &history.commits).filter_map(Commit::entry) {
+        match entry.content {
+            guildhall_protocol::Content::Expire { .. } => record.count("history: retention purges"),
+            guildhall_protocol::Content::HandoffAborted { .. } => {
+                record.count("handoff: aborted after a copy")
+            }
+            _ => {}
+        }
+    }
+    for tenures in chains.iter().map(|chain| chain.tenures()) {
+        for (index, tenure) in tenures.iter().enumerate().skip(1) {
+            record.count(
+                match tenures[..index].iter().rposition(|earlier| earlier.server == tenure.server) {
+                    Some(earlier) if earlier + 1 == index => "handoff: done, to the same server",
+                    Some(_) => "handoff: done, back to a former server",
+                    None => "handoff: done, to a new server",
+                },
+            );
+        }
+    }
+    let logs = cast
+        .replicas()
+        .filter_map(|(operator, replica)| operator.status(replica))
+        .flat_map(|status| status.logs);
+    record.add(
+        "recovery: logs trimmed after a checkpoint",
+        logs.filter(|log| log.trimmed_index > 0).count() as u64,
+    );
+}

@@ -1,0 +1,120 @@
+//! A user's app: it joins, follows, goes away, resumes, and joins again after a removal.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use guildhall_client::{Error, Event, Group, Session, View};
+use guildhall_protocol::{StreamId, TailMode};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout_at};
+
+use crate::dice::{ms, seconds};
+use crate::record::{Seen, Tick};
+use crate::{Cast, Stage};
+
+/// For each of a user's streams, the first position that their app has not got to.
+pub type Progress = Arc<Mutex<BTreeMap<StreamId, u64>>>;
+
+struct App {
+    cast: Arc<Cast>,
+    handle: Group,
+    progress: Progress,
+    /// The same for what has been delivered, which must go on from here.
+    cursors: BTreeMap<StreamId, u64>,
+}
+
+pub async fn run(cast: Arc<Cast>, group: usize, user: usize, progress: Progress) {
+    let (Stage { dice, record, .. }, link) = (&*cast.stage, &cast.groups[group].link);
+    let handle = cast.users[user].client.invited(link);
+    let mut app = App { cast: cast.clone(), handle, progress, cursors: BTreeMap::new() };
+    let mut is_member = false;
+    loop {
+        dice.pause(50..2000).await;
+        if dice.one_in(3) {
+            app.handle = app.handle.client().restore(app.handle.state());
+        }
+        let mode =
+            dice.weighted(&[(TailMode::Full, 3), (TailMode::Messages, 1), (TailMode::Heads, 1)]);
+        let view = View { first_screen: dice.pick(&[0, 5, 50]), streams: None, tail: Some(mode) };
+        let (began, joins) = (record.tick(), !is_member && cast.stage.is_stormy());
+        let session = match joins {
+            true => app.handle.join(link, &view).await,
+            false => app.handle.resume(&view).await,
+        };
+        match record.vet(&app.handle, session) {
+            Ok(session) => {
+                let way = if session.is_via_home() { "via a home" } else { "direct" };
+                record.count(&format!("session: {}, {way}", if joins { "join" } else { "resume" }));
+                record.count(&format!("session: {mode:?} tail"));
+                is_member = app.follow(session, mode, began).await;
+            }
+            Err(Error::NotMember) => {
+                is_member = false;
+                record.see(&app.handle, began, Seen::Snapshot(Vec::new()));
+            }
+            Err(_) => {}
+        }
+    }
+}
+
+impl App {
+    /// Reads for a while, or for good once the faults are over. `false` if the user was removed.
+    async fn follow(&mut self, mut session: Session, mode: TailMode, mut began: Tick) -> bool {
+        let stage = self.cast.stage.clone();
+        let mut until = Instant::now() + ms(stage.dice.pick(&[500, 5000, 60_000, 60_000]));
+        loop {
+            let Ok(next) = timeout_at(until, session.next()).await else {
+                if stage.is_stormy() {
+                    return true;
+                }
+                until += seconds(3600);
+                continue;
+            };
+            match stage.record.vet(&self.handle, next) {
+                Ok(Some(event @ Event::Handoff(_))) => self.take(event, &session, mode, began),
+                Ok(Some(event)) => {
+                    self.take(event, &session, mode, began);
+                    // A session reconnects only once it has handed over all that it had.
+                    began = stage.record.tick();
+                }
+                Ok(None) => return false,
+                Err(_) => stage.dice.pause(100..500).await,
+            }
+            if stage.is_stormy() && stage.dice.one_in(100) {
+                stage.record.count("session: reader stalled");
+                stage.dice.pause(0..10_000).await;
+            }
+        }
+    }
+
+    fn take(&mut self, event: Event, session: &Session, mode: TailMode, began: Tick) {
+        let (record, mut progress) = (&self.cast.stage.record, self.progress.lock());
+        let mut reach = |stream, end: u64| {
+            let reached = progress.entry(stream).or_default();
+            *reached = end.max(*reached);
+        };
+        match event {
+            Event::Snapshot(snapshot) => {
+                record.see(&self.handle, began, Seen::Snapshot(snapshot.streams().to_vec()));
+            }
+            Event::Commits { stream, head, commits, .. } => {
+                let from = self.cursors.insert(stream, head.position + 1);
+                reach(stream, head.position + 1);
+                record.see(&self.handle, began, Seen::Delivery { mode, from, head, commits });
+            }
+            Event::CaughtUp => {
+                session
+                    .snapshot()
+                    .streams()
+                    .iter()
+                    .for_each(|stream| reach(stream.id(), stream.readable().end));
+            }
+            Event::StreamRemoved(stream) => {
+                record.count("session: removed from a stream");
+                self.cursors.remove(&stream);
+            }
+            Event::StreamAdded(_) => record.count("session: added to a stream"),
+            Event::Handoff(_) => record.count("session: crossed a handoff"),
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Stands between a process and the network: it records what passes, loses answers, and delivers
+//! requests a second time, late.
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use futures::{StreamExt, TryStreamExt, stream};
+use guildhall_host::{Call, Host, Net, NetError, Reply, Route};
+
+use crate::Stage;
+use crate::marker::Marker;
+
+/// No second copy of a request leaves later than this after the first.
+pub const ECHO_MS_MAX: u64 = 3000;
+/// How a replica's requests to its fellows begin.
+const REPLICA_REQUESTS: [(&[u8], &str); 2] = [
+    (&[0xff, 0], "recovery: history fetched for a snapshot"),
+    (&[0xff, 1], "recovery: damaged block fetched"),
+];
+
+#[derive(Clone)]
+struct Wire {
+    stage: Arc<Stage>,
+    address: Arc<str>,
+    net: Arc<dyn Net>,
+    only: Option<Arc<str>>,
+}
+
+/// The host of the process at `address`, with its calls tapped. With `only`, it can reach no
+/// other address than that.
+pub fn tap(stage: &Arc<Stage>, address: &str, host: Host, only: Option<&str>) -> Host {
+    let (stage, address, only) = (stage.clone(), address.into(), only.map(Arc::from));
+    Host { net: Arc::new(Wire { stage, address, net: host.net.clone(), only }), ..host }
+}
+
+impl Net for Wire {
+    fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
+        Box::pin(self.clone().carry(call))
+    }
+}
+
+impl Wire {
+    async fn carry(self, call: Call) -> Result<Reply, NetError> {
+        let Stage { record, dice, plan, .. } = &*self.stage;
+        if self.only.as_ref().is_some_and(|only| *only != call.address) {
+            return Err(NetError::Unreachable("not the chosen replica".into()));
+        }
+        record.trace(&call.address, &call.body);
+        let (route, mut odds) = (call.route, plan.mishap_odds.filter(|_| self.stage.is_stormy()));
+        if route == Route::Replica {
+            let kind = REPLICA_REQUESTS.iter().find(|(start, _)| call.body.starts_with(start));
+            kind.inspect(|(_, name)| record.count(name));
+            odds = odds.map(|odds| odds * 20);
+        } else if odds.is_some_and(|odds| dice.one_in(odds)) {
+            record.count("fault: request delivered again");
+            tokio::spawn(self.clone().echo(call.clone()));
+        }
+        let mut reply = self.net.call(call).await?;
+        if route != Route::Replica {
+            let wire = self.clone();
+            reply = reply.inspect_ok(move |chunk| wire.hear(chunk)).boxed();
+        }
+        if !odds.is_some_and(|odds| dice.one_in(odds)) {
+            return Ok(reply);
+        }
+        record.count("fault: answer lost");
+        let kept = dice.pick(&[0, 0, 1, 5]);
+        let lose = move |(index, chunk)| match index < kept {
+            true => stream::iter([chunk]),
+            false => stream::iter([Err(NetError::Broken("the answer was lost".into()))]),
+        };
+        Ok(reply.enumerate().take(kept + 1).flat_map(lose).boxed())
+    }
+
+    async fn echo(self, call: Call) {
+        self.stage.dice.pause(0..ECHO_MS_MAX).await;
+        let answer = async { self.net.call(call).await.ok()?.next().await?.ok() };
+        if let Ok(Some(chunk)) = tokio::time::timeout(crate::dice::seconds(1), answer).await {
+            self.hear(&chunk);
+        }
+    }
+
+    fn hear(&self, chunk: &[u8]) {
+        self.stage.record.trace(&self.address, chunk);
+        let mut markers = Marker::all_in(chunk).peekable();
+        if markers.peek().is_some() {
+            let received = &mut self.stage.record.notes().received;
+            received.entry(self.address.to_string()).or_default().extend(markers);
+        }
+    }
+}
