@@ -22,19 +22,6 @@ fn place(head: Head) -> String {
     format!("position {} of {:.6}", head.position, head.stream)
 }
 
-impl Seen {
-    /// The commits that it shows to exist, or the latest of them.
-    fn heads(&self) -> Vec<Head> {
-        match self {
-            Self::Receipt(header) => vec![header.head()],
-            Self::Snapshot(streams) => streams.iter().map(VerifiedStream::head).collect(),
-            Self::Page { stream, .. } => vec![stream.head()],
-            Self::Roster { head, .. } | Self::Delivery { head, .. } => vec![*head],
-            Self::Refusal { .. } | Self::NoAccess(_) | Self::Chain(_) => Vec::new(),
-        }
-    }
-}
-
 /// Finds two answers that give one position different commits, or one group different chains.
 /// It needs no final history.
 pub fn agreement(notes: &Notes) -> Vec<Violation> {

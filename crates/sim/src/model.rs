@@ -118,10 +118,10 @@ impl State {
                 drop(roster.remove(user))
             }
             Content::SetRole { user, role } => {
-                drop(roster.entry(*user).and_modify(|it| it.role = *role))
+                roster.entry(*user).and_modify(|it| it.role = *role);
             }
             Content::SetProfile(profile) => {
-                drop(roster.entry(author).and_modify(|it| it.profile = profile.clone()))
+                roster.entry(author).and_modify(|it| it.profile = profile.clone());
             }
             Content::PassOwnership { user, .. } => {
                 roster.entry(author).and_modify(|it| it.role = Role::Moderator);

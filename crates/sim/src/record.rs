@@ -56,6 +56,33 @@ pub enum Seen {
     Chain(Arc<Chain>),
 }
 
+impl Seen {
+    /// The commits that it shows to exist, or the latest of them.
+    pub fn heads(&self) -> Vec<Head> {
+        match self {
+            Self::Receipt(header) => vec![header.head()],
+            Self::Snapshot(streams) => streams.iter().map(VerifiedStream::head).collect(),
+            Self::Page { stream, .. } => vec![stream.head()],
+            Self::Roster { head, .. } | Self::Delivery { head, .. } => vec![*head],
+            Self::Refusal { .. } | Self::NoAccess(_) | Self::Chain(_) => Vec::new(),
+        }
+    }
+
+    fn summary(&self) -> String {
+        let kind = match self {
+            Self::Receipt(_) => "a receipt",
+            Self::Refusal { .. } | Self::NoAccess(_) => "a refusal",
+            Self::Snapshot(_) => "a snapshot",
+            Self::Page { .. } => "a page",
+            Self::Roster { .. } => "a roster",
+            Self::Delivery { .. } => "commits",
+            Self::Chain(_) => "a chain",
+        };
+        let heads = self.heads().into_iter();
+        heads.fold(kind.into(), |text, it| format!("{text} {:.6}@{}", it.stream, it.position))
+    }
+}
+
 #[derive(Default)]
 pub struct Notes {
     pub observations: Vec<Observation>,
@@ -93,6 +120,7 @@ impl Record {
 
     pub fn see(&self, group: &Group, began: Tick, seen: Seen) {
         let (user, at) = (group.client().user(), self.elapsed());
+        tracing::debug!("user {user:.6} sees {}", seen.summary());
         self.notes().observations.push(Observation { user, group: group.id(), began, at, seen });
     }
 
