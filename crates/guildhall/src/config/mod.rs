@@ -85,6 +85,16 @@ impl Replica {
     }
 }
 
+/// Text copied from a web page often has spaces that TOML refuses and that nobody can see.
+fn explain(error: &toml::de::Error, text: &str) -> String {
+    let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+    let line = text.lines().nth(before.matches('\n').count()).unwrap_or_default();
+    match line.chars().find(|space| space.is_whitespace() && !space.is_ascii()) {
+        Some(space) => format!("{error}that line has the special space {space:?}: retype it"),
+        None => error.to_string(),
+    }
+}
+
 impl Config {
     /// Reads and checks a file.
     pub fn load(path: &Path) -> Outcome<Self> {
@@ -101,7 +111,7 @@ impl Config {
     }
 
     fn parse(text: &str, base: &Path) -> Result<Self, String> {
-        let config: Self = toml::from_str(text).map_err(|error| error.to_string())?;
+        let config: Self = toml::from_str(text).map_err(|error| explain(&error, text))?;
         config.check_replicas()?;
         config.check_card()?;
         let logs_max = guildhall_server::Config::LOGS_MAX;
@@ -150,8 +160,8 @@ impl Config {
 
     /// Nobody would accept a card that breaks the protocol's limits.
     fn check_card(&self) -> Result<(), String> {
-        if self.name.0.len() > LABEL_BYTES_MAX {
-            return Err(format!("`name` is longer than {LABEL_BYTES_MAX} bytes"));
+        if !(1..=LABEL_BYTES_MAX).contains(&self.name.0.len()) {
+            return Err(format!("`name` has 1 to {LABEL_BYTES_MAX} bytes"));
         }
         if !(1..=ADDRESSES_MAX).contains(&self.public().len()) {
             return Err(format!("`public_addresses` holds 1 to {ADDRESSES_MAX} addresses"));

@@ -47,6 +47,7 @@ fn each_mistake_is_named() {
         (HOME.replace("127.0.0.1", "a.example.org"), "listen = \"0.0.0.0:7400\""),
         (HOME.replace("127.0.0.1", "0.0.0.0"), "others can call"),
         (HOME.replace("127.0.0.1", "https://a.example.org"), "others can call"),
+        (HOME.replace("name = ", "name =\u{a0}"), "special space"),
         (HOME.replace(":7400", ""), "others can call"),
     ] {
         let error = parse(&text).unwrap_err();

@@ -53,6 +53,10 @@ impl Serve {
         let replica = config.choose_replica(self.replica)?;
         let key = files::read_key(&config.key_file())?;
         let directories = [config.directory(replica), config.sealed_directory(replica)];
+        if !directories[0].exists() {
+            // Right for a new server or a replacement, but a mistyped path looks the same.
+            tracing::warn!(directory = %directories[0].display(), "starting with no data");
+        }
         lock(directories)?;
 
         let (server, _listeners) = tokio::select! {

@@ -1,6 +1,9 @@
 //! What members and moderators do.
 
-use guildhall::failure::Kind;
+use guildhall::failure::{Kind, Outcome};
+use guildhall_client::{Client, Environment, Options, View};
+use guildhall_net::{NetOptions, system_host};
+use guildhall_protocol::{Content, SecretKey};
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -124,6 +127,41 @@ fn moderators_invite_remove_and_purge() {
     ada.ok("settings Guild --retention 1s");
     eventually("the last message expires", || ada.messages("Guild").is_empty());
     assert_eq!(ada.column("audit Guild", "withheld"), [3]);
+}
+
+#[test]
+fn a_long_export_is_whole_and_in_order() {
+    const COUNT: u64 = 5000;
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, link) = world.guild(&server);
+    let fill = async {
+        let environment = Environment::from(&system_host(NetOptions::user()));
+        let client = Client::new(SecretKey::from_seed([7; 32]), environment, Options::default());
+        let group = client.join(&link.parse()?, &View::default()).await?.group().clone();
+        for first in (0..COUNT).step_by(100) {
+            let mut entries = Vec::new();
+            for number in first..first + 100 {
+                let body = number.to_string().into();
+                let message = Content::Message { content_type: "text/plain".into(), body };
+                entries.push(group.sign(group.id().stream(), message).await?);
+            }
+            group.submit(entries).await?;
+        }
+        Outcome::Ok(())
+    };
+    tokio::runtime::Runtime::new().unwrap().block_on(fill).unwrap();
+
+    let numbers: Vec<_> = (0..COUNT).map(|number| number.to_string()).collect();
+    assert_eq!(ada.messages("Guild"), numbers);
+    let part = ada.column("history Guild --from 1000 --to 3100", "position");
+    assert_eq!(part, (1000..=3100).collect::<Vec<_>>());
+    assert_eq!(ada.column("audit Guild", "commits"), [COUNT + 3]);
+
+    // A reader that stops early, as `head` does, is no error.
+    let mut export = ada.command("history Guild").spawn().unwrap();
+    drop(export.stdout.take());
+    assert!(export.wait().unwrap().success());
 }
 
 #[test]

@@ -30,7 +30,13 @@ fn a_rolling_restart_fails_no_join() {
         }
     }
     let world = World::new();
-    let mut server = world.server("ember", 3);
+    let mut server = world.stopped_server("ember", 3);
+    edit_config(
+        &server,
+        "# sealed_directory = \"/srv/guildhall-history\"",
+        "sealed_directory = \"old\"",
+    );
+    start(&mut server);
     let (ada, link) = world.guild(&server);
     let tail = ada.spawn("tail Guild");
     let mut lines = tail.until(|line| line["event"] == "caught_up");
@@ -51,6 +57,7 @@ fn a_rolling_restart_fails_no_join() {
             restart(&mut server, replica);
         }
     });
+    assert!(world.path().join("ember/old/replica-2/store-0").exists());
     assert_eq!(ada.json("roster Guild").len(), 1 + joins.into_inner());
     ada.ok("send Guild done");
     lines.extend(tail.until(|line| line["text"] == "done"));
