@@ -16,6 +16,7 @@ use guildhall_net::{HttpNet, Identity, NetOptions, ServeOptions, listen, serve, 
 use guildhall_protocol::verify::{AuthorCheck, CheckAll};
 use guildhall_protocol::{Content, Hint, InviteLink, Policy, SecretKey};
 use guildhall_server::{Allow, Config, Server};
+use tokio::runtime::Builder;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -49,10 +50,10 @@ async fn main() -> Result<()> {
         [("checks all", Arc::new(CheckAll)), ("shares", Arc::new(SharedAuthorCheck::new(4096)))];
     for (label, authors) in checks {
         let options = Options { home: Some(home.clone()), authors, ..Options::default() };
-        let (link, runtime) =
-            (link.clone(), tokio::runtime::Builder::new_current_thread().enable_all().build()?);
-        let (cpu, wall) =
-            tokio::task::spawn_blocking(move || runtime.block_on(joins(&link, options))).await??;
+        let (link, runtime) = (link.clone(), Builder::new_current_thread().enable_all().build()?);
+        let thread = std::thread::Builder::new().name(label.into());
+        let joining = thread.spawn(move || runtime.block_on(joins(&link, options)))?;
+        let (cpu, wall) = joining.join().expect("the joins panicked")?;
         println!("join that {label}: {cpu:?} of the client's CPU, {wall:?} in all");
     }
     Ok(())

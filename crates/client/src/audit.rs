@@ -194,17 +194,23 @@ async fn fill(
             }
             page => page?,
         };
-        for commit in page {
-            let cited = commit.entry().and_then(|entry| entry.content.cites());
-            if let Some(position) = cited.filter(|&position| position < commit.position()) {
-                let facts = match position.checked_sub(first) {
-                    Some(index) => part.commits[index as usize].slot().facts(),
-                    None => read(group, stream, position, 1).await?[0].slot().facts(),
-                };
-                part.cited.insert(position, facts);
-            }
-            left.start += 1;
-            part.commits.push(commit);
+        let mut cited = Vec::new();
+        for commit in &page {
+            let cites = commit.entry().and_then(|entry| entry.content.cites());
+            cited.extend(cites.filter(|&position| position < commit.position()));
+        }
+        for position in cited {
+            let held = position.checked_sub(first).map(|index| index as usize);
+            let facts = match held.and_then(|index| part.commits.iter().chain(&page).nth(index)) {
+                Some(commit) => commit.slot().facts(),
+                None => read(group, stream, position, 1).await?[0].slot().facts(),
+            };
+            part.cited.insert(position, facts);
+        }
+        left.start += page.len() as u64;
+        match part.commits.is_empty() {
+            true => part.commits = page,
+            false => part.commits.extend(page),
         }
     }
     Ok(())

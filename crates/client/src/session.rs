@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use guildhall_host::Task;
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::verify::{Commit, Follower, VerifiedSnapshot, VerifiedStream};
 use guildhall_protocol::{Entry, Head, Refusal, StreamId, TailMode, Window};
@@ -40,6 +41,8 @@ pub struct Session {
     tail: Option<Tail>,
     /// Kept here, so that cancelling [`Session::next`] loses no progress.
     work: Option<BoxFuture<'static, Result<Done, Error>>>,
+    /// Fetches the authority's card, which may be why a direct tail ended.
+    relocating: Option<Task>,
     /// The last tenure announced.
     tenure: u32,
     opened_at: Instant,
@@ -68,6 +71,7 @@ impl Session {
             cursors,
             gaps: Vec::new(),
             work: None,
+            relocating: None,
             opened_at: now,
             streak: (0, now),
             unread_since: Some(now),
@@ -142,6 +146,9 @@ impl Session {
     fn finish(&mut self, done: Result<Done, Error>) -> Result<(), Error> {
         match done {
             Ok(Done::Opened(Opened { snapshot, pages, connection })) => {
+                if !connection.via_home && snapshot.statement().value.tenure == self.tenure {
+                    self.relocating = Some(Task::spawn(relocate(self.group.clone())));
+                }
                 self.tail = self.mode.map(|mode| Tail::new(connection, &snapshot, mode));
                 let previous = std::mem::replace(&mut self.snapshot, Arc::new(snapshot));
                 self.opened_at = Instant::now();
@@ -306,4 +313,10 @@ impl Session {
             opener.run(group).await.map(Done::Opened)
         }));
     }
+}
+
+/// Keeps up with replicas that move one by one. It waits, to stay out of a rush of reconnects.
+async fn relocate(group: Group) {
+    sleep(Duration::from_millis(1000 + group.client().random().below(4000))).await;
+    let _ = group.locate().await;
 }

@@ -123,6 +123,10 @@ impl Tail {
         // Frames of a stream that the user has just left may still be on their way.
         let Some(followed) = self.streams.get_mut(&head.stream) else { return Ok(None) };
         let chain = group.chain().ok_or(End::Renew)?;
+        // Such a frame may lie beyond a seal, and a direct tail would end at the seals anyway.
+        if !self.connection.via_home && frame.statement.value.tenure < chain.current().number {
+            return Err(End::Renew);
+        }
         let verifier = Verifier { chain: &chain, authors: &*group.client().options().authors };
         let update = followed.follower.advance(verifier, &frame)?;
         let knowledge = &mut *group.knowledge();

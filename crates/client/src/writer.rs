@@ -11,8 +11,9 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use crate::write::refused;
 use crate::{Error, Group};
 
-/// Requests under way. Entries wait, and so form batches, only once all are taken.
-const REQUESTS_MAX: usize = 32;
+/// Requests under way. Entries wait, and so form batches, only once all are taken. When all
+/// are full they hold what a server admits for one stream, so a writer alone is never told to wait.
+const REQUESTS_MAX: usize = 16;
 /// Entries that may wait before callers do.
 const WAITING_MAX: usize = 16 << 10;
 /// More than a message's entry takes beside its body, and than a request beside its entries.

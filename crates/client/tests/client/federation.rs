@@ -58,9 +58,20 @@ pub fn config(name: &str, replicas: usize, replica: usize) -> Config {
 }
 
 pub async fn start(world: &World, name: &str, replicas: usize) -> Hint {
+    start_with(world, name, replicas, |_| {}).await
+}
+
+pub async fn start_with(
+    world: &World,
+    name: &str,
+    replicas: usize,
+    change: impl Fn(&mut Config),
+) -> Hint {
+    let change = &change;
     let open = |replica| async move {
-        let config = config(name, replicas, replica);
-        let node = world.node(&config.addresses[replica]);
+        let mut config = config(name, replicas, replica);
+        change(&mut config);
+        let node = world.node(&config.replicas[replica]);
         let host = node.start(Some(config.key.public().0));
         node.serve(Server::open(host, config).await.unwrap());
     };

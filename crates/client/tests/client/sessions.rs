@@ -15,7 +15,7 @@ fn a_tail_goes_on_through_handoffs_and_the_loss_of_its_connection() {
         run(async {
             let world = Federation::new(Policy::SinceJoin).await;
             let (_user, mut session) = world.member(via_home).await;
-            let start = head(&session, world.stream) + 1;
+            let first = head(&session, world.stream) + 1;
             let mut events = Vec::new();
             for target in [&world.second, &world.first] {
                 world.post(5).await;
@@ -26,10 +26,10 @@ fn a_tail_goes_on_through_handoffs_and_the_loss_of_its_connection() {
             assert_eq!(session.group().take_incidents(), []);
             world.each_replica(&world.home, Node::kill);
             world.each_replica(&world.first, Node::kill);
-            start_again(&world).await;
+            start(&world.world, "first", 3).await;
             let last = world.post(5).await;
             events.extend(reach(&mut session, world.stream, last).await);
-            assert_eq!(positions(&events, world.stream), span(start..=last));
+            assert_eq!(positions(&events, world.stream), span(first..=last));
             let tenures = events.iter().filter_map(|event| match event {
                 Event::Handoff(tenure) => Some(tenure.number),
                 _ => None,
@@ -37,10 +37,6 @@ fn a_tail_goes_on_through_handoffs_and_the_loss_of_its_connection() {
             assert_eq!(tenures.collect::<Vec<_>>(), [1, 2]);
         });
     }
-}
-
-async fn start_again(world: &Federation) {
-    start(&world.world, "first", 3).await;
 }
 
 #[test]
@@ -197,5 +193,19 @@ fn a_home_that_ends_every_tail_at_once_is_left_without_a_storm() {
             next(&mut session).await;
         }
         assert!(session.group().counts().attempts < 50, "{:?}", session.group().counts());
+    });
+}
+
+#[test]
+fn a_direct_session_learns_new_addresses_when_it_reconnects() {
+    run(async {
+        let world = Federation::new(Policy::SinceJoin).await;
+        let (_user, mut session) = world.member(false).await;
+        world.each_replica(&world.first, Node::kill);
+        let moved = ["first:0", "first:1", "elsewhere:2"].map(String::from);
+        start_with(&world.world, "first", 3, |config| config.addresses = moved.to_vec()).await;
+        catch_up(&mut session).await;
+        assert!(timeout(Duration::from_secs(6), session.next()).await.is_err());
+        assert_eq!(session.group().card().unwrap().hint.addresses, moved);
     });
 }

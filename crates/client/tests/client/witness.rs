@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use guildhall_client::{Error, Options, View};
 use guildhall_protocol::verify::Lie;
-use guildhall_protocol::{Policy, Request};
+use guildhall_protocol::{Evidence, Frame, Policy, Request};
 use guildhall_testhost::{Image, Node, run};
 use tokio::time::sleep;
 
@@ -50,7 +50,8 @@ fn two_ids_for_one_position_are_returned_as_evidence() {
         restore(&world, &images).await;
         let forgetful = world.device(user.key, Options::default()).client.invited(&world.link);
         forgetful.send_text(world.stream, "another history").await.unwrap();
-        let Err(Error::Forked(evidence)) = session.next().await else { panic!("no evidence") };
+        let next = session.next().await;
+        let Err(Error::Forked(evidence)) = next else { panic!("{next:?}") };
         assert_eq!(evidence.check().unwrap().position, position);
     });
 }
@@ -72,5 +73,38 @@ fn a_former_authority_that_forgot_its_release_stands_down() {
         assert!(matches!(user.net.sent_to(&world.first)[..], [.., Request::Witness { .. }]));
         let session = world.homeless().client.join(&stale, &View::default()).await.unwrap();
         assert_eq!(session.snapshot().statement().value.tenure, 1);
+    });
+}
+
+#[test]
+fn a_tail_that_only_an_ended_tenure_signs_is_left_and_what_lay_beyond_its_seal_is_undone() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (user, session) = world.member(false).await;
+        let (state, seal) = (session.group().state(), head(&session, world.stream) + 1);
+        drop(session);
+        let images = back_up(&world);
+        world.owner.hand_off(&world.second).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        restore(&world, &images).await;
+
+        let group = user.client.restore(state);
+        let mut session = group.resume(&View::default()).await.unwrap();
+        for _ in 0..5 {
+            group.send_text(world.stream, "lost").await.unwrap();
+        }
+        reach(&mut session, world.stream, seal + 4).await;
+        // The old tenure's tail goes on, while a write finds the new one.
+        user.net.rewrite(&world.first, |_, frame| match frame {
+            Frame::Tail(_) => vec![frame],
+            _ => Vec::new(),
+        });
+        group.add_hint(world.second.clone());
+        let kept = group.send_text(world.stream, "kept").await.unwrap().position();
+
+        let next = session.next().await;
+        let Err(Error::Forked(evidence)) = next else { panic!("{next:?}") };
+        assert!(matches!(*evidence, Evidence::BeyondSeal { .. }) && evidence.check().is_ok());
+        assert_eq!(positions(&catch_up(&mut session).await, world.stream), [seal, kept]);
     });
 }
