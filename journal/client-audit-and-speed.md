@@ -40,8 +40,8 @@ was built without link-time optimization and ran under a profiler.
 
 - The writer kept 32 requests of 256 entries under way. That is twice what a server admits for one
   stream, and each `Busy` costs 200 ms. It now keeps 16.
-- The audit moved each page, commit by commit, into a growing list. Page faults and copies were 13%
-  of that run's samples. It now keeps the page.
+- The audit moved each page, commit by commit, into a growing list. It now keeps the page. Page
+  faults and copies had been 13% of a profile of the whole benchmark, servers included.
 - The server changed between the runs too, so the gains are not all from these two.
 - A join's profile is flat: the kernel 28%, then the curve arithmetic of the handshake and of the
   chain's, card's and snapshot's signatures. No function of this crate is among the first twenty.
