@@ -37,6 +37,8 @@ struct Cursor {
     position: u64,
     /// The feed's version when there was last nothing to read.
     idle_at: u64,
+    /// Its version when the cursor was made. A heartbeat from before then is no news.
+    attached_at: u64,
 }
 
 impl Tail {
@@ -49,7 +51,7 @@ impl Tail {
 
     fn attach(&mut self, stream: StreamId, position: u64) {
         let feed = self.hub.subscribe(&self.listener, stream, position);
-        self.cursors.push(Cursor { feed, position, idle_at: 0 });
+        self.cursors.push(Cursor { attached_at: feed.version(), feed, position, idle_at: 0 });
     }
 
     /// The frames that follow a snapshot of `heads`, made in `tenure`.
@@ -152,7 +154,7 @@ impl Tail {
             if version == cursor.idle_at {
                 continue;
             }
-            match cursor.feed.next(cursor.position, cursor.idle_at) {
+            match cursor.feed.next(cursor.position, cursor.idle_at.max(cursor.attached_at)) {
                 Next::Idle => cursor.idle_at = version,
                 Next::Batch(beat) if beat.start == beat.end => {
                     cursor.idle_at = version;
