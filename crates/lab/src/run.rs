@@ -112,7 +112,7 @@ fn pass(
     let world = Arc::new(World::new(plan, Share::WHOLE, keys, starting, network.clone()));
     cores.shortage.iter().for_each(|shortage| world.recorder.note(shortage.clone()));
 
-    // Relays stand for the wire, so busy clients must not hold them up.
+    // Relays and faults stand for the world, so busy clients must not hold them up.
     let relay_runtime = runtime("relay", &cores.shared)?;
     let _relays = relay_runtime.block_on(async { network.relay(&cluster.ids) })?;
     let (runtime, pager_runtime) =
@@ -125,7 +125,12 @@ fn pass(
     let setup_s = began.elapsed().as_secs_f64();
 
     progress(&format!("running for {} s", scenario.duration_s));
-    drive::play(&world, &cluster, &cores, [runtime.handle(), pager_runtime.handle()])?;
+    drive::play(
+        &world,
+        &cluster,
+        &cores,
+        [&runtime, &pager_runtime, &relay_runtime].map(Runtime::handle),
+    )?;
     progress("reading the final state");
     let record = runtime.block_on(drive::conclude(&world, &cluster));
     cluster.kill(&cluster.ids);

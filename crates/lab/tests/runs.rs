@@ -110,3 +110,18 @@ fn a_killed_lab_leaves_no_process_and_no_file() {
     lab.wait().unwrap();
     wait_until("all is gone", || processes_in(&run) == 0 && is_empty(&run));
 }
+
+#[test]
+fn the_rest_of_the_vocabulary_passes_every_gate() {
+    let report = passes_every_gate("tests/scenarios/vocabulary.toml");
+    assert!(report["notes"].to_string().contains("power loss took"), "{report:#}");
+    assert!(report["figures"]["reconnect_p99_ms"].is_number());
+    // A join is at least four round trips to the home, of 4 ms each.
+    assert!(report["joins"]["guests"]["p50_ms"].as_f64().unwrap() > 16.0);
+}
+
+#[test]
+fn twin_runs_look_alike_to_outsiders() {
+    let report = passes_every_gate("tests/scenarios/small-twins.toml");
+    assert!(report["figures"]["twin_hidden_answer_p50_ms"].is_number());
+}

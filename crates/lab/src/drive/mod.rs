@@ -42,6 +42,7 @@ use crate::record::Record;
 
 /// From the end of setup to time zero, in which the lanes sign their first entries.
 const LEAD: Micros = SECOND / 2;
+const PROGRESS_EVERY: Micros = 5 * SECOND;
 const RESIDENTS_CONNECTING_MAX: usize = 64;
 
 /// Starts the mocks, and brings online the members who are online from the start.
@@ -61,13 +62,14 @@ pub fn play(
     world: &Arc<World>,
     cluster: &Arc<Cluster>,
     cores: &Cores,
-    [runtime, pager_runtime]: [&Handle; 2],
+    [runtime, pager_runtime, control_runtime]: [&Handle; 3],
 ) -> anyhow::Result<()> {
     let (schedule, lanes) = (Schedule::new(world), commits::lanes(world, cores.shared.len()));
     let faults = Faults::new(world.clone(), cluster.clone());
     cluster.start_measuring();
     world.clock.start_after(LEAD);
-    let struck = runtime.spawn(async move { faults.run_all().await });
+    let struck = control_runtime.spawn(async move { faults.run_all().await });
+    let progress = control_runtime.spawn(show_progress(world.clone()));
     std::thread::scope(|scope| {
         let pinned = |job: &dyn Fn()| pin(&cores.shared).map(|()| job());
         let lanes =
@@ -80,13 +82,24 @@ pub fn play(
         world.clock.sleep_until(world.plan.duration()).await;
         world.work.close();
         world.work.wait().await;
-        struck.await??;
+        if let Err(error) = struck.await? {
+            world.recorder.part().void = Some(format!("{error:#}"));
+        }
         world.closing.cancel();
         world.tails.close();
         world.tails.wait().await;
+        progress.abort();
         world.recorder.part().usage = cluster.usage();
         Ok(())
     })
+}
+
+async fn show_progress(world: Arc<World>) {
+    for at in (1..).map(|step| step * PROGRESS_EVERY) {
+        world.clock.sleep_until(at).await;
+        let (at_s, work, tails) = (at / SECOND, world.work.len(), world.tails.len());
+        eprintln!("           at {at_s} s: {work} tasks under way, {tails} tails held");
+    }
 }
 
 /// Reads every group's final state, and returns the record.
@@ -94,6 +107,10 @@ pub async fn conclude(world: &Arc<World>, cluster: &Cluster) -> Record {
     final_check::check_all(world).await;
     world.close_writers();
     let mut record = world.recorder.take();
+    let refused = world.network.sockets_refused();
+    if refused > 0 {
+        record.void.get_or_insert(format!("the generator lacked a socket {refused} times"));
+    }
     record.crashes = cluster.ids.iter().filter_map(|id| cluster.crash(*id)).collect();
     record
 }

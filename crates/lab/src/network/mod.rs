@@ -10,6 +10,7 @@ use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 pub use addresses::{Addresses, ReplicaId};
@@ -18,8 +19,9 @@ use guildhall_host::{Lane, Task};
 use guildhall_net::{ByteStream, Dial};
 use rand::Rng;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep};
+use tokio_util::io::InspectReader;
 use wire::{Bottleneck, SlowReading, Wire};
 
 use crate::plan::{Plan, ServerNumber, UserNumber, sequence};
@@ -61,6 +63,9 @@ pub struct Network {
     cuts: watch::Sender<Vec<Cut>>,
     /// Every client connection needs a wire, not only those of slow clients.
     wires_clients: bool,
+    /// What is left of this process's files for clients' sockets.
+    sockets: Arc<Semaphore>,
+    sockets_refused: AtomicU64,
 }
 
 impl Network {
@@ -82,7 +87,23 @@ impl Network {
             plan.scenario.faults.iter().any(|fault| fault.cuts() == Some(CutFrom::Everyone));
         let wires_clients = cuts_clients || plan.scenario.network.is_some();
         let (addresses, cuts) = (Addresses::claim(&plan)?, watch::Sender::default());
-        Ok(Arc::new(Self { addresses, plan, spec, links, cuts, wires_clients }))
+        let files = guildhall_net::raise_open_file_limit().min(Semaphore::MAX_PERMITS);
+        let (sockets, sockets_refused) = (Arc::new(Semaphore::new(files - files / 10)), 0.into());
+        Ok(Arc::new(Self {
+            addresses,
+            plan,
+            spec,
+            links,
+            cuts,
+            wires_clients,
+            sockets,
+            sockets_refused,
+        }))
+    }
+
+    /// How many clients' connections failed for want of a file descriptor.
+    pub fn sockets_refused(&self) -> u64 {
+        self.sockets_refused.load(Ordering::Relaxed)
     }
 
     pub fn cut(&self, cut: Cut) {
@@ -191,6 +212,11 @@ async fn join(caller: impl ByteStream, callee: TcpStream, there: Wire, back: Wir
     }
 }
 
+/// The stream, which holds `permit` for as long as it lives.
+fn counted(stream: impl ByteStream, permit: OwnedSemaphorePermit) -> Box<dyn ByteStream> {
+    Box::new(InspectReader::new(stream, move |_: &[u8]| debug_assert_eq!(permit.num_permits(), 1)))
+}
+
 struct Dialer {
     network: Arc<Network>,
     home: ServerNumber,
@@ -212,13 +238,17 @@ impl Dial for Dialer {
         let back = (network.wires_clients || self.slow.is_some())
             .then(|| Wire { slow: self.slow.clone(), ..network.wire(far, near) });
         let slow = self.slow.is_some();
+        let Ok(permit) = network.sockets.clone().try_acquire_owned() else {
+            network.sockets_refused.fetch_add(1, Ordering::Relaxed);
+            return Box::pin(async { Err(io::Error::other("the lab has no socket to spare")) });
+        };
         Box::pin(async move {
             let socket = connect(address, &there, slow).await?;
-            let Some(back) = back else { return Ok(Box::new(socket) as Box<dyn ByteStream>) };
+            let Some(back) = back else { return Ok(counted(socket, permit)) };
             let (ours, theirs) =
                 tokio::io::duplex(if slow { SLOW_BUFFER_BYTES as usize } else { BUFFER_BYTES });
             tokio::spawn(join(theirs, socket, there, back));
-            Ok(Box::new(ours))
+            Ok(counted(ours, permit))
         })
     }
 }

@@ -358,6 +358,8 @@ pub const BUCKET: Micros = 100_000;
 pub struct Record {
     /// How far clocks may have disagreed. Zero on one machine.
     pub skew: Micros,
+    /// Why the lab could not do what the scenario says, if it could not.
+    pub void: Option<String>,
     pub writes: Vec<Write>,
     pub visits: Vec<Visit>,
     pub snapshots: Vec<Snapshot>,
@@ -388,6 +390,7 @@ impl Record {
         append!(writes, visits, snapshots, runs, pagers, sightings, complaints, deliveries);
         append!(observations, handoffs, faults, usage, final_streams, final_groups, crashes, notes);
         self.skew = self.skew.max(other.skew);
+        self.void = self.void.take().or(other.void);
         for (bucket, count) in other.deliveries_by_bucket.into_iter().enumerate() {
             self.count_deliveries(bucket as Micros * BUCKET, count);
         }
