@@ -34,10 +34,6 @@ impl SharedAuthorCheck {
 }
 
 impl AuthorCheck for SharedAuthorCheck {
-    fn check_tail_head(&self, claim: &Claim) -> bool {
-        self.check(std::slice::from_ref(claim))
-    }
-
     fn check(&self, claims: &[Claim]) -> bool {
         let unseen = |claim: &&Claim| {
             let shard = self.shard(claim).read();

@@ -11,12 +11,6 @@ use crate::{
 pub trait AuthorCheck: Send + Sync {
     /// Whether all of `claims` hold.
     fn check(&self, claims: &[Claim]) -> bool;
-
-    /// Whether the signature on a tail's head holds. Every reader of a stream gets the same one,
-    /// so the result may be remembered, but never guessed.
-    fn check_tail_head(&self, claim: &Claim) -> bool {
-        claim.holds()
-    }
 }
 
 /// Checks every signature.

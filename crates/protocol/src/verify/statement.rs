@@ -2,8 +2,8 @@
 
 use super::{Lie, Verifier, ensure};
 use crate::{
-    Addressed, Ask, Chain, Claim, CommitId, Hash, Header, Refusal, Signed, Statement, Submit,
-    Tagged, Time, Verdict,
+    Addressed, Ask, Chain, CommitId, Hash, Header, Refusal, Signed, Statement, Submit, Tagged,
+    Time, Verdict,
 };
 
 /// The statement, if the tenure that it names signed it.
@@ -11,17 +11,9 @@ pub fn check_statement<'a>(
     chain: &Chain,
     signed: &'a Signed<Statement>,
 ) -> Result<&'a Statement, Lie> {
-    check_statement_with(chain, signed, Claim::holds)
-}
-
-pub(super) fn check_statement_with<'a>(
-    chain: &Chain,
-    signed: &'a Signed<Statement>,
-    holds: impl FnOnce(&Claim) -> bool,
-) -> Result<&'a Statement, Lie> {
     let tenure = chain.tenure(signed.value.tenure).ok_or(Lie::Tenure)?;
     ensure(
-        signed.value.group == chain.group() && holds(&signed.claim(tenure.key)),
+        signed.value.group == chain.group() && signed.claim(tenure.key).holds(),
         Lie::Signature,
     )?;
     Ok(&signed.value)

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use super::commits::{Linked, check_withheld};
-use super::statement::check_statement_with;
-use super::{Commit, Lie, VerifiedStream, Verifier, ensure};
+use super::{Commit, Lie, VerifiedStream, Verifier, check_statement, ensure};
 use crate::{Head, LinkFault, Settings, Step, Tagged, TailFrame, TailMode, Time, Tip};
 
 /// A reader's place in one stream's tail.
@@ -72,8 +71,7 @@ impl Follower {
         verifier: Verifier<'_>,
         frame: &TailFrame,
     ) -> Result<TailUpdate, Lie> {
-        let holds = |claim: &_| verifier.authors.check_tail_head(claim);
-        let statement = check_statement_with(verifier.chain, &frame.statement, holds)?;
+        let statement = check_statement(verifier.chain, &frame.statement)?;
         ensure(statement.request.is_none(), Lie::OtherRequest)?;
         let mut next = self.clone();
         let mut linked = Linked::default();
