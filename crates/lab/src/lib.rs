@@ -9,6 +9,7 @@
 //! | [`drive`] | Plays the clients and the faults |
 //! | [`record`] | What the clients sent and saw |
 //! | [`check`], [`report`] | Gates and figures, from the record alone |
+//! | [`fleet`] | The same run, shared among many machines |
 //!
 //! `plan`, `record`, `check` and `report` use nothing of the product's.
 
@@ -18,6 +19,7 @@
 pub mod check;
 pub mod cluster;
 pub mod drive;
+pub mod fleet;
 pub mod keys;
 pub mod network;
 pub mod plan;

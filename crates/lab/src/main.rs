@@ -9,6 +9,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use clap::{Args, Parser};
 use guildhall_lab::cluster::{binary, process};
+use guildhall_lab::fleet;
 use guildhall_lab::report::Report;
 use guildhall_lab::run::{RunOptions, run};
 use guildhall_lab::scenario::Scenario;
@@ -27,6 +28,10 @@ enum Command {
     /// Exits with 0 if all holds, 1 for a violated gate, 2 for a bad call or file, 3 for a missed
     /// budget alone, and 4 for a void run.
     Run(RunArguments),
+    /// Plays this machine's share of a run on many machines, and writes its record.
+    Share(fleet::ShareArguments),
+    /// Merges the records of a run on many machines, and reports and exits as `run` does.
+    Merge(fleet::MergeArguments),
     /// Becomes a program that dies with the lab.
     #[command(hide = true)]
     Tether {
@@ -71,6 +76,8 @@ struct RunArguments {
 fn main() -> ExitCode {
     let status = match Command::parse() {
         Command::Run(arguments) => run_scenario(arguments),
+        Command::Share(arguments) => fleet::share(&arguments),
+        Command::Merge(arguments) => fleet::merge(&arguments),
         Command::Tether { parent, cores, command } => {
             process::tether(parent, &cores, &command).map(|_| 0)
         }

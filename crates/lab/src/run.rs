@@ -19,7 +19,7 @@ use crate::scenario::Scenario;
 use crate::setup::{self, Setup};
 
 /// Replicas get this long to start, or the scenario's whole setup budget if that is longer.
-const START_S_MIN: f64 = 120.0;
+pub(crate) const START_S_MIN: f64 = 120.0;
 /// Files that the lab needs beside one socket for each member who stays online.
 const SPARE_FILES: usize = 1_000;
 
@@ -70,7 +70,7 @@ pub fn run(scenario: &Scenario, options: &RunOptions) -> anyhow::Result<Outcome>
     Ok(Outcome { report, plot: report::plot(&pass.world.plan, &pass.record) })
 }
 
-fn runtime(name: &str, cores: &[usize]) -> std::io::Result<Runtime> {
+pub(crate) fn runtime(name: &str, cores: &[usize]) -> std::io::Result<Runtime> {
     let (threads, cores) = (cores.len().max(2), cores.to_vec());
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(threads).thread_name(name).enable_all();
@@ -88,7 +88,7 @@ fn pass(
     let began = Instant::now();
     let progress = |step: &str| eprintln!("[{:6.1} s] {step}", began.elapsed().as_secs_f64());
     let plan = Arc::new(Plan::new(scenario, options.seed, with_hidden));
-    check_open_files(&plan)?;
+    check_open_files(&plan, Share::WHOLE)?;
     let directory = WorkDirectory::new(&options.parent_directory, options.keep)?;
     progress(&format!("building the starting state in {}", directory.path.display()));
     let network = Network::new(plan.clone())?;
@@ -130,7 +130,9 @@ fn pass(
         &cluster,
         &cores,
         [&runtime, &pager_runtime, &relay_runtime].map(Runtime::handle),
+        None,
     )?;
+    runtime.block_on(drive::close_tails(&world, &cluster));
     progress("reading the final state");
     let record = runtime.block_on(drive::conclude(&world, &cluster));
     cluster.kill(&cluster.ids);
@@ -138,9 +140,10 @@ fn pass(
     Ok(Pass { world, record, setup_s })
 }
 
-fn check_open_files(plan: &Plan) -> anyhow::Result<()> {
+pub(crate) fn check_open_files(plan: &Plan, share: Share) -> anyhow::Result<()> {
     let limit = guildhall_net::raise_open_file_limit();
-    let residents: usize = plan.groups.iter().map(|group| group.online.len()).sum();
+    let online = plan.groups.iter().flat_map(|group| &group.online);
+    let residents = online.filter(|user| share.has_user(plan, **user)).count();
     anyhow::ensure!(
         residents + SPARE_FILES.min(limit / 2) <= limit,
         "{residents} members stay online, but a process here may open only {limit} files"

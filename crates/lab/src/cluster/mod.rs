@@ -183,7 +183,7 @@ impl Cluster {
 
     /// How a replica ended that the lab did not kill, with the end of its log.
     pub fn crash(&self, id: ReplicaId) -> Option<String> {
-        let status = self.replicas[&id].lock().process.as_mut()?.exit_status()?;
+        let status = self.replicas.get(&id)?.lock().process.as_mut()?.exit_status()?;
         let log = fs::read_to_string(self.log(id)).unwrap_or_default();
         let lines = Vec::from_iter(log.lines().map(|line| line.replace(char::is_control, " ")));
         let last = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n    ");

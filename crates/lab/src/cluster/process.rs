@@ -74,19 +74,27 @@ impl Process {
 
     /// Its processor time so far.
     pub fn cpu(&self) -> Micros {
-        let fields = stat(Path::new(&format!("/proc/{}", self.0.id()))).unwrap_or_default();
-        let user_and_system = fields.iter().skip(11).take(2);
-        let ticks: Micros = user_and_system.filter_map(|field| field.parse::<Micros>().ok()).sum();
-        ticks * SECOND / rustix::param::clock_ticks_per_second() as Micros
+        cpu(self.0.id())
     }
 
     pub fn peak_rss_bytes(&self) -> u64 {
-        let status =
-            fs::read_to_string(format!("/proc/{}/status", self.0.id())).unwrap_or_default();
-        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
-        let kib = line.and_then(|line| line.split_whitespace().next()?.parse::<u64>().ok());
-        kib.unwrap_or(0) * 1024
+        peak_rss_bytes(self.0.id())
     }
+}
+
+/// The processor time so far of the process with this id.
+pub fn cpu(process: u32) -> Micros {
+    let fields = stat(Path::new(&format!("/proc/{process}"))).unwrap_or_default();
+    let user_and_system = fields.iter().skip(11).take(2);
+    let ticks: Micros = user_and_system.filter_map(|field| field.parse::<Micros>().ok()).sum();
+    ticks * SECOND / rustix::param::clock_ticks_per_second() as Micros
+}
+
+pub fn peak_rss_bytes(process: u32) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{process}/status")).unwrap_or_default();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
+    let kib = line.and_then(|line| line.split_whitespace().next()?.parse::<u64>().ok());
+    kib.unwrap_or(0) * 1024
 }
 
 /// The fields of a `stat` file from the state on.

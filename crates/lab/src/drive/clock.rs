@@ -33,9 +33,9 @@ impl RunClock {
         self.origin.elapsed().as_micros() as Micros - self.zero.load(Ordering::Relaxed)
     }
 
-    /// Makes the run start after `lead`.
-    pub fn start_after(&self, lead: Micros) {
-        self.zero.fetch_add(self.now() + lead, Ordering::Relaxed);
+    /// Makes `start` the run's time zero.
+    pub fn start_at(&self, start: Instant) {
+        self.zero.store((start - self.origin).as_micros() as Micros, Ordering::Relaxed);
     }
 
     /// The wall clock's reading at a time of the run. Setup counts as now.

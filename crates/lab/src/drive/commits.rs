@@ -100,7 +100,7 @@ impl Lane {
     fn has(self, world: &World, commit: &PlannedCommit) -> bool {
         commit.arrival.block == self.block
             && commit.arrival.at / SLICE % self.count == self.index
-            && world.share.has(commit.author.user)
+            && world.share.has_user(&world.plan, commit.author.user)
     }
 }
 

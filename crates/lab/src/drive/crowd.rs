@@ -89,7 +89,8 @@ impl Crowd {
         let mut among = |count: usize, at: &dyn Fn(usize) -> Option<UserNumber>| {
             let start = random.random_range(0..count.max(1));
             let users = (start..count).chain(0..start).take(CANDIDATES_MAX).filter_map(at);
-            let mut users = users.filter(|user| share.has(*user) && !self.gone.contains(user));
+            let mut users =
+                users.filter(|user| share.has_user(plan, *user) && !self.gone.contains(user));
             users.find_map(|user| Some((user, accept(user, random)?)))
         };
         let everyone = members.len() + self.joined.len();

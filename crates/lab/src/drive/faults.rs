@@ -42,7 +42,7 @@ impl Faults {
     pub async fn run(&self, block: usize) -> anyhow::Result<()> {
         let world = &self.world;
         let spec = &world.plan.scenario.faults[block];
-        let cue = world.wait_for_cue(spec.at_s, spec.after.as_ref(), spec.delay_s);
+        let cue = world.wait_for_cue(spec.at_s, spec.after.as_ref(), spec.delay_s - self.lead_s());
         let (images, is_due) = tokio::join!(self.take_images(block, spec), cue);
         if !is_due {
             world.recorder.note(format!("fault {} was not due before the end", block + 1));
@@ -53,6 +53,12 @@ impl Faults {
         let struck = try_join_all(self.servers(spec).into_iter().map(strike)).await;
         world.cues.give(spec.label.as_deref(), true, world.clock.now());
         struck.map(drop).with_context(|| format!("fault {}", block + 1))
+    }
+
+    /// Machines choose their victim this long before they strike. Otherwise one that is a little
+    /// late could see the next leader, and strike that too.
+    fn lead_s(&self) -> f64 {
+        if self.world.network.addresses.is_spread() { 1.0 } else { 0.0 }
     }
 
     /// Of a family, a fault means the largest group.
@@ -91,14 +97,17 @@ impl Faults {
         let (world, clock) = (&self.world, &self.world.clock);
         let mut ids = Vec::from_iter(replicas(&world.plan, server));
         let whole_server = spec.replica == ReplicaChoice::All || ids.len() == 1;
-        let mut turn = None;
-        if !whole_server {
+        let (mut turn, mut due) = (None, clock.now() + micros(self.lead_s()));
+        if !world.network.addresses.is_here(server) {
+            ids.clear();
+        } else if !whole_server {
             if **turn.insert(self.turns[server].lock().await) {
                 world
                     .recorder
                     .note(format!("fault {} waited for a replica that never healed", block + 1));
                 return Ok(());
             }
+            due = clock.now() + micros(self.lead_s());
             let mut groups = 0..world.plan.groups.len() as GroupNumber;
             let governed = || groups.find(|group| world.governance(*group).authority() == server);
             let group = self.group(spec).or_else(governed).map(|group| world.group_id(group));
@@ -113,13 +122,15 @@ impl Faults {
             ids =
                 vec![ids[(writer + usize::from(spec.replica == ReplicaChoice::Other)) % ids.len()]];
         }
+        let own = Vec::from_iter(ids.iter().copied().filter(|id| self.cluster.ids.contains(id)));
+        clock.sleep_until(due).await;
         let began = clock.now();
         world.cues.give(spec.label.as_deref(), false, began);
-        self.strike(spec, &ids, images).await?;
+        self.strike(spec, &own, images).await?;
         let (mut ended, mut recovered) = (None, None);
         if let Some(for_s) = spec.for_s {
             clock.sleep_until((began + micros(for_s)).min(world.drain_end())).await;
-            ids.iter().try_for_each(|id| self.heal(spec, *id))?;
+            own.iter().try_for_each(|id| self.heal(spec, *id))?;
             let healed = *ended.insert(clock.now());
             if whole_server {
                 world.outage_ended.fetch_max(healed, Ordering::Relaxed);
@@ -132,7 +143,7 @@ impl Faults {
         }
         turn.iter_mut().for_each(|broken| **broken = recovered.is_none());
         let fault = record::Fault { block, server, whole_server, began, ended, recovered };
-        world.recorder.part().faults.push(fault);
+        world.recorder.part().faults.extend(own.first().map(|_| fault));
         Ok(())
     }
 
@@ -205,6 +216,9 @@ impl Faults {
         servers.sort();
         servers.dedup();
         for id in servers.into_iter().flat_map(|server| replicas(plan, server)) {
+            if !self.cluster.ids.contains(&id) {
+                continue;
+            }
             let directory = self.cluster.path(id.server, &format!("image-{block}-{}", id.replica));
             let cluster = self.cluster.clone();
             images.insert(id, spawn_blocking(move || image(&cluster, id, directory)).await??);

@@ -12,17 +12,22 @@ use crate::record::Handoff;
 
 /// The pause before an order that failed is given again.
 const REPEAT_AFTER: Micros = 100 * MILLISECOND;
+/// How often a machine looks for the end of a handoff that another ordered: if it runs a replica
+/// of either side, which a fault may be waiting to strike, and otherwise.
+const WATCH_EVERY: [Micros; 2] = [100 * MILLISECOND, 1_000 * MILLISECOND];
 
 /// Hands off each group of a block whose time has come.
 pub async fn hand_off_block(world: &Arc<World>, block: usize) {
     let (label, began) = (world.plan.scenario.handoffs[block].label.as_deref(), world.clock.now());
-    let planned =
-        world.plan.handoffs.iter().filter(|one| one.block == block && world.share.has(one.group));
+    let planned = world.plan.handoffs.iter().filter(|one| one.block == block);
     let start = |planned: &PlannedHandoff| {
         let (world, planned) = (world.clone(), planned.clone());
         tokio::spawn(async move {
             world.clock.sleep_until(began + planned.delay).await;
-            hand_off(&world, &planned).await;
+            match world.share.has(planned.group) {
+                true => hand_off(&world, &planned).await,
+                false => watch(&world, &planned).await,
+            }
         })
     };
     join_all(Vec::from_iter(planned.map(start))).await;
@@ -51,6 +56,25 @@ async fn hand_off(world: &Arc<World>, planned: &PlannedHandoff) {
     let from = world.governance(group).servers[tenure as usize];
     let handoff = Handoff { block, group, from, to, tenure, requested, ended, done: won.is_some() };
     world.recorder.part().handoffs.push(handoff);
+}
+
+/// Learns of a handoff that another machine orders in the way that any member would.
+async fn watch(world: &Arc<World>, planned: &PlannedHandoff) {
+    let (group, began) = (planned.group, world.clock.now());
+    let from = world.governance(group).authority();
+    world.governance[group as usize].write().source = Some(from);
+    world.cues.give(world.plan.scenario.handoffs[planned.block].label.as_deref(), false, began);
+    let Some(to) = planned.targets.into_iter().find(|target| *target != from) else { return };
+    let is_near = [from, to].into_iter().any(|server| world.network.addresses.is_here(server));
+    let owner = Member::up_to_date(world, (world.plan.members(group)[0], group), Style::Operator);
+    let moved = async {
+        while world.governance(group).authority() != to {
+            world.clock.sleep_until(world.clock.now() + WATCH_EVERY[usize::from(!is_near)]).await;
+            owner.group.locate().await.err().inspect(|error| owner.complain(error));
+            world.learn_chain(group, &owner.group);
+        }
+    };
+    world.patiently(began, moved).await;
 }
 
 /// The tenure after `first` in which `to` serves, or `None` after a clean failure that is allowed.

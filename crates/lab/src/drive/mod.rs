@@ -27,6 +27,7 @@ mod world;
 mod writers;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use faults::Faults;
 use futures::{StreamExt, stream};
@@ -50,24 +51,28 @@ pub async fn prepare(world: &Arc<World>) -> anyhow::Result<()> {
     let mocks = Mocks::start(world).await?;
     world.mocks.get_or_init(|| mocks);
     let residents = (0..).zip(&world.plan.groups).flat_map(|(group, plan)| {
-        plan.online.iter().filter(|user| world.share.has(**user)).map(move |user| (*user, group))
+        plan.online
+            .iter()
+            .filter(|user| world.share.has_user(&world.plan, **user))
+            .map(move |user| (*user, group))
     });
     let reside = |(user, group)| tokio::spawn(visit::reside(world.clone(), user, group));
     stream::iter(residents).map(reside).buffer_unordered(RESIDENTS_CONNECTING_MAX).count().await;
     Ok(())
 }
 
-/// Runs the scenario from time zero until the drain is over and all tails are closed.
+/// Runs the scenario from time zero, which is `start` or else shortly, until the drain is over.
 pub fn play(
     world: &Arc<World>,
     cluster: &Arc<Cluster>,
     cores: &Cores,
     [runtime, pager_runtime, control_runtime]: [&Handle; 3],
+    start: Option<Instant>,
 ) -> anyhow::Result<()> {
     let (schedule, lanes) = (Schedule::new(world), commits::lanes(world, cores.shared.len()));
     let faults = Faults::new(world.clone(), cluster.clone());
     cluster.start_measuring();
-    world.clock.start_after(LEAD);
+    world.clock.start_at(start.unwrap_or_else(|| Instant::now() + clock::duration(LEAD)));
     let struck = control_runtime.spawn(async move { faults.run_all().await });
     let progress = control_runtime.spawn(show_progress(world.clone()));
     std::thread::scope(|scope| {
@@ -85,13 +90,17 @@ pub fn play(
         if let Err(error) = struck.await? {
             world.recorder.part().void = Some(format!("{error:#}"));
         }
-        world.closing.cancel();
-        world.tails.close();
-        world.tails.wait().await;
         progress.abort();
-        world.recorder.part().usage = cluster.usage();
         Ok(())
     })
+}
+
+/// Closes each tail once it has caught up.
+pub async fn close_tails(world: &World, cluster: &Cluster) {
+    world.closing.cancel();
+    world.tails.close();
+    world.tails.wait().await;
+    world.recorder.part().usage = cluster.usage();
 }
 
 async fn show_progress(world: Arc<World>) {

@@ -16,6 +16,8 @@ use crate::scenario::{PageStart, Pagers, Who};
 
 /// The pause after a page that failed.
 const RETRY_AFTER: Micros = 100 * MILLISECOND;
+/// A machine that draws none of its own users in this many tries pages as the stream's owner.
+const DRAWS_MAX: usize = 20_000;
 
 /// A member who may read the whole of one of the block's streams. Longer streams get more pagers.
 fn choose(
@@ -36,7 +38,8 @@ fn choose(
         let stream =
             *if full.is_empty() { &streams } else { &full }.choose_weighted(random, length).ok()?;
         let members = &plan.stream(stream).members;
-        let user = *members.choose(random)?;
+        let mut drawn = std::iter::from_fn(|| members.choose(random).copied()).take(DRAWS_MAX);
+        let user = drawn.find(|user| wanted.share.has_user(plan, *user)).unwrap_or(members[0]);
         (
             if reads_all(user, stream) && !crowd.gone.contains(&user) { user } else { members[0] },
             stream,

@@ -41,7 +41,7 @@ fn events(plan: &Plan, share: Share) -> Vec<(Micros, Event)> {
         let is_own = !commits::has_lanes(plan, one.arrival.block) && share.has(one.arrival.serial);
         events.extend(is_own.then_some((one.arrival.at, Event::Commit(index))));
     }
-    let joins = plan.joins.iter().enumerate().filter(|(_, one)| share.has(one.user));
+    let joins = plan.joins.iter().enumerate().filter(|(_, one)| share.has_user(plan, one.user));
     events.extend(joins.map(|(index, one)| (one.arrival.at, Event::Join(index))));
     for (index, one) in
         plan.churn.iter().enumerate().filter(|(_, one)| share.has(one.arrival.serial))

@@ -3,6 +3,7 @@
 //! Each replica has a loopback address of its own. So a relay can tell its callers apart, and no
 //! outgoing connection can take a killed replica's port.
 
+use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
@@ -32,6 +33,15 @@ pub struct Addresses {
     pub relayed: bool,
     /// Bound and never listening: it claims the block, and refuses connections.
     claim: TcpSocket,
+    spread: Option<Spread>,
+}
+
+/// The addresses of a run on many machines.
+pub struct Spread {
+    /// The first of each replica's three ports.
+    pub replicas: HashMap<ReplicaId, SocketAddr>,
+    /// A free port of this machine.
+    pub own: SocketAddr,
 }
 
 impl Addresses {
@@ -41,12 +51,31 @@ impl Addresses {
         let partitions = scenario.faults.iter().any(|fault| fault.kind == FaultKind::Partition);
         let relayed = partitions || scenario.network.is_some();
         for block in BLOCKS {
-            let addresses = Self { block, relayed, claim: TcpSocket::new_v4()? };
+            let addresses = Self { block, relayed, claim: TcpSocket::new_v4()?, spread: None };
             if addresses.claim.bind(addresses.dead()).is_ok() {
                 return Ok(addresses);
             }
         }
         Err(io::Error::other("no block of loopback addresses is free"))
+    }
+
+    /// Claims this machine's part of `spread`.
+    pub fn spread(spread: Spread) -> io::Result<Self> {
+        let claim = TcpSocket::new_v4()?;
+        claim.bind(spread.own)?;
+        Ok(Self { block: 0, relayed: false, claim, spread: Some(spread) })
+    }
+
+    pub fn is_spread(&self) -> bool {
+        self.spread.is_some()
+    }
+
+    /// Whether this machine runs a replica of `server`.
+    pub fn is_here(&self, server: ServerNumber) -> bool {
+        self.spread.as_ref().is_none_or(|Spread { replicas, own }| {
+            let places = (0..3).filter_map(|replica| replicas.get(&ReplicaId { server, replica }));
+            places.into_iter().any(|place| place.ip() == own.ip())
+        })
     }
 
     fn at(&self, host: usize, port: u16) -> SocketAddr {
@@ -56,7 +85,10 @@ impl Addresses {
     }
 
     fn of(&self, id: ReplicaId, port: u16) -> SocketAddr {
-        self.at(FIRST_HOST + id.server * 3 + id.replica, port)
+        match self.spread.as_ref().map(|spread| spread.replicas[&id]) {
+            Some(first) => SocketAddr::new(first.ip(), first.port() + port),
+            None => self.at(FIRST_HOST + id.server * 3 + id.replica, port),
+        }
     }
 
     /// Where the replica itself listens. Its own connections come from the same IP address.
@@ -75,7 +107,7 @@ impl Addresses {
 
     /// Refuses every connection.
     pub fn dead(&self) -> SocketAddr {
-        self.at(1, 3)
+        self.spread.as_ref().map_or_else(|| self.at(1, 3), |spread| spread.own)
     }
 
     /// For a mock to bind: the lab's own address, with any free port.
@@ -88,7 +120,8 @@ impl Addresses {
         let IpAddr::V4(address) = address else { return None };
         let [127, block, high, low] = address.octets() else { return None };
         let index = usize::from(u16::from_be_bytes([high, low])).checked_sub(FIRST_HOST)?;
-        (block == self.block).then_some(ReplicaId { server: index / 3, replica: index % 3 })
+        (block == self.block && !self.is_spread())
+            .then_some(ReplicaId { server: index / 3, replica: index % 3 })
     }
 }
 

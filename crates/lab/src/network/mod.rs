@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-pub use addresses::{Addresses, ReplicaId};
+pub use addresses::{Addresses, ReplicaId, Spread};
 use futures::future::BoxFuture;
 use guildhall_host::{Lane, Task};
 use guildhall_net::{ByteStream, Dial};
@@ -86,10 +86,20 @@ impl Network {
         let cuts_clients =
             plan.scenario.faults.iter().any(|fault| fault.cuts() == Some(CutFrom::Everyone));
         let wires_clients = cuts_clients || plan.scenario.network.is_some();
-        let (addresses, cuts) = (Addresses::claim(&plan)?, watch::Sender::default());
+        let addresses = Addresses::claim(&plan)?;
+        Ok(Self::with(plan, addresses, (spec, links), wires_clients))
+    }
+
+    fn with(
+        plan: Arc<Plan>,
+        addresses: Addresses,
+        (spec, links): (scenario::Network, HashMap<(usize, usize), OneWay>),
+        wires_clients: bool,
+    ) -> Arc<Self> {
+        let cuts = watch::Sender::default();
         let files = guildhall_net::raise_open_file_limit().min(Semaphore::MAX_PERMITS);
         let (sockets, sockets_refused) = (Arc::new(Semaphore::new(files - files / 10)), 0.into());
-        Ok(Arc::new(Self {
+        Arc::new(Self {
             addresses,
             plan,
             spec,
@@ -98,12 +108,17 @@ impl Network {
             wires_clients,
             sockets,
             sockets_refused,
-        }))
+        })
     }
 
     /// How many clients' connections failed for want of a file descriptor.
     pub fn sockets_refused(&self) -> u64 {
         self.sockets_refused.load(Ordering::Relaxed)
+    }
+
+    /// Between machines the delay is the real network's, so this adds none.
+    pub fn spread(plan: Arc<Plan>, spread: Spread) -> io::Result<Arc<Self>> {
+        Ok(Self::with(plan, Addresses::spread(spread)?, Default::default(), false))
     }
 
     pub fn cut(&self, cut: Cut) {

@@ -56,15 +56,25 @@ pub struct Arrival {
 pub struct Share {
     pub index: u32,
     pub count: u32,
+    /// Set if the machine is in a site: that site, and its index and count among the site's.
+    pub site: Option<(usize, u32, u32)>,
 }
 
 impl Share {
     /// Everything, on one machine.
-    pub const WHOLE: Self = Self { index: 0, count: 1 };
+    pub const WHOLE: Self = Self { index: 0, count: 1, site: None };
+    /// For a machine that only runs servers.
+    pub const NOTHING: Self = Self { index: 1, count: 1, site: None };
 
-    /// Whether this machine plays the user, group or serial with this number.
+    /// Whether this machine plays the group or serial with this number.
     pub fn has(self, number: u32) -> bool {
         number % self.count == self.index
+    }
+
+    /// A user is played from the site of their home.
+    pub fn has_user(self, plan: &Plan, user: UserNumber) -> bool {
+        let Some((site, index, count)) = self.site else { return self.has(user) };
+        user % count == index && plan.federation.servers[plan.federation.home(user)].site == site
     }
 }
 

@@ -2,7 +2,7 @@
 
 mod figures;
 mod plot;
-mod samples;
+pub(crate) mod samples;
 mod summary;
 mod switch;
 

@@ -93,7 +93,8 @@ impl Setup<'_> {
         Ok(hex::encode(&derive(plan.seed, &format!("{inputs:?}"), 0)[..12]))
     }
 
-    fn build(&self, directory: &Path) -> anyhow::Result<Starting> {
+    /// Builds the servers that have a replica on this machine, and outlines the others' streams.
+    pub fn build(&self, directory: &Path) -> anyhow::Result<Starting> {
         let plan = self.plan;
         let groups = (0..plan.groups.len() as GroupNumber).into_par_iter();
         let chains =
@@ -115,7 +116,16 @@ impl Setup<'_> {
                 format!("cannot build the starting state of server:{}", server + 1)
             })
         };
-        let seeded = servers.into_par_iter().map(seed).collect::<Result<Vec<_>, _>>()?;
+        let here = servers.into_par_iter().filter(|server| self.addresses.is_here(*server));
+        let mut seeded = here.map(seed).collect::<Result<Vec<_>, _>>()?;
+        let elsewhere = plan.groups.par_iter().zip(&chains).filter(|(group, _)| {
+            group.tenures.last().is_some_and(|server| !self.addresses.is_here(*server))
+        });
+        let outlines = elsewhere.flat_map(|(group, chain)| {
+            let numbers = (group.groupwide..group.circles.end).into_par_iter();
+            numbers.map(|stream| (stream, stream::outline(self, chain.group(), stream)))
+        });
+        seeded.push(outlines.collect());
         let count = plan.streams.len();
         let (stream_ids, heads) = (vec![None; count], vec![Vec::new(); count]);
         let mut starting =

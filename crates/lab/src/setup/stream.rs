@@ -40,39 +40,64 @@ struct Folder<'a> {
     heads: Vec<Head>,
 }
 
-pub(super) fn write(
-    setup: &Setup,
-    group: (GroupId, &GroupSeed),
-    stream: StreamNumber,
-) -> anyhow::Result<Seeded> {
+/// A stream's signer and its first entries.
+fn begin<'a>(
+    setup: &'a Setup,
+    (group, stream): (GroupId, StreamNumber),
+    steps: &'a [Step],
+) -> (Signer<'a>, Sequence, Vec<Entry>) {
     let plan = setup.plan.stream(stream);
-    let steps = setup.plan.history(stream);
-    let mut signer = Signer { setup, stream, group: group.0, id: group.0.stream(), steps: &steps };
-    let random = &mut sequence(setup.plan.seed, "prelude", stream.into());
+    let mut signer = Signer { setup, stream, group, id: group.stream(), steps };
+    let mut random = sequence(setup.plan.seed, "prelude", stream.into());
     let (owner, began) = (setup.keys.user(plan.members[0]), signer.time(0));
     let (name, history) = (setup.plan.stream_name(stream), translate::policy(plan.full_history));
     let create = Content::Create { name, history, profile: signer.profile(plan.members[0]) };
     if plan.kind != StreamKind::Groupwide {
         signer.id = StreamId::ZERO;
     }
-    let create = signer.sign(random, owner, began, create);
+    let mut entries = vec![signer.sign(&mut random, owner, began, create)];
     if plan.kind != StreamKind::Groupwide {
-        signer.id = create.circle(group.0);
+        signer.id = entries[0].circle(group);
     }
-    let mut folder = Folder::new(setup, group.1.stream(signer.id, 0), steps.len() as u64);
-    folder.commit(create, began)?;
     let terms = InviteTerms { expires: Time::MAX, uses: None };
     let invite = Content::Invite { key: setup.keys.invite(stream).public(), terms };
     for content in [Content::Set(Setting::KeysOpen(true)), invite] {
-        folder.commit(signer.sign(random, owner, began, content), began)?;
+        entries.push(signer.sign(&mut random, owner, began, content));
     }
+    (signer, random, entries)
+}
+
+/// What clients need to know of a stream that another machine builds: its id, its length and
+/// which slots have expired. None of that depends on signing its history.
+pub(super) fn outline(setup: &Setup, group: GroupId, stream: StreamNumber) -> Seeded {
+    let steps = setup.plan.history(stream);
+    let (signer, mut random, first) = begin(setup, (group, stream), &steps);
+    let slots = (first.len() as u64..).zip(&steps);
+    let messages = slots.filter(|(_, step)| matches!(step, Step::Message(_)));
+    let messages = Vec::from_iter(messages.map(|(position, _)| position));
+    let mut account = StartingStream::default();
+    messages.iter().for_each(|position| account.messages.insert(*position));
+    let purges = signer.expire(&mut random, &messages, &mut account).len();
+    account.length = (first.len() + steps.len() + purges) as u64;
+    Seeded { id: signer.id, heads: Vec::new(), account }
+}
+
+pub(super) fn write(
+    setup: &Setup,
+    group: (GroupId, &GroupSeed),
+    stream: StreamNumber,
+) -> anyhow::Result<Seeded> {
+    let steps = setup.plan.history(stream);
+    let (signer, mut random, first) = begin(setup, (group.0, stream), &steps);
+    let mut folder = Folder::new(setup, group.1.stream(signer.id, 0), steps.len() as u64);
+    first.into_iter().try_for_each(|entry| folder.commit(entry, signer.time(0)))?;
     let mut signed = signer.chunk(0);
     for start in (0..steps.len()).step_by(CHUNK_STEPS) {
         let fold = || folder.commit_chunk(&signer, start, signed);
         let (folded, next) = rayon::join(fold, || signer.chunk(start + CHUNK_STEPS));
         signed = folded.map(|()| next)?;
     }
-    folder.expire(&signer, random)?;
+    folder.expire(&signer, &mut random)?;
     folder.finish(signer.id)
 }
 
@@ -91,6 +116,21 @@ impl Signer<'_> {
 
     fn sign(&self, random: &mut Sequence, key: &SecretKey, time: Time, content: Content) -> Entry {
         Entry::sign(key, self.group, self.id, random.random(), time, content)
+    }
+
+    /// Marks some of `messages` as expired, and returns the purges that make them so.
+    fn expire(
+        &self,
+        random: &mut Sequence,
+        messages: &[u64],
+        account: &mut StartingStream,
+    ) -> Vec<Content> {
+        let plan = self.setup.plan;
+        let history = plan.spec(plan.stream(self.stream).group).history;
+        let ranges = expire(random, messages, history.expired_share, history.expired_layout);
+        let expired = ranges.iter().cloned().flatten().filter(|at| account.messages.contains(*at));
+        expired.for_each(|at| account.expired.insert(at));
+        ranges.chunks(PURGE_RANGES_MAX).map(|some| Content::Purge { ranges: some.into() }).collect()
     }
 
     /// The entries from step `start` on. A seal names its place, so it is signed when it gets there.
@@ -185,19 +225,11 @@ impl<'a> Folder<'a> {
     fn expire(&mut self, signer: &Signer, random: &mut Sequence) -> anyhow::Result<()> {
         let Setup { plan, keys, epoch, .. } = *self.setup;
         let stream = plan.stream(signer.stream);
-        let history = plan.spec(stream.group).history;
         let positions = Vec::from_iter(self.messages.iter().map(|message| message.0));
-        let ranges = expire(random, &positions, history.expired_share, history.expired_layout);
-        for ranges in ranges.chunks(PURGE_RANGES_MAX) {
-            let purge = Content::Purge { ranges: ranges.into() };
+        for purge in signer.expire(random, &positions, &mut self.account) {
             self.commit(signer.sign(random, keys.user(stream.members[0]), epoch, purge), epoch)?;
         }
-        let StartingStream { messages, expired, .. } = &mut self.account;
-        ranges
-            .into_iter()
-            .flatten()
-            .filter(|at| messages.contains(*at))
-            .for_each(|at| expired.insert(at));
+        let expired = &self.account.expired;
         let kept = self.messages.iter().filter(|message| !expired.contains(message.0));
         self.account.message_bytes = kept.map(|message| u64::from(message.1)).sum();
         Ok(())

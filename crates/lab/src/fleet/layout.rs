@@ -1,0 +1,173 @@
+//! Which machine runs which replicas, and plays which clients.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::net::SocketAddr;
+
+use anyhow::{Context, ensure};
+
+use super::hosts::Host;
+use crate::cluster::replicas;
+use crate::network::{ReplicaId, Spread};
+use crate::plan::{Plan, ServerNumber, Share};
+
+const PORTS_PER_REPLICA: usize = 3;
+/// A site keeps at least this many machines for its other servers, and as many again for clients,
+/// before it stops running both on the same ones.
+const SERVER_HOSTS_MIN: usize = 3;
+/// An idle process costs about as much as this share of all users does.
+const IDLE_LOAD: f64 = 1e-4;
+
+/// Everyone's share. It depends on nothing but the plan and the list of hosts.
+pub struct Layout {
+    pub hosts: Vec<Host>,
+    /// By host.
+    pub replicas: Vec<Vec<ReplicaId>>,
+    /// The hosts that play clients, in order.
+    players: Vec<usize>,
+}
+
+impl Layout {
+    pub fn new(plan: &Plan, hosts: Vec<Host>) -> anyhow::Result<Self> {
+        let limit = plan.scenario.max_machines.map_or(usize::MAX, |limit| limit as usize);
+        ensure!(hosts.len() <= limit, "the scenario allows only {limit} machines");
+        let mut layout = Self { replicas: vec![Vec::new(); hosts.len()], hosts, players: vec![] };
+        let sites = plan.scenario.network.as_ref().map_or(&[][..], |network| &network.sites);
+        for site in 0..sites.len().max(1) {
+            let name = sites.get(site).map_or("the list", |site| &site.name);
+            layout.lay_out_site(plan, site).with_context(|| format!("too few hosts in {name}"))?;
+        }
+        Ok(layout)
+    }
+
+    fn lay_out_site(&mut self, plan: &Plan, site: usize) -> anyhow::Result<()> {
+        let servers = plan.federation.servers.iter().enumerate();
+        let servers = servers.filter(|(_, server)| server.site == site);
+        let (named, mut others): (Vec<_>, Vec<_>) = servers.partition(|(_, server)| server.named);
+        let mut free =
+            Vec::from_iter((0..self.hosts.len()).filter(|h| self.hosts[*h].site == site));
+        free.sort_by_key(|host| (!self.hosts[*host].by_hand, Reverse(self.hosts[*host].cores)));
+        let wanted = Vec::from_iter(named.iter().flat_map(|(server, _)| replicas(plan, *server)));
+        let spare = others.iter().map(|(_, server)| server.replicas()).max().unwrap_or(1);
+        if free.len() >= wanted.len() + spare {
+            let alone = free.drain(..wanted.len()).zip(wanted);
+            alone.for_each(|(host, id)| self.replicas[host].push(id));
+        } else {
+            others.splice(..0, named);
+        }
+        let (mut for_servers, mut for_clients) = (&free[..], &free[..]);
+        if others.is_empty() {
+            for_servers = &[];
+        } else if free.len() >= 2 * SERVER_HOSTS_MIN {
+            (for_servers, for_clients) = free.split_at(free.len() / 2);
+        }
+        let players = self.players.len();
+        self.players.extend(for_clients.iter().filter(|host| !self.hosts[**host].by_hand));
+        ensure!(self.players.len() > players, "none is left for clients");
+        let mut loads = vec![0.0; self.hosts.len()];
+        others.iter().try_for_each(|(server, _)| self.place(plan, *server, for_servers, &mut loads))
+    }
+
+    /// Gives each replica to the host that it leaves with the least load for each core. Servers
+    /// come largest first, so large homes get the large machines.
+    fn place(
+        &mut self,
+        plan: &Plan,
+        server: ServerNumber,
+        candidates: &[usize],
+        loads: &mut [f64],
+    ) -> anyhow::Result<()> {
+        let planned = &plan.federation.servers[server];
+        let users = planned.users.len() as f64 / f64::from(plan.federation.users().max(1));
+        let load = IDLE_LOAD + users / planned.replicas() as f64;
+        for id in replicas(plan, server) {
+            let after = |host: &usize| (loads[*host] + load) / f64::from(self.hosts[*host].cores);
+            let is_apart = |host: &usize| self.replicas[*host].iter().all(|id| id.server != server);
+            let apart = candidates.iter().copied().filter(is_apart);
+            let host = apart.min_by(|left, right| after(left).total_cmp(&after(right)));
+            let host = host.with_context(|| format!("{id} needs one apart from its fellows"))?;
+            loads[host] += load;
+            self.replicas[host].push(id);
+        }
+        Ok(())
+    }
+
+    /// The clients that a host plays.
+    pub fn share(&self, host: usize) -> Share {
+        let place = |players: &[usize]| {
+            Some((players.iter().position(|one| *one == host)? as u32, players.len() as u32))
+        };
+        let site = self.hosts[host].site;
+        let near = self.players.iter().copied().filter(|one| self.hosts[*one].site == site);
+        let places = place(&self.players).zip(place(&Vec::from_iter(near)));
+        places.map_or(Share::NOTHING, |((index, count), near)| Share {
+            index,
+            count,
+            site: Some((site, near.0, near.1)),
+        })
+    }
+
+    /// Every replica's address. Each machine keeps `first_port` for the lab itself.
+    pub fn spread(&self, host: usize, first_port: u16) -> anyhow::Result<Spread> {
+        let mut replicas = HashMap::new();
+        for (Host { address, .. }, ids) in self.hosts.iter().zip(&self.replicas) {
+            let last = usize::from(first_port) + ids.len() * PORTS_PER_REPLICA;
+            ensure!(last <= u16::MAX.into(), "the ports from {first_port} on are too few");
+            let ports = (usize::from(first_port) + 1..).step_by(PORTS_PER_REPLICA);
+            let addresses = ports.map(|port| SocketAddr::new(*address, port as u16));
+            replicas.extend(ids.iter().copied().zip(addresses));
+        }
+        Ok(Spread { replicas, own: SocketAddr::new(self.hosts[host].address, first_port) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fleet::hosts;
+    use crate::scenario::Scenario;
+
+    fn lay_out(machines: usize) -> (Plan, anyhow::Result<Layout>) {
+        let text = include_str!("../../../../scenarios/lanternfall.toml");
+        let scenario =
+            Scenario::parse(&text.replace("duration_s = 600", "duration_s = 1")).unwrap();
+        let line = |host: usize| {
+            let (site, cores) = (["east", "west"][host % 2], if host < 6 { 8 } else { 1 });
+            format!("192.0.{}.{} {cores} site={site}\n", host / 250, host % 250 + 1)
+        };
+        let hosts = hosts::parse(&String::from_iter((0..machines).map(line)), &scenario).unwrap();
+        let plan = Plan::new(&scenario, scenario.seed, false);
+        let layout = Layout::new(&plan, hosts);
+        (plan, layout)
+    }
+
+    #[test]
+    fn every_replica_and_joiner_has_one_machine_in_its_site() {
+        for machines in [6, 50, 1_000] {
+            let (plan, Ok(layout)) = lay_out(machines) else { panic!("{machines} are too few") };
+            let servers = &plan.federation.servers;
+            let wanted: usize = servers.iter().map(|server| server.replicas()).sum();
+            assert_eq!(layout.spread(0, 7_400).unwrap().replicas.len(), wanted);
+            for (index, (host, ids)) in layout.hosts.iter().zip(&layout.replicas).enumerate() {
+                assert!(ids.iter().all(|id| servers[id.server].site == host.site));
+                assert!(ids.windows(2).all(|pair| pair[0].server != pair[1].server));
+                if machines > 6 && ids.iter().any(|id| servers[id.server].named) {
+                    assert_eq!((ids.len(), host.cores), (1, 8));
+                    assert!(!layout.players.contains(&index));
+                }
+            }
+            let shares = Vec::from_iter((0..machines).map(|host| layout.share(host)));
+            for join in &plan.joins {
+                let players = (0..machines).filter(|host| shares[*host].has_user(&plan, join.user));
+                let sites = Vec::from_iter(players.map(|host| layout.hosts[host].site));
+                assert_eq!(sites, [servers[plan.federation.home(join.user)].site]);
+            }
+        }
+    }
+
+    #[test]
+    fn two_replicas_of_a_server_never_share_a_machine() {
+        let error = lay_out(5).1.err().unwrap();
+        assert!(format!("{error:#}").starts_with("too few hosts in west"), "{error:#}");
+    }
+}

@@ -1,0 +1,151 @@
+//! One machine's record, and its compact file.
+//!
+//! Long lists are stored by column, with times and positions as differences, and then compressed.
+//! What remains is mostly commit ids, which are random.
+
+use std::mem::take;
+use std::time::Duration;
+
+use anyhow::Context;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::beacon::Sounding;
+use super::columns::{Columns, compress, expand};
+use crate::plan::{Micros, StreamNumber};
+use crate::record::{Answer, Delivery, Expect, FinalSlot, Record, Run, StartingStream, Write};
+
+const MAGIC: &[u8] = b"guildhall-lab record 1\n";
+/// Entries are told apart within one stream's part of a run, for which this many bits are plenty.
+const ENTRY_MASK: u64 = (1 << 48) - 1;
+/// A receipt's id is a hash over its entry, so of a saved entry's own hash a byte is kept.
+const SAVED_ENTRY_MASK: u64 = 0xff;
+/// The times of writes, runs and deliveries are rounded down to a multiple of this.
+pub const TICK: Micros = 64;
+
+/// What one machine knows once the run is over.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Part {
+    pub seed: u64,
+    pub plan_digest: u64,
+    /// Also covers the hosts and the day.
+    pub run: u64,
+    pub index: usize,
+    pub machines: usize,
+    pub cores: u32,
+    /// Why this machine could not play its share.
+    pub void: Option<String>,
+    pub setup: Duration,
+    /// The time over which processors were measured.
+    pub measured: Duration,
+    pub lab_cpu: Micros,
+    pub lab_peak_rss_bytes: u64,
+    /// Of every machine before the run, and again after it.
+    pub soundings: Vec<Sounding>,
+    /// The streams that it speaks for.
+    pub starting: Vec<(StreamNumber, StartingStream)>,
+    pub record: Record,
+}
+
+/// The rest of a part, and its writes, runs, deliveries, snapshots, visits and final slots.
+type File = (Vec<u8>, [Columns; 6]);
+
+impl Part {
+    pub fn pack(mut self) -> anyhow::Result<Vec<u8>> {
+        let record = &mut self.record;
+        record.writes.sort_by_key(|write| (write.stream, write.scheduled));
+        record.runs.sort_by_key(|run| (run.reader, run.began));
+        record.deliveries.sort_by_key(|one| (one.stream, one.position));
+        for write in &mut record.writes {
+            write.entry &= if write.receipt().is_some() { SAVED_ENTRY_MASK } else { ENTRY_MASK };
+        }
+        let slots = record.final_streams.iter_mut().flat_map(|stream| &mut stream.slots);
+        slots.for_each(|slot| slot.entry &= ENTRY_MASK);
+        times(record).for_each(|time| *time = time.div_euclid(TICK));
+        recode(record, true);
+        let slots = Vec::from_iter(record.final_streams.iter_mut().map(|one| take(&mut one.slots)));
+        let lists = [
+            Columns::new(take(&mut record.writes))?,
+            Columns::new(take(&mut record.runs))?,
+            Columns::new(take(&mut record.deliveries))?,
+            Columns::new(take(&mut record.snapshots))?,
+            Columns::new(take(&mut record.visits))?,
+            Columns::new(slots.iter().flatten())?,
+        ];
+        let counts = Vec::from_iter(slots.iter().map(Vec::len));
+        let file: File = (compress(&bcs::to_bytes(&(self, counts))?)?, lists);
+        Ok([MAGIC, &bcs::to_bytes(&file)?].concat())
+    }
+
+    pub fn unpack(bytes: &[u8]) -> anyhow::Result<Self> {
+        let bytes = bytes.strip_prefix(MAGIC).context("it is not a finished record")?;
+        let (rest, [writes, runs, deliveries, snapshots, visits, slots]): File =
+            bcs::from_bytes(bytes)?;
+        let (mut part, counts): (Self, Vec<usize>) = bcs::from_bytes(&expand(&rest)?)?;
+        let record = &mut part.record;
+        (record.writes, record.runs) = (writes.items()?, runs.items()?);
+        (record.deliveries, record.snapshots) = (deliveries.items()?, snapshots.items()?);
+        record.visits = visits.items()?;
+        let mut slots = slots.items::<FinalSlot>()?.into_iter();
+        for (stream, count) in record.final_streams.iter_mut().zip(counts) {
+            stream.slots = slots.by_ref().take(count).collect();
+        }
+        recode(record, false);
+        times(record).for_each(|time| *time = time.wrapping_mul(TICK));
+        Ok(part)
+    }
+}
+
+/// Gives each saved write its entry's hash back, if the final state has that very commit. One
+/// that it does not have stays different from every slot, and fails gate 1.
+pub fn restore_entries(record: &mut Record, starting: &[StartingStream]) {
+    let finals = FxHashMap::from_iter(record.final_streams.iter().map(|one| (one.stream, one)));
+    let restored = |write: &Write| {
+        let (receipt, start) = (write.receipt()?, starting.get(write.stream as usize)?.length);
+        let index = receipt.position.checked_sub(start)? as usize;
+        let slot = finals.get(&write.stream)?.slots.get(index)?;
+        (slot.id == receipt.id && slot.entry & SAVED_ENTRY_MASK == write.entry)
+            .then_some(slot.entry)
+    };
+    record.writes.iter_mut().for_each(|write| write.entry = restored(write).unwrap_or(write.entry));
+}
+
+fn times(record: &mut Record) -> impl Iterator<Item = &mut Micros> {
+    let writes = record.writes.iter_mut();
+    let writes = writes.flat_map(|one| [&mut one.scheduled, &mut one.sent, &mut one.answered]);
+    let runs = record.runs.iter_mut().flat_map(|run| [&mut run.began, &mut run.ended]);
+    writes.chain(runs).chain(record.deliveries.iter_mut().map(|one| &mut one.at))
+}
+
+/// Turns values into differences from a nearby one, or with `packing` false, back again.
+fn recode(record: &mut Record, packing: bool) {
+    macro_rules! against {
+        ($value:expr, $base:expr) => {{
+            let given = $value;
+            $value = if packing { given.wrapping_sub($base) } else { given.wrapping_add($base) };
+            if packing { given } else { $value }
+        }};
+    }
+    let (mut time, mut position) = (0, 0);
+    for Write { scheduled, sent, answered, answer, .. } in &mut record.writes {
+        time = against!(*scheduled, time);
+        let sent = against!(*sent, time);
+        against!(*answered, sent);
+        if let Answer::Saved(receipt) = answer {
+            position = against!(receipt.position, position);
+        }
+    }
+    for Run { began, ended, expect, positions, mark, .. } in &mut record.runs {
+        time = against!(*began, time);
+        against!(*ended, time);
+        let (Expect::StartsAt(expected) | Expect::EndsBefore(expected)) = *expect;
+        against!(positions.start, expected);
+        let end = against!(positions.end, expected);
+        if let Some(mark) = mark {
+            against!(mark.0, end);
+        }
+    }
+    for Delivery { position: delivered, at, .. } in &mut record.deliveries {
+        (time, position) = (against!(*at, time), against!(*delivered, position));
+    }
+}

@@ -1,0 +1,216 @@
+//! One machine's part of a run, from setup to its record.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use clap::Args;
+
+use super::beacon::{Beacon, Stage};
+use super::hosts;
+use super::layout::Layout;
+use super::part::Part;
+use crate::cluster::cores::Cores;
+use crate::cluster::process::{self, WorkDirectory};
+use crate::cluster::{Cluster, binary, disk};
+use crate::drive::{self, World};
+use crate::keys::Keys;
+use crate::network::{Network, ReplicaId};
+use crate::plan::{Plan, derive};
+use crate::record::long_digest;
+use crate::run::{START_S_MIN, check_open_files, runtime};
+use crate::scenario::{ChurnKind, FaultKind, Scenario};
+use crate::setup::{self, Setup};
+
+const VOID: u8 = 4;
+
+#[derive(Args)]
+pub struct ShareArguments {
+    /// The scenario file.
+    scenario: PathBuf,
+    /// The list of machines, one a line: ADDRESS CORES [site=NAME] [by-hand].
+    #[arg(long, value_name = "FILE")]
+    hosts: PathBuf,
+    /// This machine's place in the list, from 0.
+    #[arg(long, value_name = "N")]
+    index: usize,
+    /// Write this machine's record here.
+    #[arg(long, value_name = "FILE")]
+    record: PathBuf,
+    /// The first port to use, on every machine. Each replica takes three more.
+    #[arg(long, value_name = "N", default_value_t = 7_400, value_parser = clap::value_parser!(u16).range(1..))]
+    port: u16,
+    /// Use this seed instead of the scenario's.
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// Put the servers' files in a new directory under this one [default: the system's temporary one].
+    #[arg(long, value_name = "DIR")]
+    dir: Option<PathBuf>,
+    /// Leave the servers' files and logs behind.
+    #[arg(long)]
+    keep: bool,
+    /// The binary to run [default: the one beside the lab's, or else on the path].
+    #[arg(long, value_name = "FILE", env = "GUILDHALL_BINARY")]
+    guildhall: Option<PathBuf>,
+}
+
+/// One machine, before it has built anything.
+struct Machine<'a> {
+    arguments: &'a ShareArguments,
+    plan: Arc<Plan>,
+    layout: Layout,
+    binary: PathBuf,
+    epoch: u32,
+    began: Instant,
+}
+
+/// Plays this machine's share. Returns the exit status: 0, or 4 if the run could not be made.
+pub fn share(arguments: &ShareArguments) -> anyhow::Result<u8> {
+    let ShareArguments { scenario: path, hosts: list, index, record, port, .. } = arguments;
+    let began = Instant::now();
+    let scenario = Scenario::load(path).with_context(|| path.display().to_string())?;
+    check_supported(&scenario)?;
+    let hosts = hosts::load(list, &scenario).with_context(|| list.display().to_string())?;
+    let host = hosts.get(*index).with_context(|| format!("no host has index {index}"))?.clone();
+    let binary = arguments.guildhall.clone().map_or_else(binary::find, Ok)?;
+    ensure!(binary.is_file(), "{} is not a file", binary.display());
+    let plan = Arc::new(Plan::new(&scenario, arguments.seed.unwrap_or(scenario.seed), false));
+    let (layout, epoch) = (Layout::new(&plan, hosts)?, setup::epoch());
+    let mut file = File::create(record).with_context(|| format!("cannot write {record:?}"))?;
+
+    let plan_digest = super::plan_digest(&plan);
+    let run = long_digest(&derive(plan_digest, &format!("{:?}", layout.hosts), epoch.into()));
+    let attended = layout.hosts.iter().filter(|host| !host.by_hand);
+    let peers = attended.map(|host| SocketAddr::new(host.address, *port)).collect();
+    let light = || Beacon::light(SocketAddr::new(host.address, *port), peers, run);
+    let beacon = (!host.by_hand).then(light).transpose()?;
+    let (seed, machines, cores) = (plan.seed, layout.hosts.len(), host.cores);
+    let mut part =
+        Part { seed, plan_digest, run, index: *index, machines, cores, ..Part::default() };
+    let machine = Machine { arguments, plan, layout, binary, epoch, began };
+    part.void = machine.run(beacon.as_ref(), &mut part).err().map(|error| format!("{error:#}"));
+    let failed = part.void.as_ref().inspect(|reason| eprintln!("void: {reason}")).is_some();
+    beacon.iter().for_each(|beacon| beacon.go_out(failed));
+    file.write_all(&part.pack()?)?;
+    Ok(if failed { VOID } else { 0 })
+}
+
+/// Refuses what one machine could do only by telling another what to do.
+fn check_supported(scenario: &Scenario) -> anyhow::Result<()> {
+    let afters = scenario.faults.iter().map(|fault| &fault.after);
+    let afters = afters.chain(scenario.handoffs.iter().map(|handoff| &handoff.after)).flatten();
+    let awaited = Vec::from_iter(afters.filter(|one| one.done).map(|one| Some(one.label.clone())));
+    let doubtful = scenario.handoffs.iter().filter(|one| one.may_fail).map(|one| &one.label);
+    let mut unseen = doubtful.chain(scenario.expiries.iter().map(|expiry| &expiry.label));
+    for (is_used, what) in [
+        (scenario.twin.is_some(), "[twin]"),
+        (scenario.faults.iter().any(|one| one.kind == FaultKind::Partition), "a partition"),
+        (scenario.churn.iter().any(|one| one.kind == ChurnKind::CircleCreate), "circle_create"),
+        (
+            unseen.any(|label| awaited.contains(label)),
+            "waiting for the end of an expiry, or of a handoff that may fail,",
+        ),
+    ] {
+        ensure!(!is_used, "{what} is supported on one machine only");
+    }
+    Ok(())
+}
+
+impl Machine<'_> {
+    fn progress(&self, step: &str) {
+        eprintln!("[{:6.1} s] {step}", self.began.elapsed().as_secs_f64());
+    }
+
+    fn run(&self, beacon: Option<&Beacon>, part: &mut Part) -> anyhow::Result<()> {
+        let Self { arguments, plan, layout, .. } = self;
+        let (share, ids) = (layout.share(part.index), layout.replicas[part.index].clone());
+        check_open_files(plan, share)?;
+        let parent = arguments.dir.clone().unwrap_or_else(std::env::temp_dir);
+        let directory = WorkDirectory::new(&parent, arguments.keep || beacon.is_none())?;
+        self.progress(&format!("building {} replicas in {:?}", ids.len(), directory.path));
+        let network = Network::spread(plan.clone(), layout.spread(part.index, arguments.port)?)?;
+        let mut cores = Cores::new(plan, 0)?;
+        if !(0..share.count).any(|number| share.has(number)) && cores.pagers != cores.shared {
+            cores.shared.extend(&cores.pagers);
+        }
+        let (keys, seeded) = (Keys::new(plan), directory.path.join("starting"));
+        let setup = Setup { plan, keys: &keys, addresses: &network.addresses, epoch: self.epoch };
+        let starting = setup.build(&seeded)?;
+        // The machine with an authority's first replica speaks for its streams.
+        let built = (0..).zip(&starting.streams).filter(|(stream, _)| {
+            let authority = plan.group(plan.stream(*stream).group).tenures.last();
+            authority.is_some_and(|&server| ids.contains(&ReplicaId { server, replica: 0 }))
+        });
+        part.starting = built.map(|(stream, account)| (stream, account.clone())).collect();
+        let places = (directory.path.as_path(), seeded.as_path());
+        let cluster =
+            Cluster::install((plan, &keys, &network), ids, cores.clone(), &self.binary, places)?;
+        disk::remove_directory(&seeded)?;
+        rustix::fs::syncfs(File::open(&directory.path)?)?;
+        let Some(beacon) = beacon else { return self.write_commands(&cluster) };
+        let world = Arc::new(World::new(plan.clone(), share, keys, starting, network));
+        self.play(beacon, &world, &Arc::new(cluster), &cores, part)
+    }
+
+    /// Prints the commands that start the replicas of a machine that is run by hand.
+    fn write_commands(&self, cluster: &Cluster) -> anyhow::Result<()> {
+        let quoted = |path: PathBuf| format!("'{}'", path.to_string_lossy().replace('\'', r"'\''"));
+        for ReplicaId { server, replica } in &cluster.ids {
+            let binary = quoted(fs::canonicalize(&self.binary)?);
+            let config = quoted(cluster.path(*server, "server.toml"));
+            writeln!(std::io::stdout(), "{binary} serve --config {config} --replica {replica} &")?;
+        }
+        Ok(())
+    }
+
+    fn play(
+        &self,
+        beacon: &Beacon,
+        world: &Arc<World>,
+        cluster: &Arc<Cluster>,
+        cores: &Cores,
+        part: &mut Part,
+    ) -> anyhow::Result<()> {
+        let (scenario, layout) = (&self.plan.scenario, &self.layout);
+        let (clients, pagers) =
+            (runtime("client", &cores.shared)?, runtime("pager", &cores.pagers)?);
+        let control = runtime("control", &cores.shared)?;
+        self.progress("waiting for the other machines to build");
+        beacon.reach(Stage::Built)?;
+        beacon.set_clock()?;
+        cluster.ids.iter().try_for_each(|id| cluster.start(*id))?;
+        let by_hand = layout.hosts.iter().zip(&layout.replicas).filter(|(host, _)| host.by_hand);
+        let awaited = Vec::from_iter(by_hand.flat_map(|one| one.1).chain(&cluster.ids).copied());
+        let limit_s = scenario.setup_budget_s.unwrap_or(0.0).max(START_S_MIN);
+        clients.block_on(cluster.wait_until_serving(&awaited, Duration::from_secs_f64(limit_s)))?;
+        beacon.reach(Stage::Serving)?;
+        self.progress("bringing members online");
+        clients.block_on(drive::prepare(world))?;
+        beacon.reach(Stage::Online)?;
+        part.soundings = beacon.survey()?;
+        let start = beacon.agree_on_start()?;
+        part.setup = start - self.began;
+
+        self.progress(&format!("running for {} s", scenario.duration_s));
+        let cpu_before = process::cpu(std::process::id());
+        let runtimes = [clients.handle(), pagers.handle(), control.handle()];
+        drive::play(world, cluster, cores, runtimes, Some(start))?;
+        beacon.reach(Stage::Drained)?;
+        clients.block_on(drive::close_tails(world, cluster));
+        part.lab_cpu = process::cpu(std::process::id()) - cpu_before;
+        part.lab_peak_rss_bytes = process::peak_rss_bytes(std::process::id());
+        part.measured = start.elapsed();
+        beacon.reach(Stage::Closed)?;
+        part.soundings.extend(beacon.survey()?);
+        self.progress("reading the final state");
+        part.record = clients.block_on(drive::conclude(world, cluster));
+        beacon.reach(Stage::Read)?;
+        part.record.crashes = cluster.ids.iter().filter_map(|id| cluster.crash(*id)).collect();
+        cluster.kill(&cluster.ids);
+        Ok(())
+    }
+}
