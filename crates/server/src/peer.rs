@@ -26,6 +26,7 @@ const REPLICA_WAIT: Duration = Duration::from_secs(10);
 
 /// From one server to another, which knows the caller's key from TLS.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[doc(hidden)]
 pub enum PeerRequest {
     /// By a home: a client's request, and what the home already has of the pages in its answer.
     Pass { body: Bytes, held: Vec<Held> },
@@ -45,6 +46,7 @@ pub enum PeerRequest {
     Fate { tenure: TenureId, attempt: u64 },
 }
 
+#[doc(hidden)]
 impl PeerRequest {
     pub fn to_bytes(&self) -> Bytes {
         encode(&(VERSION, self)).into()

@@ -34,6 +34,7 @@ pub fn screens_at_home() -> bool {
 
 /// Positions of a stream: held by a home, or left out of an answer to it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[doc(hidden)]
 pub struct Held {
     pub stream: StreamId,
     pub positions: Positions,

@@ -74,6 +74,7 @@ pub struct Run {
 
 /// What the target does after importing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[doc(hidden)]
 pub enum Then {
     Wait,
     /// Its heads must have this digest.

@@ -14,11 +14,13 @@ use crate::history::Stream;
 
 /// Names a tenure of a group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[doc(hidden)]
 pub struct TenureId {
     pub group: GroupId,
     pub number: u32,
 }
 
+#[doc(hidden)]
 impl TenureId {
     pub fn current(chain: &Chain) -> Self {
         Self { group: chain.group(), number: chain.current().number }
