@@ -7,3 +7,4 @@ One line for each: the fault, then how it was found.
 - A member who called the authority directly never refreshed its addresses while one replica answered, and was stranded once all three had moved. Found by the end-to-end test of changing addresses.
 - Two starts within one second gave a server's card the same serial, so the second one's addresses could be ignored. Found by reading the code while mending the bug above.
 - The Prometheus exporter pulled in a second version of the `metrics` crate, so `/metrics` was empty. Found by the operator port's test; `deny.toml` now forbids two versions.
+- A replica whose disk was full still reported itself healthy, as long as it heard a leader. Found by the full-disk test.

@@ -17,7 +17,7 @@ pub struct Status {
     pub server: PublicKey,
     /// This replica's index.
     pub replica: usize,
-    /// Whether every log is available, and the replica is not shutting down.
+    /// Whether every log is available and can write, and the replica is not shutting down.
     pub serving: bool,
     /// Each log's leader, lag and start-up.
     pub logs: Vec<guildhall_log::Status>,
@@ -88,10 +88,13 @@ impl Server {
         let logs: Vec<_> = self.shards.iter().map(|shard| shard.log.status()).collect();
         let views: Vec<_> = self.shards.iter().map(|shard| shard.view()).collect();
         let groups = || views.iter().flat_map(|view| view.groups.values());
+        let is_healthy = |log: &guildhall_log::Status| {
+            log.available && !matches!(log.phase, guildhall_log::Phase::DiskTrouble { .. })
+        };
         Status {
             server: self.config.key.public(),
             replica: self.config.replica,
-            serving: logs.iter().all(|log| log.available) && !self.draining.load(Ordering::Relaxed),
+            serving: logs.iter().all(is_healthy) && !self.draining.load(Ordering::Relaxed),
             logs,
             groups: groups().filter(|group| group.charge.governs()).count(),
             accounts: views[0].accounts.len(),
