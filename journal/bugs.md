@@ -8,3 +8,4 @@ One line for each: the fault, then how it was found.
 - Two starts within one second gave a server's card the same serial, so the second one's addresses could be ignored. Found by reading the code while mending the bug above.
 - The Prometheus exporter pulled in a second version of the `metrics` crate, so `/metrics` was empty. Found by the operator port's test; `deny.toml` now forbids two versions.
 - A replica whose disk was full still reported itself healthy, as long as it heard a leader. Found by the full-disk test.
+- Resending an expired entry got its old receipt if its stream had been idle since, and `DeadlinePassed` if not, so a former member could watch a circle for activity. Found by reading the retry index for leaks; the retry test and the twin runs now cover it.

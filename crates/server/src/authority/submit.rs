@@ -128,5 +128,6 @@ fn prejudge(cut: &Cut, write: &Write, authentic: bool) -> Option<Written> {
         cut.group.streams.get(stream).and_then(|stream| stream.position_of(&write.hashes.entry));
     let refusal =
         entry.check_form(cut.time).err().filter(|refusal| *refusal != Refusal::DeadlineTooFar);
-    earlier.map(Written::Earlier).or(refusal.map(Written::Refused))
+    // Whether an expired entry is still remembered depends on how busy its stream has been since.
+    refusal.map(Written::Refused).or(earlier.map(Written::Earlier))
 }

@@ -82,7 +82,8 @@ impl Sequencer<'_> {
         {
             // The retry has put the text in the log again.
             *self.erasures += u64::from(stream.purged_since(position));
-            return Written::Earlier(position);
+            let form = write.addressed.entry.check_form(self.time);
+            return form.map_or_else(Written::Refused, |()| Written::Earlier(position));
         }
         self.write_new(write).map_or_else(Written::Refused, Written::New)
     }
