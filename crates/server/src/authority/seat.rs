@@ -38,7 +38,10 @@ impl Seat {
     async fn glance_when(&self, fit: fn(&Charge) -> bool) -> Answer<Option<Cut>> {
         let mut waiting = None;
         loop {
-            let cut = self.glance();
+            // A copy that is not ready must look like none, or anyone could time it.
+            let is_copying =
+                |cut: &Cut| cut.group.charge.incoming().is_some_and(|copy| copy.ready.is_none());
+            let cut = self.glance().filter(|cut| !is_copying(cut));
             self.server.redirect(self.id)?;
             match cut {
                 Some(cut) if matches!(cut.group.charge.phase, Phase::Halted(_)) => {

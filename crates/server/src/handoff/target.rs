@@ -169,7 +169,14 @@ pub async fn await_fate(seat: Seat, attempt: u64, source: Hint) {
         match answer.ok().and_then(|(frame, _)| Heard::from_prefixed(&frame)) {
             Some(Heard::Peer(PeerFrame::Yes)) => heard = Instant::now(),
             Some(Heard::Peer(PeerFrame::No)) => is_dead = true,
-            Some(Heard::Client(Frame::Chain(part))) => drop(server.learn(id.group, &part)),
+            Some(Heard::Client(Frame::Chain(part))) => {
+                // The part continues the copy's chain, which is not in the directory.
+                let chain = seat.glance().map(|cut| cut.group.charge.chain.clone());
+                let ours = chain.map(|chain| Known { chain, card: None });
+                if let Some(shown) = Known::from_part(ours.as_ref(), id.group, &part) {
+                    server.learn(id.group, &shown.chain.part(0, shown.card));
+                }
+            }
             _ => {}
         }
         let named =

@@ -74,7 +74,10 @@ impl View {
         let charge = Charge::new(id, attempt, known.chain.clone(), key, Phase::Incoming(incoming));
         self.groups.insert(id, Arc::new(Group::new(charge)));
         changes.phases.insert(id);
-        Some(self.learn(known, changes))
+        // The directory is public, and would show that a copy has begun. But a tenure that a
+        // restored server still believes in must stand down.
+        let mut earlier = self.groups.range(TenureId { number: 0, ..id }..id);
+        Some(if earlier.next().is_some() { self.learn(known, changes) } else { Outcome::Done })
     }
 
     /// A copy that does not verify is dropped, unless the source may already rely on it.
