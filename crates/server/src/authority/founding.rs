@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use futures::future::try_join_all;
 use guildhall_protocol::verify::check_statement;
 use guildhall_protocol::{
-    Chain, ChainPart, Charter, Frame, Genesis, GroupId, Head, Problem, SecretKey, Signed, Statement,
+    Chain, ChainPart, Charter, Frame, Genesis, GroupId, Head, Problem, Record, SecretKey, Signed,
+    Statement,
 };
 
 use super::Load;
@@ -12,6 +14,7 @@ use crate::Server;
 use crate::answer::{Answer, bad_request};
 use crate::history::{ReadError, Reader};
 use crate::machine::{Command, Halt, Known, TenureId};
+use crate::shard::Shard;
 
 impl Server {
     pub(crate) async fn found(&self, charter: Signed<Charter>) -> Answer<Frame> {
@@ -20,13 +23,26 @@ impl Server {
         }
         let _ticket = self.admission.admit(vec![Load::Errands])?;
         let key = SecretKey::from_seed(self.host.random.bytes());
-        let chain = Chain::found(Genesis::sign(charter, key.public(), &self.config.key));
+        let chain = Chain::found(Genesis::sign(charter.clone(), key.public(), &self.config.key));
         let chain = chain.map_err(|error| bad_request(&error.to_string()))?;
+        if let Some(known) = self.founded_by(charter).await? {
+            return Ok(Frame::Chain(self.chain_part(&known, 0)));
+        }
         let known = Known { chain: Arc::new(chain), card: None };
         self.shard(known.chain.group())
             .propose(&Command::Found { known: known.clone(), key })
             .await?;
         Ok(Frame::Chain(self.chain_part(&known, 0)))
+    }
+
+    /// The group that `charter` has founded. A genesis is public, so anyone can send it again.
+    async fn founded_by(&self, charter: Signed<Charter>) -> Answer<Option<Arc<Known>>> {
+        let views = try_join_all(self.shards.iter().map(Shard::confirmed_view)).await?;
+        let search = async move {
+            let is_same = |known: &&Arc<Known>| matches!(&known.chain.records()[0], Record::Genesis(first) if first.charter.value == charter.value);
+            views.iter().flat_map(|view| view.directory.values()).find(is_same).cloned()
+        };
+        Ok(self.host.threads.history(search).await)
     }
 
     /// Takes what a reader has seen of this group. Only the authority's own signatures count, and
