@@ -85,6 +85,21 @@ impl Seat {
         recent: &Cut,
         Checked(checked): Checked,
     ) -> Answer<(Cut, Vec<Written>)> {
+        let unheard = |cut: &Cut| {
+            let outcome = |(write, authentic): &(Write, bool)| {
+                prejudge(cut, write, *authentic).or_else(|| judge_stranger(cut, write))
+            };
+            checked.iter().map(outcome).collect::<Option<Vec<_>>>()
+        };
+        // Keys cost nothing, so a request from strangers alone must not cost a write to disk.
+        if checked.iter().any(|(write, _)| judge_stranger(recent, write).is_some())
+            && unheard(recent).is_some()
+        {
+            let cut = self.current().await?;
+            if let Some(outcomes) = unheard(&cut) {
+                return Ok((cut, outcomes));
+            }
+        }
         let (mut known, mut writes) = (Vec::new(), Vec::new());
         for (write, authentic) in checked {
             let outcome = prejudge(recent, &write, authentic);
@@ -130,4 +145,20 @@ fn prejudge(cut: &Cut, write: &Write, authentic: bool) -> Option<Written> {
         entry.check_form(cut.time).err().filter(|refusal| *refusal != Refusal::DeadlineTooFar);
     // Whether an expired entry is still remembered depends on how busy its stream has been since.
     refusal.map(Written::Refused).or(earlier.map(Written::Earlier))
+}
+
+/// The refusal that the log would give an author who is outside the group and has no way in.
+fn judge_stranger(cut: &Cut, write: &Write) -> Option<Written> {
+    let Addressed { stream, entry } = &write.addressed;
+    let state = cut.group.group_wide()?.state();
+    let is_group_wide = *stream == cut.group.id().group.stream();
+    let refusal = match &entry.content {
+        Content::Join { invite, .. } if is_group_wide && state.invites.get(invite).is_some() => {
+            return None;
+        }
+        _ if state.roster.get(&entry.author).is_some() => return None,
+        Content::Join { .. } => Refusal::InviteInvalid,
+        _ => Refusal::NoAccess,
+    };
+    Some(Written::Refused(entry.check_form(cut.time).err().unwrap_or(refusal)))
 }
