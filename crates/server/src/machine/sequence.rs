@@ -160,11 +160,14 @@ impl Sequencer<'_> {
         cited: Option<Facts>,
     ) -> Result<Header, Refusal> {
         let group = self.group.id().group;
-        let size = self.group.streams.get(&stream).map_or(0, |stream| stream.size());
+        let tip = self.group.streams.get(&stream).map(|stream| stream.tip());
+        // A copy from another server may hold a circle whose time is ahead of its group's.
+        let (size, time) =
+            tip.map_or((0, self.time), |tip| (tip.size(), tip.time().max(self.time)));
         // Entries of one command must not show, by their salts, that they belong together.
         let salt = hash(Tag::Server, &("salt", self.salt, stream, size));
         let salt = std::array::from_fn(|index| salt.0[index]);
-        let entry = Entry::sign(&self.group.charge.key, group, stream, salt, self.time, content);
+        let entry = Entry::sign(&self.group.charge.key, group, stream, salt, time, content);
         let hashes = entry.hashes(group, stream);
         self.commit(Write { addressed: Addressed { stream, entry }, hashes, cited })
     }
