@@ -139,6 +139,10 @@ impl Hub {
     pub fn notices_for(&self, home: PublicKey) -> mpsc::Receiver<Notice> {
         let (sender, receiver) = mpsc::channel(HOME_NOTICES_MAX);
         let mut state = self.state.lock();
+        // Any key may ask, so those that have gone must not pile up.
+        if state.homes.len().is_multiple_of(256) {
+            state.homes.retain(|_, senders| senders.iter().any(|sender| !sender.is_closed()));
+        }
         let senders = state.homes.entry(home).or_default();
         senders.retain(|sender| !sender.is_closed());
         senders.push(sender);
