@@ -14,3 +14,4 @@ One line for each: the fault, then how it was found.
 - Entries that any fresh key had signed went through the log before they were refused, so a stranger could fill three disks' logs at line rate. Found while writing the flood tests.
 - A circle handed in with a time ahead of its group's would have made the next removal or seal panic on every replica. Found by reading each `expect` in the machine against a dishonest source; it has no test.
 - Each key that ever asked for a group's notices left a row in memory while the group had any tail. Found by reading; it has no test.
+- A member whom others had added to 1,600 circles, each with one large message, got a 54 MB snapshot on every resume and could not open a session. Found by multiplying the limits out, and confirmed by a test.

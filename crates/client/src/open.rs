@@ -18,6 +18,9 @@ use crate::{Direction, Error, Group, Session};
 
 /// Slots of each stream's gap that are asked for with the snapshot. The rest are paged.
 const GAP_SLOTS: u32 = 1024;
+/// Streams that are asked for any. Each page holds at least one slot, however large, so many more
+/// could take a snapshot past the limit on frames.
+const GAP_STREAMS_MAX: usize = 256;
 
 /// What a session shows.
 #[derive(Clone, Debug)]
@@ -58,8 +61,9 @@ impl Opener {
     /// Asks for what follows each of `cursors`.
     pub fn resuming(cursors: &BTreeMap<StreamId, u64>, tail: Option<TailMode>) -> Self {
         let count = if tail == Some(TailMode::Heads) { 0 } else { GAP_SLOTS };
-        let gap = |(&stream, &start)| (stream, Window::From { start, count });
-        let windows = cursors.iter().map(gap).collect();
+        let counts = std::iter::repeat_n(count, GAP_STREAMS_MAX).chain(std::iter::repeat(0));
+        let gap = |((&stream, &start), count)| (stream, Window::From { start, count });
+        let windows = cursors.iter().zip(counts).map(gap).collect();
         Self { joins: Vec::new(), invites: Vec::new(), windows, tail, asker: Asker::default() }
     }
 
