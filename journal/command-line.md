@@ -45,3 +45,11 @@ taken by an outgoing connection, so on Linux the parent keeps it bound, without 
 Moving a replica was first documented as "restart it, wait, then restart the others". It never
 became healthy, because the leaders still called its old address. The procedure now says not to
 wait. The same test then showed that members never refreshed a server's addresses; see `bugs.md`.
+
+## Memory
+
+Release build, on a 32-core virtual machine that was busy with other work. An export of 50,000,
+200,000 and 500,000 messages of 100 bytes peaked at 221, 231 and 231 MiB, so it is flat, but
+higher than the 8,192 commits that it holds. About half is mimalloc's huge pages: with
+`MIMALLOC_ALLOW_THP=0` the largest took 102 MiB, and an idle replica with one thread fell from 34 to
+21 MiB. The effect on speed was lost in the noise, so the default stays.

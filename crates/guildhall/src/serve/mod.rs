@@ -1,6 +1,7 @@
 //! `guildhall serve`: runs one replica.
 
 pub mod operator;
+mod own_calls;
 mod web;
 
 use std::fs::{File, TryLockError};
@@ -11,12 +12,13 @@ use std::time::Duration;
 
 use guildhall_host::{Host, Task};
 use guildhall_net::{
-    Identity, NetOptions, ServeOptions, SystemThreads, WebCertificate, WebOptions,
+    HttpNet, Identity, NetOptions, ServeOptions, SystemThreads, WebCertificate, WebOptions,
 };
-use guildhall_protocol::SecretKey;
+use guildhall_protocol::{PublicKey, SecretKey};
 use guildhall_server::{Allow, Server};
 use tokio::net::TcpListener;
 
+use self::own_calls::OwnCalls;
 use crate::config::{Config, FILE_NAME, Text, Who};
 use crate::failure::{Failure, OrFail, Outcome};
 use crate::process::Stop;
@@ -137,13 +139,20 @@ fn listen(address: SocketAddr) -> Outcome<TcpListener> {
 }
 
 fn host(config: &Config, replica: usize, identity: Identity) -> Outcome<Host> {
-    Ok(guildhall_net::system_host(NetOptions {
+    let public = config.hint(PublicKey(identity.key()));
+    let options = NetOptions {
         allow_private_addresses: config.allow_private_addresses == Some(true),
         allow_loopback: config.allow_private_addresses.is_none() && config.is_on_loopback(),
         source_ip: config.replicas[replica].source_ip.as_ref().map(|ip| ip.0),
         threads: Some(Arc::new(SystemThreads::with_cores(process::cores()?))),
         ..NetOptions::server(identity)
-    }))
+    };
+    let inside =
+        Arc::new(HttpNet::new(NetOptions { allow_private_addresses: true, ..options.clone() }));
+    let host = guildhall_net::system_host(options);
+    let replicas =
+        config.replicas.iter().map(|replica| replica.address.0.to_string().into()).collect();
+    Ok(Host { net: Arc::new(OwnCalls { public, replicas, inside, outside: host.net }), ..host })
 }
 
 fn server_config(config: &Config, replica: usize, key: SecretKey) -> guildhall_server::Config {

@@ -184,8 +184,11 @@ fn a_tenure_key_is_renewed_by_a_handoff_to_the_same_server() {
     let world = World::new();
     let mut server = world.stopped_server("ember", 3);
     edit_config(&server, "handoffs = \"anyone\"", "handoffs = \"nobody\"");
+    // As on a private network: it may not call the addresses that it gives out.
+    edit_config(&server, "# allow_private_addresses = true", "allow_private_addresses = false");
     start(&mut server);
     let (ada, link) = world.guild(&server);
+    ada.ok(&format!("register {} ada", server.hint));
     ada.ok("send Guild before");
     ada.ok("handoff Guild --renew");
     let tenures = ada.column("group show Guild", "tenures").remove(0);

@@ -1,0 +1,32 @@
+//! Calls that a server makes to itself, as it does to renew a tenure key.
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use guildhall_host::{Call, Net, NetError, Reply, Route};
+use guildhall_protocol::Hint;
+
+/// Sends those calls to the replicas' own addresses. The public ones may be private addresses,
+/// which the server refuses to call, or lead to a gateway that does not turn traffic back inside.
+pub struct OwnCalls {
+    /// The server's key and public addresses.
+    pub public: Hint,
+    /// The configured address of each replica.
+    pub replicas: Vec<Arc<str>>,
+    /// May call private addresses, and is given none but those of `replicas`.
+    pub inside: Arc<dyn Net>,
+    /// For every other call.
+    pub outside: Arc<dyn Net>,
+}
+
+impl Net for OwnCalls {
+    fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
+        if call.server != self.public.server.0 || call.route == Route::Replica {
+            return self.outside.call(call);
+        }
+        // A caller that tries each public address in turn then tries each replica in turn.
+        let index = self.public.addresses.iter().position(|address| **address == *call.address);
+        let address = self.replicas[index.unwrap_or(0) % self.replicas.len()].clone();
+        self.inside.call(Call { address, ..call })
+    }
+}
