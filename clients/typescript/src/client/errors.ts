@@ -1,0 +1,55 @@
+import type { Addressed } from "../wire/entries.js";
+import type { Problem, Refusal } from "../wire/frames.js";
+
+/** No server gave a true answer in time. `errors` says what each address did, with any `Lie` as its cause. */
+export class Unreachable extends AggregateError {
+  override readonly name = "Unreachable";
+
+  constructor(errors: readonly Error[]) {
+    super(
+      errors,
+      `no server gave a true answer: ${errors.map((error) => error.message).join("; ") || "no address to call"}`,
+    );
+  }
+}
+
+/** The authority signed a no. */
+export class Refused extends Error {
+  override readonly name = "Refused";
+
+  constructor(readonly refusal: Refusal) {
+    super(`the group's authority refused: ${refusal}`);
+  }
+}
+
+/** A server's own, unsigned no. */
+export class Declined extends Error {
+  override readonly name = "Declined";
+
+  constructor(readonly problem: Problem) {
+    super(
+      `the server declined: ${problem.kind}${problem.kind === "BadRequest" ? ` ${JSON.stringify(problem.value.slice(0, 200))}` : ""}`,
+    );
+  }
+}
+
+/** The entries may have been saved. Submit them again: they land once. After their deadline, read the stream. */
+export class OutcomeUnknown extends Error {
+  override readonly name = "OutcomeUnknown";
+
+  constructor(
+    readonly entries: readonly Addressed[],
+    cause: Error,
+  ) {
+    super("the write may or may not have been saved", { cause });
+  }
+}
+
+/** The authority told two histories. If it signed both, `evidence` proves that to `verifyEvidence`. */
+export class Forked extends Error {
+  override readonly name = "Forked";
+
+  constructor(readonly evidence: Uint8Array | null) {
+    super("the group's authority signed two different histories");
+  }
+}

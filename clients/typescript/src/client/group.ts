@@ -1,0 +1,207 @@
+import { base64urlnopad } from "@scure/base";
+import { signEntry } from "../rules/entry.js";
+import { hash } from "../rules/hashes.js";
+import { SecretKey } from "../rules/keys.js";
+import { contentFits, LIMITS } from "../rules/limits.js";
+import type { InviteLink } from "../rules/link.js";
+import type { Row } from "../rules/map.js";
+import type { Chain } from "../verify/chain.js";
+import type { MapValues } from "../verify/listing.js";
+import type { Commit } from "../verify/slots.js";
+import type { Snapshot, StreamView } from "../verify/snapshot.js";
+import type { Receipt } from "../verify/statement.js";
+import type { Verified } from "../verify/verified.js";
+import { decode, encode, list, pair, struct, u8, u64, utf8 } from "../wire/bcs.js";
+import { type Addressed, type Content, Head } from "../wire/entries.js";
+import type { Refusal } from "../wire/frames.js";
+import { type Card, ChainPart, Hint } from "../wire/records.js";
+import type { MapName, Window } from "../wire/requests.js";
+import { Hash, type Signed } from "../wire/state.js";
+import { Directory, type User } from "./directory.js";
+import { OutcomeUnknown, Refused, Unreachable } from "./errors.js";
+import { GroupReader, NO_SLOTS } from "./reader.js";
+import { isAboutTime, Requester } from "./requester.js";
+import { Follower, type GroupParts, type Session, type View } from "./session.js";
+import { NEVER } from "./timing.js";
+
+const SAVED_VERSION = 1;
+const Saved = struct({
+  version: u8,
+  group: Hash,
+  chain: ChainPart,
+  hints: list(Hint),
+  heads: list(Head),
+  cursors: list(pair(Hash, u64)),
+});
+
+/** One user's way into one group. The group-wide stream's id is `id`. */
+export class Group {
+  private readonly parts: GroupParts;
+
+  /** Use `Client.group` or `Client.restore`. */
+  constructor(
+    user: User,
+    readonly id: Hash,
+    hints: readonly Hint[],
+  ) {
+    const directory = new Directory(user, id);
+    directory.expect(0, hints);
+    const requester = new Requester(user, directory);
+    this.parts = { user, directory, requester, reader: new GroupReader(requester), cursors: new Map() };
+  }
+
+  static restore(user: User, text: string): Group {
+    const saved = readSaved(text);
+    const group = new Group(user, saved.group, saved.hints);
+    const { directory, reader, cursors } = group.parts;
+    if (saved.chain.records.length > 0) directory.learn(saved.chain);
+    for (const head of saved.heads) reader.hold(head);
+    for (const [stream, cursor] of saved.cursors) cursors.set(stream, cursor);
+    return group;
+  }
+
+  /** What to store between runs: the chain, the verified heads, and how far events were delivered. No secret. */
+  save(): string {
+    const { directory, reader, cursors } = this.parts;
+    const chain = { skipped: 0, records: directory.chain?.records ?? [], card: directory.card };
+    const saved = {
+      version: SAVED_VERSION,
+      group: this.id,
+      chain,
+      hints: directory.hints,
+      heads: [...reader.heads.values()],
+      cursors: [...cursors],
+    };
+    return base64urlnopad.encode(encode(Saved, saved));
+  }
+
+  /** The longest chain that has verified. */
+  get chain(): Chain | null {
+    return this.parts.directory.chain;
+  }
+
+  /** The current authority's name and addresses. */
+  get card(): Verified<Signed<Card>> | null {
+    return this.parts.directory.card;
+  }
+
+  /** Finds and verifies the chain now. Every other call does so when it needs to. */
+  locate(link?: InviteLink): Promise<Chain> {
+    if (link) this.expect(link);
+    return this.parts.directory.locate(NEVER);
+  }
+
+  /** Joins the link's streams, unless the user is in them, and follows all of the user's streams. */
+  async join(link: InviteLink, view: View = {}): Promise<Session> {
+    this.expect(link);
+    const { user, requester } = this.parts;
+    const joins = () =>
+      link.invites.map(([stream, seed]) => {
+        const invite = new SecretKey(seed);
+        const proof = invite.sign(hash.admission({ group: this.id, stream, user: user.key.public }));
+        const profile =
+          stream === this.id ? { name: user.name, home: user.home?.server ?? null } : { name: "", home: null };
+        return signEntry(
+          user.key,
+          this.id,
+          stream,
+          { kind: "Join", invite: invite.public, proof, profile },
+          requester.deadline(),
+        );
+      });
+    return this.follow(view, joins);
+  }
+
+  /** Follows the user's streams from where the last session stopped. */
+  resume(view: View = {}): Promise<Session> {
+    return this.follow(view, () => []);
+  }
+
+  /** Makes the next session start each stream with a first screen. The verified heads are kept. */
+  clearCursors(): void {
+    this.parts.cursors.clear();
+  }
+
+  /** The user's streams as they are now, with no pages. A non-member gets none. */
+  async snapshot(): Promise<Snapshot> {
+    const opening = { joins: [], tail: null, expected: [], windowOf: () => NO_SLOTS };
+    const { value, hangUp } = await this.parts.reader.open(opening, NEVER);
+    hangUp();
+    return value.answer;
+  }
+
+  /** One page, which may stop short at the far end of its window. */
+  read(stream: Hash, window: Window): Promise<StreamView> {
+    return this.parts.reader.read(stream, window, NEVER);
+  }
+
+  /** All that the user may read in `start..end`, oldest first. */
+  pages(stream: Hash, start = 0n, end = 2n ** 53n): AsyncIterable<readonly Commit[]> {
+    return this.parts.reader.pages(stream, start, end, NEVER);
+  }
+
+  /** Every row of a map. Each page of it is proven complete under the head of its moment. */
+  list<Name extends MapName>(stream: Hash, map: Name): AsyncIterable<Row<MapValues[Name]>> {
+    return this.parts.reader.list(stream, map, NEVER);
+  }
+
+  sendText(stream: Hash, text: string): Promise<Receipt> {
+    return this.write(stream, { kind: "Message", content_type: "text/plain", body: utf8(text) });
+  }
+
+  /** Signs and commits any content. Throws `Refused` or `OutcomeUnknown`. */
+  async write(stream: Hash, content: Content): Promise<Receipt> {
+    const entry = await this.sign(stream, content);
+    const [result = "Misplaced"] = await this.submit([entry]);
+    if (typeof result !== "string") return result;
+    // An earlier try may have landed before the deadline.
+    throw isAboutTime(result) ? new OutcomeUnknown([entry], new Refused(result)) : new Refused(result);
+  }
+
+  /** An entry that can be submitted for two minutes, by the authority's clock. */
+  async sign(stream: Hash, content: Content): Promise<Addressed> {
+    if (!contentFits(content)) throw new RangeError("the content is beyond the protocol's limits");
+    const { user, requester } = this.parts;
+    if (!requester.knowsTime) await this.snapshot();
+    return signEntry(user.key, this.id, stream, content, requester.deadline());
+  }
+
+  /** A receipt or a refusal for each entry. Entries that were saved before get their first receipt. */
+  async submit(entries: readonly Addressed[]): Promise<(Receipt | Refusal)[]> {
+    if (entries.length < 1 || entries.length > LIMITS.entries)
+      throw new RangeError(`submit 1 to ${LIMITS.entries} entries`);
+    return this.parts.requester.submit(entries, NEVER).catch((error: unknown) => {
+      throw error instanceof Unreachable ? new OutcomeUnknown(entries, error) : error;
+    });
+  }
+
+  private expect(link: InviteLink): void {
+    if (link.group !== this.id) throw new RangeError("the invite is for another group");
+    this.parts.directory.expect(link.tenure, link.hints);
+  }
+
+  private async follow(view: View, joins: () => Addressed[]): Promise<Session> {
+    const follower = new Follower(this.parts, view);
+    try {
+      let opened = await follower.open(joins());
+      // The answer has set the clock.
+      if (opened.value.answer.refusals.some(isAboutTime)) opened = await follower.open(joins());
+      const { streams, refusals } = opened.value.answer;
+      if (streams.length === 0) throw new Refused(refusals[0] ?? "NoAccess");
+      return follower.session(opened);
+    } catch (error) {
+      follower.close();
+      throw error;
+    }
+  }
+}
+
+function readSaved(text: string) {
+  try {
+    const saved = decode(Saved, base64urlnopad.decode(text.trim()));
+    if (saved.version === SAVED_VERSION) return saved;
+  } catch {
+    // Reported below, since no server is to blame.
+  }
+  throw new RangeError("this is not a saved group, or it is from another version");
+}

@@ -1,0 +1,37 @@
+// What the authority has signed lately, to catch it signing something else.
+
+import type { Chain } from "../verify/chain.js";
+import type { Commit } from "../verify/slots.js";
+import { type VerifiedStatement, vouched } from "../verify/statement.js";
+import { encode } from "../wire/bcs.js";
+import type { Head } from "../wire/entries.js";
+import { Evidence } from "../wire/frames.js";
+import type { Hash } from "../wire/state.js";
+import { Forked } from "./errors.js";
+
+const HEADS_MAX = 4096;
+
+/** Receipts, pages and the tail are each verified alone. This is where they meet. */
+export class Ledger {
+  private readonly heads = new Map<string, { id: Hash; statement: VerifiedStatement | null }>();
+
+  /** Throws `Forked` if the statement, or a commit under it, contradicts what came before. */
+  record(chain: Chain, statement: VerifiedStatement, commits: readonly Commit[] = []): void {
+    for (const head of vouched(statement)) this.note(chain, head, statement);
+    for (const commit of commits) this.note(chain, commit, null);
+    for (const name of this.heads.keys()) {
+      if (this.heads.size <= HEADS_MAX) break;
+      this.heads.delete(name);
+    }
+  }
+
+  private note({ group, records }: Chain, { stream, position, id }: Head, second: VerifiedStatement | null): void {
+    const name = `${stream} ${position}`;
+    const earlier = this.heads.get(name);
+    const first = earlier?.statement;
+    if (earlier && earlier.id !== id) {
+      throw new Forked(first && second ? encode(Evidence, { kind: "Fork", group, records, first, second }) : null);
+    }
+    if (!first) this.heads.set(name, { id, statement: second });
+  }
+}

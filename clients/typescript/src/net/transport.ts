@@ -1,0 +1,70 @@
+import { check } from "../lie.js";
+import { LIMITS } from "../rules/limits.js";
+import { decode, Reader } from "../wire/bcs.js";
+import { Frame } from "../wire/frames.js";
+import type { Key } from "../wire/state.js";
+
+export const CALL_PATH = "/v1/client";
+
+/** A server, with the addresses of its pinned listeners, the URL of its web listener, or both. */
+export interface Server {
+  readonly server: Key;
+  readonly addresses?: readonly string[];
+  readonly web?: string | null;
+}
+
+export type Lane = "live" | "history";
+
+export interface Call {
+  readonly server: Key;
+  readonly address: string;
+  readonly lane: Lane;
+  readonly body: Uint8Array<ArrayBuffer>;
+  /** Ends the call, also in the middle of the response. */
+  readonly signal: AbortSignal;
+}
+
+/** Carries bytes to a server and back. */
+export interface Transport {
+  /** Those of the server's addresses that this transport can call. */
+  addresses(server: Server): readonly string[];
+  /** The response's body. It throws unless the status is 200. */
+  call(call: Call): AsyncIterable<Uint8Array>;
+}
+
+export type Frames = AsyncGenerator<Frame, void>;
+
+export async function* framesOf(body: AsyncIterable<Uint8Array>): Frames {
+  let chunks: Uint8Array[] = [];
+  let buffered = 0;
+  let length: number | null = null;
+  for await (const chunk of body) {
+    chunks.push(chunk);
+    buffered += chunk.length;
+    // Chunks are joined only once they hold what is awaited, so a large frame is not copied for each of them.
+    if (buffered < (length ?? 4)) continue;
+    const reader = new Reader(join(chunks, buffered));
+    while (reader.left >= (length ?? 4)) {
+      if (length === null) {
+        length = reader.number(4);
+        check(length <= LIMITS.frameBytes, "Malformed");
+      } else {
+        yield decode(Frame, reader.take(length));
+        length = null;
+      }
+    }
+    buffered = reader.left;
+    chunks = [reader.take(buffered)];
+  }
+  if (length !== null || buffered > 0) throw new Error("the response ended inside a frame");
+}
+
+function join(chunks: readonly Uint8Array[], size: number): Uint8Array {
+  const joined = new Uint8Array(size);
+  let offset = 0;
+  for (const chunk of chunks) {
+    joined.set(chunk, offset);
+    offset += chunk.length;
+  }
+  return joined;
+}

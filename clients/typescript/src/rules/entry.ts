@@ -1,0 +1,52 @@
+import type { Addressed, Class, Content, Entry } from "../wire/entries.js";
+import { type Hash, VERSION, ZERO } from "../wire/state.js";
+import { hash } from "./hashes.js";
+import { randomHex, type SecretKey } from "./keys.js";
+import { contentFits, LIMITS } from "./limits.js";
+
+/** What the author signs. A circle is named after its `Create`, which therefore cannot name it. */
+export function entryDigest(group: Hash, stream: Hash, entry: Omit<Entry, "signature">): Hash {
+  const createsCircle = entry.content.kind === "Create" && stream !== group;
+  return hash.entry({ ...entry, group, stream: createsCircle ? ZERO : stream });
+}
+
+export function entryHash(group: Hash, { stream, entry }: Addressed): Hash {
+  return hash.signedEntry([entryDigest(group, stream, entry), entry.signature]);
+}
+
+export function authorHash(entry: Entry): Hash {
+  return hash.author([entry.author, hash.salt(entry.salt)]);
+}
+
+export function signEntry(key: SecretKey, group: Hash, stream: Hash, content: Content, deadline: number): Addressed {
+  const unsigned = { version: VERSION, author: key.public, salt: randomHex(16), deadline, content };
+  return { stream, entry: { ...unsigned, signature: key.sign(entryDigest(group, stream, unsigned)) } };
+}
+
+export function classOf({ kind }: Content): Class {
+  if (kind === "Message" || kind === "Seal") return kind;
+  return kind === "Retract" || kind === "Purge" || kind === "Expire" ? "Purge" : "State";
+}
+
+export function isByAuthority({ kind }: Content): boolean {
+  return kind === "Removal" || kind === "Expire" || kind === "Seal" || kind === "HandoffAborted";
+}
+
+/** Whether the fold could have taken this entry here and then, as far as that shows without the state. */
+export function isWellFormed(group: Hash, entry: Entry, at: { stream: Hash; position: bigint; time: number }): boolean {
+  const { content, deadline } = entry;
+  if (!contentFits(content) || deadline < at.time || deadline > at.time + LIMITS.deadlineS) return false;
+  if (content.kind === "Purge") {
+    const { ranges } = content;
+    return (
+      ranges.length > 0 &&
+      ranges.every(({ start, end }, index) => start < end && start >= (ranges[index - 1]?.end ?? 0n))
+    );
+  }
+  if (content.kind === "Create") {
+    return (
+      at.position === 0n && (at.stream === group || at.stream === hash.circle(entryDigest(group, at.stream, entry)))
+    );
+  }
+  return true;
+}

@@ -1,0 +1,55 @@
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { bytes, type Codec, pair, struct, u8, u32, Writer } from "../wire/bcs.js";
+import { Content, Header } from "../wire/entries.js";
+import { Statement } from "../wire/frames.js";
+import { Card, ChainRecord, Charter, Order, OwnerChange, Succession } from "../wire/records.js";
+import { Ask, Lookup, Registration, Submit } from "../wire/requests.js";
+import { Hash, Key, Roots, Salt, Settings, Signature, signed } from "../wire/state.js";
+
+function tagged<T>(tag: number, input: Codec<T>): (value: T) => Hash {
+  return (value) => {
+    const writer = new Writer();
+    writer.number(1, tag);
+    input.write(writer, value);
+    return bytesToHex(sha256(writer.finish()));
+  };
+}
+
+const twoHashes = pair(Hash, Hash);
+
+/** The protocol's table of hashes. Each tag takes one type, so no hash can be made of the wrong input. */
+export const hash = {
+  entry: tagged(
+    1,
+    struct({ group: Hash, stream: Hash, version: u8, author: Key, salt: Salt, deadline: u32, content: Content }),
+  ),
+  signedEntry: tagged(2, pair(Hash, Signature)),
+  salt: tagged(3, Salt),
+  author: tagged(4, twoHashes),
+  commit: tagged(5, Header),
+  treeNode: tagged(6, twoHashes),
+  treeRoot: tagged(7, twoHashes),
+  mapPath: tagged(8, Key),
+  mapLeaf: <V>(value: Codec<V>) => tagged(9, pair(Key, value)),
+  mapBranch: tagged(10, twoHashes),
+  settings: tagged(11, Settings),
+  state: tagged(12, Roots),
+  circle: tagged(13, Hash),
+  admission: tagged(14, struct({ group: Hash, stream: Hash, user: Key })),
+  record: tagged(15, ChainRecord),
+  charter: tagged(16, Charter),
+  founding: tagged(17, pair(signed(Charter), Key)),
+  order: tagged(18, Order),
+  succession: tagged(19, Succession),
+  release: tagged(20, signed(Succession)),
+  ownerChange: tagged(21, OwnerChange),
+  card: tagged(22, Card),
+  statement: tagged(23, Statement),
+  ask: tagged(24, Ask),
+  submit: tagged(25, Submit),
+  lookup: tagged(26, Lookup),
+  registration: tagged(27, Registration),
+  link: tagged(28, bytes),
+  witness: tagged(30, signed(OwnerChange)),
+};

@@ -1,0 +1,65 @@
+import { utf8 } from "../wire/bcs.js";
+import type { Content, Setting } from "../wire/entries.js";
+import type { Settings } from "../wire/state.js";
+
+/** The protocol's limits. Text is measured in UTF-8 bytes. */
+export const LIMITS = {
+  frameBytes: 48 << 20,
+  deadlineS: 300,
+  bodyBytes: 32 << 10,
+  labelBytes: 64,
+  streamNameBytes: 200,
+  valueBytes: 1024,
+  keys: 128,
+  keysBytes: 8 << 10,
+  purgeRanges: 256,
+  entries: 256,
+  slots: 4096,
+  rows: 4096,
+  records: 1024,
+  hints: 8,
+  addresses: 8,
+  addressBytes: 255,
+  pasteBytes: 64 << 10,
+} as const;
+
+export function fits(text: string, bytes: number): boolean {
+  return text.length <= bytes && utf8(text).length <= bytes;
+}
+
+export function contentFits(content: Content): boolean {
+  switch (content.kind) {
+    case "Message":
+      return fits(content.content_type, LIMITS.labelBytes) && content.body.length <= LIMITS.bodyBytes;
+    case "Create":
+      return fits(content.name, LIMITS.streamNameBytes) && fits(content.profile.name, LIMITS.labelBytes);
+    case "Join":
+      return fits(content.profile.name, LIMITS.labelBytes);
+    case "SetProfile":
+      return fits(content.value.name, LIMITS.labelBytes);
+    case "Set":
+      return settingFits(content.value);
+    case "Purge":
+      return content.ranges.length <= LIMITS.purgeRanges;
+    default:
+      return true;
+  }
+}
+
+function settingFits(setting: Setting): boolean {
+  switch (setting.kind) {
+    case "Name":
+      return fits(setting.value, LIMITS.streamNameBytes);
+    case "Topic":
+      return fits(setting.value, LIMITS.valueBytes);
+    case "Key":
+      return fits(setting.name, LIMITS.labelBytes) && (setting.value?.length ?? 0) <= LIMITS.valueBytes;
+    default:
+      return true;
+  }
+}
+
+export function keysFit(keys: Settings["keys"]): boolean {
+  const bytes = [...keys].reduce((sum, [name, value]) => sum + utf8(name).length + value.length, 0);
+  return keys.size <= LIMITS.keys && bytes <= LIMITS.keysBytes;
+}

@@ -1,0 +1,55 @@
+import type { Codec } from "../wire/bcs.js";
+import { type Hash, type Key, type Token, ZERO } from "../wire/state.js";
+import { hash } from "./hashes.js";
+
+export type Row<V> = readonly [Key, V];
+
+export const LAST_PATH: Hash = "ff".repeat(32);
+
+function pathNumber(path: Hash): bigint {
+  return BigInt(`0x${path}`);
+}
+
+export function pathAfter(path: Hash): Hash | null {
+  return path === LAST_PATH ? null : (pathNumber(path) + 1n).toString(16).padStart(64, "0");
+}
+
+/** Every row whose path is from `first` to `last`, or null if the proof fails. */
+export function provenRows<V>(
+  value: Codec<V>,
+  tokens: readonly Token<V>[],
+  root: Hash,
+  range: { first: Hash; last: Hash },
+): Row<V>[] | null {
+  const [first, last] = [pathNumber(range.first), pathNumber(range.last)];
+  const leafHash = hash.mapLeaf(value);
+  const rows: Row<V>[] = [];
+  let used = 0;
+
+  // The region halves at each level, so this goes at most 256 deep.
+  function node(low: bigint, high: bigint): Hash | null {
+    const token = tokens[used++];
+    if (!token) return null;
+    switch (token.kind) {
+      case "Empty":
+        return ZERO;
+      case "Pruned":
+        return low <= last && high >= first ? null : token.value;
+      case "Leaf": {
+        const path = pathNumber(hash.mapPath(token.key));
+        if (path < low || path > high) return null;
+        if (path >= first && path <= last) rows.push([token.key, token.value]);
+        return leafHash([token.key, token.value]);
+      }
+      case "Branch": {
+        if (low === high) return null;
+        const middle = (low + high) / 2n;
+        const left = node(low, middle);
+        const right = left && node(middle + 1n, high);
+        return left && right && hash.mapBranch([left, right]);
+      }
+    }
+  }
+
+  return node(0n, pathNumber(LAST_PATH)) === root && used === tokens.length ? rows : null;
+}

@@ -1,0 +1,41 @@
+// The part of the fold that a reader runs.
+
+import { check } from "../lie.js";
+import type { Content, Setting } from "../wire/entries.js";
+import type { Settings } from "../wire/state.js";
+import { keysFit } from "./limits.js";
+
+export function settingsAfter(settings: Settings, content: Content, position: bigint): Settings {
+  switch (content.kind) {
+    case "Create":
+      return withSetting({ ...settings, name: content.name }, { kind: "History", value: content.history }, position);
+    case "Set":
+      return withSetting(settings, content.value, position);
+    case "Seal":
+      return { ...settings, seal: position };
+    default:
+      return settings;
+  }
+}
+
+function withSetting(settings: Settings, setting: Setting, position: bigint): Settings {
+  switch (setting.kind) {
+    case "Name":
+      return { ...settings, name: setting.value };
+    case "Topic":
+      return { ...settings, topic: setting.value };
+    case "History":
+      return { ...settings, full_since: setting.value === "Full" ? (settings.full_since ?? position) : null };
+    case "RetentionS":
+      return { ...settings, retention_s: setting.value };
+    case "KeysOpen":
+      return { ...settings, keys_open: setting.value };
+    case "Key": {
+      const keys = new Map(settings.keys);
+      if (setting.value) keys.set(setting.name, setting.value);
+      else keys.delete(setting.name);
+      check(keysFit(keys), "Settings");
+      return { ...settings, keys };
+    }
+  }
+}

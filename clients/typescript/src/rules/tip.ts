@@ -1,0 +1,108 @@
+// How slots become commit ids.
+
+import { check } from "../lie.js";
+import type { Head, Header, Opening, Slot } from "../wire/entries.js";
+import type { Hash, RootChange, Roots } from "../wire/state.js";
+import { authorHash, classOf, entryHash } from "./entry.js";
+import { hash } from "./hashes.js";
+import { Tree } from "./tree.js";
+
+/** Where a stream has got to. Its next position is the size of its tree. */
+export interface Tip {
+  readonly group: Hash;
+  readonly stream: Hash;
+  readonly tree: Tree;
+  readonly previous: Hash;
+  readonly roots: Roots;
+  readonly messages: bigint;
+  readonly tenure: number;
+  readonly time: number;
+}
+
+export function openTip(group: Hash, stream: Hash, { position, peaks, ...rest }: Opening): Tip {
+  const tree = Tree.EMPTY.fill(position, peaks);
+  check(tree, "Link.Peaks");
+  return { group, stream, tree, ...rest };
+}
+
+export function headOf(tip: Tip): Head {
+  return { stream: tip.stream, position: tip.tree.size - 1n, id: tip.previous };
+}
+
+export function headNamedBy(header: Header): Head {
+  return { stream: header.stream, position: header.position, id: hash.commit(header) };
+}
+
+export function sameHead(a: Head, b: Head | undefined): boolean {
+  return a.stream === b?.stream && a.position === b.position && a.id === b.id;
+}
+
+export function nextTenure(header: Header): number {
+  return header.tenure + (header.class === "Seal" ? 1 : 0);
+}
+
+function advance(group: Hash, header: Header, before: Tree, roots: Roots): Tip {
+  const { stream, messages, time } = header;
+  const id = hash.commit(header);
+  return { group, stream, tree: before.push(id), previous: id, roots, messages, tenure: nextTenure(header), time };
+}
+
+/** The tip after a header that a server sent, with the tree before it and the roots after it. */
+export function tipAfter(group: Hash, header: Header, before: Tree | null, roots: Roots): Tip {
+  check(before && before.root() === header.tree, "Link.Peaks");
+  check(hash.state(roots) === header.state, "Link.Roots");
+  return advance(group, header, before, roots);
+}
+
+export function append(tip: Tip, slot: Slot): { header: Header; tip: Tip } {
+  check(slot.time >= tip.time, "Link.Time");
+  const { group, stream, tree } = tip;
+  const full = slot.kind === "Full";
+  const slotClass = full ? classOf(slot.entry.content) : "Message";
+  const counted = slotClass === "Message" || slotClass === "Purge";
+  const changes = full ? slot.changes : [];
+  check(!counted || changes.length === 0, "Link.Roots");
+  const roots = changedRoots(tip.roots, changes);
+  const header: Header = {
+    stream,
+    position: tree.size,
+    previous: tip.previous,
+    tree: tree.root(),
+    tenure: tip.tenure,
+    time: slot.time,
+    class: slotClass,
+    // A server chooses an opening's count. At the top of the range it wraps, and the id then matches no head.
+    messages: BigInt.asUintN(64, tip.messages + (counted ? 1n : 0n)),
+    state: hash.state(roots),
+    author: full ? authorHash(slot.entry) : slot.author,
+    entry: full ? entryHash(group, { stream, entry: slot.entry }) : slot.entry,
+  };
+  return { header, tip: advance(group, header, tree, roots) };
+}
+
+const CHANGE_ORDER = ["Settings", "Roster", "Bans", "Invites"] as const;
+
+function changedRoots(before: Roots, changes: readonly RootChange[]): Roots {
+  let roots = before;
+  let lastRank = -1;
+  for (const change of changes) {
+    const rank = CHANGE_ORDER.indexOf(change.kind);
+    const changed = withChange(roots, change);
+    check(rank > lastRank && hash.state(changed) !== hash.state(roots), "Link.Roots");
+    [roots, lastRank] = [changed, rank];
+  }
+  return roots;
+}
+
+function withChange(roots: Roots, change: RootChange): Roots {
+  switch (change.kind) {
+    case "Settings":
+      return { ...roots, settings: change.value };
+    case "Roster":
+      return { ...roots, roster: change.root, members: change.members };
+    case "Bans":
+      return { ...roots, bans: change.value };
+    case "Invites":
+      return { ...roots, invites: change.value };
+  }
+}

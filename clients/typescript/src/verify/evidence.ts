@@ -1,0 +1,48 @@
+import { check } from "../lie.js";
+import { entryDigest } from "../rules/entry.js";
+import { signatureHolds } from "../rules/keys.js";
+import { decode } from "../wire/bcs.js";
+import { Evidence } from "../wire/frames.js";
+import type { Hash } from "../wire/state.js";
+import { Chain } from "./chain.js";
+import { verifySigned, vouched } from "./statement.js";
+import { type Verified, verified } from "./verified.js";
+
+/** Where two histories were signed, and by which tenures. */
+export type Finding = Verified<{
+  readonly stream: Hash;
+  readonly position: bigint;
+  readonly tenures: readonly [number, number];
+}>;
+
+/** Checks encoded evidence of a fork. It needs no server. */
+export function verifyEvidence(encoded: Uint8Array): Finding {
+  const evidence = decode(Evidence, encoded);
+  const chain = Chain.verify(evidence.group, evidence.records);
+  if (evidence.kind === "Fork") {
+    const [first, second] = [verifySigned(chain, evidence.first), verifySigned(chain, evidence.second)];
+    const rivals = vouched(second);
+    const head = vouched(first).find(({ stream, position, id }) =>
+      rivals.some((rival) => rival.stream === stream && rival.position === position && rival.id !== id),
+    );
+    check(head, "NoConflict");
+    return verified({
+      stream: head.stream,
+      position: head.position,
+      tenures: [first.value.tenure, second.value.tenure] as const,
+    });
+  }
+  const statement = verifySigned(chain, evidence.statement);
+  const { tenure } = statement.value;
+  const { stream, entry } = evidence.seal;
+  const seal = entry.content;
+  check(seal.kind === "Seal", "NoConflict");
+  const digest = entryDigest(chain.group, stream, entry);
+  check(
+    entry.author === chain.tenures[tenure]?.key && signatureHolds(entry.author, digest, entry.signature),
+    "Signature",
+  );
+  const head = vouched(statement).find((beyond) => beyond.stream === stream && beyond.position > seal.position);
+  check(head, "NoConflict");
+  return verified({ stream, position: head.position, tenures: [tenure, tenure] as const });
+}

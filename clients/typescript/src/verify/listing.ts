@@ -1,0 +1,46 @@
+import { check } from "../lie.js";
+import { hash } from "../rules/hashes.js";
+import { LAST_PATH, pathAfter, provenRows, type Row } from "../rules/map.js";
+import { headNamedBy, sameHead } from "../rules/tip.js";
+import { u64 } from "../wire/bcs.js";
+import type { Head } from "../wire/entries.js";
+import type { Frame } from "../wire/frames.js";
+import type { Ask, MapName } from "../wire/requests.js";
+import { type Hash, InviteTerms, Member } from "../wire/state.js";
+import type { Chain } from "./chain.js";
+import { type Answer, verifyAnswers } from "./statement.js";
+import { type Verified, verified } from "./verified.js";
+
+/** What each map holds for a key. A ban's value is its position. */
+export interface MapValues {
+  Roster: Member;
+  Bans: bigint;
+  Invites: InviteTerms;
+}
+
+/** Every row in a range of paths. `next` is where the next range starts, or null after the last. */
+export type Listing<Name extends MapName> = Verified<
+  Answer & { readonly head: Head; readonly rows: readonly Row<MapValues[Name]>[]; readonly next: Hash | null }
+>;
+
+export function verifyListing<Name extends MapName>(chain: Chain, ask: Ask, map: Name, frame: Frame): Listing<Name> {
+  const { operation } = ask;
+  check(frame.kind === "Listing" && operation.kind === "List", "Shape");
+  const statement = verifyAnswers(chain, hash.ask(ask), frame.statement);
+  const { heads } = statement.value;
+  const { header, roots, through, rows: proof } = frame;
+  const head = headNamedBy(header);
+  check(heads.length === 1 && sameHead(head, heads[0]) && head.stream === operation.stream, "Head");
+  check(hash.state(roots) === header.state, "Link.Roots");
+  check(proof.kind === map, "Shape");
+  const range = { first: operation.from, last: through };
+  const rows =
+    proof.kind === "Roster"
+      ? provenRows(Member, proof.value, roots.roster, range)
+      : proof.kind === "Bans"
+        ? provenRows(u64, proof.value, roots.bans, range)
+        : provenRows(InviteTerms, proof.value, roots.invites, range);
+  check(rows, "Rows");
+  check(rows.length > 0 || through === LAST_PATH, "Range");
+  return verified({ statement, head, rows: rows as Row<MapValues[Name]>[], next: pathAfter(through) });
+}

@@ -1,0 +1,131 @@
+// Slots, spans and pages.
+
+import { check } from "../lie.js";
+import { entryDigest, isByAuthority, isWellFormed } from "../rules/entry.js";
+import { hash } from "../rules/hashes.js";
+import { signatureHolds } from "../rules/keys.js";
+import { LIMITS } from "../rules/limits.js";
+import { append, headOf, openTip, type Tip } from "../rules/tip.js";
+import { decode, Reader } from "../wire/bcs.js";
+import { type Entry, type Head, type Header, Slot } from "../wire/entries.js";
+import type { Page, Span } from "../wire/frames.js";
+import { VERSION } from "../wire/state.js";
+import type { Chain } from "./chain.js";
+import { type Verified, verified } from "./verified.js";
+
+/** A slot with the id that follows from it. Nothing vouches for it yet. */
+export type Linked = Head & { readonly header: Header } & (
+    | { readonly entry: Entry; readonly purge: null }
+    | { readonly entry: null; readonly purge: bigint }
+  );
+
+/** A commit under a signed head. If it is withheld it has no `entry`, and `purge` is the position of the reason. */
+export type Commit = Verified<Linked>;
+
+/** Each slot's bytes, or null for a last one that is cut short. */
+function split(packed: Uint8Array, most: number): (Uint8Array | null)[] {
+  const reader = new Reader(packed);
+  const slots: (Uint8Array | null)[] = [];
+  while (reader.left > 0 && slots.length <= most && slots.at(-1) !== null) {
+    const length = reader.left >= 2 ? reader.number(2) : Number.POSITIVE_INFINITY;
+    slots.push(length <= reader.left ? reader.take(length) : null);
+  }
+  check(slots.length >= 1 && slots.length <= most, "Range");
+  return slots;
+}
+
+/** Links the slots of one frame. Their authors' signatures, the costly part, wait for `finish`. */
+export class Linker {
+  private readonly linked: Linked[] = [];
+
+  constructor(private readonly chain: Chain) {}
+
+  link(from: Tip, packed: Uint8Array, most: number = LIMITS.slots): { tip: Tip; commits: Linked[] } {
+    let tip = from;
+    const commits = split(packed, most).map((bytes): Linked => {
+      check(bytes, "Malformed");
+      const slot = decode(Slot, bytes);
+      const appended = append(tip, slot);
+      const { header } = appended;
+      tip = appended.tip;
+      check(this.chain.tenures[header.tenure], "Tenure");
+      if (slot.kind === "Withheld") return { ...headOf(tip), header, entry: null, purge: slot.purge };
+      this.checkEntry(slot.entry, header);
+      return { ...headOf(tip), header, entry: slot.entry, purge: null };
+    });
+    this.linked.push(...commits);
+    return { tip, commits };
+  }
+
+  private checkEntry(entry: Entry, header: Header): void {
+    const { content } = entry;
+    const { group, tenures } = this.chain;
+    check(entry.version === VERSION, "Malformed");
+    check(isWellFormed(group, entry, header), "Entry");
+    check(!isByAuthority(content) || entry.author === tenures[header.tenure]?.key, "Author");
+    if (content.kind !== "Seal") return;
+    const next = tenures[header.tenure + 1];
+    check(content.position === header.position && content.previous === header.previous, "Seal");
+    check(!next || content.server === next.server, "Seal");
+  }
+
+  private span(head: Tip, span: Span): Linked[] {
+    const { tip, commits } = this.link(openTip(head.group, head.stream, span.opening), span.slots);
+    check(head.tree.descendsFrom(tip.tree, span.closing), "Head");
+    return commits;
+  }
+
+  single(head: Tip, span: Span): Linked {
+    const [commit, ...more] = this.span(head, span);
+    check(commit && more.length === 0, "Shape");
+    return commit;
+  }
+
+  page(head: Tip, page: Page): Linked[] {
+    const commits = this.span(head, page.span);
+    check(page.purges.length <= commits.length, "Shape");
+    checkWithheld(
+      commits,
+      page.purges.map((span) => this.single(head, span)),
+    );
+    return commits;
+  }
+
+  /** Checks the authors of all that was linked, and returns the function that marks those commits verified. */
+  finish(): (commit: Linked) => Commit {
+    const { group } = this.chain;
+    for (const { stream, entry } of this.linked) {
+      if (entry) check(signatureHolds(entry.author, entryDigest(group, stream, entry), entry.signature), "Author");
+    }
+    return verified;
+  }
+}
+
+/** Each withheld slot needs its purge, among `commits` or `purges`. */
+export function checkWithheld(commits: readonly Linked[], purges: readonly Linked[] = []): void {
+  const byPosition = new Map([...commits, ...purges].map((commit) => [commit.position, commit]));
+  for (const commit of commits) {
+    if (commit.entry) continue;
+    const purge = byPosition.get(commit.purge);
+    check(purge && withholds(purge, commit), "Withheld");
+  }
+}
+
+/** Whether `purge` takes the message `target` away. An application uses it to drop text that it already shows. */
+export function withholds(purge: Linked, target: Linked): boolean {
+  const { entry } = purge;
+  const { position, header } = target;
+  if (!entry || purge.stream !== target.stream || purge.position <= position || header.class !== "Message")
+    return false;
+  const { content } = entry;
+  switch (content.kind) {
+    case "Retract":
+      return content.position === position && hash.author([entry.author, content.salt_hash]) === header.author;
+    case "Purge":
+      return content.ranges.some(({ start, end }) => start <= position && position < end);
+    case "Expire":
+      return position < content.before && Math.min(header.time + content.retention_s, 2 ** 32 - 1) <= purge.header.time;
+    default:
+      return false;
+  }
+}

@@ -1,0 +1,139 @@
+import { check } from "../lie.js";
+import { hash } from "../rules/hashes.js";
+import { LIMITS } from "../rules/limits.js";
+import { provenRows } from "../rules/map.js";
+import { headNamedBy, headOf, nextTenure, sameHead, type Tip, tipAfter } from "../rules/tip.js";
+import { Tree } from "../rules/tree.js";
+import type { Head } from "../wire/entries.js";
+import type { Frame, Refusal, StreamSnapshot } from "../wire/frames.js";
+import type { Ask, Window } from "../wire/requests.js";
+import { type Hash, type Key, Member, type Settings } from "../wire/state.js";
+import type { Chain } from "./chain.js";
+import { type Commit, type Linked, Linker } from "./slots.js";
+import { type Answer, verifyAnswers } from "./statement.js";
+import { type Verified, verified } from "./verified.js";
+
+/** A stream at a signed head. */
+export type StreamState = Verified<{
+  readonly head: Head;
+  readonly settings: Settings;
+  readonly members: bigint;
+  /** What the next commit must link to. */
+  readonly tip: Tip;
+}>;
+
+export type StreamView = Verified<{
+  readonly state: StreamState;
+  /** The reader's own row, with their role and floor. */
+  readonly member: Member;
+  /** The commit that ended the previous tenure. */
+  readonly seal: Commit | null;
+  readonly page: readonly Commit[];
+}>;
+
+export type Snapshot = Verified<
+  Answer & {
+    /** For each join, why it was refused, or null. */
+    readonly refusals: readonly (Refusal | null)[];
+    readonly streams: readonly StreamView[];
+  }
+>;
+
+export function streamState(tip: Tip, settings: Settings): StreamState {
+  return verified({ head: headOf(tip), settings, members: tip.roots.members, tip });
+}
+
+/** Checks the answer to an `Open` or a `Read`. `held` has the reader's heads as they were when it asked. */
+export function verifySnapshot(chain: Chain, ask: Ask, held: ReadonlyMap<Hash, Head>, frame: Frame): Snapshot {
+  const { operation } = ask;
+  check(frame.kind === "Snapshot" && (operation.kind === "Open" || operation.kind === "Read"), "Shape");
+  const statement = verifyAnswers(chain, hash.ask(ask), frame.statement);
+  const { heads, verdicts } = statement.value;
+  const isOpen = operation.kind === "Open";
+  const wants = new Map((isOpen ? operation.wants : [operation.value]).map((want) => [want.stream, want.window]));
+
+  check(verdicts.length === (isOpen ? operation.joins.length : 0), "Shape");
+  const refusals = verdicts.map((verdict) => {
+    check(verdict.kind === "Joined" || verdict.kind === "Refused", "Shape");
+    return verdict.kind === "Refused" ? verdict.value : null;
+  });
+  check(
+    new Set(heads.map((head) => head.stream)).size === heads.length && frame.streams.length === heads.length,
+    "Shape",
+  );
+  if (isOpen) check((heads[0]?.stream ?? chain.group) === chain.group, "Shape");
+  else check(heads.length === 1 && heads[0]?.stream === operation.value.stream, "Shape");
+
+  const linker = new Linker(chain);
+  const checked = frame.streams.map((claimed, index) => {
+    const tip = checkHead(chain, claimed, heads[index]);
+    const member = checkMembership(ask.user, claimed);
+    const seal = isOpen ? checkSeal(chain, linker, tip, claimed) : null;
+    checkDescent(tip, member, claimed, held.get(tip.stream));
+    const page = claimed.page ? linker.page(tip, claimed.page) : [];
+    checkWindow(page, wants.get(tip.stream), member.floor, tip.tree.size);
+    return { tip, settings: claimed.settings, member, seal, page };
+  });
+  const pass = linker.finish();
+  const streams = checked.map(({ tip, settings, member, seal, page }) =>
+    verified({ state: streamState(tip, settings), member, seal: seal && pass(seal), page: page.map(pass) }),
+  );
+  return verified({ statement, refusals, streams });
+}
+
+function checkHead(chain: Chain, { header, peaks, roots, settings }: StreamSnapshot, head: Head | undefined): Tip {
+  check(sameHead(headNamedBy(header), head), "Head");
+  check(nextTenure(header) === chain.current.number, "Tenure");
+  const tip = tipAfter(chain.group, header, Tree.EMPTY.fill(header.position, peaks), roots);
+  check(hash.settings(settings) === roots.settings, "Settings");
+  return tip;
+}
+
+function checkMembership(user: Key, { header, roots, settings, membership }: StreamSnapshot): Member {
+  const path = hash.mapPath(user);
+  const member = provenRows(Member, membership, roots.roster, { first: path, last: path })?.[0]?.[1];
+  check(member && member.floor <= member.joined && member.joined <= header.position, "Membership");
+  const fullSince = settings.full_since;
+  check(fullSince === null || fullSince > member.joined || member.floor === fullSince, "Membership");
+  return member;
+}
+
+function checkSeal(chain: Chain, linker: Linker, tip: Tip, { seal, settings }: StreamSnapshot): Linked | null {
+  const tenure = chain.current.number;
+  if (!seal) {
+    check(settings.seal === null && (tip.stream !== chain.group || tenure === 0), "Seal");
+    return null;
+  }
+  const commit = linker.single(tip, seal);
+  const { header } = commit;
+  check(header.class === "Seal" && nextTenure(header) === tenure && header.position === settings.seal, "Seal");
+  return commit;
+}
+
+function checkDescent(tip: Tip, member: Member, { known }: StreamSnapshot, held: Head | undefined): void {
+  if (!held) return;
+  check(held.position < tip.tree.size, "Rollback");
+  if (held.position < member.floor) return;
+  const prefix = known && Tree.EMPTY.fill(held.position, known.peaks)?.push(held.id);
+  check(known && prefix && tip.tree.descendsFrom(prefix, known.closing), "Fork");
+}
+
+/** The positions that a window means, in a stream that is readable in `floor..size`. */
+export function windowRange(window: Window, floor: bigint, size: bigint): { start: bigint; end: bigint } {
+  const clamp = (position: bigint) => (position < floor ? floor : position > size ? size : position);
+  const count = BigInt(Math.min(window.count, LIMITS.slots));
+  return window.kind === "From"
+    ? { start: clamp(window.start), end: clamp(clamp(window.start) + count) }
+    : { start: clamp(clamp(window.end) - count), end: clamp(window.end) };
+}
+
+function checkWindow(page: readonly Linked[], window: Window | undefined, floor: bigint, size: bigint): void {
+  const { start, end } = window ? windowRange(window, floor, size) : { start: 0n, end: 0n };
+  const [first, last] = [page[0]?.position, page.at(-1)?.position];
+  if (first === undefined || last === undefined) {
+    check(start === end, "Range");
+    return;
+  }
+  check(start <= first && last < end, "Range");
+  check(window?.kind === "From" ? first === start : last === end - 1n, "Range");
+}

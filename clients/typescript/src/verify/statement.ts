@@ -1,0 +1,77 @@
+import { check } from "../lie.js";
+import { entryHash } from "../rules/entry.js";
+import { hash } from "../rules/hashes.js";
+import { signedBy } from "../rules/keys.js";
+import { headNamedBy } from "../rules/tip.js";
+import type { Head } from "../wire/entries.js";
+import type { Frame, Refusal, Statement, Verdict } from "../wire/frames.js";
+import type { Ask, Submit } from "../wire/requests.js";
+import type { Hash, Signed } from "../wire/state.js";
+import type { Chain } from "./chain.js";
+import { type Verified, verified } from "./verified.js";
+
+export type VerifiedStatement = Verified<Signed<Statement>>;
+
+/** Every verified answer carries the statement that it rests on. */
+export interface Answer {
+  readonly statement: VerifiedStatement;
+}
+
+/** The authority's signed word that an entry is saved, and where. */
+export type Receipt = Verified<Head>;
+
+export function verifySigned(chain: Chain, statement: Signed<Statement>): VerifiedStatement {
+  const tenure = chain.tenures[statement.value.tenure];
+  check(tenure, "Tenure");
+  check(statement.value.group === chain.group && signedBy(tenure.key, hash.statement, statement), "Signature");
+  return verified(statement);
+}
+
+export function verifyAnswers(chain: Chain, request: Hash, claimed: Signed<Statement>): VerifiedStatement {
+  check(claimed.value.tenure === chain.current.number, "Tenure");
+  const statement = verifySigned(chain, claimed);
+  check(statement.value.request === request, "OtherRequest");
+  return statement;
+}
+
+export function verifyReceipts(
+  chain: Chain,
+  submit: Submit,
+  frame: Frame,
+): Verified<Answer & { results: (Receipt | Refusal)[] }> {
+  check(frame.kind === "Verdicts", "Shape");
+  const statement = verifyAnswers(chain, hash.submit(submit), frame.value);
+  const { verdicts } = statement.value;
+  check(verdicts.length === submit.entries.length, "Shape");
+  const results = submit.entries.map((sent, index) => {
+    const verdict = verdicts[index];
+    if (verdict?.kind === "Refused") return verdict.value;
+    check(verdict?.kind === "Committed", "Shape");
+    check(verdict.value.stream === sent.stream && verdict.value.entry === entryHash(chain.group, sent), "Receipt");
+    return verified(headNamedBy(verdict.value));
+  });
+  return verified({ statement, results });
+}
+
+/** The one verdict on a whole `Ask`. */
+export function verifyVerdict(
+  chain: Chain,
+  ask: Ask,
+  frame: Frame,
+): Verified<Answer & { verdict: Extract<Verdict, { kind: "Refused" | "Handoff" }> }> {
+  check(frame.kind === "Verdicts", "Shape");
+  const statement = verifyAnswers(chain, hash.ask(ask), frame.value);
+  const { heads, verdicts } = statement.value;
+  const [verdict] = verdicts;
+  check(heads.length === 0 && verdicts.length === 1, "Shape");
+  check(verdict?.kind === "Refused" || verdict?.kind === "Handoff", "Shape");
+  return verified({ statement, verdict });
+}
+
+/** The heads that a statement vouches for. */
+export function vouched({ value }: VerifiedStatement): Head[] {
+  const receipts = value.verdicts.flatMap((verdict) =>
+    verdict.kind === "Committed" ? [headNamedBy(verdict.value)] : [],
+  );
+  return [...value.heads, ...receipts];
+}

@@ -1,0 +1,65 @@
+import { check } from "../lie.js";
+import { hash } from "../rules/hashes.js";
+import { LIMITS } from "../rules/limits.js";
+import { settingsAfter } from "../rules/settings.js";
+import { headOf, sameHead, type Tip, tipAfter } from "../rules/tip.js";
+import type { Frame, Step } from "../wire/frames.js";
+import type { TailMode } from "../wire/requests.js";
+import type { Hash } from "../wire/state.js";
+import type { Chain } from "./chain.js";
+import { type Commit, checkWithheld, type Linked, Linker } from "./slots.js";
+import { type StreamState, streamState } from "./snapshot.js";
+import { type Answer, verifySigned } from "./statement.js";
+import { type Verified, verified } from "./verified.js";
+
+export type TailUpdate = Verified<Answer & { readonly commits: readonly Commit[]; readonly state: StreamState }>;
+
+/** Checks a frame of a tail against the streams that are followed. The caller keeps the new state. */
+export function verifyTail(
+  chain: Chain,
+  mode: TailMode,
+  followed: ReadonlyMap<Hash, StreamState>,
+  frame: Frame,
+): TailUpdate {
+  check(frame.kind === "Tail", "Shape");
+  const { heads, request, tenure } = frame.statement.value;
+  const before = heads[0] && followed.get(heads[0].stream);
+  check(before, "Shape");
+  const statement = verifySigned(chain, frame.statement);
+  check(request === null, "OtherRequest");
+
+  const linker = new Linker(chain);
+  const commits: Linked[] = [];
+  let { tip, settings } = before;
+  let lastTenure = tip.tenure;
+  for (const step of frame.steps) {
+    if (step.kind === "Slots") {
+      const linked = linker.link(tip, step.value, LIMITS.slots - commits.length);
+      for (const commit of linked.commits) {
+        if (commit.entry) settings = settingsAfter(settings, commit.entry.content, commit.position);
+        lastTenure = commit.header.tenure;
+        commits.push(commit);
+      }
+      tip = linked.tip;
+    } else {
+      tip = skip(tip, mode, step);
+      settings = step.settings ?? settings;
+      lastTenure = step.header.tenure;
+    }
+    check(hash.settings(settings) === tip.roots.settings, "Settings");
+  }
+  check(heads.length === 1 && sameHead(headOf(tip), heads[0]), "Head");
+  check(tenure >= lastTenure, "Tenure");
+  checkWithheld(commits);
+  const pass = linker.finish();
+  return verified({ statement, commits: commits.map(pass), state: streamState(tip, settings) });
+}
+
+function skip(tip: Tip, mode: TailMode, { subtrees, header, roots }: Extract<Step, { kind: "Skip" }>): Tip {
+  check(mode !== "Full", "Skipped");
+  check(mode === "Messages" ? header.messages === tip.messages : header.messages >= tip.messages, "Skipped");
+  check(header.stream === tip.stream, "Head");
+  check(header.tenure >= tip.tenure, "Tenure");
+  check(header.time >= tip.time, "Link.Time");
+  return tipAfter(tip.group, header, tip.tree.fill(header.position, subtrees), roots);
+}

@@ -1,0 +1,253 @@
+// BCS with one encoding for each value. A value that was decoded can therefore be hashed by encoding it again.
+
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { check, Lie } from "../lie.js";
+
+/** Lower-case hexadecimal. Hashes, keys and signatures are held so, to compare with `===` and to key maps. */
+export type Hex = string;
+
+export interface Codec<T> {
+  read(reader: Reader): T;
+  write(writer: Writer, value: T): void;
+}
+
+export type Infer<C> = C extends Codec<infer T> ? T : never;
+
+export class Reader {
+  offset = 0;
+
+  constructor(private readonly bytes: Uint8Array) {}
+
+  get left(): number {
+    return this.bytes.length - this.offset;
+  }
+
+  take(count: number): Uint8Array {
+    check(count <= this.left, "Malformed");
+    this.offset += count;
+    return this.bytes.subarray(this.offset - count, this.offset);
+  }
+
+  /** A little-endian number of up to four bytes. */
+  number(width: number): number {
+    return this.take(width).reduceRight((sum, byte) => sum * 256 + byte, 0);
+  }
+
+  /** Every item takes a byte or more, so a length beyond the input is refused before anything is allocated. */
+  length(most = 2 ** 31 - 1): number {
+    let value = 0;
+    for (let digit = 0; digit < 5; digit++) {
+      const byte = this.number(1);
+      value += (byte & 0x7f) * 128 ** digit;
+      if (byte < 0x80) {
+        check((byte > 0 || digit === 0) && value <= most && value <= this.left, "Malformed");
+        return value;
+      }
+    }
+    throw new Lie("Malformed");
+  }
+}
+
+export class Writer {
+  private buffer = new Uint8Array(64);
+  private size = 0;
+
+  put(bytes: ArrayLike<number>): void {
+    if (this.size + bytes.length > this.buffer.length) {
+      const larger = new Uint8Array(2 * (this.size + bytes.length));
+      larger.set(this.buffer);
+      this.buffer = larger;
+    }
+    this.buffer.set(bytes, this.size);
+    this.size += bytes.length;
+  }
+
+  number(width: number, value: number): void {
+    if (!Number.isInteger(value) || value < 0 || value >= 256 ** width) {
+      throw new RangeError(`${value} does not fit in ${width} bytes`);
+    }
+    this.put([value, value >>> 8, value >>> 16, value >>> 24].slice(0, width));
+  }
+
+  length(value: number): void {
+    let rest = value;
+    for (; rest >= 0x80; rest >>>= 7) this.put([rest | 0x80]);
+    this.put([rest]);
+  }
+
+  finish(): Uint8Array<ArrayBuffer> {
+    return this.buffer.subarray(0, this.size);
+  }
+}
+
+export function encode<T>(codec: Codec<T>, value: T): Uint8Array<ArrayBuffer> {
+  const writer = new Writer();
+  codec.write(writer, value);
+  return writer.finish();
+}
+
+/** Throws the lie `Malformed` unless the bytes are exactly one value's encoding. */
+export function decode<T>(codec: Codec<T>, bytes: Uint8Array): T {
+  const reader = new Reader(bytes);
+  const value = codec.read(reader);
+  check(reader.left === 0, "Malformed");
+  return value;
+}
+
+function unsigned(width: number): Codec<number> {
+  return { read: (reader) => reader.number(width), write: (writer, value) => writer.number(width, value) };
+}
+
+export const u8 = unsigned(1);
+export const u32 = unsigned(4);
+
+export const u64: Codec<bigint> = {
+  read: (reader) => BigInt(reader.number(4)) + (BigInt(reader.number(4)) << 32n),
+  write(writer, value) {
+    writer.number(4, Number(value & 0xffffffffn));
+    writer.number(4, Number(value >> 32n));
+  },
+};
+
+/** Variants that have no fields, each held as a plain value. */
+export function choice<const T>(...values: T[]): Codec<T> {
+  return {
+    read(reader) {
+      const value = values[reader.number(1)];
+      check(value !== undefined, "Malformed");
+      return value;
+    },
+    write: (writer, value) => writer.number(1, values.indexOf(value)),
+  };
+}
+
+export const bool: Codec<boolean> = choice(false, true);
+
+export const bytes: Codec<Uint8Array> = {
+  // A copy, so that keeping one message does not keep its whole frame.
+  read: (reader) => new Uint8Array(reader.take(reader.length())),
+  write(writer, value) {
+    writer.length(value.length);
+    writer.put(value);
+  },
+};
+
+const utf8Decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
+const utf8Encoder = new TextEncoder();
+
+export function utf8(text: string): Uint8Array {
+  return utf8Encoder.encode(text);
+}
+
+export const string: Codec<string> = {
+  read(reader) {
+    try {
+      return utf8Decoder.decode(reader.take(reader.length()));
+    } catch {
+      throw new Lie("Malformed");
+    }
+  },
+  write: (writer, value) => bytes.write(writer, utf8(value)),
+};
+
+export function fixed(size: number): Codec<Hex> {
+  return {
+    read: (reader) => bytesToHex(reader.take(size)),
+    write(writer, value) {
+      if (value.length !== 2 * size) throw new RangeError(`expected ${2 * size} hexadecimal digits`);
+      writer.put(hexToBytes(value));
+    },
+  };
+}
+
+export function option<T>(item: Codec<T>): Codec<T | null> {
+  return {
+    read: (reader) => (bool.read(reader) ? item.read(reader) : null),
+    write(writer, value) {
+      bool.write(writer, value !== null);
+      if (value !== null) item.write(writer, value);
+    },
+  };
+}
+
+export function list<T>(item: Codec<T>, most?: number): Codec<readonly T[]> {
+  return {
+    read(reader) {
+      const items: T[] = [];
+      for (let left = reader.length(most); left > 0; left--) items.push(item.read(reader));
+      return items;
+    },
+    write(writer, items) {
+      writer.length(items.length);
+      for (const value of items) item.write(writer, value);
+    },
+  };
+}
+
+export function pair<A, B>(first: Codec<A>, second: Codec<B>): Codec<readonly [A, B]> {
+  return {
+    read: (reader) => [first.read(reader), second.read(reader)],
+    write(writer, value) {
+      first.write(writer, value[0]);
+      second.write(writer, value[1]);
+    },
+  };
+}
+
+/** A map from strings, in the order of their encodings. */
+export function map<V>(value: Codec<V>, most: number): Codec<ReadonlyMap<string, V>> {
+  const pairs = list(pair(string, value), most);
+  const rank = ([key]: readonly [string, V]) => bytesToHex(encode(string, key));
+  return {
+    read(reader) {
+      const rows = pairs.read(reader);
+      const ranks = rows.map(rank);
+      check(
+        ranks.every((next, index) => (ranks[index - 1] ?? "") < next),
+        "Malformed",
+      );
+      return new Map(rows);
+    },
+    write: (writer, rows) =>
+      pairs.write(
+        writer,
+        [...rows].sort((a, b) => (rank(a) < rank(b) ? -1 : 1)),
+      ),
+  };
+}
+
+type Fields = Record<string, Codec<unknown>>;
+type Struct<F extends Fields> = { readonly [Name in keyof F]: Infer<F[Name]> };
+
+/** The fields in the order in which they are written here. */
+export function struct<F extends Fields>(fields: F): Codec<Struct<F>> {
+  const entries = Object.entries(fields);
+  return {
+    read: (reader) => Object.fromEntries(entries.map(([name, field]) => [name, field.read(reader)])) as Struct<F>,
+    write(writer, value) {
+      for (const [name, field] of entries) field.write(writer, value[name]);
+    },
+  };
+}
+
+type Variant<V extends Record<string, Fields>> = {
+  [Kind in keyof V]: { readonly kind: Kind } & Struct<V[Kind]>;
+}[keyof V];
+
+/** Variants, numbered in the order written and told apart by `kind`. A lone unnamed field is called `value`. */
+export function variants<V extends Record<string, Fields>>(kinds: V): Codec<Variant<V>> {
+  const all = Object.entries(kinds).map(([kind, fields]) => ({ kind, body: struct(fields) }));
+  const variant = choice(...all);
+  return {
+    read(reader) {
+      const { kind, body } = variant.read(reader);
+      return { kind, ...body.read(reader) } as Variant<V>;
+    },
+    write(writer, value) {
+      const chosen = all.find(({ kind }) => kind === value.kind);
+      if (!chosen) throw new RangeError(`unknown kind ${String(value.kind)}`);
+      variant.write(writer, chosen);
+      chosen.body.write(writer, value);
+    },
+  };
+}

@@ -1,0 +1,90 @@
+// The formats of what a stream holds.
+
+import { bool, bytes, choice, type Infer, list, option, string, struct, u8, u32, u64, variants } from "./bcs.js";
+import { OwnerChange } from "./records.js";
+import { Hash, InviteTerms, Key, Policy, Profile, Role, RootChange, Roots, Salt, Signature, signed } from "./state.js";
+
+export const Setting = variants({
+  Name: { value: string },
+  Topic: { value: string },
+  History: { value: Policy },
+  RetentionS: { value: option(u32) },
+  KeysOpen: { value: bool },
+  Key: { name: string, value: option(bytes) },
+});
+export type Setting = Infer<typeof Setting>;
+
+export const Content = variants({
+  Message: { content_type: string, body: bytes },
+  Create: { name: string, history: Policy, profile: Profile },
+  Join: { invite: Key, proof: Signature, profile: Profile },
+  Add: { user: Key },
+  Leave: {},
+  Kick: { user: Key },
+  Ban: { user: Key },
+  Unban: { user: Key },
+  SetRole: { user: Key, role: Role },
+  SetProfile: { value: Profile },
+  Set: { value: Setting },
+  Invite: { key: Key, terms: InviteTerms },
+  Revoke: { key: Key },
+  Retract: { position: u64, salt_hash: Hash },
+  Purge: { ranges: list(struct({ start: u64, end: u64 })) },
+  PassOwnership: { user: Key, record: option(signed(OwnerChange)) },
+  Removal: { user: Key },
+  Expire: { before: u64, retention_s: u32 },
+  Seal: { position: u64, previous: Hash, server: Key },
+  HandoffAborted: { server: Key },
+});
+export type Content = Infer<typeof Content>;
+
+export const Entry = struct({
+  version: u8,
+  author: Key,
+  salt: Salt,
+  deadline: u32,
+  content: Content,
+  signature: Signature,
+});
+export type Entry = Infer<typeof Entry>;
+
+export const Addressed = struct({ stream: Hash, entry: Entry });
+export type Addressed = Infer<typeof Addressed>;
+
+export const Class = choice("Message", "Purge", "State", "Seal");
+export type Class = Infer<typeof Class>;
+
+export const Slot = variants({
+  Full: { time: u32, entry: Entry, changes: list(RootChange) },
+  Withheld: { time: u32, author: Hash, entry: Hash, purge: u64 },
+});
+export type Slot = Infer<typeof Slot>;
+
+export const Header = struct({
+  stream: Hash,
+  position: u64,
+  previous: Hash,
+  tree: Hash,
+  tenure: u32,
+  time: u32,
+  class: Class,
+  messages: u64,
+  state: Hash,
+  author: Hash,
+  entry: Hash,
+});
+export type Header = Infer<typeof Header>;
+
+export const Head = struct({ stream: Hash, position: u64, id: Hash });
+export type Head = Infer<typeof Head>;
+
+export const Opening = struct({
+  position: u64,
+  previous: Hash,
+  peaks: list(Hash),
+  roots: Roots,
+  messages: u64,
+  tenure: u32,
+  time: u32,
+});
+export type Opening = Infer<typeof Opening>;

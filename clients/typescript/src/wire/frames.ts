@@ -1,0 +1,105 @@
+// The formats of what a server answers. A value of these types is only a claim until `verify/` has passed it.
+
+import { bytes, choice, type Infer, list, option, string, struct, u32, u64, variants } from "./bcs.js";
+import { Addressed, Head, Header, Opening } from "./entries.js";
+import { ChainPart, ChainRecord } from "./records.js";
+import { Hash, InviteTerms, Member, Roots, Settings, signed, token } from "./state.js";
+
+export const Refusal = choice(
+  "NoAccess",
+  "InviteInvalid",
+  "Banned",
+  "AlreadyMember",
+  "NotAllowed",
+  "NoSuchTarget",
+  "TooLarge",
+  "Misplaced",
+  "OwnerMustStay",
+  "DeadlinePassed",
+  "DeadlineTooFar",
+  "BadSignature",
+  "WrongHome",
+  "StaleChain",
+  "HandoffUnderWay",
+);
+export type Refusal = Infer<typeof Refusal>;
+
+export const Verdict = variants({
+  Committed: { value: Header },
+  Joined: {},
+  Refused: { value: Refusal },
+  Handoff: { value: choice("Declined", "Stalled", "CopyFailed") },
+});
+export type Verdict = Infer<typeof Verdict>;
+
+export const Statement = struct({
+  group: Hash,
+  tenure: u32,
+  time: u32,
+  request: option(Hash),
+  heads: list(Head, 2048),
+  verdicts: list(Verdict, 256),
+});
+export type Statement = Infer<typeof Statement>;
+
+export const Span = struct({ opening: Opening, slots: bytes, closing: list(Hash) });
+export type Span = Infer<typeof Span>;
+
+export const Page = struct({ span: Span, purges: list(Span) });
+export type Page = Infer<typeof Page>;
+
+export const StreamSnapshot = struct({
+  header: Header,
+  peaks: list(Hash),
+  roots: Roots,
+  settings: Settings,
+  membership: list(token(Member), 513),
+  seal: option(Span),
+  known: option(struct({ peaks: list(Hash), closing: list(Hash) })),
+  page: option(Page),
+});
+export type StreamSnapshot = Infer<typeof StreamSnapshot>;
+
+const TOKENS_MAX = 524_288;
+const Listing = variants({
+  Roster: { value: list(token(Member), TOKENS_MAX) },
+  Bans: { value: list(token(u64), TOKENS_MAX) },
+  Invites: { value: list(token(InviteTerms), TOKENS_MAX) },
+});
+
+export const Step = variants({
+  Slots: { value: bytes },
+  Skip: { subtrees: list(Hash), header: Header, roots: Roots, settings: option(Settings) },
+});
+export type Step = Infer<typeof Step>;
+
+export const Problem = variants({
+  Busy: { retry_after_ms: u32 },
+  Unavailable: {},
+  UnknownGroup: {},
+  NotRegistered: {},
+  HandleTaken: {},
+  NotAllowed: {},
+  BadRequest: { value: string },
+});
+export type Problem = Infer<typeof Problem>;
+
+const statement = signed(Statement);
+
+export const Frame = variants({
+  Chain: { value: ChainPart },
+  Verdicts: { value: statement },
+  Snapshot: { statement, streams: list(StreamSnapshot, 2048) },
+  Listing: { statement, header: Header, roots: Roots, through: Hash, rows: Listing },
+  Tail: { statement, steps: list(Step, 16_384) },
+  Renew: {},
+  Done: {},
+  Problem: { value: Problem },
+});
+export type Frame = Infer<typeof Frame>;
+
+export const Evidence = variants({
+  Fork: { group: Hash, records: list(ChainRecord), first: statement, second: statement },
+  BeyondSeal: { group: Hash, records: list(ChainRecord), statement, seal: Addressed },
+});
+export type Evidence = Infer<typeof Evidence>;

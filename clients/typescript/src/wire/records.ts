@@ -1,0 +1,25 @@
+// The formats of the authority chain.
+
+import { type Infer, list, option, string, struct, u8, u32, u64, variants } from "./bcs.js";
+import { Hash, Key, Salt, Signature, signed } from "./state.js";
+
+export const Charter = struct({ version: u8, owner: Key, server: Key, salt: Salt });
+export const Order = struct({ version: u8, group: Hash, previous: Hash, tenure: u32, server: Key });
+export const Succession = struct({ order: signed(Order), key: Key });
+export const OwnerChange = struct({ version: u8, group: Hash, previous: Hash, owner: Key });
+
+export const ChainRecord = variants({
+  Genesis: { charter: signed(Charter), key: Key, signature: Signature },
+  Handoff: { succession: signed(Succession), release: Signature },
+  Owner: { change: signed(OwnerChange), witness: Signature },
+});
+export type ChainRecord = Infer<typeof ChainRecord>;
+
+export const Hint = struct({ server: Key, addresses: list(string, 8) });
+export type Hint = Infer<typeof Hint>;
+
+export const Card = struct({ hint: Hint, serial: u64, name: string, web: option(string) });
+export type Card = Infer<typeof Card>;
+
+export const ChainPart = struct({ skipped: u32, records: list(ChainRecord), card: option(signed(Card)) });
+export type ChainPart = Infer<typeof ChainPart>;

@@ -1,0 +1,55 @@
+// The formats of what a client sends.
+
+import { choice, type Infer, list, option, string, struct, u32, u64, variants } from "./bcs.js";
+import { Addressed } from "./entries.js";
+import { Statement } from "./frames.js";
+import { ChainPart, Charter, Hint, Order } from "./records.js";
+import { Hash, Key, Salt, signed } from "./state.js";
+
+export const Lookup = struct({ user: Key, home: Key, group: Hash, known: u32, tenure: u32, hints: list(Hint) });
+export const Registration = struct({ user: Key, home: Key, handle: string });
+
+export const Submit = struct({ group: Hash, tenure: u32, nonce: Salt, entries: list(Addressed) });
+export type Submit = Infer<typeof Submit>;
+
+export const Window = variants({ From: { start: u64, count: u32 }, Before: { end: u64, count: u32 } });
+export type Window = Infer<typeof Window>;
+
+export const Want = struct({ stream: Hash, known: option(u64), window: Window });
+export type Want = Infer<typeof Want>;
+
+export const TailMode = choice("Full", "Messages", "Heads");
+export type TailMode = Infer<typeof TailMode>;
+
+export const MapName = choice("Roster", "Bans", "Invites");
+export type MapName = Infer<typeof MapName>;
+
+export const Operation = variants({
+  Open: { joins: list(Addressed), wants: list(Want), tail: option(TailMode) },
+  Read: { value: Want },
+  List: { stream: Hash, map: MapName, from: Hash, rows: u32 },
+  HandOff: { order: signed(Order), target: Hint },
+});
+export type Operation = Infer<typeof Operation>;
+
+export const Ask = struct({
+  group: Hash,
+  tenure: u32,
+  user: Key,
+  via: option(Key),
+  nonce: Salt,
+  expires: u32,
+  operation: Operation,
+});
+export type Ask = Infer<typeof Ask>;
+
+export const Request = variants({
+  Chain: { group: Hash, known: u32 },
+  Lookup: { value: signed(Lookup) },
+  Submit: { value: Submit },
+  Ask: { value: signed(Ask) },
+  Register: { value: signed(Registration) },
+  Found: { value: signed(Charter) },
+  Witness: { group: Hash, chain: ChainPart, statement: option(signed(Statement)) },
+});
+export type Request = Infer<typeof Request>;

@@ -1,0 +1,115 @@
+// Whole exchanges, honest and lying.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { Chain } from "../src/verify/chain.js";
+import { verifyListing } from "../src/verify/listing.js";
+import type { Commit } from "../src/verify/slots.js";
+import { type StreamState, verifySnapshot } from "../src/verify/snapshot.js";
+import { verifyReceipts, verifyVerdict } from "../src/verify/statement.js";
+import { verifyTail } from "../src/verify/tail.js";
+import type { Head } from "../src/wire/entries.js";
+import { Frame } from "../src/wire/frames.js";
+import { ChainRecord } from "../src/wire/records.js";
+import { type Ask, Request } from "../src/wire/requests.js";
+import { failureOf, type Json, read, shown, vectors } from "./vectors.js";
+
+const { group, records, cases } = vectors("answers");
+const allRecords: ChainRecord[] = records.map((record: string) => read(ChainRecord, record));
+const chains = allRecords.map((_, index) => Chain.verify(group, allRecords.slice(0, index + 1)));
+
+function commitShown({ position, id, entry }: Commit) {
+  return { position, id, author: entry?.author ?? null, content: entry?.content ?? null };
+}
+
+function stateShown({ head, members, settings }: StreamState) {
+  return { head, members, settings };
+}
+
+/** Takes the frames of one case, and says what each proved. */
+class Exchange {
+  private chain: Chain;
+  private readonly request: Request;
+  private readonly held: Map<string, Head>;
+  private followed: Map<string, StreamState> | null = null;
+
+  constructor(vector: Json) {
+    this.chain = chains[vector.records - 1] ?? assert.fail("no such chain");
+    this.request = read(Request, vector.request.slice(2));
+    this.held = new Map(vector.known.map((head: Json) => [head.stream, { ...head, position: BigInt(head.position) }]));
+  }
+
+  take(hex: string): unknown {
+    const frame = read(Frame, hex);
+    if (frame.kind === "Chain") {
+      this.chain = Chain.merge(group, this.chain, frame.value);
+      return { tenure: this.chain.current.number };
+    }
+    if (this.request.kind === "Ask") return this.answer(this.request.value.value, frame);
+    assert.equal(this.request.kind, "Submit");
+    const { statement, results } = verifyReceipts(this.chain, this.request.value, frame);
+    return {
+      time: statement.value.time,
+      results: results.map((result) => (typeof result === "string" ? { refused: result } : { receipt: result })),
+    };
+  }
+
+  private answer(ask: Ask, frame: Frame): unknown {
+    const { operation } = ask;
+    if (this.followed && operation.kind === "Open" && operation.tail) {
+      const { statement, commits, state } = verifyTail(this.chain, operation.tail, this.followed, frame);
+      this.followed.set(state.head.stream, state);
+      return { time: statement.value.time, commits: commits.map(commitShown), ...stateShown(state) };
+    }
+    if (frame.kind === "Verdicts") {
+      const { statement, verdict } = verifyVerdict(this.chain, ask, frame);
+      return { time: statement.value.time, verdict };
+    }
+    if (operation.kind === "List") {
+      const { head, rows, next } = verifyListing(this.chain, ask, operation.map, frame);
+      return { head, rows, next };
+    }
+    const { statement, refusals, streams } = verifySnapshot(this.chain, ask, this.held, frame);
+    this.followed = new Map(streams.map(({ state }) => [state.head.stream, state]));
+    return {
+      time: statement.value.time,
+      refusals,
+      streams: streams.map(({ state, member, seal, page }) => ({
+        ...stateShown(state),
+        member,
+        seal: seal?.position ?? null,
+        page: page.map(commitShown),
+      })),
+    };
+  }
+}
+
+for (const vector of cases) {
+  test(`${vector.lie ?? "honest"}: ${vector.name}`, () => {
+    const exchange = new Exchange(vector);
+    const passing: string[] = vector.lie ? vector.frames.slice(0, -1) : vector.frames;
+    const proved = passing.map((frame) => shown(exchange.take(frame)));
+    if (vector.lie)
+      assert.equal(
+        failureOf(() => exchange.take(vector.frames.at(-1))),
+        vector.lie,
+      );
+    else assert.deepEqual(proved, vector.verified);
+  });
+}
+
+test("a changed byte is a named lie, or changes nothing that is proved", () => {
+  const honest = cases.filter((vector: Json) => !vector.lie && vector.frames.length === 1);
+  let refused = 0;
+  for (const vector of honest) {
+    const bytes = hexToBytes(vector.frames[0]);
+    for (let offset = 0; offset < bytes.length; offset += 151) {
+      const changed = bytesToHex(bytes.map((byte, index) => (index === offset ? byte ^ 0xff : byte)));
+      let proved: unknown;
+      if (failureOf(() => (proved = shown(new Exchange(vector).take(changed))))) refused++;
+      else assert.deepEqual(proved, vector.verified[0], `${vector.name} at ${offset}`);
+    }
+  }
+  assert.ok(refused > honest.length);
+});

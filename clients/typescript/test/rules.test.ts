@@ -1,0 +1,211 @@
+// Every file of vectors but the answers.
+
+import assert from "node:assert/strict";
+import { readdirSync } from "node:fs";
+import { test } from "node:test";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { authorHash, entryDigest, entryHash } from "../src/rules/entry.js";
+import { hash } from "../src/rules/hashes.js";
+import { SecretKey, signatureHolds } from "../src/rules/keys.js";
+import { formatLink, parseHint, parseLink } from "../src/rules/link.js";
+import { LAST_PATH, provenRows } from "../src/rules/map.js";
+import { settingsAfter } from "../src/rules/settings.js";
+import { openTip } from "../src/rules/tip.js";
+import { cover, Tree } from "../src/rules/tree.js";
+import { Chain, verifyCard } from "../src/verify/chain.js";
+import { verifyEvidence } from "../src/verify/evidence.js";
+import { Linker } from "../src/verify/slots.js";
+import { type Codec, encode, list, u64 } from "../src/wire/bcs.js";
+import { Content, Entry, Header, Slot } from "../src/wire/entries.js";
+import { Frame, Statement, Verdict } from "../src/wire/frames.js";
+import { Card, ChainRecord } from "../src/wire/records.js";
+import { Ask, Request } from "../src/wire/requests.js";
+import { Roots, Settings, signed, type Token, token, ZERO } from "../src/wire/state.js";
+import { failureOf, type Json, read, shown, vectors } from "./vectors.js";
+
+const CODECS: Json = {
+  Content,
+  Settings,
+  Slot,
+  Verdict,
+  Request,
+  Frame,
+  Roots,
+  Header,
+  Record: ChainRecord,
+  Ask,
+  Statement,
+};
+
+test("no file of vectors is left out", () => {
+  const files = readdirSync(new URL("../../../vectors", import.meta.url)).filter((name) => name.endsWith(".json"));
+  const covered = "answers chains encodings evidence hashes histories links maps signatures trees";
+  assert.deepEqual(
+    files.sort(),
+    covered.split(" ").map((name) => `${name}.json`),
+  );
+});
+
+test("encodings", () => {
+  const { valid, invalid } = vectors("encodings");
+  for (const { type, hex, value } of valid) {
+    const codec: Codec<unknown> = CODECS[type];
+    const decoded = read(codec, hex);
+    assert.deepEqual(shown(decoded), value);
+    assert.equal(bytesToHex(encode(codec, decoded)), hex);
+  }
+  for (const { type, hex, name } of invalid)
+    assert.equal(
+      failureOf(() => read(CODECS[type], hex)),
+      "Malformed",
+      name,
+    );
+});
+
+test("hashes", () => {
+  const { entries, values } = vectors("hashes");
+  for (const { group, stream, ...expected } of entries) {
+    const entry = read(Entry, expected.entry);
+    assert.equal(entryDigest(group, stream, entry), expected.digest);
+    assert.equal(entryHash(group, { stream, entry }), expected.entry_hash);
+    assert.equal(hash.salt(entry.salt), expected.salt_hash);
+    assert.equal(authorHash(entry), expected.author_hash);
+    assert.equal(new SecretKey(expected.author_seed).sign(expected.digest), entry.signature);
+    if (entry.content.kind === "Join") {
+      const admission = hash.admission({ group, stream, user: entry.author });
+      assert.equal(new SecretKey(expected.invite_seed).sign(admission), entry.content.proof);
+    }
+  }
+  const byTag: Json = {
+    5: hash.commit,
+    11: hash.settings,
+    12: hash.state,
+    15: hash.record,
+    23: hash.statement,
+    24: hash.ask,
+  };
+  for (const value of values) assert.equal(byTag[value.tag](read(CODECS[value.type], value.hex)), value.hash);
+});
+
+test("signatures", () => {
+  const { signing, checks } = vectors("signatures");
+  for (const { seed, key, digest, signature } of signing) {
+    const secret = new SecretKey(seed);
+    assert.deepEqual([secret.public, secret.sign(digest)], [key, signature]);
+  }
+  for (const { key, digest, signature, valid, name } of checks)
+    assert.equal(signatureHolds(key, digest, signature), valid, name);
+});
+
+test("trees", () => {
+  const { ids, trees, proofs, covers } = vectors("trees");
+  const treeOf = (size: number): Tree =>
+    ids.slice(0, size).reduce((tree: Tree, id: string) => tree.push(id), Tree.EMPTY);
+  for (const { size, peaks, root } of trees) {
+    assert.deepEqual(
+      treeOf(size).peaks.map((peak) => peak.hash),
+      peaks,
+    );
+    assert.equal(Tree.EMPTY.fill(BigInt(size), peaks)?.root(), root);
+  }
+  for (const { prefix, size, closing, fill } of proofs) {
+    assert.ok(treeOf(size).descendsFrom(treeOf(prefix), closing));
+    assert.ok(!treeOf(size).descendsFrom(treeOf(prefix - 1).push(ZERO), closing));
+    assert.equal(treeOf(prefix).fill(BigInt(size), fill)?.root(), treeOf(size).root());
+  }
+  for (const { start, end, subtrees } of covers) {
+    assert.deepEqual(
+      cover(BigInt(start), BigInt(end)).map((subtree) => [subtree.level, Number(subtree.start)]),
+      subtrees,
+    );
+  }
+});
+
+/** The proof that shows a whole map. */
+function wholeProof(rows: [string, number][], depth = 0): Token<bigint>[] {
+  const [row] = rows;
+  if (!row) return [{ kind: "Empty" }];
+  if (rows.length === 1) return [{ kind: "Leaf", key: row[0], value: BigInt(row[1]) }];
+  const half = (bit: bigint) =>
+    rows.filter(([key]) => ((BigInt(`0x${hash.mapPath(key)}`) >> BigInt(255 - depth)) & 1n) === bit);
+  return [{ kind: "Branch" }, ...wholeProof(half(0n), depth + 1), ...wholeProof(half(1n), depth + 1)];
+}
+
+test("maps", () => {
+  const { paths, roots, proofs } = vectors("maps");
+  for (const { key, path } of paths) assert.equal(hash.mapPath(key), path);
+  for (const { root, rows } of roots) {
+    assert.equal(provenRows(u64, wholeProof(rows), root, { first: ZERO, last: LAST_PATH })?.length, rows.length);
+  }
+  for (const { proof, root, first, last, rows, name } of proofs) {
+    assert.deepEqual(shown(provenRows(u64, read(list(token(u64)), proof), root, { first, last })), rows, name);
+  }
+});
+
+test("chains and cards", () => {
+  const { chains, cards } = vectors("chains");
+  for (const { group, records, chain, failure, name } of chains) {
+    const verify = () => Chain.verify(group, read(list(ChainRecord), records));
+    assert.equal(failureOf(verify), failure, name);
+    if (failure) continue;
+    const { owner, tenures } = verify();
+    assert.equal(owner, chain.owner);
+    assert.deepEqual(
+      tenures,
+      chain.tenures.map(({ number, server, key }: Json) => ({ number, server, key })),
+    );
+  }
+  for (const { card, valid, name } of cards) assert.equal(verifyCard(read(signed(Card), card)) !== null, valid, name);
+});
+
+test("histories", () => {
+  const { group, records, streams } = vectors("histories");
+  const chain = Chain.verify(group, read(list(ChainRecord), records));
+  for (const { stream, slots, ids, state } of streams) {
+    let settings = read(Settings, "00".repeat(7));
+    const roots = { settings: hash.settings(settings), roster: ZERO, members: 0n, bans: ZERO, invites: ZERO };
+    const start = openTip(group, stream, {
+      position: 0n,
+      previous: ZERO,
+      peaks: [],
+      roots,
+      messages: 0n,
+      tenure: 0,
+      time: 0,
+    });
+    const linker = new Linker(chain);
+    const { tip, commits } = linker.link(start, hexToBytes(slots));
+    linker.finish();
+    assert.deepEqual(
+      commits.map((commit) => commit.id),
+      ids,
+    );
+    for (const { entry, position } of commits) if (entry) settings = settingsAfter(settings, entry.content, position);
+    assert.deepEqual(shown(settings), state.settings);
+    assert.deepEqual([tip.roots.settings, tip.roots.members], [hash.settings(settings), BigInt(state.roster.length)]);
+  }
+});
+
+test("links", () => {
+  const { link, text, pastes } = vectors("links");
+  assert.equal(formatLink(link), text);
+  for (const paste of pastes) {
+    assert.equal(
+      failureOf(() => parseLink(paste.text)),
+      paste.failure,
+      paste.text,
+    );
+    if (!paste.failure) assert.deepEqual(parseLink(paste.text), link);
+  }
+  const [hint] = link.hints;
+  assert.deepEqual(parseHint(`\ufeff ${hint.server.toUpperCase()}@${hint.addresses.join(", ")}\r\n`), hint);
+  assert.throws(() => parseHint(`${hint.server}@no-port`), RangeError);
+});
+
+test("evidence", () => {
+  for (const { hex, finding, failure, name } of vectors("evidence").evidence) {
+    const verify = () => verifyEvidence(hexToBytes(hex));
+    assert.equal(failureOf(verify), failure, name);
+    if (!failure) assert.deepEqual(shown(verify()), finding, name);
+  }
+});
