@@ -1,7 +1,7 @@
 // Snapshots, pages and listings, each checked against the heads that the user already holds.
 
 import type { Row } from "../rules/map.js";
-import { type MapValues, verifyListing } from "../verify/listing.js";
+import { type Listing, type MapValues, verifyListing } from "../verify/listing.js";
 import type { Commit } from "../verify/slots.js";
 import { type Snapshot, type StreamView, verifySnapshot } from "../verify/snapshot.js";
 import type { Head } from "../wire/entries.js";
@@ -69,16 +69,17 @@ export class GroupReader {
     map: Name,
     signal: AbortSignal,
   ): AsyncGenerator<Row<MapValues[Name]>, void> {
-    for (let from: Hash | null = ZERO; from !== null; ) {
-      const operation: Operation = { kind: "List", stream, map, from, rows: LISTING_ROWS };
-      const { value, hangUp } = await this.requester.ask(
+    let next: Hash | null = ZERO;
+    while (next !== null) {
+      const operation: Operation = { kind: "List", stream, map, from: next, rows: LISTING_ROWS };
+      const { value, hangUp }: Won<Reply<Listing<Name>>> = await this.requester.ask(
         operation,
         (chain, ask, frame) => verifyListing(chain, ask, map, frame),
         signal,
       );
       hangUp();
       yield* value.answer.rows;
-      from = value.answer.next;
+      next = value.answer.next;
     }
   }
 

@@ -123,7 +123,8 @@ async fn start(config: &Config, index: usize, key: SecretKey) -> Outcome<(Arc<Se
     let server = server.at("open", &config.directory(index))?;
     listeners.push(Task::spawn(guildhall_net::serve(public, identity, options, server.clone())));
     if let Some(listener) = browsers {
-        let options = WebOptions { certificate, files: web::files(), ..WebOptions::default() };
+        let files = web::files(hint.server, &config.name.0);
+        let options = WebOptions { certificate, files, ..WebOptions::default() };
         let serving = guildhall_net::serve_web(listener, options, server.clone());
         listeners.push(Task::spawn(serving.cannot("serve the web")?));
     }

@@ -1,0 +1,110 @@
+// The way in: from the URL's fragment, or the form, to an open group.
+
+import { Client, type InviteLink, parseLink, type SecretKey, WebTransport } from "guildhall";
+import { Checks } from "./checks.js";
+import { byId, element, quoted, short } from "./dom.js";
+import { Hall } from "./hall.js";
+import { clearProblem, showProblem } from "./problems.js";
+import { loadGroups, loadKey, loadName, saveName } from "./storage.js";
+
+interface Home {
+  readonly server: string;
+  readonly name: string;
+}
+
+const checks = new Checks();
+
+async function fetchHome(): Promise<Home> {
+  const response = await fetch("v1/server");
+  if (!response.ok) throw new Error("this server does not say who it is");
+  return response.json();
+}
+
+function showMe(key: SecretKey, home: Home): void {
+  const name = element("strong", "", quoted(loadName() || "You"));
+  byId("me").replaceChildren(name, element("small", "", short(key.public), " at home on ", quoted(home.name)));
+}
+
+/** Joins by the link, or returns to a group that this browser knows. */
+async function enter(key: SecretKey, home: Home, name: string, id: string, link: InviteLink | null): Promise<void> {
+  const web = new URL(".", location.href).href;
+  const client = new Client({ key, name, home: { server: home.server, web }, transport: new WebTransport() });
+  saveName(name);
+  showMe(key, home);
+  const stored = loadGroups().find((group) => group.id === id);
+  const group = stored ? client.restore(stored.saved) : client.group(id);
+  // Messages are not stored, so each visit starts with the newest. They must still descend from the stored heads.
+  group.clearCursors();
+  checks.set("invite", "passed", short(id), link ? " from your invite" : " from your last visit");
+
+  checks.set("chain", "running", "Asking your home");
+  await client.register(`web-${key.public.slice(0, 16)}`);
+  checks.showChain(await group.locate(link ?? undefined), group);
+  checks.set("snapshot", "running", link ? "Joining" : "Resuming");
+  const session = await (link ? group.join(link) : group.resume());
+
+  // The invite has done its work, and should not stay in the address bar.
+  history.replaceState(null, "", `#${id}`);
+  byId("welcome").hidden = true;
+  await new Hall(group, key.public, checks).follow(session);
+}
+
+function fail(error: unknown): void {
+  checks.failRunning();
+  if (!byId("hall").hidden) checks.set("tail", "failed", "Stopped");
+  showProblem(error);
+}
+
+function welcome(key: SecretKey, home: Home, fragment: string): void {
+  const invite = byId<HTMLTextAreaElement>("invite");
+  const name = byId<HTMLInputElement>("name");
+  const join = byId<HTMLButtonElement>("join-button");
+  byId("welcome").hidden = false;
+  name.value = loadName();
+  const groups = loadGroups().map((group) =>
+    Object.assign(element("a", "", "Return to ", quoted(group.name)), { href: `#${group.id}` }),
+  );
+  byId("groups").replaceChildren(...groups.map((link) => element("li", "", link)));
+
+  byId("join").addEventListener("submit", async (event) => {
+    event.preventDefault();
+    clearProblem();
+    join.disabled = true;
+    try {
+      const link = parseLink(invite.value);
+      await enter(key, home, name.value.trim(), link.group, link);
+    } catch (error) {
+      byId("invite-field").hidden = false;
+      fail(error);
+    }
+    join.disabled = false;
+  });
+
+  if (!fragment) return;
+  checks.set("invite", "running");
+  const link = parseLink(fragment);
+  checks.set("invite", "passed", short(link.group), " from your invite");
+  invite.value = fragment;
+  byId("invite-field").hidden = true;
+  byId("greeting").textContent = "You are invited";
+  name.focus();
+}
+
+/** Some programs percent-encode a link as they pass it on. */
+function readFragment(): string {
+  return location.hash
+    .slice(1)
+    .replace(/%([0-9a-f]{2})/gi, (_, code) => String.fromCharCode(Number.parseInt(code, 16)));
+}
+
+async function start(): Promise<void> {
+  addEventListener("hashchange", () => location.reload());
+  const key = loadKey();
+  const home = await fetchHome();
+  showMe(key, home);
+  const fragment = readFragment();
+  if (loadGroups().some(({ id }) => id === fragment)) await enter(key, home, loadName(), fragment, null);
+  else welcome(key, home, fragment);
+}
+
+start().catch(fail);

@@ -1,0 +1,70 @@
+// The side panel that shows what has been verified. A line turns green only after the client has returned its result.
+
+import type { Chain, Group, Key, Snapshot } from "guildhall";
+import { byId, count, element, quoted, short } from "./dom.js";
+
+const TITLES = {
+  invite: "Group id",
+  chain: "Authority chain",
+  snapshot: "Snapshot",
+  history: "History",
+  tail: "Live tail",
+};
+
+type Check = keyof typeof TITLES;
+type State = "waiting" | "running" | "passed" | "failed";
+
+export class Checks {
+  private readonly lines = new Map<string, HTMLElement>();
+  /** Only the current authority's card is at hand, so names are remembered as they are seen. */
+  private readonly serverNames = new Map<Key, string>();
+
+  constructor() {
+    for (const check of Object.keys(TITLES) as Check[]) {
+      this.lines.set(check, Object.assign(element("li", ""), { id: `check-${check}` }));
+      this.set(check, "waiting");
+    }
+    byId("checks").replaceChildren(...this.lines.values());
+  }
+
+  set(check: Check, state: State, ...detail: (Node | string)[]): void {
+    const line = this.lines.get(check);
+    line?.setAttribute("class", state);
+    line?.replaceChildren(
+      element("strong", "", TITLES[check], element("span", "unseen", `: ${state}. `)),
+      element("small", "", ...detail),
+    );
+  }
+
+  failRunning(): void {
+    for (const [check, line] of this.lines) if (line.className === "running") this.set(check as Check, "failed");
+  }
+
+  server(key: Key): HTMLElement {
+    const name = this.serverNames.get(key);
+    return element("span", "who", ...(name ? [quoted(name), " "] : []), short(key));
+  }
+
+  showChain(chain: Chain, { card }: Group): void {
+    if (card) this.serverNames.set(card.value.hint.server, card.value.name);
+    this.set("chain", "passed", `${count(chain.records.length, "signed record")}, linked to the group id`);
+    const tenures = chain.tenures.map(({ number, server }) => {
+      const current = number === chain.current.number;
+      return element(
+        "li",
+        current ? "current" : "",
+        this.server(server),
+        element("small", "", `Tenure ${number}, ${current ? "governs now" : "sealed"}`),
+      );
+    });
+    byId("tenures").replaceChildren(...tenures);
+  }
+
+  showSnapshot({ statement, streams }: Snapshot): void {
+    this.set(
+      "snapshot",
+      "passed",
+      `${count(streams.length, "stream")}, signed for you by tenure ${statement.value.tenure}`,
+    );
+  }
+}

@@ -1,0 +1,41 @@
+// Strings reach the page only as text nodes. Nothing here parses markup.
+
+export function element<Tag extends keyof HTMLElementTagNameMap>(
+  tag: Tag,
+  className: string,
+  ...children: (Node | string)[]
+): HTMLElementTagNameMap[Tag] {
+  const made = document.createElement(tag);
+  if (className) made.className = className;
+  made.append(...children);
+  return made;
+}
+
+export function button(className: string, onClick: () => void, ...children: (Node | string)[]): HTMLButtonElement {
+  const made = element("button", className, ...children);
+  made.type = "button";
+  made.addEventListener("click", onClick);
+  return made;
+}
+
+export function byId<Found extends HTMLElement = HTMLElement>(id: string): Found {
+  const found = document.getElementById(id);
+  if (!found) throw new Error(`the page has no #${id}`);
+  return found as Found;
+}
+
+/** Someone else's words, kept from turning the direction of the text around them. */
+export function quoted(text: string): HTMLElement {
+  return element("bdi", "", text);
+}
+
+/** The start of a key or a hash, with all of it on hover. */
+export function short(hex: string): HTMLElement {
+  const code = element("code", "", hex.slice(0, 8));
+  code.title = hex;
+  return code;
+}
+
+export function count(number: number | bigint, noun: string): string {
+  return `${number.toLocaleString("en")} ${noun}${Number(number) === 1 ? "" : "s"}`;
+}

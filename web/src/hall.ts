@@ -1,0 +1,232 @@
+// A group on screen: it turns a session's events into streams, and the composer's text into entries.
+
+import {
+  type Addressed,
+  type Commit,
+  type Event,
+  type Group,
+  type Hash,
+  hash,
+  type Key,
+  LIMITS,
+  OutcomeUnknown,
+  Refused,
+  type Session,
+  type StreamState,
+  type StreamView,
+} from "guildhall";
+import type { Checks } from "./checks.js";
+import { button, byId, count, element, quoted } from "./dom.js";
+import { People } from "./people.js";
+import { clearProblem, explain, showProblem } from "./problems.js";
+import type { RowContext } from "./rows.js";
+import { saveGroup } from "./storage.js";
+import { Timeline } from "./timeline.js";
+
+const OLDER_SLOTS = 100;
+
+interface Stream {
+  readonly timeline: Timeline;
+  state: StreamState;
+  unread: number;
+}
+
+export class Hall {
+  private readonly streams = new Map<Hash, Stream>();
+  private readonly people: People;
+  private readonly context: RowContext;
+  private selected: Hash;
+  private verifiedCommits = 0;
+  private caughtUp = false;
+  /** A message with no receipt yet. Sending the same text again submits the same entry, which lands once. */
+  private unsure: { text: string; entry: Addressed } | null = null;
+  private drawnStreams = "";
+
+  constructor(
+    private readonly group: Group,
+    me: Key,
+    private readonly checks: Checks,
+  ) {
+    this.selected = group.id;
+    this.people = new People(group);
+    this.context = { me, checks, people: this.people, retract: (commit) => this.retract(commit) };
+  }
+
+  /** Runs until the user is in no stream. */
+  async follow(session: Session): Promise<void> {
+    byId("hall").hidden = false;
+    this.listen();
+    const [wide] = session.snapshot.streams;
+    if (wide) this.people.load(wide.state.head.position).catch(showProblem);
+    if (session.snapshot.refusals.some((refusal) => refusal && refusal !== "AlreadyMember")) {
+      byId("notice").replaceChildren("Part of this invite is no longer good.");
+    }
+    for await (const event of session) {
+      this.handle(event);
+      this.draw();
+      const name = this.streams.get(this.group.id)?.state.settings.name;
+      if (name !== undefined) saveGroup(this.group, name);
+    }
+    byId("compose").hidden = true;
+    this.checks.set("tail", "waiting", "Ended");
+    byId("notice").replaceChildren("You are no longer a member of this group.");
+  }
+
+  private handle(event: Event): void {
+    const { checks, group } = this;
+    switch (event.kind) {
+      case "Snapshot":
+        if (group.chain) checks.showChain(group.chain, group);
+        checks.showSnapshot(event.snapshot);
+        checks.set("tail", "running", "Catching up");
+        for (const view of event.snapshot.streams) this.open(view);
+        break;
+      case "Commits":
+        this.add(event.stream, event.commits, event.state);
+        break;
+      case "CaughtUp":
+        this.caughtUp = true;
+        checks.set("tail", "passed", "Each new commit must link to the last");
+        break;
+      case "StreamRemoved":
+        this.close(event.stream);
+        break;
+      case "Handoff":
+        checks.showChain(event.chain, group);
+        byId("notice").replaceChildren(
+          "The group was just handed to ",
+          checks.server(event.chain.current.server),
+          ". The owner and both servers signed for it.",
+        );
+        break;
+      case "Reconnecting":
+        checks.set("tail", "running", `Reconnecting. ${explain(event.cause)}`);
+        break;
+    }
+  }
+
+  private open({ state, member }: StreamView): void {
+    const id = state.head.stream;
+    const known = this.streams.get(id);
+    if (known?.timeline.member.joined === member.joined) {
+      known.state = state;
+      return;
+    }
+    // New, or joined anew with another floor.
+    known?.timeline.root.remove();
+    const timeline = new Timeline(member, this.context, async (end) => {
+      const { page } = await this.group.read(id, { kind: "Before", end, count: OLDER_SLOTS });
+      this.noteVerified(id, page);
+      return page;
+    });
+    timeline.root.hidden = id !== this.selected;
+    byId("timelines").append(timeline.root);
+    this.streams.set(id, { timeline, state, unread: 0 });
+  }
+
+  private close(id: Hash): void {
+    const stream = this.streams.get(id);
+    if (!stream) return;
+    stream.timeline.root.remove();
+    this.streams.delete(id);
+    byId("notice").replaceChildren("You are no longer in ", quoted(stream.state.settings.name), ".");
+    if (id === this.selected) this.select(this.group.id);
+  }
+
+  private add(id: Hash, commits: readonly Commit[], state: StreamState): void {
+    const stream = this.streams.get(id);
+    if (!stream) return;
+    stream.state = state;
+    this.noteVerified(id, commits);
+    stream.timeline.append(commits);
+    if (this.caughtUp && id !== this.selected)
+      stream.unread += commits.filter(({ header }) => header.class === "Message").length;
+  }
+
+  private noteVerified(id: Hash, commits: readonly Commit[]): void {
+    if (id === this.group.id) this.people.learn(commits, this.streams.get(id)?.state.members);
+    this.verifiedCommits += commits.length;
+    this.checks.set("history", "passed", `${count(this.verifiedCommits, "commit")}: hashes and authors' signatures`);
+  }
+
+  private select(id: Hash): void {
+    this.selected = id;
+    for (const [other, { timeline }] of this.streams) timeline.root.hidden = other !== id;
+    const stream = this.streams.get(id);
+    if (stream) stream.unread = 0;
+    stream?.timeline.scrollToEnd();
+    this.draw();
+  }
+
+  private draw(): void {
+    const state = this.streams.get(this.selected)?.state;
+    if (state) {
+      const { name, topic } = state.settings;
+      document.title = `${name} · Guildhall`;
+      byId("title").replaceChildren(quoted(name));
+      byId("subtitle").replaceChildren(
+        `${this.selected === this.group.id ? "Group" : "Circle"} of ${count(state.members, "member")}`,
+        ...(topic ? [" · ", quoted(topic)] : []),
+      );
+    }
+    const rows = [...this.streams].map(([id, { state, unread }]) => ({
+      id,
+      name: state.settings.name,
+      unread,
+      current: id === this.selected,
+    }));
+    // Redrawing for each new message would take the buttons away from under a click.
+    if (JSON.stringify(rows) === this.drawnStreams) return;
+    this.drawnStreams = JSON.stringify(rows);
+    const items = rows.map(({ id, name, unread, current }) => {
+      const choose = button(
+        id === this.group.id ? "wide" : "circle",
+        () => this.select(id),
+        quoted(name),
+        unread ? element("span", "unread", `${unread}`) : "",
+      );
+      choose.ariaCurrent = String(current);
+      return element("li", "", choose);
+    });
+    byId("streams").replaceChildren(...items);
+  }
+
+  private listen(): void {
+    const form = byId<HTMLFormElement>("compose");
+    const draft = byId<HTMLTextAreaElement>("draft");
+    draft.addEventListener("keydown", (event) => {
+      if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+      event.preventDefault();
+      form.requestSubmit();
+    });
+    form.addEventListener("submit", async (event) => {
+      event.preventDefault();
+      if (draft.readOnly || !draft.value.trim()) return;
+      draft.readOnly = true;
+      clearProblem();
+      await this.send(this.selected, draft.value).then(() => form.reset(), showProblem);
+      draft.readOnly = false;
+    });
+    byId("notice").addEventListener("click", () => byId("notice").replaceChildren());
+    draft.focus();
+  }
+
+  private async send(stream: Hash, text: string): Promise<void> {
+    const body = new TextEncoder().encode(text);
+    if (body.length > LIMITS.bodyBytes)
+      throw new RangeError(`a message has at most ${count(LIMITS.bodyBytes, "byte")}`);
+    const again = this.unsure?.text === text && this.unsure.entry.stream === stream ? this.unsure.entry : null;
+    const entry = again ?? (await this.group.sign(stream, { kind: "Message", content_type: "text/plain", body }));
+    this.unsure = { text, entry };
+    const [result] = await this.group.submit([entry]);
+    this.unsure = null;
+    if (result === "DeadlinePassed") throw new OutcomeUnknown([entry], new Refused(result));
+    if (typeof result === "string") throw new Refused(result);
+    this.streams.get(stream)?.timeline.scrollToEnd();
+  }
+
+  private retract({ stream, position, entry }: Commit): void {
+    if (entry)
+      this.group.write(stream, { kind: "Retract", position, salt_hash: hash.salt(entry.salt) }).catch(showProblem);
+  }
+}

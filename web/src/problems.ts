@@ -1,0 +1,37 @@
+import { Declined, Forked, Lie, OutcomeUnknown, type Refusal, Refused, Unreachable } from "guildhall";
+import { button, byId } from "./dom.js";
+
+const REFUSALS: Partial<Record<Refusal, string>> = {
+  InviteInvalid: "This invite has expired, is used up or was revoked. Ask for a new one.",
+  Banned: "You are banned from this group.",
+  NoAccess: "You are not a member here. To come in, you need an invite.",
+};
+
+export function explain(error: unknown): string {
+  if (error instanceof Refused) return REFUSALS[error.refusal] ?? `The group's authority refused: ${error.refusal}.`;
+  if (error instanceof OutcomeUnknown) return "No receipt came, so that may or may not be saved.";
+  if (error instanceof Declined && error.problem.kind === "NotAllowed") {
+    return "This server does not let you register. Ask its operator to allow your key, which is shown under your name.";
+  }
+  const lie = error instanceof Unreachable ? error.errors.find(({ cause }) => cause instanceof Lie)?.cause : error;
+  if (lie instanceof Lie) return `A server's answer failed the check “${lie.failure}”, and was thrown away.`;
+  if (error instanceof Unreachable) return "No server could answer for this group. Try again in a moment.";
+  const text = error instanceof Error ? error.message : String(error);
+  return `${text.charAt(0).toUpperCase()}${text.slice(1)}.`;
+}
+
+export function showProblem(error: unknown): void {
+  const box = byId("problem");
+  box.replaceChildren(explain(error));
+  const evidence = error instanceof Forked && error.evidence;
+  if (evidence) box.append(button("link", () => download(evidence), "Save the evidence"));
+}
+
+export function clearProblem(): void {
+  byId("problem").replaceChildren();
+}
+
+function download(evidence: Uint8Array): void {
+  const href = URL.createObjectURL(new Blob([new Uint8Array(evidence)]));
+  Object.assign(document.createElement("a"), { href, download: "fork.evidence" }).click();
+}

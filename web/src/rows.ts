@@ -1,0 +1,120 @@
+// One commit as a row of a timeline.
+
+import type { Commit, Content, Key, Setting } from "guildhall";
+import type { Checks } from "./checks.js";
+import { button, count, element, quoted } from "./dom.js";
+import type { People } from "./people.js";
+
+export interface RowContext {
+  readonly me: Key;
+  readonly people: People;
+  readonly checks: Checks;
+  retract(commit: Commit): void;
+}
+
+type Words = (Node | string)[];
+
+const CLOCK = new Intl.DateTimeFormat(undefined, { timeStyle: "short" });
+const CALENDAR = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "medium" });
+
+function row(className: string, { position, id, header }: Commit, ...children: Words): HTMLElement {
+  const time = header.time * 1000;
+  const stamp = element("span", "stamp", `${CLOCK.format(time)} · #${position}`);
+  stamp.title = `${CALENDAR.format(time)}\nCommit ${id}\nTenure ${header.tenure}`;
+  return element("li", className, ...children, stamp);
+}
+
+export function withheldRow(commit: Commit, purge: bigint): HTMLElement {
+  const words = ` A message was here. Commit #${purge} removed it, and the proof of that holds.`;
+  return row("withheld", commit, element("p", "", element("strong", "", "Withheld."), words));
+}
+
+export function commitRow(commit: Commit, context: RowContext): HTMLElement {
+  if (!commit.entry) return withheldRow(commit, commit.purge);
+  const { author, content } = commit.entry;
+  const { people, checks } = context;
+  if (content.kind === "Seal") {
+    const words = [
+      ` Tenure ${commit.header.tenure} sealed this stream. It goes on under `,
+      checks.server(content.server),
+    ];
+    return row("seal", commit, element("p", "", element("strong", "", "Handoff."), ...words));
+  }
+  if (content.kind !== "Message")
+    return row("event", commit, element("p", "", ...describe(content, people.label(author), context)));
+
+  const text = /^text\//i.test(content.content_type)
+    ? element("p", "text", new TextDecoder().decode(content.body))
+    : element("p", "opaque", `${count(content.body.length, "byte")} of `, quoted(content.content_type));
+  text.dir = "auto";
+  const heading = element("div", "", people.label(author));
+  if (author === context.me) heading.append(button("link retract", () => context.retract(commit), "Retract"));
+  return row("message", commit, people.avatar(author), element("div", "body", heading, text));
+}
+
+function describe(
+  content: Exclude<Content, { kind: "Message" | "Seal" }>,
+  author: Node,
+  { people, checks }: RowContext,
+): Words {
+  switch (content.kind) {
+    case "Create":
+      return [author, " created ", quoted(content.name)];
+    case "Join":
+      return [author, " joined"];
+    case "Add":
+      return [author, " added ", people.label(content.user)];
+    case "Leave":
+      return [author, " left"];
+    case "Kick":
+      return [author, " removed ", people.label(content.user)];
+    case "Ban":
+      return [author, " banned ", people.label(content.user)];
+    case "Unban":
+      return [author, " lifted the ban on ", people.label(content.user)];
+    case "SetRole":
+      return [author, " made ", people.label(content.user), ` a ${content.role.toLowerCase()}`];
+    case "SetProfile":
+      return [author, " changed their profile"];
+    case "Set":
+      return [author, ...describeSetting(content.value)];
+    case "Invite":
+      return [author, " made an invite"];
+    case "Revoke":
+      return [author, " revoked an invite"];
+    case "Retract":
+      return [author, ` retracted #${content.position}`];
+    case "Purge":
+      return [
+        author,
+        ` purged ${content.ranges.map(({ start, end }) => (end > start + 1n ? `#${start} to #${end - 1n}` : `#${start}`)).join(", ")}`,
+      ];
+    case "PassOwnership":
+      return [author, " passed ownership to ", people.label(content.user)];
+    case "Removal":
+      return [people.label(content.user), " is no longer in the group"];
+    case "Expire":
+      return [`Messages before #${content.before} expired`];
+    case "HandoffAborted":
+      return ["A handoff to ", checks.server(content.server), " was given up. That server may have read a copy."];
+  }
+}
+
+function describeSetting(setting: Setting): Words {
+  switch (setting.kind) {
+    case "Name":
+      return [" renamed this to ", quoted(setting.value)];
+    case "Topic":
+      return [" set the topic: ", quoted(setting.value)];
+    case "History":
+      return [setting.value === "Full" ? " opened history from here on to newcomers" : " closed history to newcomers"];
+    case "RetentionS":
+      return [
+        setting.value === null ? " turned expiry off" : ` made messages expire after ${count(setting.value, "second")}`,
+      ];
+    case "KeysOpen":
+      return [` let ${setting.value ? "every member" : "only moderators"} set application keys`];
+    case "Key":
+      return [setting.value ? " set the key " : " removed the key ", quoted(setting.name)];
+  }
+}

@@ -1,0 +1,103 @@
+// One stream's commits on screen, from the floor or the oldest that was loaded.
+
+import { type Commit, type Member, withholds } from "guildhall";
+import { button, count, element } from "./dom.js";
+import { showProblem } from "./problems.js";
+import { commitRow, type RowContext, withheldRow } from "./rows.js";
+
+/** While the reader follows the newest, older rows are dropped. They can be loaded again. */
+const ROWS_MAX = 1000;
+
+interface Row {
+  readonly commit: Commit;
+  shown: HTMLElement;
+}
+
+export class Timeline {
+  private readonly top = element("div", "top");
+  private readonly list = element("ol", "");
+  readonly root = element("div", "timeline", this.top, this.list);
+  private rows: Row[] = [];
+  /** Kept for a page that was read just before a purge, and arrives after it. */
+  private purgesWhileLoading: Commit[] | null = null;
+
+  constructor(
+    readonly member: Member,
+    private readonly context: RowContext,
+    private readonly readBefore: (end: bigint) => Promise<readonly Commit[]>,
+  ) {}
+
+  append(commits: readonly Commit[]): void {
+    const { root } = this;
+    const following = root.scrollHeight - root.scrollTop - root.clientHeight < 80;
+    const rows = this.rowsOf(commits);
+    this.list.append(...rows.map(({ shown }) => shown));
+    this.rows.push(...rows);
+    const purges = commits.filter(({ header }) => header.class === "Purge");
+    this.withhold(purges);
+    this.purgesWhileLoading?.push(...purges);
+    if (following && !this.purgesWhileLoading) {
+      for (const { shown } of this.rows.splice(0, Math.max(0, this.rows.length - ROWS_MAX))) shown.remove();
+    }
+    this.drawTop();
+    if (following) this.scrollToEnd();
+  }
+
+  scrollToEnd(): void {
+    this.root.scrollTop = this.root.scrollHeight;
+  }
+
+  private rowsOf(commits: readonly Commit[]): Row[] {
+    return commits.map((commit) => ({ commit, shown: commitRow(commit, this.context) }));
+  }
+
+  private withhold(purges: readonly Commit[]): void {
+    if (purges.length === 0) return;
+    for (const row of this.rows) {
+      const purge = row.shown.className === "message" && purges.find((candidate) => withholds(candidate, row.commit));
+      if (!purge) continue;
+      const shown = withheldRow(row.commit, purge.position);
+      row.shown.replaceWith(shown);
+      row.shown = shown;
+    }
+  }
+
+  private async loadOlder(end: bigint): Promise<void> {
+    const purges: Commit[] = [];
+    this.purgesWhileLoading = purges;
+    this.drawTop();
+    const commits = await this.readBefore(end).catch((error) => showProblem(error));
+    const belowPx = this.root.scrollHeight - this.root.scrollTop;
+    const rows = this.rowsOf(commits ?? []);
+    this.list.prepend(...rows.map(({ shown }) => shown));
+    this.rows.unshift(...rows);
+    this.withhold(purges);
+    this.purgesWhileLoading = null;
+    this.drawTop();
+    this.root.scrollTop = this.root.scrollHeight - belowPx;
+  }
+
+  private drawTop(): void {
+    const { floor } = this.member;
+    const oldest = this.rows[0]?.commit.position ?? floor;
+    const state = `${oldest} ${this.purgesWhileLoading !== null}`;
+    // Redrawing for each new message would take the button away from under a click.
+    if (this.top.dataset.state === state) return;
+    this.top.dataset.state = state;
+    if (oldest > floor) {
+      const older = button(
+        "older",
+        () => this.loadOlder(oldest),
+        `Load older (${count(oldest - floor, "commit")} above your floor)`,
+      );
+      older.disabled = this.purgesWhileLoading !== null;
+      this.top.replaceChildren(older);
+      return;
+    }
+    const words =
+      floor === 0n
+        ? "This is the start of the stream."
+        : `The ${count(floor, "commit")} before it ${floor === 1n ? "is" : "are"} not yours to read.`;
+    this.top.replaceChildren(element("p", "floor", element("strong", "", `Your floor is #${floor}.`), ` ${words}`));
+  }
+}
