@@ -44,8 +44,11 @@ pub async fn offer(
         format!("you tail {GROUP_NAME}"),
     ];
     let web = hearth.config.web_url().map(|url| format!("{url}#{link}"));
-    let mut lines =
-        vec![String::new(), "The servers are up. In another terminal, try:".into(), String::new()];
+    let mut lines = vec![String::new(), "The servers are up.".into()];
+    if let Some(web) = &web {
+        lines.extend(["", "In a browser, open:", "", &format!("    {web}")].map(String::from));
+    }
+    lines.extend(["", "In another terminal, try:", ""].map(String::from));
     lines.extend(commands.iter().map(|command| format!("    {command}")));
     lines.extend([String::new(), "Ctrl-C here stops the servers, and deletes their files.".into()]);
     let processes = [ember, frost, hearth].map(|server| server.process_ids()).concat();
