@@ -1,0 +1,72 @@
+// Real servers for a test: the seven processes of `guildhall demo --keep`, with the command line as the owner.
+
+import assert from "node:assert/strict";
+import { execFile, execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+
+/** `GUILDHALL_PROGRAM`, or else a fresh build, so that the tests never run against an old one. */
+function findProgram(): string {
+  if (process.env.GUILDHALL_PROGRAM) return process.env.GUILDHALL_PROGRAM;
+  const cwd = fileURLToPath(new URL("../../..", import.meta.url));
+  const build = ["build", "--quiet", "--locked", "--message-format=json-render-diagnostics"];
+  const messages = execFileSync("cargo", build, { cwd, encoding: "utf8", maxBuffer: 64 << 20 })
+    .trim()
+    .split("\n");
+  return messages.map((line) => JSON.parse(line).executable).findLast(Boolean);
+}
+
+export type Cluster = Awaited<ReturnType<typeof startCluster>>;
+
+export async function startCluster() {
+  const program = findProgram();
+  const demo = spawn(program, ["--json", "demo", "--keep"], { stdio: ["ignore", "pipe", "inherit"] });
+  const exited = once(demo, "exit");
+  process.once("exit", () => demo.kill());
+  let kept: { directory: string; web: string; processes: number[] } | undefined;
+  for await (const line of createInterface(demo.stdout)) {
+    kept = JSON.parse(line);
+    if (kept?.directory) break;
+  }
+  assert.ok(kept?.directory, "the demo ended early");
+  const { directory, web, processes } = kept;
+
+  /** Runs a command as the user of that profile, and gives its last result. */
+  async function as(profile: string, ...command: string[]) {
+    const { stdout } = await promisify(execFile)(program, [
+      "--json",
+      "--profile",
+      join(directory, profile),
+      ...command,
+    ]);
+    return JSON.parse(stdout.trim().split("\n").at(-1) || "null");
+  }
+  const owner = (...command: string[]) => as("owner", ...command);
+  const hintOf = async (name: string): Promise<string> =>
+    (await owner("server", "show", "--config", join(directory, name, "guildhall.toml"))).server;
+  const [ember, frost, hearth] = [await hintOf("ember"), await hintOf("frost"), await hintOf("hearth")];
+
+  return {
+    ember,
+    frost,
+    hearth,
+    as,
+    owner,
+    /** The home's page with an invite to the demo's own group, as the demo prints it. */
+    web,
+    emberProcesses: processes.slice(0, 3),
+    hearthProcess: processes[6] ?? assert.fail("no home"),
+    /** Founds a group on ember, and gives an invite to it. */
+    async found(name: string, history = "since-join"): Promise<string> {
+      await owner("group", "create", name, "--server", ember, "--history", history, "--as", "Olga");
+      return (await owner("invite", "create", name)).link;
+    },
+    async stop() {
+      demo.kill();
+      await exited;
+    },
+  };
+}

@@ -1,0 +1,156 @@
+// The page in headless Chromium, as the `guildhall` program serves it.
+
+import assert from "node:assert/strict";
+import { after, before, type TestContext, test } from "node:test";
+import type { Browser, Page } from "playwright-core";
+import { type Cluster, startCluster } from "../../clients/typescript/test/cluster.js";
+import { launch } from "./browser.js";
+
+let cluster: Cluster;
+let browser: Browser;
+
+before(async () => {
+  browser = await launch();
+  cluster = await startCluster();
+});
+
+after(async () => {
+  await browser?.close();
+  await cluster?.stop();
+});
+
+/** A page in a browser that has never been here. The test fails if the page throws or opens a dialog. */
+async function newcomer(context: TestContext): Promise<Page> {
+  const page = await browser.newPage();
+  page.setDefaultTimeout(60_000);
+  const surprises: string[] = [];
+  page.on("pageerror", (error) => surprises.push(error.message));
+  page.on("dialog", (dialog) => surprises.push(dialog.message()));
+  context.after(async () => {
+    await page.close();
+    assert.deepEqual(surprises, []);
+  });
+  return page;
+}
+
+async function join(page: Page, link: string, name = "Wren"): Promise<void> {
+  await page.goto(link.startsWith("http") ? link : `${new URL(cluster.web).origin}/#${link}`);
+  await page.getByLabel("Your name").fill(name);
+  await page.getByRole("button", { name: "Join" }).click();
+}
+
+async function say(page: Page, text: string): Promise<void> {
+  await page.getByLabel("Message").fill(text);
+  await page.getByLabel("Message").press("Enter");
+  await sees(page, ".text", text);
+  await page.waitForFunction('document.getElementById("draft").value === ""');
+}
+
+function sees(page: Page, selector: string, hasText: string | RegExp = ""): Promise<void> {
+  return page.locator(`${selector}:visible`, { hasText }).first().waitFor();
+}
+
+test("the demo's address joins, verifies, and pages back to the floor", async (context) => {
+  const page = await newcomer(context);
+  const sent: string[] = [];
+  page.on("request", (request) =>
+    sent.push(
+      request.url().split("#")[0] + JSON.stringify(request.headers()) + request.postDataBuffer()?.toString("hex"),
+    ),
+  );
+  await join(page, cluster.web);
+  await sees(page, "#check-tail.passed");
+  assert.equal(await page.locator("#checks .passed").count(), 5);
+  await sees(page, "#tenures .current", /frost.*Tenure 1/);
+  await sees(page, ".floor", /not yours to read/);
+  await sees(page, "#members li", /the owner.*owner/);
+  assert.deepEqual(await page.locator("#streams button").allTextContents(), ["Lanterns", "Plans"]);
+
+  await page.getByRole("button", { name: "Plans" }).click();
+  while (!(await page.locator(".floor:visible").count())) {
+    await page.getByRole("button", { name: "Load older" }).click();
+    await page.locator(".older:disabled").waitFor({ state: "detached" });
+  }
+  await sees(page, ".floor", "Your floor is #0");
+  await sees(page, ".withheld");
+  const stamps = await page.locator(".stamp:visible").allTextContents();
+  assert.ok(stamps.length > 50);
+  assert.deepEqual(
+    stamps.map((stamp) => Number(stamp.split("#")[1])),
+    [...stamps.keys()],
+  );
+
+  const digits = cluster.web.split("guildhall:")[1] ?? "";
+  const lastSeed = Buffer.from(digits, "base64url").subarray(-36, -4).toString("hex");
+  assert.ok(sent.length > 0 && !sent.some((request) => request.includes(digits) || request.includes(lastSeed)));
+  assert.ok(!page.url().includes(digits));
+  assert.ok(!(await page.evaluate(() => JSON.stringify(localStorage))).includes(digits));
+});
+
+test("markup stays text, in messages, names and topics", async (context) => {
+  const markup = '<img src=x onerror="alert(1)"><script>alert(2)</script>';
+  const page = await newcomer(context);
+  await join(page, await cluster.found("<b>Markup"), "<i>Wren</i>");
+  await say(page, markup);
+  await cluster.owner("settings", "<b>Markup", "--topic", markup);
+  await cluster.owner("send", "<b>Markup", "--type", "text/html", "<a href=x>link</a>");
+  await sees(page, ".text", "<a href=x>link</a>");
+  await sees(page, "#subtitle", markup);
+  await sees(page, "#title", "<b>Markup");
+  await sees(page, ".message .who", "<i>Wren</i>");
+  assert.equal(await page.locator(":is(main, aside, #streams, #me) :is(img, script, a, b, i)").count(), 0);
+});
+
+test("a handoff and a purge show as they happen, and a reload returns as the same member", async (context) => {
+  const page = await newcomer(context);
+  await join(page, await cluster.found("Moving"));
+  await say(page, "before the move");
+  await sees(page, "#tenures .current", "ember");
+
+  await cluster.owner("handoff", "Moving", cluster.frost);
+  await sees(page, "#notice", "handed to frost");
+  await sees(page, ".seal", "Tenure 0 sealed");
+  await sees(page, "#tenures .current", /frost.*Tenure 1/);
+  await say(page, "after the move");
+
+  await page.locator(".message", { hasText: "before the move" }).getByRole("button", { name: "Retract" }).click();
+  await sees(page, ".withheld");
+  assert.equal(await page.getByText("before the move").count(), 0);
+
+  const me = await page.locator("#me code").getAttribute("title");
+  await page.reload();
+  await sees(page, ".text", "after the move");
+  await sees(page, ".withheld");
+  await sees(page, "#subtitle", "2 members");
+
+  await cluster.owner("kick", "Moving", me ?? "");
+  await sees(page, "#notice", "no longer a member");
+});
+
+test("a damaged or revoked invite is explained", async (context) => {
+  const link = await cluster.found("Closed");
+  await cluster.owner("invite", "revoke", "Closed", link);
+  const page = await newcomer(context);
+  await page.goto(cluster.web.slice(0, -9));
+  await sees(page, "#problem", "cut short");
+  await page.getByLabel("Invite link").fill(` ${link}\r\n`);
+  await page.getByLabel("Your name").fill("Wren");
+  await page.getByRole("button", { name: "Join" }).click();
+  await sees(page, "#problem", "Ask for a new one");
+  await sees(page, "#check-snapshot.failed");
+});
+
+test("a false answer from the home is thrown away, and the page goes to the authority", async (context) => {
+  const page = await newcomer(context);
+  const link = await cluster.found("Honest");
+  // The home is played by this route: it gives chains truly, and answers every `Ask` with a false `Done`.
+  let lies = 0;
+  await page.route(`${new URL(cluster.web).origin}/v1/client`, (route) => {
+    if (route.request().postDataBuffer()?.[1] !== 3) return route.continue();
+    lies++;
+    return route.fulfill({ body: Buffer.from("0100000006", "hex") });
+  });
+  await join(page, link);
+  await say(page, "straight to ember");
+  assert.ok(lies > 0);
+});
