@@ -276,6 +276,24 @@ test("a write whose receipts are lost is unknown, and then lands once", limit, a
   );
 });
 
+test("a home that only repeats old heartbeats is left", limit, async ({ signal }) => {
+  const link = await cluster.found("Stalled");
+  const home = parseHint(cluster.hearth).server;
+  const transport = meddling(async function* (call, body) {
+    for await (const chunk of body) {
+      yield chunk;
+      const isHeartbeat = chunk[4] === 4 && chunk.at(-1) === 0;
+      while (call.server === home && isHeartbeat) yield await setTimeout(500, chunk, { signal: call.signal });
+    }
+  });
+  const { group, session } = await (await atHome({ transport })).join(link, { signal });
+  const watch = new Watch(session);
+  await watch.until("Reconnecting");
+  assert.deepEqual(watch.events.at(-1), { kind: "Reconnecting", cause: new Error("the tail stalled") });
+  await group.sendText(group.id, "meanwhile");
+  await watch.until({ text: "meanwhile" });
+});
+
 test("a tail outlives a frozen home and then a killed replica", limit, async ({ signal }) => {
   const link = await cluster.found("Faults");
   const { group, session } = await (await atHome()).join(link, { signal });

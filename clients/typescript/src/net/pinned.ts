@@ -32,9 +32,8 @@ export class PinnedTransport implements Transport {
     const stream = session.request({ ":method": "POST", ":path": CALL_PATH });
     let status: number | undefined;
     let ended = false;
-    const cancel = () => stream.close(http2.constants.NGHTTP2_CANCEL);
     const abort = () => {
-      cancel();
+      stream.close(http2.constants.NGHTTP2_CANCEL);
       stream.destroy(new Error("the call was cancelled"));
     };
     if (connection.calls++ === 0) session.ref();
@@ -51,6 +50,8 @@ export class PinnedTransport implements Transport {
     stream.once("end", () => {
       ended = true;
     });
+    // The loop below throws errors. One that comes after it, as a late cancel's does, must not end the process.
+    stream.on("error", ignore);
     stream.end(call.body);
     for await (const chunk of stream) {
       if (status !== 200) break;
