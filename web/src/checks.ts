@@ -42,12 +42,20 @@ export class Checks {
 
   server(key: Key): HTMLElement {
     const name = this.serverNames.get(key);
-    return element("span", "who", ...(name ? [quoted(name), " "] : []), short(key));
+    const label = element("span", "who", ...(name ? [quoted(name), " "] : []), short(key));
+    label.dataset.server = key;
+    return label;
   }
 
   showChain(chain: Chain, { card }: Group): void {
-    if (card) this.serverNames.set(card.value.hint.server, card.value.name);
-    this.set("chain", "passed", `${count(chain.records.length, "signed record")}, linked to the group id`);
+    if (card) {
+      const { server } = card.value.hint;
+      this.serverNames.set(server, card.value.name);
+      // A seal can arrive before the card of the server that it names.
+      for (const label of document.querySelectorAll(`[data-server="${server}"]`))
+        label.replaceWith(this.server(server));
+    }
+    this.set("chain", "passed", `${count(chain.records.length, "signed record")} from that id`);
     const tenures = chain.tenures.map(({ number, server }) => {
       const current = number === chain.current.number;
       return element(
@@ -61,10 +69,6 @@ export class Checks {
   }
 
   showSnapshot({ statement, streams }: Snapshot): void {
-    this.set(
-      "snapshot",
-      "passed",
-      `${count(streams.length, "stream")}, signed for you by tenure ${statement.value.tenure}`,
-    );
+    this.set("snapshot", "passed", `${count(streams.length, "stream")}, signed by tenure ${statement.value.tenure}`);
   }
 }

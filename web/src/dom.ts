@@ -39,3 +39,12 @@ export function short(hex: string): HTMLElement {
 export function count(number: number | bigint, noun: string): string {
   return `${number.toLocaleString("en")} ${noun}${Number(number) === 1 ? "" : "s"}`;
 }
+
+/** Lets the browser paint and take input. A timer would do, but those are slowed in a hidden tab. */
+export function nextTask(): Promise<unknown> {
+  const { port1, port2 } = new MessageChannel();
+  return new Promise((resolve) => {
+    port1.onmessage = resolve;
+    port2.postMessage(null);
+  }).finally(() => port1.close());
+}

@@ -16,7 +16,7 @@ import {
   type StreamView,
 } from "guildhall";
 import type { Checks } from "./checks.js";
-import { button, byId, count, element, quoted } from "./dom.js";
+import { button, byId, count, element, nextTask, quoted } from "./dom.js";
 import { People } from "./people.js";
 import { clearProblem, explain, showProblem } from "./problems.js";
 import type { RowContext } from "./rows.js";
@@ -66,6 +66,7 @@ export class Hall {
       this.draw();
       const name = this.streams.get(this.group.id)?.state.settings.name;
       if (name !== undefined) saveGroup(this.group, name);
+      await nextTask();
     }
     byId("compose").hidden = true;
     this.checks.set("tail", "waiting", "Ended");
@@ -86,7 +87,7 @@ export class Hall {
         break;
       case "CaughtUp":
         this.caughtUp = true;
-        checks.set("tail", "passed", "Each new commit must link to the last");
+        checks.set("tail", "passed", "Each commit links to the last");
         break;
       case "StreamRemoved":
         this.close(event.stream);
@@ -146,7 +147,7 @@ export class Hall {
   private noteVerified(id: Hash, commits: readonly Commit[]): void {
     if (id === this.group.id) this.people.learn(commits, this.streams.get(id)?.state.members);
     this.verifiedCommits += commits.length;
-    this.checks.set("history", "passed", `${count(this.verifiedCommits, "commit")}: hashes and authors' signatures`);
+    this.checks.set("history", "passed", `${count(this.verifiedCommits, "commit")} and their authors`);
   }
 
   private select(id: Hash): void {

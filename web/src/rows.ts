@@ -25,7 +25,7 @@ function row(className: string, { position, id, header }: Commit, ...children: W
 }
 
 export function withheldRow(commit: Commit, purge: bigint): HTMLElement {
-  const words = ` A message was here. Commit #${purge} removed it, and the proof of that holds.`;
+  const words = ` A message was here, and commit #${purge} provably removed it.`;
   return row("withheld", commit, element("p", "", element("strong", "", "Withheld."), words));
 }
 

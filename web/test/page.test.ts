@@ -109,7 +109,7 @@ test("a handoff and a purge show as they happen, and a reload returns as the sam
 
   await cluster.owner("handoff", "Moving", cluster.frost);
   await sees(page, "#notice", "handed to frost");
-  await sees(page, ".seal", "Tenure 0 sealed");
+  await sees(page, ".seal", /Tenure 0 sealed.*frost/);
   await sees(page, "#tenures .current", /frost.*Tenure 1/);
   await say(page, "after the move");
 

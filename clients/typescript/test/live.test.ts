@@ -222,6 +222,23 @@ test("a wrong clock, a dead invite and a taken handle", limit, async ({ signal, 
   await assert.rejects(taken, new Declined({ kind: "HandleTaken" }));
 });
 
+test("a home that the roster does not name is passed over", limit, async ({ signal }) => {
+  const key = new SecretKey();
+  const { group } = await direct({ key }).join(await cluster.found("Homeless"), { signal });
+  const home = parseHint(cluster.hearth);
+  const saved = group.save();
+  assert.equal((await (await atHome({ key })).restore(saved).snapshot()).streams.length, 1);
+
+  const onlyHome: Transport = {
+    addresses: ({ server }) => (server === home.server ? home.addresses : []),
+    call: (call) => pinned.call(call),
+  };
+  const cornered = direct({ key, home, transport: onlyHome, timeLimitMs: 4000 }).restore(saved);
+  await assert.rejects(cornered.snapshot(), /WrongHome/);
+  await group.write(group.id, { kind: "SetProfile", value: { name: "Tess", home: home.server } });
+  assert.equal((await cornered.snapshot()).streams.length, 1);
+});
+
 test("a server with another key is not spoken to", limit, async () => {
   const link = parseLink(await cluster.found("Pinned"));
   const hints = [{ ...parseHint(cluster.ember), server: new SecretKey().public }];
