@@ -16,3 +16,4 @@ One line for each: the fault, then how it was found.
 - Each key that ever asked for a group's notices left a row in memory while the group had any tail. Found by reading; it has no test.
 - A member whom others had added to 1,600 circles, each with one large message, got a 54 MB snapshot on every resume and could not open a session. Found by multiplying the limits out, and confirmed by a test.
 - A server at private addresses could not renew a tenure key, because it refused to call itself. Found by running the renewal test with private addresses refused, as they are by default off loopback.
+- A member who named another home kept their open tail at the former one, which heard no more of their new circles, so the tail never showed those. Found by the simulation: a tail did not catch up after the faults had ended.

@@ -252,7 +252,9 @@ impl Source for Relay {
         })
     }
 
-    fn chain_after(&self, tenure: u32) -> Option<ChainPart> {
+    fn home(&self) -> Option<PublicKey> { Some(self.server.config.key.public()) }
+
+fn chain_after(&self, tenure: u32) -> Option<ChainPart> {
         let known = self.server.known(self.group)?;
         Some(self.server.chain_part(&known, known.chain.tenure(tenure)?.records))
     }

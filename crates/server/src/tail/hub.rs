@@ -30,7 +30,10 @@ pub trait Source: Send + Sync + 'static {
         from: u64,
     ) -> BoxFuture<'static, Option<Arc<Batch>>>;
 
-    /// The chain after the start of `tenure`.
+    /// This server, if it relays as a home.
+fn home(&self) -> Option<PublicKey> { None }
+
+/// The chain after the start of `tenure`.
     fn chain_after(&self, tenure: u32) -> Option<ChainPart>;
 }
 
