@@ -20,6 +20,8 @@ mod home;
 mod machine;
 mod open;
 mod peer;
+#[cfg(feature = "planted")]
+pub mod planted;
 pub mod seed;
 mod server;
 mod shard;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use guildhall_client::{Error, Group};
+use guildhall_protocol::limits::ENTRIES_MAX;
 use guildhall_protocol::{
     Addressed, Content, Entry, Positions, Profile, Refusal, Role, Setting, StreamId, Window,
 };
@@ -97,6 +98,19 @@ pub async fn run(cast: Arc<Cast>, group: usize, user: usize) {
             stage.record.count(&format!("action: {action:?}"));
         }
     }
+}
+
+/// Gives each group messages and a purge.
+pub async fn write_past(cast: &Cast) -> Result<(), Error> {
+    let count = cast.stage.plan.past_messages;
+    for (group, guild) in cast.groups.iter().enumerate() {
+        let (mut actor, stream) = (Actor::new(cast, group, 0), guild.id.stream());
+        for sent in (0..count).step_by(ENTRIES_MAX) {
+            actor.send(stream, ENTRIES_MAX.min(count - sent), 0).await?;
+        }
+        actor.write(Action::Retract, stream).await?;
+    }
+    Ok(())
 }
 
 impl<'a> Actor<'a> {

@@ -10,6 +10,7 @@ use guildhall_protocol::{
     StreamId,
 };
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::operator::Operator;
 use crate::{Stage, faults, wire};
@@ -26,6 +27,8 @@ pub struct Cast {
     pub operators: Vec<Arc<Operator>>,
     pub users: Vec<User>,
     pub groups: Vec<Guild>,
+    /// Nothing is mended before this, so that some outages outlast the servers' patience.
+    pub siege_until: Mutex<Instant>,
     /// Joins once the faults are over.
     pub newcomer: SecretKey,
     authors: Arc<dyn AuthorCheck>,
@@ -60,6 +63,7 @@ impl Cast {
             users: Vec::new(),
             groups: Vec::new(),
             newcomer: stage.dice.key(),
+            siege_until: Mutex::new(Instant::now()),
             authors: Arc::new(SharedAuthorCheck::new(1 << 14)),
         };
         faults::mend(&cast);

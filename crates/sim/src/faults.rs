@@ -88,6 +88,7 @@ pub async fn run(cast: Arc<Cast>) {
             harm.backups[replica] = operator.node(replica).disk().image();
         }
         match fault {
+            Fault::Mend if tokio::time::Instant::now() < *cast.siege_until.lock() => continue,
             Fault::WrongClock => replica = *harm.wrong_clock.get_or_insert(replica),
             _ if !fault.loses_data() => {}
             // With two addresses gone, one more fault would leave an old invite with none.

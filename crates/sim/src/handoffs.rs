@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::future::join3;
 use guildhall_client::Error;
 use guildhall_protocol::{GroupId, Hint};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::dice::{ms, seconds};
 use crate::faults::{self, Fault};
@@ -97,10 +97,12 @@ async fn ambush(cast: &Cast, group: GroupId, target: &Hint) {
     tracing::info!("ambush at \"{step}\": {fault:?} at {}", victim.node(replica).address());
     record.count(&format!("ambush: {step}: {}", if at_target { "target" } else { "source" }));
     faults::strike(cast, victim, replica, fault);
-    if fault == Blackout && dice.one_in(3) {
+    if dice.one_in(3) {
         // Long enough, at times, for the other side to give up.
-        victim.replicas().for_each(|replica| victim.kill(replica));
-        dice.pause(0..5000).await;
+        let length = ms(dice.within(1000..12_000));
+        *cast.siege_until.lock() = Instant::now() + length;
+        victim.replicas().filter(|_| fault == Blackout).for_each(|replica| victim.kill(replica));
+        sleep(length).await;
         faults::mend(cast);
     }
 }

@@ -16,6 +16,8 @@ pub struct Plan {
     pub users: usize,
     /// Circles that each group starts with.
     pub circles: usize,
+    /// Messages that each group starts with. With any, the logs are trimmed before the first fault.
+    pub past_messages: usize,
     pub length: Duration,
     /// The longest pause between a user's actions, between faults, and between handoffs.
     pub action_gap_ms: u64,
@@ -23,6 +25,8 @@ pub struct Plan {
     pub handoff_gap_ms: Option<u64>,
     pub delay_max: Duration,
     pub disk_delay_max: Duration,
+    /// Copies and pages are held up by as much as this, as if history were deep.
+    pub history_delay_ms: u64,
     /// One call in this many loses its answer, or arrives a second time.
     pub mishap_odds: Option<u64>,
     pub actions: Vec<(Action, u64)>,
@@ -38,12 +42,14 @@ impl Plan {
             groups,
             users: 4 + dice.index(4),
             circles: if dice.one_in(12) { 20 + dice.index(60) } else { dice.index(4) },
+            past_messages: dice.weighted(&[(0, 10), (10, 6), (150, 7), (1100, 1)]),
             length: ms(dice.pick(&[6_000, 12_000, 24_000]) + dice.within(0..4000)),
             action_gap_ms: dice.pick(&[500, 1000, 2000]) * groups as u64,
             fault_gap_ms: dice.pick(&[400, 1200, 4000]),
             handoff_gap_ms: dice.pick(&[None, Some(1500), Some(4000), Some(12_000)]),
             delay_max: ms(dice.pick(&[1, 2, 2, 8, 25])),
             disk_delay_max: ms(dice.pick(&[0, 1, 3, 15])),
+            history_delay_ms: dice.pick(&[0, 0, 200, 1500]),
             mishap_odds: dice.pick(&[None, Some(8), Some(40)]),
             actions: thinned(dice, ACTIONS),
             faults: thinned(dice, FAULTS),

@@ -16,6 +16,9 @@ use crate::record::Record;
 use crate::tails::Progress;
 use crate::{Cast, Report, Rule, Violation, actions, check, faults, handoffs, settle, tails, wire};
 
+/// A purge brings a checkpoint within 10 s, and that a trim 5 s later.
+const TRIMMED_AFTER: std::time::Duration = ms(16_500);
+
 /// What every part of a run shares.
 pub struct Stage {
     pub dice: Dice,
@@ -83,6 +86,11 @@ async fn simulate(seed: u64) -> Report {
 
 async fn play(cast: &Arc<Cast>) -> Result<(), (Rule, String)> {
     let Stage { plan, record, stormy, .. } = &*cast.stage;
+    if plan.past_messages > 0 {
+        let failed = |error| (Rule::Live, format!("before any fault: {error}"));
+        actions::write_past(cast).await.map_err(failed)?;
+        sleep(TRIMMED_AFTER).await;
+    }
     stormy.store(true, Ordering::Relaxed);
     let (mut storm, mut apps) = (vec![Task::spawn(faults::run(cast.clone()))], Vec::new());
     let mut progress = BTreeMap::<_, Progress>::new();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
-use guildhall_host::{Call, Host, Net, NetError, Reply, Route};
+use guildhall_host::{Call, Host, Lane, Net, NetError, Reply, Route};
 
 use crate::Stage;
 use crate::marker::Marker;
@@ -46,6 +46,9 @@ impl Wire {
             return Err(NetError::Unreachable("not the chosen replica".into()));
         }
         record.trace(&call.address, &call.body);
+        if call.lane == Lane::History && plan.history_delay_ms > 0 && self.stage.is_stormy() {
+            dice.pause(0..plan.history_delay_ms).await;
+        }
         let (route, mut odds) = (call.route, plan.mishap_odds.filter(|_| self.stage.is_stormy()));
         if route == Route::Replica {
             let kind = REPLICA_REQUESTS.iter().find(|(start, _)| call.body.starts_with(start));

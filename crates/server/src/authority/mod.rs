@@ -13,6 +13,8 @@ mod signatures;
 mod snapshot;
 mod submit;
 
+#[cfg(feature = "planted")]
+pub use access::Grant;
 pub use access::Cut;
 pub use admission::{Admission, Load};
 pub use publish::wake_tails;

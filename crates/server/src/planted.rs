@@ -1,0 +1,49 @@
+//! Faults planted on purpose, to show that a checker notices them.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use guildhall_protocol::PublicKey;
+
+use crate::answer::Answer;
+use crate::authority::{Grant, Seat};
+use crate::machine::{Charge, Phase, TenureId};
+use crate::Server;
+
+/// A way to sign heads that are not the group's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// A snapshot takes each stream's head from a view of its own.
+    HeadsStreamByStream,
+    /// A server that has released a group keeps its copy, and goes on answering from it.
+    ServeAfterRelease,
+}
+
+thread_local!(static HERE: Cell<Option<Fault>> = const { Cell::new(None) });
+
+/// Plants a fault, or none, in the servers that run on this thread.
+pub fn set(fault: Option<Fault>) {
+    HERE.set(fault);
+}
+
+pub(crate) fn serves_released(charge: &Charge) -> bool {
+    HERE.get() == Some(Fault::ServeAfterRelease) && matches!(charge.phase, Phase::Released { .. })
+}
+
+pub(crate) fn keeps_copy(charge: &Charge) -> bool {
+serves_released(charge) && matches!(charge.phase, Phase::Released { activated: true, .. })
+}
+
+pub(crate) fn withholds_redirect(server: &Server, id: TenureId) -> bool {
+    let held = server.shard(id.group).view().groups.get(&id).map(|group| Arc::clone(&group.charge));
+    held.is_some_and(|charge| serves_released(&charge))
+}
+
+pub(crate) async fn tear(seat: &Seat, user: PublicKey, mut grants: Vec<Grant>) -> Answer<Vec<Grant>> {
+    if HERE.get() == Some(Fault::HeadsStreamByStream) {
+        for grant in grants.iter_mut().skip(1) {
+            *grant = seat.current().await?.grant(user, grant.stream()).unwrap_or(grant.clone());
+        }
+    }
+    Ok(grants)
+}

@@ -1,0 +1,5 @@
+//! The simulation's quick set, its planted faults, and the proof that a seed repeats.
+
+mod planted;
+mod quick;
+mod replay;

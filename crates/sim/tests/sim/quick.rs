@@ -1,0 +1,40 @@
+//! The seeds that every test run takes.
+
+use guildhall_sim::{Coverage, sweep};
+
+/// If one of these stops happening, the simulation has gone blind to it.
+const MUST_HAPPEN: &[&str] = &[
+    "ambush: frozen",
+    "ambush: ready",
+    "ambush: receiving",
+    "ambush: released, kept",
+    "ambush: released, waiting",
+    "ambush: sending",
+    "fault: EmptyDisk",
+    "fault: OldDisk",
+    "fault: Replace",
+    "fault: answer lost",
+    "handoff: aborted",
+    "handoff: done, back to a former server",
+    "history: full blocks",
+    "history: messages purged",
+    "history: retention purges",
+    "recovery: history fetched for a snapshot",
+    "recovery: logs trimmed",
+    "session: crossed a handoff",
+    "session: removed from a stream",
+    "session: resume, via a home",
+];
+
+#[test]
+fn the_promises_hold_under_faults() {
+    let (mut violations, mut coverage) = (Vec::new(), Coverage::new());
+    sweep(0..32, 2, |seed, report| {
+        violations.extend(report.violations.iter().map(|found| format!("seed {seed}: {found}")));
+        coverage.extend(report.coverage.into_iter().filter(|(_, times)| *times > 0));
+    });
+    assert!(violations.is_empty(), "{}", violations.join("\n"));
+    for what in MUST_HAPPEN {
+        assert!(coverage.keys().any(|name| name.starts_with(what)), "never happened: {what}");
+    }
+}
