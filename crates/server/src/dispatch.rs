@@ -128,8 +128,10 @@ impl Server {
 
     /// Ends the request with the missing part of the chain, if the tenure is known to be over.
     pub(crate) fn redirect(&self, id: TenureId) -> Result<(), Early> {
-#[cfg(feature = "planted")]
-if crate::planted::withholds_redirect(self, id) { return Ok(()); }
+        #[cfg(feature = "planted")]
+        if crate::planted::withholds_redirect(self, id) {
+            return Ok(());
+        }
         match self.known(id.group).filter(|known| known.tenure() > id) {
             Some(known) => {
                 let had = known.chain.tenures()[id.number as usize].records;

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use guildhall_protocol::PublicKey;
 
+use crate::Server;
 use crate::answer::Answer;
 use crate::authority::{Grant, Seat};
 use crate::machine::{Charge, Phase, TenureId};
-use crate::Server;
 
 /// A way to sign heads that are not the group's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,7 +31,7 @@ pub(crate) fn serves_released(charge: &Charge) -> bool {
 }
 
 pub(crate) fn keeps_copy(charge: &Charge) -> bool {
-serves_released(charge) && matches!(charge.phase, Phase::Released { activated: true, .. })
+    serves_released(charge) && matches!(charge.phase, Phase::Released { activated: true, .. })
 }
 
 pub(crate) fn withholds_redirect(server: &Server, id: TenureId) -> bool {
@@ -39,7 +39,11 @@ pub(crate) fn withholds_redirect(server: &Server, id: TenureId) -> bool {
     held.is_some_and(|charge| serves_released(&charge))
 }
 
-pub(crate) async fn tear(seat: &Seat, user: PublicKey, mut grants: Vec<Grant>) -> Answer<Vec<Grant>> {
+pub(crate) async fn tear(
+    seat: &Seat,
+    user: PublicKey,
+    mut grants: Vec<Grant>,
+) -> Answer<Vec<Grant>> {
     if HERE.get() == Some(Fault::HeadsStreamByStream) {
         for grant in grants.iter_mut().skip(1) {
             *grant = seat.current().await?.grant(user, grant.stream()).unwrap_or(grant.clone());

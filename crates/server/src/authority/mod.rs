@@ -13,9 +13,9 @@ mod signatures;
 mod snapshot;
 mod submit;
 
+pub use access::Cut;
 #[cfg(feature = "planted")]
 pub use access::Grant;
-pub use access::Cut;
 pub use admission::{Admission, Load};
 pub use publish::wake_tails;
 pub use seat::Seat;

@@ -76,8 +76,8 @@ impl Seat {
         cut.check_relay(user, relay).map_err(|refusal| cut.refuse(claim.digest, refusal))?;
 
         let grants = cut.grants(user);
-#[cfg(feature = "planted")]
-let grants = crate::planted::tear(&self, user, grants).await?;
+        #[cfg(feature = "planted")]
+        let grants = crate::planted::tear(&self, user, grants).await?;
         let heads: Vec<_> = grants.iter().map(Grant::head).collect();
         let wants = open.wants.iter().map(|want| (want.stream, *want)).collect();
         let streams = self

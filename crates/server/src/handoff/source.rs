@@ -67,8 +67,10 @@ pub async fn drive(seat: Seat, number: u64, attempt: Attempt) {
     };
     let mut pause = Duration::ZERO;
     while let Some(group) = driver.group() {
-#[cfg(feature = "planted")]
-if crate::planted::keeps_copy(&group.charge) { return; }
+        #[cfg(feature = "planted")]
+        if crate::planted::keeps_copy(&group.charge) {
+            return;
+        }
         let is_released = matches!(group.charge.phase, Phase::Released { .. });
         if is_released {
             driver.allow(CALL_WAIT);

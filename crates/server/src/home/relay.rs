@@ -252,9 +252,11 @@ impl Source for Relay {
         })
     }
 
-    fn home(&self) -> Option<PublicKey> { Some(self.server.config.key.public()) }
+    fn home(&self) -> Option<PublicKey> {
+        Some(self.server.config.key.public())
+    }
 
-fn chain_after(&self, tenure: u32) -> Option<ChainPart> {
+    fn chain_after(&self, tenure: u32) -> Option<ChainPart> {
         let known = self.server.known(self.group)?;
         Some(self.server.chain_part(&known, known.chain.tenure(tenure)?.records))
     }

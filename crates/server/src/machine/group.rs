@@ -108,8 +108,10 @@ impl Charge {
 
     /// Whether this is the group's authority, which may sign heads as current.
     pub fn governs(&self) -> bool {
-#[cfg(feature = "planted")]
-if crate::planted::serves_released(self) { return true; }
+        #[cfg(feature = "planted")]
+        if crate::planted::serves_released(self) {
+            return true;
+        }
         matches!(self.phase, Phase::Serving | Phase::Copying(_) | Phase::Frozen(_))
     }
 

@@ -4,9 +4,9 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
-use guildhall_protocol::{Content, Entry,
-    Frame, Hash, Header, PublicKey, RootChange, Roots, Signed, Slot, Slots, Statement, Step,
-    TailFrame, TailMode, Tip, tree,
+use guildhall_protocol::{
+    Content, Entry, Frame, Hash, Header, PublicKey, RootChange, Roots, Signed, Slot, Slots,
+    Statement, Step, TailFrame, TailMode, Tip, tree,
 };
 
 use crate::history::subtree;
@@ -27,8 +27,8 @@ pub struct Batch {
     /// For each tail mode.
     for_clients: [OnceLock<Bytes>; 3],
     for_homes: OnceLock<Bytes>,
-/// Each member who names a home in it, and that home.
-homes_named: OnceLock<Vec<(PublicKey, Option<PublicKey>)>>,
+    /// Each member who names a home in it, and that home.
+    homes_named: OnceLock<Vec<(PublicKey, Option<PublicKey>)>>,
 }
 
 impl Batch {
@@ -42,7 +42,17 @@ impl Batch {
         let (end, for_clients, for_homes) =
             (start + slots.count(), <_>::default(), OnceLock::new());
         let homes_named = OnceLock::new();
-Arc::new(Self { start, end, slots, statement, removed, tip, for_clients, for_homes, homes_named })
+        Arc::new(Self {
+            start,
+            end,
+            slots,
+            statement,
+            removed,
+            tip,
+            for_clients,
+            for_homes,
+            homes_named,
+        })
     }
 
     /// As many of consecutive `batches` as make one under the last one's head, and their number.
@@ -83,16 +93,21 @@ Arc::new(Self { start, end, slots, statement, removed, tip, for_clients, for_hom
     }
 
     /// Whether `user` names another home than `home` in it, or none.
-pub fn moves(&self, user: PublicKey, home: PublicKey) -> bool {
-    let named = |slot: Slot| match slot.entry()? {
-        Entry { author, content: Content::SetProfile(profile), .. } => Some((*author, profile.home)),
-        _ => None,
-    };
-    let find = || self.slots.iter().map_while(Result::ok).filter_map(named).collect();
-    self.homes_named.get_or_init(find).iter().any(|&(who, named)| who == user && named != Some(home))
-}
+    pub fn moves(&self, user: PublicKey, home: PublicKey) -> bool {
+        let named = |slot: Slot| match slot.entry()? {
+            Entry { author, content: Content::SetProfile(profile), .. } => {
+                Some((*author, profile.home))
+            }
+            _ => None,
+        };
+        let find = || self.slots.iter().map_while(Result::ok).filter_map(named).collect();
+        self.homes_named
+            .get_or_init(find)
+            .iter()
+            .any(|&(who, named)| who == user && named != Some(home))
+    }
 
-pub fn for_home(&self) -> Bytes {
+    pub fn for_home(&self) -> Bytes {
         let Self { start, removed, .. } = *self;
         let frame = || PeerFrame::Batch {
             start,

@@ -31,9 +31,11 @@ pub trait Source: Send + Sync + 'static {
     ) -> BoxFuture<'static, Option<Arc<Batch>>>;
 
     /// This server, if it relays as a home.
-fn home(&self) -> Option<PublicKey> { None }
+    fn home(&self) -> Option<PublicKey> {
+        None
+    }
 
-/// The chain after the start of `tenure`.
+    /// The chain after the start of `tenure`.
     fn chain_after(&self, tenure: u32) -> Option<ChainPart>;
 }
 

@@ -69,8 +69,10 @@ impl Tail {
                 tenure = batch.statement.value.tenure;
             }
             // A former home hears no more of the user's new circles, so its tail would lack them.
-if tail.hub.source.home().is_some_and(|home| batch.moves(tail.listener.user, home)) { tail.listener.renew(); }
-let is_removed = batch.removed == Some(tail.listener.user);
+            if tail.hub.source.home().is_some_and(|home| batch.moves(tail.listener.user, home)) {
+                tail.listener.renew();
+            }
+            let is_removed = batch.removed == Some(tail.listener.user);
             frames.push(batch.for_client(if is_removed { TailMode::Full } else { mode }));
             (frames, Some((tail, tenure)))
         };
