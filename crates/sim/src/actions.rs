@@ -78,7 +78,7 @@ pub struct Actor<'a> {
     handle: &'a Group,
     /// The streams of the last snapshot, each with the size last seen.
     streams: Vec<(StreamId, u64)>,
-    sent: Vec<Addressed>,
+
     /// The user's own committed messages.
     posted: Vec<(StreamId, u64, Entry)>,
 }
@@ -120,7 +120,7 @@ impl<'a> Actor<'a> {
         let streams = [guild.id.stream()].into_iter().chain(own.map(|(stream, _)| stream));
         let streams = streams.map(|stream| (stream, 0)).collect();
         let handle = &guild.handles[user];
-        Self { cast, guild, user, handle, streams, sent: Vec::new(), posted: Vec::new() }
+        Self { cast, guild, user, handle, streams, posted: Vec::new() }
     }
 
     async fn act(&mut self, action: Action) -> Result<(), Error> {
@@ -135,10 +135,8 @@ impl<'a> Actor<'a> {
             Action::Flood if dice.one_in(8) => self.send(stream, 30, 24 << 10).await,
             Action::Flood => self.send(stream, 20 + dice.index(80), 0).await,
             Action::Zigzag => self.zigzag(stream).await,
-            Action::Resend if !self.sent.is_empty() => {
-                self.submit(vec![dice.pick(&self.sent)]).await
-            }
-            Action::Resend | Action::Snapshot => self.snapshot().await.map(drop),
+            Action::Resend => self.resend().await,
+            Action::Snapshot => self.snapshot().await.map(drop),
             Action::Page => self.page(stream, size).await,
             Action::Roster => self.roster(stream).await,
             Action::JoinCircle => self.join_circle().await,
@@ -240,7 +238,7 @@ impl<'a> Actor<'a> {
     async fn submit(&mut self, entries: Vec<Addressed>) -> Result<(), Error> {
         let record = &self.cast.stage.record;
         let began = record.tick();
-        self.sent.push(entries[0].clone());
+        record.notes().entries.push((self.guild.id, entries[0].clone()));
         let hash = |it: &Addressed| it.entry.hashes(self.guild.id, it.stream).entry;
         let hashes: Vec<_> = entries.iter().map(hash).collect();
         hashes.iter().for_each(|hash| _ = record.notes().sent.entry(*hash).or_insert(began));
@@ -253,16 +251,30 @@ impl<'a> Actor<'a> {
                 Err(refusal) => Seen::Refusal { entry: hash, refusal },
             };
             record.see(self.handle, began, seen);
-            if let (Ok(receipt), Content::Message { .. }) = (result, &entry.content) {
+            if let (Ok(receipt), Content::Message { .. }) = (result, &entry.content)
+                && entry.author == self.handle.client().user()
+            {
                 self.posted.push((stream, receipt.header().position, entry));
             }
         }
         Ok(verdicts.results()[0].map(drop)?)
     }
 
+    /// Submits anyone's earlier entry again.
+    pub async fn resend(&mut self) -> Result<(), Error> {
+        let stage = &self.cast.stage;
+        let earlier = {
+            let entries = &stage.record.notes().entries;
+            entries
+                .get(stage.dice.index(entries.len()))
+                .filter(|(group, _)| *group == self.guild.id)
+                .cloned()
+        };
+        self.submit(vec![earlier.ok_or(Refusal::NoSuchTarget)?.1]).await
+    }
+
     async fn zigzag(&mut self, stream: StreamId) -> Result<(), Error> {
-        let mut watcher =
-            Self { streams: self.streams.clone(), sent: Vec::new(), posted: Vec::new(), ..*self };
+        let mut watcher = Self { streams: self.streams.clone(), posted: Vec::new(), ..*self };
         let streams = [self.guild.id.stream(), stream];
         let write = async {
             for turn in 0..6 {

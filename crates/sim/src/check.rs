@@ -27,19 +27,23 @@ fn place(head: Head) -> String {
 pub fn agreement(notes: &Notes) -> Vec<Violation> {
     let (mut ids, mut records, mut found) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
     for Observation { user, group, at, seen, .. } in &notes.observations {
-        let mut differs = |what: String| {
+        let mut differs = |rule, what: String| {
             let detail = format!("{at:?}: user {user:.6} got {what}, unlike an earlier answer");
-            found.push(Violation { rule: Rule::OneHistory, detail });
+            found.push(Violation { rule, detail });
         };
         for head in seen.heads() {
-            if *ids.entry((head.stream, head.position)).or_insert(head.id) != head.id {
-                differs(place(head));
+            let (id, rule) =
+                ids.entry((head.stream, head.position)).or_insert((head.id, Rule::OneHistory));
+            if *id != head.id {
+                differs(*rule, place(head));
+            } else if matches!(seen, Seen::Receipt(_)) {
+                *rule = Rule::Saved;
             }
         }
         let Seen::Chain(chain) = seen else { continue };
         for (index, record) in chain.records().iter().enumerate() {
             if *records.entry((group, index)).or_insert(record) != record {
-                differs(format!("record {index} of the chain"));
+                differs(Rule::OneHistory, format!("record {index} of the chain"));
             }
         }
     }

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use guildhall_testhost::{Image, WriteFault};
+use tokio::time::Instant;
 
 use crate::dice::ms;
 use crate::operator::Operator;
@@ -25,6 +26,10 @@ pub enum Fault {
     Cut,
     CutOneWay,
     CutServers,
+    /// A leader loses its fellows, while clients still reach it.
+    Strand,
+    /// A commit is on two replicas only. One loses its disk, and the other is cut off.
+    Amnesia,
     WrongClock,
     SlowDisk,
     FullDisk,
@@ -50,6 +55,8 @@ pub const FAULTS: &[(Fault, u64)] = {
         (Cut, 1),
         (CutOneWay, 2),
         (CutServers, 1),
+        (Strand, 3),
+        (Amnesia, 3),
         (WrongClock, 2),
         (SlowDisk, 1),
         (FullDisk, 2),
@@ -64,7 +71,7 @@ pub const FAULTS: &[(Fault, u64)] = {
 
 /// What has been done to one server.
 #[derive(Default)]
-struct Harm {
+pub struct Harm {
     backups: [Image; 3],
     /// The replica that lost data, until it serves again.
     amnesiac: Option<usize>,
@@ -75,33 +82,60 @@ struct Harm {
 }
 
 pub async fn run(cast: Arc<Cast>) {
-    let Stage { dice, plan, record, .. } = &*cast.stage;
-    let mut harms: Vec<Harm> = cast.operators.iter().map(|_| Harm::default()).collect();
+    let Stage { dice, plan, .. } = &*cast.stage;
     loop {
         dice.pause(0..plan.fault_gap_ms).await;
-        let server = dice.index(harms.len() * 2 - 1) / 2;
-        let (operator, harm) = (&cast.operators[server], &mut harms[server]);
-        let (fault, mut replica) =
-            (dice.weighted(&plan.faults), dice.index(operator.replicas().end));
-        harm.amnesiac.take_if(|replica| operator.trouble(*replica).is_none());
+        let governing = cast.owner(dice.index(plan.groups)).and_then(|owner| owner.chain());
+        let operator = match governing.filter(|_| dice.one_in(2)) {
+            Some(chain) => cast.operator(chain.current().server),
+            None => &cast.operators[dice.index(cast.operators.len())],
+        };
+        let (fault, replica) = (dice.weighted(&plan.faults), dice.index(operator.replicas().end));
         if dice.one_in(2) {
-            harm.backups[replica] = operator.node(replica).disk().image();
+            operator.harm.lock().backups[replica] = operator.node(replica).disk().image();
         }
         match fault {
-            Fault::Mend if tokio::time::Instant::now() < *cast.siege_until.lock() => continue,
-            Fault::WrongClock => replica = *harm.wrong_clock.get_or_insert(replica),
-            _ if !fault.loses_data() => {}
-            // With two addresses gone, one more fault would leave an old invite with none.
-            Fault::Replace if harm.replaced => continue,
-            _ if operator.replicas().len() == 1 => continue,
-            _ => replica = *harm.amnesiac.get_or_insert(harm.damaged.unwrap_or(replica)),
+            Fault::Mend if Instant::now() < *cast.siege_until.lock() => {}
+            Fault::Strand => {
+                inflict(&cast, operator, operator.leader().unwrap_or(replica), fault);
+                dice.pause(0..1500).await;
+            }
+            Fault::Amnesia => amnesia(&cast, operator).await,
+            _ => inflict(&cast, operator, replica, fault),
         }
-        tracing::info!("{fault:?} at {}", operator.node(replica).address());
-        record.count(&format!("fault: {fault:?}"));
-        match fault.loses_data() {
-            true => lose_data(&cast.stage, operator, replica, fault, harm),
-            false => strike(&cast, operator, replica, fault),
-        }
+    }
+}
+
+async fn amnesia(cast: &Cast, operator: &Arc<Operator>) {
+    let Stage { dice, world, record, .. } = &*cast.stage;
+    let Some(leader) = operator.leader().filter(|_| operator.replicas().len() == 3) else { return };
+    record.count("fault: Amnesia");
+    let step = 1 + dice.index(2);
+    let (behind, forgetful) = ((leader + step) % 3, (leader + 2 * step) % 3);
+    world.cut(operator.node(leader).address(), operator.node(behind).address());
+    dice.pause(200..1500).await;
+    inflict(cast, operator, leader, Fault::Strand);
+    inflict(cast, operator, forgetful, dice.pick(&[Fault::OldDisk, Fault::EmptyDisk]));
+    dice.pause(0..2500).await;
+}
+
+/// Brings `fault` about, at another replica or not at all if the promises would not cover it.
+pub fn inflict(cast: &Cast, operator: &Arc<Operator>, mut replica: usize, fault: Fault) {
+    let harm = &mut *operator.harm.lock();
+    harm.amnesiac.take_if(|replica| operator.trouble(*replica).is_none());
+    match fault {
+        Fault::WrongClock => replica = *harm.wrong_clock.get_or_insert(replica),
+        _ if !fault.loses_data() => {}
+        // With two addresses gone, one more fault would leave an old invite with none.
+        Fault::Replace if harm.replaced => return,
+        _ if operator.replicas().len() == 1 => return,
+        _ => replica = *harm.amnesiac.get_or_insert(harm.damaged.unwrap_or(replica)),
+    }
+    tracing::info!("{fault:?} at {}", operator.node(replica).address());
+    cast.stage.record.count(&format!("fault: {fault:?}"));
+    match fault.loses_data() {
+        true => lose_data(&cast.stage, operator, replica, fault, harm),
+        false => strike(cast, operator, replica, fault),
     }
 }
 
@@ -113,7 +147,7 @@ impl Fault {
 }
 
 /// Brings about a fault that loses nothing which was synced.
-pub fn strike(cast: &Cast, operator: &Arc<Operator>, replica: usize, fault: Fault) {
+fn strike(cast: &Cast, operator: &Arc<Operator>, replica: usize, fault: Fault) {
     let (Stage { dice, world, .. }, node) = (&*cast.stage, operator.node(replica));
     let fellow = operator.node((replica + 1 + dice.index(2)) % operator.replicas().end);
     let restart = |replica| {
@@ -134,6 +168,10 @@ pub fn strike(cast: &Cast, operator: &Arc<Operator>, replica: usize, fault: Faul
         Fault::Isolate => world.isolate(node.address()),
         Fault::Cut => world.cut(node.address(), fellow.address()),
         Fault::CutOneWay => world.cut_one_way(node.address(), fellow.address()),
+        Fault::Strand => {
+            let fellows = operator.hint().addresses;
+            fellows.iter().for_each(|fellow| world.cut(node.address(), fellow));
+        }
         Fault::CutServers => {
             let others = cast.operators.iter().filter(|other| other.name != operator.name);
             let (others, inbound) =
@@ -169,6 +207,10 @@ fn lose_data(
     let mut image = node.disk().image();
     let files = image.files.iter_mut().filter(|(_, bytes)| !bytes.is_empty());
     let mut files: Vec<_> = files.collect();
+    // History is a small share of the files, and has a repair of its own.
+    if dice.one_in(3) && files.iter().any(|(path, _)| is_pack(path)) {
+        files.retain(|(path, _)| is_pack(path));
+    }
     let chosen = dice.index(files.len());
     match (fault, files.get_mut(chosen)) {
         (Fault::Replace, _) => {
@@ -197,6 +239,10 @@ fn lose_data(
     operator.kill(replica);
     node.disk().restore(&image);
     operator.start(replica);
+}
+
+fn is_pack(path: &std::path::Path) -> bool {
+    path.extension().is_some_and(|extension| extension == "pack")
 }
 
 /// Ends every fault but a wrong clock, which must do no harm however long it lasts.

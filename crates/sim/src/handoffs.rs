@@ -70,15 +70,16 @@ async fn ambush(cast: &Cast, group: GroupId, target: &Hint) {
             Some((operator, replica, found.other_server?))
         })
     };
+    let began = Instant::now();
     let watch = async {
         loop {
             match witness() {
                 Some(found) => return found,
-                None => sleep(ms(1)).await,
+                None => sleep(ms(1) + began.elapsed() / 50).await,
             }
         }
     };
-    let Ok((operator, replica, other)) = timeout(seconds(1), watch).await else { return };
+    let Ok((operator, replica, other)) = timeout(seconds(3), watch).await else { return };
     let is_target = |operator: &Operator| operator.hint().server == target.server;
     let victim = match is_target(operator) == at_target {
         true => operator,
@@ -92,11 +93,13 @@ async fn ambush(cast: &Cast, group: GroupId, target: &Hint) {
         (Pause, 1),
         (CutServers, 2),
         (FullDisk, 1),
+        (EmptyDisk, 3),
+        (OldDisk, 1),
     ]);
     let replica = if dice.one_in(2) { replica } else { dice.index(3) } % victim.replicas().end;
     tracing::info!("ambush at \"{step}\": {fault:?} at {}", victim.node(replica).address());
     record.count(&format!("ambush: {step}: {}", if at_target { "target" } else { "source" }));
-    faults::strike(cast, victim, replica, fault);
+    faults::inflict(cast, victim, replica, fault);
     if dice.one_in(3) {
         // Long enough, at times, for the other side to give up.
         let length = ms(dice.within(1000..12_000));

@@ -10,11 +10,13 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::dice::ms;
+use crate::faults::Harm;
 use crate::{Stage, wire};
 
 pub struct Operator {
     stage: Arc<Stage>,
     pub name: String,
+    pub harm: Mutex<Harm>,
     key: SecretKey,
     logs: u8,
     sealed_apart: bool,
@@ -35,6 +37,7 @@ impl Operator {
         Arc::new(Self {
             stage: stage.clone(),
             name: name.into(),
+            harm: Mutex::default(),
             key: stage.dice.key(),
             logs: stage.plan.logs,
             sealed_apart: stage.dice.one_in(2),
@@ -58,6 +61,12 @@ impl Operator {
     pub fn status(&self, replica: usize) -> Option<Status> {
         let server = self.machines.lock()[replica].server.clone();
         server.map(|server| server.status())
+    }
+
+    /// A replica that believes that it leads the first log.
+    pub fn leader(&self) -> Option<usize> {
+        let leads = |status: Status| status.logs[0].leader == Some(status.replica);
+        self.replicas().find(|&replica| self.status(replica).is_some_and(leads))
     }
 
     /// Why `replica` does not serve, if it does not.

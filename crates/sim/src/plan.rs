@@ -25,8 +25,10 @@ pub struct Plan {
     pub handoff_gap_ms: Option<u64>,
     pub delay_max: Duration,
     pub disk_delay_max: Duration,
-    /// Copies and pages are held up by as much as this, as if history were deep.
+    /// A replica that catches up is held up by as much as this, as if history were deep.
     pub history_delay_ms: u64,
+    /// The same for calls between servers, which stretches every step of a handoff.
+    pub server_delay_ms: u64,
     /// One call in this many loses its answer, or arrives a second time.
     pub mishap_odds: Option<u64>,
     pub actions: Vec<(Action, u64)>,
@@ -49,7 +51,8 @@ impl Plan {
             handoff_gap_ms: dice.pick(&[None, Some(1500), Some(4000), Some(12_000)]),
             delay_max: ms(dice.pick(&[1, 2, 2, 8, 25])),
             disk_delay_max: ms(dice.pick(&[0, 1, 3, 15])),
-            history_delay_ms: dice.pick(&[0, 0, 200, 1500]),
+            history_delay_ms: dice.pick(&[0, 0, 200, 1500, 5000]),
+            server_delay_ms: dice.pick(&[0, 0, 60, 700]),
             mishap_odds: dice.pick(&[None, Some(8), Some(40)]),
             actions: thinned(dice, ACTIONS),
             faults: thinned(dice, FAULTS),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use guildhall_client::{Error, Fault, Group};
 use guildhall_protocol::verify::{Commit, VerifiedStream};
 use guildhall_protocol::{
-    Chain, GroupId, Hash, Head, Header, Member, PublicKey, Refusal, StreamId, TailMode,
+    Addressed, Chain, GroupId, Hash, Head, Header, Member, PublicKey, Refusal, StreamId, TailMode,
 };
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
@@ -90,8 +90,12 @@ pub struct Notes {
     pub markers: BTreeMap<Hash, Marker>,
     /// When each entry was first sent.
     pub sent: BTreeMap<Hash, Tick>,
+    /// The first entry of each submission.
+    pub entries: Vec<(GroupId, Addressed)>,
     /// The markers in all that each address was sent in replies.
     pub received: BTreeMap<String, BTreeSet<Marker>>,
+    /// Every draw of a key's size, so that tenure keys can be looked for on the disks.
+    pub secrets: Vec<[u8; 32]>,
     report: Report,
     trace: DefaultHasher,
 }

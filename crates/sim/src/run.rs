@@ -44,10 +44,10 @@ pub fn run(seed: u64) -> Report {
     HOOK.call_once(|| {
         let others = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |panic| {
-            PANICS.with_borrow_mut(|panics| {
-                panics.iter_mut().for_each(|list| list.push(panic.to_string()))
+            PANICS.with_borrow_mut(|panics| match panics {
+                Some(panics) => panics.push(panic.to_string()),
+                None => others(panic),
             });
-            others(panic);
         }));
     });
     PANICS.set(Some(Vec::new()));
@@ -123,12 +123,16 @@ async fn play(cast: &Arc<Cast>) -> Result<(), (Rule, String)> {
         record.violate(rule, detail);
     }
 
-    let (histories, chains) = settle::histories(cast).await?;
+    let (mut histories, mut chains) = settle::histories(cast).await?;
+    let mut ended = settle::disks(cast, &histories, &chains).await;
+    if ended.is_ok() && cast.stage.dice.one_in(3) {
+        ended = settle::reprise(cast).await;
+        (histories, chains) = settle::histories(cast).await?;
+    }
     let found = check::promises(&record.notes(), &histories, &readers(cast));
     found.into_iter().for_each(|found| record.violate(found.rule, found.detail));
-    let erased = settle::disks(cast, &histories, &chains).await;
     settle::tally(cast, &histories, &chains);
-    erased
+    ended
 }
 
 /// Each user reads for themselves, and the home that governs nothing for its users.

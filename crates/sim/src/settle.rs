@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use guildhall_client::{Error, Group};
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{Chain, Refusal, StreamId, Window};
+use guildhall_protocol::{Chain, Refusal, SecretKey, StreamId, Window};
 use tokio::time::{Instant, sleep};
 
 use crate::actions::{self, Actor};
@@ -168,10 +168,25 @@ pub async fn disks(
     }
     let purged = messages.values().filter(|(_, _, keeper)| keeper.is_none()).count();
     cast.stage.record.add("history: messages purged", purged as u64);
+    let ended: BTreeSet<_> = chains
+        .iter()
+        .flat_map(|chain| chain.tenures().iter().rev().skip(1))
+        .map(|tenure| tenure.key)
+        .collect();
+    let mut secrets = cast.stage.record.notes().secrets.clone();
+    secrets.retain(|secret| ended.contains(&SecretKey::from_seed(*secret).public()));
+    assert_eq!(secrets.len(), ended.len(), "a tenure's key is one draw of 32 bytes");
     let leftover = || {
         cast.replicas().find_map(|(operator, replica)| {
             let (node, server) = (operator.node(replica), operator.hint().server);
             node.disk().image().files.iter().find_map(|(path, bytes)| {
+                if secrets.iter().any(|secret| memchr::memmem::find(bytes, secret).is_some()) {
+                    return Some(format!(
+                        "{} holds an ended tenure's key in {}",
+                        node.address(),
+                        path.display()
+                    ));
+                }
                 let found: BTreeSet<_> = Marker::all_in(bytes).collect();
                 let mut found = found.iter().filter_map(|marker| messages.get(marker));
                 let (stream, position, keeper) =
@@ -186,6 +201,26 @@ pub async fn disks(
         })
     };
     until(Rule::Erased, ERASURE, seconds(2), leftover).await
+}
+
+/// Starts every replica from its disk, at times after all deadlines have passed and the disks have
+/// been patrolled, and sends old entries again.
+pub async fn reprise(cast: &Cast) -> Settled {
+    if cast.stage.dice.one_in(12) {
+        cast.stage.record.count("ending: ten idle minutes");
+        sleep(seconds(620)).await;
+    }
+    cast.stage.record.count("ending: all replicas started again");
+    cast.replicas().for_each(|(operator, replica)| operator.cut_power(replica));
+    crate::faults::mend(cast);
+    servers(cast).await?;
+    for group in (0..cast.groups.len()).cycle().take(20) {
+        let _ = cast
+            .stage
+            .record
+            .vet(&cast.groups[group].handles[0], Actor::new(cast, group, 0).resend().await);
+    }
+    Ok(())
 }
 
 /// Counts what the histories and the replicas show to have happened.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
-use guildhall_host::{Call, Host, Lane, Net, NetError, Reply, Route};
+use guildhall_host::{Call, Host, Lane, Net, NetError, Random, Reply, Route};
 
 use crate::Stage;
 use crate::marker::Marker;
@@ -22,7 +22,7 @@ const REPLICA_REQUESTS: [(&[u8], &str); 2] = [
 struct Wire {
     stage: Arc<Stage>,
     address: Arc<str>,
-    net: Arc<dyn Net>,
+    host: Host,
     only: Option<Arc<str>>,
 }
 
@@ -30,12 +30,20 @@ struct Wire {
 /// other address than that.
 pub fn tap(stage: &Arc<Stage>, address: &str, host: Host, only: Option<&str>) -> Host {
     let (stage, address, only) = (stage.clone(), address.into(), only.map(Arc::from));
-    Host { net: Arc::new(Wire { stage, address, net: host.net.clone(), only }), ..host }
+    let wire = Arc::new(Wire { stage, address, host: host.clone(), only });
+    Host { net: wire.clone(), random: wire, ..host }
 }
 
 impl Net for Wire {
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
         Box::pin(self.clone().carry(call))
+    }
+}
+
+impl Random for Wire {
+    fn fill(&self, bytes: &mut [u8]) {
+        self.host.random.fill(bytes);
+        self.stage.record.notes().secrets.extend(<[u8; 32]>::try_from(&*bytes));
     }
 }
 
@@ -46,8 +54,13 @@ impl Wire {
             return Err(NetError::Unreachable("not the chosen replica".into()));
         }
         record.trace(&call.address, &call.body);
-        if call.lane == Lane::History && plan.history_delay_ms > 0 && self.stage.is_stormy() {
-            dice.pause(0..plan.history_delay_ms).await;
+        let delay_ms = match (call.route, call.lane) {
+            (Route::Server, _) => plan.server_delay_ms,
+            (Route::Replica, Lane::History) => plan.history_delay_ms,
+            _ => 0,
+        };
+        if delay_ms > 0 && self.stage.is_stormy() && !dice.one_in(4) {
+            dice.pause(0..delay_ms).await;
         }
         let (route, mut odds) = (call.route, plan.mishap_odds.filter(|_| self.stage.is_stormy()));
         if route == Route::Replica {
@@ -58,7 +71,7 @@ impl Wire {
             record.count("fault: request delivered again");
             tokio::spawn(self.clone().echo(call.clone()));
         }
-        let mut reply = self.net.call(call).await?;
+        let mut reply = self.host.net.call(call).await?;
         if route != Route::Replica {
             let wire = self.clone();
             reply = reply.inspect_ok(move |chunk| wire.hear(chunk)).boxed();
@@ -77,7 +90,7 @@ impl Wire {
 
     async fn echo(self, call: Call) {
         self.stage.dice.pause(0..ECHO_MS_MAX).await;
-        let answer = async { self.net.call(call).await.ok()?.next().await?.ok() };
+        let answer = async { self.host.net.call(call).await.ok()?.next().await?.ok() };
         if let Ok(Some(chunk)) = tokio::time::timeout(crate::dice::seconds(1), answer).await {
             self.hear(&chunk);
         }
