@@ -30,6 +30,10 @@ pub struct Holdings {
     pub applied: AtomicU64,
     /// How far an unfinished catch-up got, and the value of `applied` that it holds for.
     pub fetched: Mutex<(u64, BTreeMap<Space, Stream>)>,
+    /// A catch-up holds a clone from its start until it is installed or dropped.
+    pub catching_up: Arc<()>,
+    /// A catch-up has stored blocks, and no checkpoint has looked for unwanted ones since.
+    pub strays: AtomicBool,
     /// The size of the states in the last checkpoint.
     pub state_bytes: AtomicUsize,
     /// A stored state is damaged, so the next checkpoint writes them all.
@@ -41,6 +45,7 @@ pub struct Holdings {
 
 impl Holdings {
     pub fn new(host: Host, config: Arc<Config>, archive: Archive, view: View) -> Self {
+        let strays = !machine::unused(&archive, &view).is_empty();
         Self {
             host,
             config,
@@ -50,6 +55,9 @@ impl Holdings {
             hubs: Hubs::default(),
             applied: AtomicU64::new(0),
             fetched: Mutex::default(),
+            catching_up: Arc::default(),
+            // Opening the store removes them, unless the disk refuses.
+            strays: AtomicBool::new(strays),
             state_bytes: AtomicUsize::new(0),
             rewrite: AtomicBool::new(false),
             // The last run may have stopped between a checkpoint and its erasure.
@@ -81,7 +89,21 @@ impl Holdings {
         let bytes = machine::save(&self.archive, view, saved, mark, rewrite)?;
         self.state_bytes.store(bytes, Ordering::Relaxed);
         self.rewrite.fetch_and(!rewrite, Ordering::Relaxed);
+        // No catch-up can store a block between this look and the removal.
+        let _writer = self.archive.writer();
+        if self.has_strays() {
+            machine::remove_unused(&self.archive, view)?;
+            self.strays.store(false, Ordering::SeqCst);
+            self.erasure_due.store(true, Ordering::Relaxed);
+        }
         Ok(())
+    }
+
+    /// Whether the store may hold fetched history that no catch-up can use any more.
+    pub fn has_strays(&self) -> bool {
+        self.strays.load(Ordering::SeqCst)
+            && Arc::strong_count(&self.catching_up) == 1
+            && self.fetched.lock().0 != self.applied.load(Ordering::SeqCst)
     }
 
     pub fn checkpointed(&self, erases: bool) {

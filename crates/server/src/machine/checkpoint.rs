@@ -134,16 +134,25 @@ pub fn load(archive: &Archive) -> Result<(View, Option<Vec<u8>>), StoreError> {
         Some(root) => load_from(archive, &root).map(|(view, mark)| (view, Some(mark)))?,
         None => (View::default(), None),
     };
-    // A catch-up or a checkpoint that was cut short leaves blocks that nothing names.
-    let wanted = spaces(&view);
-    let removals: Vec<_> =
-        archive.store.spaces().into_iter().filter(|space| !wanted.contains(space)).collect();
-    if !removals.is_empty()
-        && let Err(error) = archive.store.commit(Batch { removals, puts: Vec::new() })
-    {
+    if let Err(error) = remove_unused(archive, &view) {
         tracing::warn!(%error, "cannot remove unused history");
     }
     Ok((view, mark))
+}
+
+/// A catch-up or a checkpoint that was cut short leaves blocks that `view`, the saved one, lacks.
+pub fn unused(archive: &Archive, view: &View) -> Vec<Space> {
+    let wanted = spaces(view);
+    archive.store.spaces().into_iter().filter(|space| !wanted.contains(space)).collect()
+}
+
+pub fn remove_unused(archive: &Archive, view: &View) -> Result<(), StoreError> {
+    let removals = unused(archive, view);
+    if removals.is_empty() {
+        Ok(())
+    } else {
+        archive.store.commit(Batch { removals, puts: Vec::new() })
+    }
 }
 
 fn load_from(archive: &Archive, root: &[u8]) -> Result<(View, Vec<u8>), StoreError> {

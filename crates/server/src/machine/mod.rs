@@ -20,7 +20,7 @@ use futures::future::BoxFuture;
 use guildhall_protocol::{Time, decode, encode};
 use tokio::time::Instant;
 
-pub use checkpoint::{Manifest, load, save};
+pub use checkpoint::{Manifest, load, remove_unused, save, unused};
 pub use command::{Command, Outcome, Run, SourceStep, TargetStep, Then, Write, Written};
 pub use directory::{Accounts, Known};
 pub use group::{Attempt, Charge, Group, Halt, Incoming, Phase, TenureId};
@@ -63,7 +63,8 @@ impl Machine {
 
 impl guildhall_log::Machine for Machine {
     type Outcome = Outcome;
-    type Staged = View;
+    /// With the catch-up's hold on the blocks that it stored.
+    type Staged = (View, Arc<()>);
 
     fn opened_mark(&self) -> Option<Vec<u8>> {
         self.opened_mark.clone()
@@ -82,7 +83,7 @@ impl guildhall_log::Machine for Machine {
 
     fn wants_checkpoint(&self) -> bool {
         let state_bytes = self.holdings.state_bytes.load(Ordering::Relaxed);
-        let erasing = self.view.erasures != self.saved.erasures;
+        let erasing = self.view.erasures != self.saved.erasures || self.holdings.has_strays();
         let rewriting = self.holdings.rewrite.load(Ordering::Relaxed);
         self.bytes_since >= CHECKPOINT_BYTES.max(state_bytes)
             || (erasing || rewriting) && self.saved_at.elapsed() >= CHECKPOINT_PAUSE
@@ -115,11 +116,11 @@ impl guildhall_log::Machine for Machine {
         Box::new(move || encode(&Manifest::of(&view)).into())
     }
 
-    fn fetch(&self, manifest: Bytes, from: usize) -> BoxFuture<'static, io::Result<View>> {
+    fn fetch(&self, manifest: Bytes, from: usize) -> BoxFuture<'static, io::Result<Self::Staged>> {
         Box::pin(crate::upkeep::catch_up(self.holdings.clone(), self.view.fork(), manifest, from))
     }
 
-    fn install(&mut self, staged: View) {
+    fn install(&mut self, (staged, _hold): Self::Staged) {
         self.view = View { erasures: self.view.erasures + 1, ..staged };
         self.holdings.applied.fetch_add(1, Ordering::SeqCst);
         self.changes.reset = true;

@@ -24,6 +24,7 @@ struct CatchUp {
     from: usize,
     /// The machine's count of changes when this began.
     applied: u64,
+    hold: Arc<()>,
 }
 
 /// The view that `manifest` describes, built on `local`, which nothing else writes.
@@ -32,9 +33,10 @@ pub fn catch_up(
     local: View,
     manifest: Bytes,
     from: usize,
-) -> impl Future<Output = io::Result<View>> {
+) -> impl Future<Output = io::Result<(View, Arc<()>)>> {
     let applied = holdings.applied.load(Ordering::SeqCst);
-    let catch_up = Arc::new(CatchUp { holdings, local, from, applied });
+    let hold = holdings.catching_up.clone();
+    let catch_up = Arc::new(CatchUp { holdings, local, from, applied, hold });
     async move {
         let threads = &catch_up.holdings.host.threads;
         let decoded = threads.background(move || decode(&manifest)).await;
@@ -51,7 +53,8 @@ pub fn catch_up(
         streams.sort_by_key(|(index, _)| *index);
         catch_up.holdings.fetched.lock().1.clear();
         let streams = streams.into_iter().map(|(_, stream)| stream).collect();
-        Ok(threads.background(move || outline.filled(accounts, streams)).await)
+        let view = threads.background(move || outline.filled(accounts, streams)).await;
+        Ok((view, catch_up.hold.clone()))
     }
 }
 
@@ -124,6 +127,7 @@ impl CatchUp {
                     "the replica has applied commands since the copy began",
                 ));
             }
+            self.holdings.strays.store(true, Ordering::SeqCst);
             archive.flush(&mut stream, writer).map_err(io::Error::other)?;
             let (applied, fetched) = &mut *self.holdings.fetched.lock();
             if *applied == self.applied {
