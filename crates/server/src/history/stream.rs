@@ -37,7 +37,8 @@ pub struct Stream {
     pub(super) scrubbed: u64,
     /// Retention has purged everything before this.
     expired: u64,
-    owed: Owed,
+    /// Purges that imported slots name, and that have not come yet.
+    pub owed: Owed,
     /// Shared by all clones, and used only by the one that is being written.
     retries: Arc<Mutex<Retries>>,
     retries_from: u64,

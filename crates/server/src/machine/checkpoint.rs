@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use guildhall_protocol::{GroupId, Head, StreamId, Time, decode, encode};
+use guildhall_protocol::{GroupId, Head, Owed, StreamId, Time, decode, encode};
 use guildhall_store::{Batch, Key, Life, Space, StoreError};
 use imbl::OrdMap;
 use serde::de::DeserializeOwned;
@@ -71,11 +71,16 @@ impl Outline {
 pub struct Manifest {
     pub outline: Outline,
     pub accounts: Arc<Accounts>,
+    /// For each stream in order. The slots that are fetched may show later purges, which this
+    /// state must not wait for: whether a copy is ready is decided alike on every replica.
+    pub owed: Vec<Owed>,
 }
 
 impl Manifest {
     pub fn of(view: &View) -> Self {
-        Self { outline: Outline::of(view), accounts: view.accounts.clone() }
+        let streams = view.groups.values().flat_map(|group| group.streams.values());
+        let owed = streams.map(|stream| stream.owed.clone()).collect();
+        Self { outline: Outline::of(view), accounts: view.accounts.clone(), owed }
     }
 }
 

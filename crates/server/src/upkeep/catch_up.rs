@@ -40,7 +40,7 @@ pub fn catch_up(
     async move {
         let threads = &catch_up.holdings.host.threads;
         let decoded = threads.background(move || decode(&manifest)).await;
-        let Manifest { outline, accounts } = decoded.map_err(io::Error::other)?;
+        let Manifest { outline, accounts, owed } = decoded.map_err(io::Error::other)?;
         let wanted: Vec<_> =
             outline.streams().map(|(charge, head)| (charge.clone(), *head)).collect();
         let fetches = (0..).zip(wanted).map(|(index, (charge, head))| {
@@ -52,7 +52,8 @@ pub fn catch_up(
             stream::iter(fetches).buffer_unordered(STREAMS_AT_ONCE).try_collect().await?;
         streams.sort_by_key(|(index, _)| *index);
         catch_up.holdings.fetched.lock().1.clear();
-        let streams = streams.into_iter().map(|(_, stream)| stream).collect();
+        let (_, mut streams): (Vec<_>, Vec<_>) = streams.into_iter().unzip();
+        streams.iter_mut().zip(owed).for_each(|(stream, owed)| stream.owed = owed);
         let view = threads.background(move || outline.filled(accounts, streams)).await;
         Ok((view, catch_up.hold.clone()))
     }
