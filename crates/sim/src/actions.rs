@@ -100,9 +100,9 @@ pub async fn run(cast: Arc<Cast>, group: usize, user: usize) {
     }
 }
 
-/// Gives each group messages and a purge.
+/// Gives each group messages and a purge, which brings a checkpoint within 10 s and a trim 5 s later.
 pub async fn write_past(cast: &Cast) -> Result<(), Error> {
-    let count = cast.stage.plan.past_messages;
+    let count @ 1.. = cast.stage.plan.past_messages else { return Ok(()) };
     for (group, guild) in cast.groups.iter().enumerate() {
         let (mut actor, stream) = (Actor::new(cast, group, 0), guild.id.stream());
         for sent in (0..count).step_by(ENTRIES_MAX) {
@@ -110,6 +110,7 @@ pub async fn write_past(cast: &Cast) -> Result<(), Error> {
         }
         actor.write(Action::Retract, stream).await?;
     }
+    tokio::time::sleep(crate::dice::ms(16_500)).await;
     Ok(())
 }
 

@@ -18,15 +18,18 @@ mod model;
 mod operator;
 mod plan;
 mod record;
+#[cfg(test)]
+mod regressions;
 mod report;
 mod run;
 mod settle;
+mod stage;
 mod sweep;
 mod tails;
 mod wire;
 
 use cast::Cast;
 pub use report::{Coverage, Report, Rule, Violation};
-use run::Stage;
 pub use run::run;
+use stage::Stage;
 pub use sweep::sweep;

@@ -2,38 +2,18 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Once};
 
 use guildhall_host::Task;
 use guildhall_protocol::PublicKey;
-use guildhall_testhost::World;
 use tokio::time::sleep;
 
 use crate::dice::{Dice, ms};
 use crate::plan::Plan;
-use crate::record::Record;
 use crate::tails::Progress;
-use crate::{Cast, Report, Rule, Violation, actions, check, faults, handoffs, settle, tails, wire};
-
-/// A purge brings a checkpoint within 10 s, and that a trim 5 s later.
-const TRIMMED_AFTER: std::time::Duration = ms(16_500);
-
-/// What every part of a run shares.
-pub struct Stage {
-    pub dice: Dice,
-    pub plan: Plan,
-    pub world: World,
-    pub record: Record,
-    stormy: AtomicBool,
-}
-
-impl Stage {
-    /// Whether faults are striking and users are acting.
-    pub fn is_stormy(&self) -> bool {
-        self.stormy.load(Ordering::Relaxed)
-    }
-}
+use crate::{
+    Cast, Report, Rule, Stage, Violation, actions, check, faults, handoffs, settle, tails, wire,
+};
 
 // A runtime swallows the panics of its tasks, and a log even restarts a Raft that panicked.
 thread_local!(static PANICS: RefCell<Option<Vec<String>>> = const { RefCell::new(None) });
@@ -59,13 +39,15 @@ pub fn run(seed: u64) -> Report {
 }
 
 async fn simulate(seed: u64) -> Report {
-    let (dice, world) = (Dice::new(seed), World::new(!seed));
+    let dice = Dice::new(seed);
     let plan = Plan::draw(&dice);
-    tracing::info!("{plan:?}");
-    world.set_delay(ms(0), plan.delay_max);
-    let stage = Arc::new(Stage { dice, plan, world, record: Record::new(), stormy: false.into() });
+    let stage = Stage::new(dice, plan);
     let mut cast = Cast::new(&stage);
-    let populated = cast.populate().await;
+    let populated = async {
+        cast.populate().await?;
+        actions::write_past(&cast).await
+    }
+    .await;
     let cast = Arc::new(cast);
     let played = match populated {
         Ok(()) => play(&cast).await,
@@ -85,13 +67,8 @@ async fn simulate(seed: u64) -> Report {
 }
 
 async fn play(cast: &Arc<Cast>) -> Result<(), (Rule, String)> {
-    let Stage { plan, record, stormy, .. } = &*cast.stage;
-    if plan.past_messages > 0 {
-        let failed = |error| (Rule::Live, format!("before any fault: {error}"));
-        actions::write_past(cast).await.map_err(failed)?;
-        sleep(TRIMMED_AFTER).await;
-    }
-    stormy.store(true, Ordering::Relaxed);
+    let Stage { plan, record, .. } = &*cast.stage;
+    cast.stage.set_stormy(true);
     let (mut storm, mut apps) = (vec![Task::spawn(faults::run(cast.clone()))], Vec::new());
     let mut progress = BTreeMap::<_, Progress>::new();
     for group in 0..plan.groups {
@@ -108,7 +85,7 @@ async fn play(cast: &Arc<Cast>) -> Result<(), (Rule, String)> {
     sleep(plan.length).await;
 
     tracing::info!("the faults end");
-    stormy.store(false, Ordering::Relaxed);
+    cast.stage.set_stormy(false);
     drop(storm);
     faults::mend(cast);
     sleep(ms(wire::ECHO_MS_MAX)).await;

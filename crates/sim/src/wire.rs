@@ -13,8 +13,9 @@ use crate::marker::Marker;
 /// No second copy of a request leaves later than this after the first.
 pub const ECHO_MS_MAX: u64 = 3000;
 /// How a replica's requests to its fellows begin.
+pub const SLOTS_REQUEST: &[u8] = &[0xff, 0];
 const REPLICA_REQUESTS: [(&[u8], &str); 2] = [
-    (&[0xff, 0], "recovery: history fetched for a snapshot"),
+    (SLOTS_REQUEST, "recovery: history fetched for a snapshot"),
     (&[0xff, 1], "recovery: damaged block fetched"),
 ];
 
@@ -53,6 +54,7 @@ impl Wire {
         if self.only.as_ref().is_some_and(|only| *only != call.address) {
             return Err(NetError::Unreachable("not the chosen replica".into()));
         }
+        self.stage.until_free(&call).await;
         record.trace(&call.address, &call.body);
         let delay_ms = match (call.route, call.lane) {
             (Route::Server, _) => plan.server_delay_ms,

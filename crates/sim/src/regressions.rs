@@ -1,0 +1,123 @@
+//! Bugs that random seeds found, each staged on purpose. A seed would stop reaching its bug as
+//! soon as any timing changed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use guildhall_client::{Event, View};
+use guildhall_host::{Call, Route};
+use guildhall_protocol::{Policy, Profile};
+use tokio::time::{sleep, timeout};
+
+use crate::dice::{Dice, ms, seconds};
+use crate::faults::{self, Fault};
+use crate::operator::Operator;
+use crate::plan::Plan;
+use crate::wire::SLOTS_REQUEST;
+use crate::{Cast, Stage, actions, settle};
+
+/// One group with one circle, and no fault but the test's own.
+async fn calm(past_messages: usize) -> Arc<Cast> {
+    let dice = Dice::new(0);
+    let (delay_max, disk_delay_max) = (ms(2), ms(1));
+    let drawn = Plan::draw(&dice);
+    let plan = Plan {
+        authorities: 2,
+        logs: 1,
+        groups: 1,
+        circles: 1,
+        past_messages,
+        delay_max,
+        disk_delay_max,
+        ..drawn
+    };
+    let mut cast = Cast::new(&Stage::new(dice, plan));
+    cast.populate().await.unwrap();
+    actions::write_past(&cast).await.unwrap();
+    Arc::new(cast)
+}
+
+fn authority(cast: &Cast) -> Arc<Operator> {
+    cast.operator(cast.owner(0).unwrap().chain().unwrap().current().server).clone()
+}
+
+fn empty_a_follower(cast: &Cast, operator: &Arc<Operator>) {
+    faults::inflict(cast, operator, (operator.leader().unwrap() + 1) % 3, Fault::EmptyDisk);
+}
+
+fn is_fetch(call: &Call) -> bool {
+    call.route == Route::Replica && call.body.starts_with(SLOTS_REQUEST)
+}
+
+async fn assert_settles(cast: &Cast) {
+    cast.stage.hold(|_| false);
+    settle::servers(cast).await.unwrap();
+    let (histories, chains) = settle::histories(cast).await.unwrap();
+    settle::disks(cast, &histories, &chains).await.unwrap();
+    assert_eq!(cast.stage.record.report().violations, []);
+}
+
+#[test]
+fn a_tail_at_a_former_home_still_shows_new_circles() {
+    guildhall_testhost::run(async {
+        let cast = calm(0).await;
+        let (guild, mut sessions) = (&cast.groups[0], BTreeMap::new());
+        // The home goes on following the group for the one who stays.
+        for name in ["stayer", "mover"] {
+            let client = cast.client(name, &cast.stage.dice.key(), Some(cast.home().hint()), None);
+            client.register(name).await.unwrap();
+            sessions.insert(name, client.join(&guild.link, &View::default()).await.unwrap());
+            sleep(seconds(1)).await;
+        }
+        let (mover, keeper) = (sessions.get_mut("mover").unwrap(), &guild.handles[0]);
+        assert!(mover.is_via_home());
+        mover.group().set_profile(Profile::default()).await.unwrap();
+        let circle = keeper.create_circle("late", Policy::Full).await.unwrap();
+        keeper.add(circle, mover.group().client().user()).await.unwrap();
+        let added = async {
+            while !matches!(mover.next().await, Ok(Some(Event::StreamAdded(id))) if id == circle) {}
+        };
+        timeout(seconds(30), added).await.expect("the tail shows the circle");
+    });
+}
+
+#[test]
+fn a_catch_up_that_breaks_off_leaves_no_text_behind() {
+    guildhall_testhost::run(async {
+        let cast = calm(1100).await;
+        let (source, circle) = (authority(&cast), cast.groups[0].streams.lock()[1].0);
+        // The long stream is fetched and stored, while the circle never arrives.
+        cast.stage.hold(move |call| {
+            is_fetch(call) && memchr::memmem::find(&call.body, &circle.0).is_some()
+        });
+        empty_a_follower(&cast, &source);
+        sleep(seconds(2)).await;
+        let target = cast.operators.iter().find(|other| other.name != source.name).unwrap();
+        cast.owner(0).unwrap().hand_off(&target.hint()).await.unwrap();
+        sleep(seconds(2)).await;
+        assert_settles(&cast).await;
+    });
+}
+
+#[test]
+fn a_replica_that_catches_up_across_an_activation_keeps_the_group() {
+    guildhall_testhost::run(async {
+        let cast = calm(10).await;
+        let (server, owner) = (authority(&cast), cast.owner(0).unwrap());
+        let (watched, leader) = (server.clone(), server.leader().unwrap());
+        let is_frozen =
+            move || watched.status(leader).unwrap().unsettled.iter().any(|it| it.phase == "frozen");
+        cast.stage.hold(move |call| is_fetch(call) || call.route == Route::Server && is_frozen());
+        let hint = server.hint();
+        let catch_up = async {
+            sleep(ms(500)).await;
+            // Its manifest shows a copy that is not ready, and its slots come after the purge.
+            empty_a_follower(&cast, &server);
+            sleep(ms(1000)).await;
+            cast.stage.hold(is_fetch);
+        };
+        tokio::join!(owner.hand_off(&hint), catch_up).0.unwrap();
+        owner.purge(owner.id().stream(), vec![0..5, 5..15]).await.unwrap();
+        assert_settles(&cast).await;
+    });
+}

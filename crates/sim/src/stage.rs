@@ -1,0 +1,52 @@
+//! What every part of a run shares.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use guildhall_host::Call;
+use guildhall_testhost::World;
+use tokio::sync::watch;
+
+use crate::dice::{Dice, ms};
+use crate::plan::Plan;
+use crate::record::Record;
+
+type Hold = Box<dyn Fn(&Call) -> bool + Send + Sync>;
+
+pub struct Stage {
+    pub dice: Dice,
+    pub plan: Plan,
+    pub world: World,
+    pub record: Record,
+    stormy: AtomicBool,
+    hold: watch::Sender<Hold>,
+}
+
+impl Stage {
+    pub fn new(dice: Dice, plan: Plan) -> Arc<Self> {
+        tracing::info!("{plan:?}");
+        let world = World::new(dice.within(0..u64::MAX));
+        world.set_delay(ms(0), plan.delay_max);
+        let hold = watch::Sender::<Hold>::new(Box::new(|_| false));
+        Arc::new(Self { dice, plan, world, record: Record::new(), stormy: false.into(), hold })
+    }
+
+    /// Whether faults are striking and users are acting.
+    pub fn is_stormy(&self) -> bool {
+        self.stormy.load(Ordering::Relaxed)
+    }
+
+    pub fn set_stormy(&self, stormy: bool) {
+        self.stormy.store(stormy, Ordering::Relaxed);
+    }
+
+    /// Keeps the calls that `hold` picks from leaving, until another hold replaces it.
+    #[cfg(test)]
+    pub fn hold(&self, hold: impl Fn(&Call) -> bool + Send + Sync + 'static) {
+        drop(self.hold.send_replace(Box::new(hold)));
+    }
+
+    pub async fn until_free(&self, call: &Call) {
+        let _ = self.hold.subscribe().wait_for(|holds| !holds(call)).await;
+    }
+}
