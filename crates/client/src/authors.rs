@@ -1,24 +1,31 @@
 //! Checking each author's signature once for many clients.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
+use std::sync::Arc;
 
-use guildhall_protocol::Claim;
 use guildhall_protocol::verify::AuthorCheck;
+use guildhall_protocol::{Claim, Hash};
 use parking_lot::RwLock;
 
 const SHARDS: usize = 256;
 
 /// Remembers the signatures that held, for a process with many clients in the same groups.
+///
+/// Clients meet a stream's signatures in the same order. So they are kept in the runs in which
+/// they were checked, and one lookup is followed by plain comparisons for the rest of a run.
 pub struct SharedAuthorCheck {
     shards: Vec<RwLock<Generations>>,
     generation_max: usize,
 }
 
+/// A run of signatures that held, and an index into it.
+type Place = (Arc<[Claim]>, usize);
+
 /// When `young` is full it replaces `old`, which bounds memory with no bookkeeping on a hit.
 #[derive(Default)]
 struct Generations {
-    young: HashSet<Claim>,
-    old: HashSet<Claim>,
+    young: HashMap<Hash, Place>,
+    old: HashMap<Hash, Place>,
 }
 
 impl SharedAuthorCheck {
@@ -31,24 +38,38 @@ impl SharedAuthorCheck {
     fn shard(&self, claim: &Claim) -> &RwLock<Generations> {
         &self.shards[usize::from(claim.digest.0[0])]
     }
+
+    /// How many claims, from `first` on, are known to hold.
+    fn known(&self, first: &Claim, claims: &[Claim]) -> usize {
+        let shard = self.shard(first).read();
+        let place = shard.young.get(&first.digest).or_else(|| shard.old.get(&first.digest));
+        place.map_or(0, |(run, index)| {
+            run[*index..].iter().zip(claims).take_while(|(held, claim)| held == claim).count()
+        })
+    }
 }
 
 impl AuthorCheck for SharedAuthorCheck {
-    fn check(&self, claims: &[Claim]) -> bool {
-        let unseen = |claim: &&Claim| {
-            let shard = self.shard(claim).read();
-            !shard.young.contains(claim) && !shard.old.contains(claim)
-        };
-        let unseen: Vec<Claim> = claims.iter().filter(unseen).copied().collect();
+    fn check(&self, mut claims: &[Claim]) -> bool {
+        let mut unseen = Vec::new();
+        while let Some(first) = claims.first() {
+            let known = self.known(first, claims);
+            unseen.extend((known == 0).then_some(*first));
+            claims = &claims[known.max(1)..];
+        }
+        if unseen.is_empty() {
+            return true;
+        }
         if !Claim::all_hold(&unseen) {
             return false;
         }
-        for claim in unseen {
-            let mut shard = self.shard(&claim).write();
+        let run: Arc<[Claim]> = unseen.into();
+        for (index, claim) in run.iter().enumerate() {
+            let mut shard = self.shard(claim).write();
             if shard.young.len() >= self.generation_max {
                 shard.old = std::mem::take(&mut shard.young);
             }
-            shard.young.insert(claim);
+            shard.young.insert(claim.digest, (run.clone(), index));
         }
         true
     }

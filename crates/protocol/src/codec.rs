@@ -91,21 +91,48 @@ pub enum Tag {
     Server = 31,
 }
 
+/// Gathers a value's many small writes, so that most values are hashed in one call.
+struct Sink {
+    hasher: Sha256,
+    buffer: [u8; 320],
+    used: usize,
+}
+
+impl Sink {
+    #[cold]
+    fn spill(&mut self, bytes: &[u8]) {
+        self.hasher.update(&self.buffer[..std::mem::take(&mut self.used)]);
+        self.hasher.update(bytes);
+    }
+}
+
+impl std::io::Write for Sink {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline(always)]
+    fn write_all(&mut self, bytes: &[u8]) -> std::io::Result<()> {
+        match self.buffer.get_mut(self.used..self.used + bytes.len()) {
+            Some(room) => {
+                room.copy_from_slice(bytes);
+                self.used += bytes.len();
+            }
+            None => self.spill(bytes),
+        }
+        Ok(())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
 /// SHA-256 of `tag` followed by the encoding of `value`.
 pub fn hash<T: Serialize + ?Sized>(tag: Tag, value: &T) -> Hash {
-    struct Sink(Sha256);
-    impl std::io::Write for Sink {
-        fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
-            self.0.update(bytes);
-            Ok(bytes.len())
-        }
-        fn flush(&mut self) -> std::io::Result<()> {
-            Ok(())
-        }
-    }
-    let mut sink = Sink(Sha256::new_with_prefix([tag as u8]));
+    let mut sink = Sink { hasher: Sha256::new(), buffer: [tag as u8; _], used: 1 };
     bcs::serialize_into(&mut sink, value).expect("protocol types hold nothing that BCS refuses");
-    Hash(sink.0.finalize().into())
+    Hash(sink.hasher.chain_update(&sink.buffer[..sink.used]).finalize().into())
 }
 
 /// The same as hashing the tuple `(left, right)`, for the inner nodes of trees.

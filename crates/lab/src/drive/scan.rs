@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use crate::plan::{StreamNumber, TAG_BYTES};
 
 const WORD_BYTES: usize = 8;
-const FILTER_BITS: u32 = 24;
+const FILTER_BITS: u32 = 20;
 
 /// What to look for. Wherever a mark of 16 bytes lies in a response, one of its 8-byte windows is
 /// aligned with the response's start, so a search needs one lookup for every eight bytes.

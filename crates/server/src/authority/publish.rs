@@ -13,8 +13,10 @@ use crate::history::{Archive, Reach, ReadError, Reader, Stream};
 use crate::machine::{Changes, Phase, TenureId, View};
 use crate::tail::{BACKFILL_SLOTS_MAX, BATCH_BYTES_MAX, Batch, Close, Feed, Hub, Hubs, Source};
 
-/// After a batch, a stream's next waits this long. The first commit after a lull does not wait.
-const PACE: Duration = Duration::from_millis(20);
+/// After a batch, a stream's next waits for a multiple of this on the wall clock, so that the
+/// batches of all busy streams reach a reader in one write. The first commit after a lull does
+/// not wait.
+const TICK_MS: u64 = 50;
 pub const HEARTBEAT: Duration = Duration::from_secs(HEARTBEAT_S);
 
 /// Tells the hubs of a log what a new view changed.
@@ -92,6 +94,13 @@ impl Seat {
             .ok()?
     }
 
+    /// The wait for the last tick within `pace`, or else for the next.
+    fn until_tick(&self, pace: Duration) -> Duration {
+        let next_ms = TICK_MS - self.server.host.clock.wall().as_millis() as u64 % TICK_MS;
+        let more_ms = (pace.as_millis() as u64).saturating_sub(next_ms) / TICK_MS * TICK_MS;
+        Duration::from_millis(next_ms + more_ms)
+    }
+
     /// Fills `feed` until nobody reads it, or returns how it ends.
     async fn publish(&self, hub: &Hub, feed: &Feed) -> Option<Close> {
         let mut beat_due = Instant::now() + HEARTBEAT;
@@ -128,7 +137,7 @@ impl Seat {
             drop(cut);
             if beating || is_behind {
                 feed.wake();
-                sleep(PACE.max(feed.pace())).await;
+                sleep(self.until_tick(feed.pace())).await;
             }
             let _ = timeout_at(beat_due, feed.stirred.notified()).await;
         }
