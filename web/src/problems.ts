@@ -1,5 +1,6 @@
 import { Declined, Forked, Lie, OutcomeUnknown, type Refusal, Refused, Unreachable } from "guildhall";
 import { button, byId } from "./dom.js";
+import { loadKey } from "./storage.js";
 
 const REFUSALS: Partial<Record<Refusal, string>> = {
   InviteInvalid: "This invite has expired, is used up or was revoked. Ask for a new one.",
@@ -11,7 +12,7 @@ export function explain(error: unknown): string {
   if (error instanceof Refused) return REFUSALS[error.refusal] ?? `The group's authority refused: ${error.refusal}.`;
   if (error instanceof OutcomeUnknown) return "No receipt came, so that may or may not be saved.";
   if (error instanceof Declined && error.problem.kind === "NotAllowed") {
-    return "This server does not let you register. Ask its operator to allow your key, which is shown under your name.";
+    return `This server does not let you register. Ask its operator to allow your key: ${loadKey().public}`;
   }
   const lie = error instanceof Unreachable ? error.errors.find(({ cause }) => cause instanceof Lie)?.cause : error;
   if (lie instanceof Lie) return `A server's answer failed the check “${lie.failure}”, and was thrown away.`;
