@@ -133,7 +133,7 @@ impl<'a> Actor<'a> {
         };
         let result = match action {
             Action::Send => self.send(stream, 1, 0).await,
-            Action::Flood if dice.one_in(8) => self.send(stream, 30, 24 << 10).await,
+            Action::Flood if dice.one_in(16) => self.send(stream, 30, 24 << 10).await,
             Action::Flood => self.send(stream, 20 + dice.index(80), 0).await,
             Action::Zigzag => self.zigzag(stream).await,
             Action::Resend => self.resend().await,

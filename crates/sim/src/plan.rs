@@ -37,18 +37,18 @@ pub struct Plan {
 
 impl Plan {
     pub fn draw(dice: &Dice) -> Self {
-        let groups = dice.weighted(&[(1, 5), (2, 3), (3, 1)]);
+        let groups = dice.weighted(&[(1, 12), (2, 3), (3, 1)]);
         Self {
             authorities: dice.weighted(&[(2, 3), (3, 1)]),
-            logs: dice.weighted(&[(1, 12), (2, 2), (3, 1)]),
+            logs: dice.weighted(&[(1, 20), (2, 2), (3, 1)]),
             groups,
-            users: 4 + dice.index(4),
-            circles: if dice.one_in(12) { 20 + dice.index(60) } else { dice.index(4) },
+            users: 3 + dice.index(4),
+            circles: if dice.one_in(25) { 20 + dice.index(60) } else { dice.index(4) },
             past_messages: dice.weighted(&[(0, 10), (10, 6), (150, 7), (1100, 1)]),
-            length: ms(dice.pick(&[6_000, 12_000, 24_000]) + dice.within(0..4000)),
-            action_gap_ms: dice.pick(&[500, 1000, 2000]) * groups as u64,
-            fault_gap_ms: dice.pick(&[400, 1200, 4000]),
-            handoff_gap_ms: dice.pick(&[None, Some(1500), Some(4000), Some(12_000)]),
+            length: ms(dice.weighted(&[(4000, 4), (10_000, 3), (24_000, 1)]) + dice.within(0..4000)),
+            action_gap_ms: dice.pick(&[600, 1200, 2400]) * groups as u64,
+            fault_gap_ms: dice.pick(&[300, 1000, 3000]),
+            handoff_gap_ms: dice.pick(&[None, Some(1500), Some(4000), Some(8000)]),
             delay_max: ms(dice.pick(&[1, 2, 2, 8, 25])),
             disk_delay_max: ms(dice.pick(&[0, 1, 3, 15])),
             history_delay_ms: dice.pick(&[0, 0, 200, 1500, 5000]),

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::StreamExt;
 use guildhall_client::{Event, View};
 use guildhall_host::{Call, Route};
 use guildhall_protocol::{Policy, Profile};
@@ -11,6 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::dice::{Dice, ms, seconds};
 use crate::faults::{self, Fault};
+use crate::marker::Marker;
 use crate::operator::Operator;
 use crate::plan::Plan;
 use crate::wire::SLOTS_REQUEST;
@@ -43,6 +45,10 @@ fn authority(cast: &Cast) -> Arc<Operator> {
 
 fn empty_a_follower(cast: &Cast, operator: &Arc<Operator>) {
     faults::inflict(cast, operator, (operator.leader().unwrap() + 1) % 3, Fault::EmptyDisk);
+}
+
+fn is_in(operator: &Operator, replica: usize, phase: &str) -> bool {
+    operator.status(replica).unwrap().unsettled.iter().any(|it| it.phase.starts_with(phase))
 }
 
 fn is_fetch(call: &Call) -> bool {
@@ -105,8 +111,7 @@ fn a_replica_that_catches_up_across_an_activation_keeps_the_group() {
         let cast = calm(10).await;
         let (server, owner) = (authority(&cast), cast.owner(0).unwrap());
         let (watched, leader) = (server.clone(), server.leader().unwrap());
-        let is_frozen =
-            move || watched.status(leader).unwrap().unsettled.iter().any(|it| it.phase == "frozen");
+        let is_frozen = move || is_in(&watched, leader, "frozen");
         cast.stage.hold(move |call| is_fetch(call) || call.route == Route::Server && is_frozen());
         let hint = server.hint();
         let catch_up = async {
@@ -118,6 +123,35 @@ fn a_replica_that_catches_up_across_an_activation_keeps_the_group() {
         };
         tokio::join!(owner.hand_off(&hint), catch_up).0.unwrap();
         owner.purge(owner.id().stream(), vec![0..5, 5..15]).await.unwrap();
+        assert_settles(&cast).await;
+    });
+}
+
+#[test]
+fn a_piece_of_a_copy_that_arrives_again_does_not_bring_purged_text_back() {
+    guildhall_testhost::run(async {
+        let cast = calm(10).await;
+        let (source, owner) = (authority(&cast), cast.owner(0).unwrap());
+        let target = cast.operators.iter().find(|other| other.name != source.name).unwrap().hint();
+        let (pieces, mut piece) = tokio::sync::mpsc::unbounded_channel();
+        cast.stage.hold(move |call| {
+            let has_text = call.route == Route::Server && Marker::all_in(&call.body).count() > 0;
+            has_text && pieces.send(call.clone()).is_ok()
+        });
+        let repeat = async {
+            let piece = piece.recv().await.unwrap();
+            owner.purge(owner.id().stream(), vec![0..5, 5..15]).await.unwrap();
+            let (watched, leader) = (source.clone(), source.leader().unwrap());
+            cast.stage.hold(move |call| {
+                call.route == Route::Server && is_in(&watched, leader, "released")
+            });
+            // The target erases the text and trims its log, and then the first piece comes again.
+            sleep(seconds(30)).await;
+            let sender = cast.stage.world.node("late:1").start(Some(source.hint().server.0));
+            sender.net.call(piece).await.unwrap().next().await.unwrap().unwrap();
+            cast.stage.hold(|_| false);
+        };
+        tokio::join!(owner.hand_off(&target), repeat).0.unwrap();
         assert_settles(&cast).await;
     });
 }

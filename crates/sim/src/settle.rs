@@ -206,7 +206,7 @@ pub async fn disks(
 /// Starts every replica from its disk, at times after all deadlines have passed and the disks have
 /// been patrolled, and sends old entries again.
 pub async fn reprise(cast: &Cast) -> Settled {
-    if cast.stage.dice.one_in(12) {
+    if cast.stage.dice.one_in(20) {
         cast.stage.record.count("ending: ten idle minutes");
         sleep(seconds(620)).await;
     }
