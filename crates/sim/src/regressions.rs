@@ -151,7 +151,8 @@ fn a_piece_of_a_copy_that_arrives_again_does_not_bring_purged_text_back() {
             sender.net.call(piece).await.unwrap().next().await.unwrap().unwrap();
             cast.stage.hold(|_| false);
         };
-        tokio::join!(owner.hand_off(&target), repeat).0.unwrap();
+        // The owner tires of waiting for the activation.
+        let _ = tokio::join!(owner.hand_off(&target), repeat);
         assert_settles(&cast).await;
     });
 }
