@@ -137,6 +137,8 @@ impl Group {
         let charge = self.charge.clone();
         let size = self.streams.get(&run.stream).map_or(0, |stream| stream.size());
         let slots = run.slots.slice(size.checked_sub(run.start)?, u64::MAX);
+        // Slots that come again may have been purged since they first came.
+        *erasures += u64::from(run.start < size);
         if slots.0.is_empty() {
             return Some(true);
         }

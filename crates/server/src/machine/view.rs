@@ -49,7 +49,11 @@ impl View {
     pub fn apply(&mut self, time: Time, command: Command, changes: &mut Changes) -> Outcome {
         self.time = time;
         let outcome = match command {
-            Command::Write { tenure, writes, salt } => self.write(tenure, writes, salt, changes),
+            Command::Write { tenure, writes, salt } => {
+                // Text that comes after its tenure was erased is in the log all the same.
+                self.erasures += u64::from(!self.groups.contains_key(&tenure));
+                self.write(tenure, writes, salt, changes)
+            }
             Command::Expire { tenure, stream, before, cited, salt } => {
                 self.expire(tenure, stream, (before, cited), salt, changes)
             }
@@ -69,7 +73,10 @@ impl View {
                 self.source_step(tenure, attempt, step, changes)
             }
             Command::Target { tenure, attempt, step } => {
-                self.target_step(tenure, attempt, step, changes)
+                // So is the text or the key in a step that came too late.
+                let outcome = self.target_step(tenure, attempt, step, changes);
+                self.erasures += u64::from(!matches!(outcome, Some(Outcome::Done)));
+                outcome
             }
         };
         outcome.unwrap_or(Outcome::NotNow)
