@@ -1,0 +1,94 @@
+//! A whole server restored from a backup stops once it is shown what it has lost.
+
+use guildhall_client::{Error, View};
+use guildhall_protocol::{Evidence, Frame, Policy, Problem, Request, Signed, Statement};
+
+use crate::harness::*;
+
+fn witness(scene: &Scene, statement: Option<Signed<Statement>>) -> Request {
+    let chain = scene.owner.chain().unwrap();
+    Request::Witness { group: chain.group(), chain: chain.part(0, None), statement }
+}
+
+#[test]
+fn shown_a_head_that_it_signed_and_lost_it_stops_for_good() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (backup, wire, site) = (scene.first.back_up(), scene.wire(None), &scene.first);
+        scene.say("about to be lost").await;
+        let lost = scene.owner.snapshot().await.unwrap().statement().clone();
+        let mut forged = lost.clone();
+        forged.value.heads[0].position += 10;
+        for harmless in [lost.clone(), forged] {
+            assert_eq!(wire.call((site, 0), &witness(&scene, Some(harmless))).await, Frame::Done);
+        }
+        assert!(!site.is_in_phase("stopped"));
+
+        site.restore(&backup).await;
+        assert_eq!(wire.call((site, 1), &witness(&scene, Some(lost))).await, Frame::Done);
+        site.crash_all();
+        site.start_all().await;
+        assert!(site.is_in_phase("stopped"));
+        let write = wire.submit(vec![wire.entry(&key_of("owner"), scene.stream, text("a fork"))]);
+        for replica in site.replicas() {
+            assert_eq!(
+                wire.call((site, replica), &write).await,
+                Frame::Problem(Problem::Unavailable)
+            );
+        }
+    });
+}
+
+#[test]
+fn shown_a_later_chain_it_stands_down_and_redirects() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let backup = scene.first.back_up();
+        let second = scene.hand_off("second").await;
+        scene.first.restore(&backup).await;
+        let (wire, group) = (scene.wire(None), scene.owner.id());
+        let asked = wire.call((&second, 0), &Request::Chain { group, known: 0 }).await;
+        let Frame::Chain(chain) = asked else { panic!("{asked:?}") };
+        let shown = Request::Witness { group, chain, statement: None };
+        assert_eq!(wire.call((&scene.first, 2), &shown).await, Frame::Done);
+        scene.first.settle().await;
+        assert!(scene.first.is_in_phase("stood down"));
+        let session = scene.user().group.join(&scene.link, &View::default()).await.unwrap();
+        assert_eq!(session.snapshot().statement().value.tenure, 1);
+    });
+}
+
+#[test]
+fn a_home_that_knows_of_the_handoff_keeps_its_users_from_the_restored_server() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, backup) = (scene.home("home").await, scene.first.back_up());
+        let mut session = scene.join(&scene.resident(&home).await).await;
+        let _second = scene.hand_off("second").await;
+        reach(&mut session, scene.stream, scene.say("moved").await).await;
+        scene.first.restore(&backup).await;
+        let session = scene.join(&scene.resident(&home).await).await;
+        assert_eq!(session.snapshot().statement().value.tenure, 1);
+    });
+}
+
+#[test]
+fn two_heads_for_one_position_are_evidence_that_anyone_can_check_offline() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (member, backup) = (scene.member().await, scene.first.back_up());
+        let position = scene.say("one history").await;
+        member.group.snapshot().await.unwrap();
+        scene.first.restore(&backup).await;
+        let forgetful = scene.device(&key_of("owner"), <_>::default());
+        forgetful.group.send_text(scene.stream, "another history").await.unwrap();
+
+        let Err(Error::Forked(evidence)) = member.group.snapshot().await else { panic!("unseen") };
+        let file = serde_json::to_string(&evidence).unwrap();
+        let loaded: Evidence = serde_json::from_str(&file).unwrap();
+        let finding = loaded.check().unwrap();
+        assert_eq!((finding.stream, finding.position), (scene.stream, position));
+        let Evidence::Fork { chain, statements: [one, _] } = loaded else { panic!("not a fork") };
+        assert!(Evidence::Fork { chain, statements: [one.clone(), one] }.check().is_err());
+    });
+}

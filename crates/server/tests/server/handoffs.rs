@@ -1,0 +1,140 @@
+//! A handoff either completes or leaves things as they were, and loses no commit in either case.
+
+use std::cell::{Cell, RefCell};
+
+use guildhall_client::Error;
+use guildhall_protocol::{Content, HandoffOutcome, Policy};
+use guildhall_server::{Allow, Config};
+
+use crate::harness::*;
+
+async fn abort_notices(scene: &Scene) -> usize {
+    let commits = history(&scene.owner, scene.stream).await;
+    let contents = commits.iter().filter_map(|commit| Some(&commit.entry()?.content));
+    contents.filter(|content| matches!(content, Content::HandoffAborted { .. })).count()
+}
+
+#[test]
+fn a_target_that_is_unreachable_unwilling_alone_or_full_gets_nothing() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let closed = Config { handoffs: Allow::Nobody, ..config("closed", 3) };
+        let (closed, alone) = (scene.site_with(closed).await, scene.home("alone").await);
+        let full = scene.site("full").await;
+        full.each(|node| node.disk().set_full(true));
+        let mut impostor = config("impostor", 3).hint();
+        impostor.addresses = closed.hint().addresses;
+        for (target, outcome) in [
+            (config("nowhere", 3).hint(), HandoffOutcome::Stalled),
+            (impostor, HandoffOutcome::Stalled),
+            (closed.hint(), HandoffOutcome::Declined),
+            (alone.hint(), HandoffOutcome::Declined),
+            (full.hint(), HandoffOutcome::Stalled),
+        ] {
+            assert_eq!(scene.owner.hand_off(&target).await, Err(Error::HandoffFailed(outcome)));
+            scene.say("still here").await;
+        }
+        assert_eq!(abort_notices(&scene).await, 0);
+        full.each(|node| node.disk().mend());
+        assert_eq!(scene.owner.hand_off(&full.hint()).await.unwrap().number, 1);
+        scene.audit().await;
+    });
+}
+
+#[test]
+fn a_target_that_loses_part_of_its_copy_is_sent_it_again_or_given_up_on() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let last = scene.repeat(scene.stream, &"x".repeat(20_000), 600).await;
+        let (second, target) = (scene.site("second").await, config("second", 3).hint());
+        let copied = || second.status(0).unsettled.first().map_or(0, |group| group.commits);
+        let (handed, ()) = tokio::join!(scene.owner.hand_off(&target), async {
+            within(seconds(5), "a start", || copied() > 50).await;
+            let early = second.back_up();
+            within(seconds(5), "progress", || copied() > 300).await;
+            assert!(copied() < last);
+            second.restore(&early).await;
+        });
+        if handed.is_err() {
+            scene.owner.hand_off(&target).await.unwrap();
+        }
+        assert_eq!(texts(&history(&scene.owner, scene.stream).await).len(), 600);
+    });
+}
+
+/// Cuts the power of one side, or of its leader, as soon as either side reports `phase`.
+async fn crash_during(phase: &str, source_crashes: bool, outage: Option<Duration>) {
+    let scene = Scene::new(Policy::Full).await;
+    let (second, writer) = (scene.site("second").await, scene.member().await);
+    let (circle, target) = (scene.circle(&[&writer]).await, second.hint());
+    scene.chatter(100).await;
+    let (receipts, done) = (RefCell::new(Vec::new()), Cell::new(false));
+    let write = async {
+        for stream in [scene.stream, circle].into_iter().cycle().take_while(|_| !done.get()) {
+            let receipt = writer.group.send_text(stream, "during").await;
+            receipts.borrow_mut().extend(receipt);
+            sleep(ms(if receipts.borrow().len() < 30 { 1 } else { 200 })).await;
+        }
+    };
+    let crash = async {
+        let reached = || scene.first.is_in_phase(phase) || second.is_in_phase(phase);
+        within(seconds(5), phase, reached).await;
+        let site = if source_crashes { &scene.first } else { &second };
+        match outage {
+            Some(_) => site.crash_all(),
+            None => site.crash(site.leader()),
+        }
+        sleep(outage.unwrap_or(seconds(2))).await;
+        site.start_all().await;
+        let settled = || !scene.first.is_in_phase("") && !second.is_in_phase("");
+        within(seconds(30), "the attempt ends on both sides", settled).await;
+        done.set(true);
+    };
+    let (handed, (), ()) = tokio::join!(scene.owner.hand_off(&target), write, crash);
+    let governing = [&scene.first, &second].map(|site| site.status(0).groups);
+    assert_eq!(governing.iter().sum::<usize>(), 1, "{phase}");
+    assert!(handed.is_err() || governing == [0, 1]);
+    if governing[0] == 1 {
+        scene.owner.hand_off(&target).await.unwrap();
+    }
+    let mut saved = ids(&history(&scene.owner, scene.stream).await);
+    saved.extend(ids(&history(&scene.owner, circle).await));
+    assert!(receipts.borrow().iter().all(|receipt| saved.contains(&receipt.id())), "{phase}");
+    scene.audit().await;
+}
+
+const PHASES: [&str; 6] =
+    ["sending", "receiving", "frozen", "ready", "released, waiting", "released, kept"];
+const OUTAGES: [Option<Duration>; 3] = [None, Some(seconds(1)), Some(seconds(40))];
+
+#[test]
+fn the_source_may_crash_at_any_step() {
+    PHASES
+        .iter()
+        .for_each(|phase| OUTAGES.iter().for_each(|&it| run(crash_during(phase, true, it))));
+}
+
+#[test]
+fn the_target_may_crash_at_any_step() {
+    PHASES
+        .iter()
+        .for_each(|phase| OUTAGES.iter().for_each(|&it| run(crash_during(phase, false, it))));
+}
+
+#[test]
+fn a_group_can_go_back_and_forth_and_stay_where_it_is() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (second, mut session) = (scene.site("second").await, scene.join(&scene.user()).await);
+        let start = session.snapshot().streams()[0].head().position + 1;
+        for target in [&second, &scene.first, &scene.first, &second, &scene.first] {
+            scene.owner.hand_off(&target.hint()).await.unwrap();
+            scene.chatter(70).await;
+        }
+        let last = scene.say("home again").await;
+        let tail = delivered(&reach(&mut session, scene.stream, last).await, scene.stream);
+        assert_eq!(positions(&tail), span(start..=last));
+        assert_eq!(scene.owner.chain().unwrap().current().number, 5);
+        scene.audit().await;
+    });
+}

@@ -1,0 +1,41 @@
+//! What every test starts from.
+
+mod reading;
+mod scene;
+mod site;
+mod tap;
+mod wire;
+
+pub use std::time::Duration;
+
+pub use guildhall_testhost::run;
+pub use reading::*;
+pub use scene::*;
+pub use site::*;
+pub use tap::*;
+pub use tokio::time::{Instant, sleep, timeout};
+pub use wire::*;
+
+pub const HOUR: Duration = Duration::from_secs(3600);
+
+pub const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+pub const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// Waits until `holds`, and returns how long that took.
+pub async fn within(limit: Duration, what: &str, mut holds: impl FnMut() -> bool) -> Duration {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < limit, "not within {limit:?}: {what}");
+        sleep((began.elapsed() / 50).max(ms(1))).await;
+    }
+    began.elapsed()
+}
+
+pub fn contains(bytes: &[u8], part: &[u8]) -> bool {
+    bytes.windows(part.len()).any(|window| window == part)
+}

@@ -1,0 +1,173 @@
+//! Requests built by hand, and responses as raw bytes.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use futures::StreamExt;
+use guildhall_host::{Call, Frames, Host, Lane, NetError, Reply, Route};
+use guildhall_protocol::limits::FRAME_BYTES_MAX;
+use guildhall_protocol::{
+    Addressed, Ask, Chain, Content, Entry, Frame, GroupId, Hash, Hint, MapName, Open, Operation,
+    Order, Problem, PublicKey, Refusal, Request, SecretKey, Signed, StreamId, Submit, TailMode,
+    Time, Verdict, Want, Window, decode,
+};
+use guildhall_server::peers::{Held, PeerRequest, TenureId, Then};
+
+use super::{Duration, Site, timeout};
+
+/// One replica of a server.
+pub type At<'a> = (&'a Site, usize);
+
+/// What it sends depends only on the time and on how many entries it has signed.
+pub struct Wire {
+    host: Host,
+    pub group: GroupId,
+    pub tenure: u32,
+    /// The home that its asks name.
+    pub via: Option<PublicKey>,
+    salts: AtomicU64,
+}
+
+pub fn whole(stream: StreamId) -> Want {
+    Want { stream, known: Some(0), window: Window::From { start: 0, count: 4096 } }
+}
+
+pub fn open(wants: Vec<Want>, tail: Option<TailMode>) -> Operation {
+    Operation::Open(Open { joins: Vec::new(), wants, tail })
+}
+
+/// Every way to read `stream` that does not go on as a tail.
+pub fn every_read(stream: StreamId) -> Vec<Operation> {
+    let list = |map| Operation::List { stream, map, from: Hash::ZERO, rows: 100 };
+    let newest = Want { stream, known: None, window: Window::newest(3) };
+    let reads = [whole(stream), newest].map(Operation::Read);
+    let lists = [MapName::Roster, MapName::Bans, MapName::Invites].map(list);
+    reads.into_iter().chain(lists).chain([open(vec![whole(stream)], None)]).collect()
+}
+
+impl Wire {
+    pub fn new(host: Host, group: GroupId) -> Self {
+        Self { host, group, tenure: 0, via: None, salts: 0.into() }
+    }
+
+    pub fn now(&self) -> Time {
+        self.host.clock.wall().as_secs() as Time
+    }
+
+    pub fn entry(&self, author: &SecretKey, stream: StreamId, content: Content) -> Addressed {
+        self.entry_until(author, stream, content, self.now() + 120)
+    }
+
+    pub fn entry_until(
+        &self,
+        author: &SecretKey,
+        stream: StreamId,
+        content: Content,
+        deadline: Time,
+    ) -> Addressed {
+        let salt = u128::from(self.salts.fetch_add(1, Ordering::Relaxed)).to_le_bytes();
+        Addressed {
+            stream,
+            entry: Entry::sign(author, self.group, stream, salt, deadline, content),
+        }
+    }
+
+    pub fn submit(&self, entries: Vec<Addressed>) -> Request {
+        Request::Submit(Submit { group: self.group, tenure: self.tenure, nonce: [0; 16], entries })
+    }
+
+    pub fn ask(&self, user: &SecretKey, operation: Operation) -> Request {
+        let Self { group, tenure, via, .. } = *self;
+        let (nonce, expires) = ([0; 16], self.now() + 120);
+        let ask = Ask { group, tenure, user: user.public(), via, nonce, expires, operation };
+        Request::Ask(user.sign(ask))
+    }
+
+    fn id(&self) -> TenureId {
+        TenureId { group: self.group, number: self.tenure }
+    }
+
+    pub fn follow(&self, stream: StreamId, user: PublicKey, from: u64, once: bool) -> Bytes {
+        PeerRequest::Follow { tenure: self.id(), stream, user, from, once }.to_bytes()
+    }
+
+    pub fn notices(&self) -> Bytes {
+        PeerRequest::Notices { tenure: self.id() }.to_bytes()
+    }
+
+    pub fn memberships(&self, users: &[PublicKey]) -> Bytes {
+        PeerRequest::Memberships { tenure: self.id(), users: users.to_vec() }.to_bytes()
+    }
+
+    /// Passes `request` on as a home that claims to hold the start of `stream`.
+    pub fn pass(&self, request: &Request, stream: StreamId) -> Bytes {
+        let held = vec![Held { stream, positions: 0..4 }];
+        PeerRequest::Pass { body: request.to_bytes(), held }.to_bytes()
+    }
+
+    /// Each request that the two sides of a handoff make, about this tenure and the next.
+    pub fn handoff_steps(&self, chain: &Chain, order: Signed<Order>, source: Hint) -> Vec<Bytes> {
+        let (attempt, records) = (1, chain.records().to_vec());
+        let steps = [self.id(), self.id().next()].into_iter().flat_map(|tenure| {
+            [
+                PeerRequest::Copy { tenure, attempt, runs: Vec::new(), then: Then::Wait },
+                PeerRequest::Settled { tenure },
+                PeerRequest::Fate { tenure, attempt },
+            ]
+        });
+        let offer = PeerRequest::Offer { attempt, records, order, source };
+        steps.chain([offer]).map(|step| step.to_bytes()).collect()
+    }
+
+    pub async fn send(&self, at: At<'_>, route: Route, body: Bytes) -> Result<Reply, NetError> {
+        let (server, address) = (at.0.key().0, at.0.config.replicas[at.1].as_str().into());
+        self.host.net.call(Call { server, address, lane: Lane::Live, route, body }).await
+    }
+
+    /// The first frame of the response, with its prefix.
+    pub async fn raw(&self, at: At<'_>, route: Route, body: Bytes) -> Bytes {
+        let mut frames = Frames::new(self.send(at, route, body).await.unwrap(), FRAME_BYTES_MAX);
+        frames.next_prefixed().await.unwrap().expect("a frame")
+    }
+
+    pub async fn call(&self, at: At<'_>, request: &Request) -> Frame {
+        decode(&self.raw(at, Route::Client, request.to_bytes()).await[4..]).unwrap()
+    }
+
+    /// Sends a request, and leaves its response unread.
+    pub async fn begin(&self, at: At<'_>, request: &Request) -> Reply {
+        self.send(at, Route::Client, request.to_bytes()).await.unwrap()
+    }
+}
+
+/// What arrives before the reply ends or falls silent for `patience`, and whether it ended.
+pub async fn drain(reply: &mut Reply, patience: Duration) -> (Vec<u8>, bool) {
+    let mut bytes = Vec::new();
+    while let Ok(chunk) = timeout(patience, reply.next()).await {
+        let Some(Ok(chunk)) = chunk else { return (bytes, true) };
+        bytes.extend(chunk);
+    }
+    (bytes, false)
+}
+
+pub fn verdicts(frame: &Frame) -> &[Verdict] {
+    match frame {
+        Frame::Verdicts(statement) | Frame::Snapshot { statement, .. } => &statement.value.verdicts,
+        _ => panic!("no verdicts in {frame:?}"),
+    }
+}
+
+pub fn refusal(frame: &Frame) -> Option<Refusal> {
+    match verdicts(frame) {
+        [Verdict::Refused(refusal)] => Some(*refusal),
+        _ => None,
+    }
+}
+
+pub fn is_bad_request(frame: &Frame) -> bool {
+    matches!(frame, Frame::Problem(Problem::BadRequest(_)))
+}
+
+pub fn is_busy(frame: &Frame) -> bool {
+    matches!(frame, Frame::Problem(Problem::Busy { retry_after_ms: 1.. }))
+}

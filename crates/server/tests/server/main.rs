@@ -1,0 +1,16 @@
+//! The real server and client, in one process, on a simulated network, disk and clock.
+
+mod access;
+mod backups;
+mod bad_input;
+mod erasure;
+mod handoffs;
+mod harness;
+mod homes;
+mod joining;
+mod loopback;
+mod ordering;
+mod overload;
+mod paging;
+mod privacy;
+mod recovery;

@@ -1,0 +1,169 @@
+//! Past a limit a request is refused whole, with a time to retry, and hurts nobody else.
+
+use std::cell::Cell;
+
+use futures::future::join_all;
+use guildhall_client::Direction;
+use guildhall_protocol::{
+    Content, Frame, Open, Operation, Policy, Problem, Profile, Refusal, Request, TailMode, Verdict,
+};
+
+use crate::harness::*;
+
+const OPENS_PER_GROUP: usize = 2048;
+
+#[test]
+fn ten_times_the_limit_of_joins_all_get_in_by_obeying_the_refusals() {
+    run(async {
+        let scene = Scene::new(Policy::SinceJoin).await;
+        let (wire, stream, at) = (&scene.wire(None), scene.stream, (&scene.first, 1));
+        scene.first.each(|node| node.set_disk_delay(ms(100), ms(100)));
+        let join = |number| {
+            let (key, invite) = (key_of(&format!("rush-{number}")), &scene.link.invites[0].1);
+            let content =
+                Content::join(wire.group, stream, invite, key.public(), Profile::default());
+            let joins = vec![wire.entry(&key, stream, content)];
+            wire.ask(&key, Operation::Open(Open { joins, ..Open::default() }))
+        };
+        let mut waiting: Vec<Request> = (0..10 * OPENS_PER_GROUP).map(join).collect();
+        let (mut members, mut refusals) = (1, 0);
+        while !waiting.is_empty() {
+            let answers = join_all(waiting.iter().map(|request| wire.call(at, request))).await;
+            let (mut answers, mut pause_ms) = (answers.into_iter(), 0);
+            waiting.retain(|_| match answers.next().unwrap() {
+                Frame::Problem(Problem::Busy { retry_after_ms }) => {
+                    (pause_ms, refusals) = (retry_after_ms, refusals + 1);
+                    true
+                }
+                frame => {
+                    assert_eq!(verdicts(&frame), [Verdict::Joined]);
+                    members += 1;
+                    false
+                }
+            });
+            // Exactly those who were told that they are in, are in.
+            let snapshot = scene.owner.snapshot().await.unwrap();
+            assert_eq!(snapshot.streams()[0].tip().roots().members, members);
+            assert!(waiting.is_empty() || pause_ms > 0);
+            sleep(ms(pause_ms.into())).await;
+        }
+        assert!(refusals >= 5 * OPENS_PER_GROUP as u64);
+        assert_eq!(scene.first.fired("opens_per_group"), refusals);
+    });
+}
+
+#[test]
+fn a_busy_hidden_circle_refuses_only_its_own_members() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (outsider, circle) = (scene.member().await, scene.circle(&[]).await);
+        let (wire, at) = (scene.wire(None), (&scene.first, 0));
+        scene.first.each(|node| node.set_disk_delay(ms(100), ms(100)));
+        let batch = |user: &_, stream, count| {
+            wire.submit((0..count).map(|_| wire.entry(user, stream, text("busy"))).collect())
+        };
+        let flood: Vec<_> = (0..20).map(|_| batch(&key_of("owner"), circle, 256)).collect();
+        let (flood, knock, post) = tokio::join!(
+            join_all(flood.iter().map(|request| wire.call(at, request))),
+            async {
+                sleep(ms(10)).await;
+                wire.call(at, &batch(&outsider.key, circle, 1)).await
+            },
+            async {
+                sleep(ms(10)).await;
+                wire.call(at, &batch(&outsider.key, scene.stream, 1)).await
+            }
+        );
+        assert_eq!(flood.iter().filter(|frame| is_busy(frame)).count(), 4);
+        assert_eq!(history(&scene.owner, circle).await.len(), 1 + 16 * 256);
+        assert_eq!((refusal(&knock), refusal(&post)), (Some(Refusal::NoAccess), None));
+    });
+}
+
+#[test]
+fn readers_who_loop_or_flood_use_up_only_their_own_share() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let last = scene.chatter(2000).await;
+        let (greedy, deep, wire) = (scene.member().await, scene.member().await, scene.wire(None));
+        let want = guildhall_protocol::Want { known: None, ..whole(scene.stream) };
+        let (same_page, done) = (wire.ask(&greedy.key, Operation::Read(want)), Cell::new(false));
+        let flood = async {
+            while !done.get() {
+                let calls = (0..120).map(|call| wire.call((&scene.first, call % 3), &same_page));
+                assert!(join_all(calls).await.iter().any(is_busy));
+            }
+        };
+        let others = async {
+            let mut pages = deep.group.pages(scene.stream, 0..last, Direction::Backwards, 250);
+            while pages.next().await.unwrap().is_some() {
+                let began = Instant::now();
+                assert_eq!(scene.member().await.group.counts().attempts, 1);
+                assert!(began.elapsed() < ms(40));
+            }
+            done.set(true);
+        };
+        tokio::join!(flood, others);
+        assert!(
+            deep.group.take_incidents().is_empty() && scene.first.fired("pages_per_reader") > 0
+        );
+    });
+}
+
+#[test]
+fn a_reader_who_stops_reading_holds_nobody_up_and_resumes_with_no_gap() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, wire) = (scene.home("home").await, scene.wire(None));
+        let mut asleep =
+            [scene.join(&scene.user()).await, scene.join(&scene.resident(&home).await).await];
+        let mut awake = scene.join(&scene.resident(&home).await).await;
+        let tail = wire.ask(&key_of("owner"), open(Vec::new(), Some(TailMode::Full)));
+        let never_read = wire.begin((&scene.first, 0), &tail).await;
+        let mut last = 0;
+        for _ in 0..60 {
+            last = scene.chatter(20).await;
+            let began = Instant::now();
+            reach(&mut awake, scene.stream, last).await;
+            assert!(began.elapsed() < ms(60));
+            sleep(ms(500)).await;
+        }
+        scene.owner.purge(scene.stream, vec![0..1, 900..910]).await.unwrap();
+        for session in &mut asleep {
+            let start = session.follower(scene.stream).unwrap().head().position + 1;
+            let tail =
+                positions(&delivered(&reach(session, scene.stream, last).await, scene.stream));
+            assert_eq!(tail[..=(last - start) as usize], span(start..=last));
+        }
+        drop((never_read, asleep, awake));
+        let open =
+            || scene.first.statuses().iter().chain(&home.statuses()).any(|it| it.open_tails > 0);
+        within(seconds(10), "every tail is let go", || !open()).await;
+    });
+}
+
+#[test]
+fn a_member_who_is_added_to_circle_after_circle_can_still_resume() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (victim, wire) = (scene.member().await, scene.wire(None));
+        let mut circles = Vec::new();
+        for pest in [scene.member().await, scene.member().await] {
+            for _ in 0..800 {
+                let circle = pest.group.create_circle("noise", Policy::Full).await.unwrap();
+                pest.group.add(circle, victim.id).await.unwrap();
+                circles.push((pest.key.clone(), circle));
+            }
+        }
+        // One message from each would make a frame that no client accepts.
+        for circles in circles.chunks(25) {
+            let shout =
+                |(pest, circle): &(_, _)| wire.entry(pest, *circle, text(&"x".repeat(32 << 10)));
+            wire.call((&scene.first, 0), &wire.submit(circles.iter().map(shout).collect())).await;
+        }
+        circles.iter().for_each(|(_, circle)| victim.group.set_cursor(*circle, Some(2)));
+        let view = guildhall_client::View { tail: None, ..<_>::default() };
+        let events = catch_up(&mut victim.group.resume(&view).await.unwrap()).await;
+        assert!(circles.iter().all(|(_, circle)| positions(&delivered(&events, *circle)) == [2]));
+    });
+}

@@ -1,0 +1,141 @@
+//! Non-interference: two runs that differ only in hidden circles send outsiders the same bytes.
+
+mod probes;
+mod twin;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use futures::StreamExt;
+use guildhall_host::{Handler, Incoming, Response, Route};
+use guildhall_protocol::{Frame, Policy, Request, decode};
+use guildhall_server::Server;
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use self::twin::{Act, Hidden, INSIDERS, Transcript, Visible, transcript};
+use crate::harness::*;
+
+fn honest(server: Arc<Server>) -> Arc<dyn Handler> {
+    server
+}
+
+/// What was asked, for the first response that differs.
+fn first_difference(one: &Transcript, other: &Transcript) -> Option<String> {
+    assert_eq!(one.len(), other.len());
+    one.iter().zip(other).find(|(one, other)| one != other).map(|(one, _)| one.0.clone())
+}
+
+fn visible() -> impl Strategy<Value = Visible> {
+    prop_oneof![
+        (0..INSIDERS).prop_map(Visible::Post),
+        (0..INSIDERS).prop_map(Visible::Kick),
+        (0..INSIDERS).prop_map(Visible::Leave),
+        (0..INSIDERS).prop_map(Visible::Rejoin),
+        Just(Visible::Purge),
+    ]
+}
+
+fn hidden() -> impl Strategy<Value = Hidden> {
+    let act = prop_oneof![
+        3 => (1..100_usize).prop_map(Act::Post),
+        2 => (0..INSIDERS).prop_map(Act::Add),
+        1 => (0..INSIDERS).prop_map(Act::Kick),
+        1 => Just(Act::BanObservers),
+        1 => Just(Act::DeadInvite),
+        1 => Just(Act::Purge),
+        1 => Just(Act::ExpireQuickly),
+    ];
+    (0..4_usize, act).prop_map(|(circle, act)| Hidden { circle, act })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 6, max_shrink_iters: 20, failure_persistence: None, ..<_>::default() })]
+
+    #[test]
+    fn hidden_circles_change_no_byte_that_an_outsider_receives(
+        mut steps in vec(visible(), 5),
+        handoff in 0..5_usize,
+        left in vec(vec(hidden(), 0..6), 6),
+        right in vec(vec(hidden(), 0..2), 6),
+    ) {
+        steps.insert(handoff, Visible::HandOff);
+        let [left, right] = [left, right].map(|hidden| run(transcript(&steps, &hidden, honest)));
+        prop_assert_eq!(first_difference(&left, &right), None);
+    }
+}
+
+fn busy(circles: usize, ticks: usize) -> Vec<Vec<Hidden>> {
+    let acts = [Act::Add(0), Act::Add(1), Act::Post(3), Act::DeadInvite];
+    let each = |circle| acts.clone().map(|act| Hidden { circle, act });
+    vec![(0..circles).flat_map(each).collect(); ticks]
+}
+
+#[test]
+fn a_group_with_250_busy_hidden_circles_looks_like_one_with_none() {
+    let steps = [Visible::Post(0), Visible::Kick(0), Visible::HandOff, Visible::Leave(1)];
+    let [with, without] =
+        [250, 0].map(|circles| run(transcript(&steps, &busy(circles, 4), honest)));
+    assert!(with.len() > 1000);
+    assert_eq!(first_difference(&with, &without), None);
+}
+
+/// Writes how many submissions it has had where a verdict's time belongs. No length changes.
+struct Counting(Arc<Server>, AtomicU32);
+
+impl Handler for Counting {
+    fn handle(self: Arc<Self>, request: Incoming) -> Response {
+        let is_submit = request.route == Route::Client
+            && matches!(Request::from_bytes(&request.body), Ok(Request::Submit(_)));
+        let response = self.0.clone().handle(request);
+        if !is_submit {
+            return response;
+        }
+        let count = self.1.fetch_add(1, Ordering::Relaxed);
+        let plant = move |bytes: bytes::Bytes| match decode(&bytes[4..]) {
+            Ok(Frame::Verdicts(mut statement)) => {
+                statement.value.time = count;
+                Frame::Verdicts(statement).to_bytes()
+            }
+            _ => bytes,
+        };
+        response.map(plant).boxed()
+    }
+}
+
+#[test]
+fn the_comparison_catches_a_planted_shared_counter() {
+    let counting = |server| Arc::new(Counting(server, 0.into())) as Arc<dyn Handler>;
+    let [with, without, again] =
+        [1, 0, 0].map(|circles| run(transcript(&[Visible::Post(0)], &busy(circles, 1), counting)));
+    assert_eq!(first_difference(&without, &again), None);
+    assert!(first_difference(&with, &without).is_some());
+}
+
+#[test]
+fn a_copy_in_progress_does_not_show_at_its_target() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        scene.repeat(scene.circle(&[]).await, &"x".repeat(1000), 3000).await;
+        let (second, member) = (scene.site("second").await, scene.member().await);
+        let mut wire = scene.wire(None);
+        wire.tenure = 1;
+        let requests = [
+            wire.ask(&member.key, open(Vec::new(), None)),
+            wire.submit(vec![wire.entry(&member.key, scene.stream, text("anyone there?"))]),
+            Request::Chain { group: wire.group, known: 0 },
+        ];
+        let ask = async || {
+            let calls = requests.iter().map(|request| wire.call((&second, 0), request));
+            futures::future::join_all(calls).await
+        };
+        let before = ask().await;
+        let target = second.hint();
+        tokio::select! {
+            _ = scene.owner.hand_off(&target) => panic!("the copy was too quick"),
+            _ = within(seconds(5), "a copy", || second.is_in_phase("receiving")) => {}
+        }
+        scene.first.each(|from| second.each(|to| scene.world.cut(from.address(), to.address())));
+        assert_eq!(ask().await, before);
+    });
+}

@@ -1,0 +1,188 @@
+//! Every kind of request on the client and server routes, from everyone who is outside.
+
+use bytes::Bytes;
+use guildhall_host::Route;
+use guildhall_protocol::{
+    Charter, Content, Frame, Hash, InviteTerms, Lookup, Open, Operation, Profile, Registration,
+    Request, Role, SecretKey, Setting, StreamId, TailMode, VERSION, Verdict, decode,
+};
+
+use super::twin::{OBSERVERS, SHARED, Twin, insider};
+use crate::harness::*;
+
+/// What an outsider might try to write to a circle.
+fn attempts(wire: &Wire, user: &SecretKey, circle: StreamId) -> Vec<Content> {
+    let (own, inside, invite) = (user.public(), insider(1).public(), key_of("dead invite"));
+    let named = Profile { name: "misplaced".into(), home: None };
+    vec![
+        Content::join(wire.group, circle, &invite, own, Profile::default()),
+        Content::join(wire.group, circle, &invite, own, named.clone()),
+        Content::Create { name: "mine".into(), history: <_>::default(), profile: <_>::default() },
+        text("knock"),
+        Content::Leave,
+        Content::Add { user: own },
+        Content::Add { user: inside },
+        Content::Kick { user: inside },
+        Content::Ban { user: inside },
+        Content::Unban { user: own },
+        Content::SetRole { user: inside, role: Role::Member },
+        Content::SetProfile(named),
+        Content::Set(Setting::KeysOpen(true)),
+        Content::Invite { key: own, terms: InviteTerms { expires: 1, uses: None } },
+        Content::Revoke { key: invite.public() },
+        Content::Retract { position: 1, salt_hash: Hash::ZERO },
+        Content::Purge { ranges: vec![0..1, 5..50] },
+        Content::PassOwnership { user: inside, record: None },
+        Content::Removal { user: inside },
+    ]
+}
+
+impl Twin {
+    pub async fn record(&self, label: &str, at: At<'_>, wire: &Wire, request: &Request) -> Frame {
+        let bytes = self.record_raw(label, at, wire, Route::Client, request.to_bytes()).await;
+        decode(&bytes[4..]).unwrap()
+    }
+
+    async fn record_raw(
+        &self,
+        label: &str,
+        at: At<'_>,
+        wire: &Wire,
+        route: Route,
+        body: Bytes,
+    ) -> Vec<u8> {
+        let mut reply = wire.send(at, route, body).await.unwrap();
+        let (bytes, ended) = drain(&mut reply, ms(500)).await;
+        assert!(ended && !bytes.is_empty(), "{label}");
+        let label = format!("{label}, at {} at {}", at.0.config.name, wire.now());
+        self.transcript.lock().push((label, bytes.clone()));
+        bytes
+    }
+
+    /// An order that follows the genesis.
+    pub fn order(&self, signer: &SecretKey, target: &Site) -> Request {
+        let order = signer.sign(self.scene.owner.chain().unwrap().order(target.key()));
+        self.wire.ask(signer, Operation::HandOff { order, target: target.hint() })
+    }
+
+    fn wire_as(&self, server: Option<&Site>, via: Option<&Site>) -> Wire {
+        let mut wire = self.scene.wire(server.map(Site::key));
+        (wire.tenure, wire.via) = (self.wire.tenure, via.map(Site::key));
+        wire
+    }
+
+    /// Circles that are hidden in some runs and absent in others, then one that is never made.
+    fn unseen(&self) -> Vec<StreamId> {
+        [0, 1, 2, 3, 1000].map(|circle| self.creation(circle).stream).to_vec()
+    }
+
+    pub async fn open_tails(&self) {
+        let (authority, stream) = ((self.authority(), 1), self.scene.stream);
+        let modes = [TailMode::Full, TailMode::Messages, TailMode::Heads].into_iter().cycle();
+        for (name, mode) in OBSERVERS.into_iter().zip(modes) {
+            let request = self.wire.ask(&key_of(name), open(Vec::new(), Some(mode)));
+            self.record_tail(name, self.wire.begin(authority, &request).await);
+        }
+        let (outsider, via_home) = (key_of("outsider"), self.wire_as(None, Some(&self.home)));
+        let request = via_home.ask(&outsider, open(Vec::new(), Some(TailMode::Full)));
+        self.record_tail("a tail via the home", via_home.begin((&self.home, 0), &request).await);
+        let home = self.wire_as(Some(&self.home), None);
+        for body in [home.follow(stream, outsider.public(), 0, false), home.notices()] {
+            self.record_tail("the home", home.send(authority, Route::Server, body).await.unwrap());
+        }
+    }
+
+    pub async fn probe(&self, replica: usize) {
+        let at = (self.authority(), replica);
+        for name in OBSERVERS {
+            self.probe_streams(name, at, &self.wire_as(None, None)).await;
+            self.probe_the_rest(name, at).await;
+        }
+        self.probe_streams("outsider", (&self.home, 0), &self.wire_as(None, Some(&self.home)))
+            .await;
+        self.probe_as_home(at).await;
+        let mut stale = self.scene.wire(None);
+        stale.tenure = 0;
+        let request = stale.ask(&key_of("outsider"), open(Vec::new(), None));
+        self.record("the first tenure", (&self.scene.first, replica), &stale, &request).await;
+        let replay = self.wire.submit(self.keepsake.clone().into_iter().collect());
+        self.record("an old entry of a circle that was left", at, &self.wire, &replay).await;
+    }
+
+    async fn probe_streams(&self, name: &str, at: At<'_>, wire: &Wire) {
+        let user = key_of(name);
+        for stream in [self.scene.stream, self.creation(SHARED).stream] {
+            for read in every_read(stream) {
+                self.record(&format!("{name}: {read:?}"), at, wire, &wire.ask(&user, read)).await;
+            }
+        }
+        let mut answers = Vec::new();
+        for circle in self.unseen() {
+            let sign = |content| wire.entry(&user, circle, content);
+            let entries: Vec<_> = attempts(wire, &user, circle).into_iter().map(sign).collect();
+            let join =
+                Open { joins: entries[..2].to_vec(), wants: vec![whole(circle)], tail: None };
+            let asks = every_read(circle).into_iter().chain([Operation::Open(join)]);
+            let requests = asks.map(|ask| wire.ask(&user, ask)).chain([wire.submit(entries)]);
+            let mut answer = Vec::new();
+            for (index, request) in requests.enumerate() {
+                let label = format!("{name}: request {index} about {circle:?}");
+                let frame = self.record(&label, at, wire, &request).await;
+                assert!(verdicts(&frame).iter().all(|it| matches!(it, Verdict::Refused(_))));
+                answer.push((verdicts(&frame).to_vec(), frame.to_bytes().len()));
+            }
+            answers.push(answer);
+        }
+        assert!(answers.iter().all(|answer| *answer == answers[0]), "hidden differs from absent");
+    }
+
+    async fn probe_the_rest(&self, name: &str, at: At<'_>) {
+        let (key, wire, group) = (key_of(name), &self.wire, self.wire.group);
+        let (user, server) = (key.public(), at.0.key());
+        let snapshot = wire.call(at, &wire.ask(&key, open(Vec::new(), None))).await;
+        let Frame::Snapshot { statement, .. } = snapshot else { panic!("{snapshot:?}") };
+        let chain = self.scene.owner.chain().unwrap();
+        let lookup = Lookup { user, home: server, group, known: 0, tenure: 0, hints: Vec::new() };
+        let stale = key.sign(guildhall_protocol::Order { tenure: 9, ..chain.order(server) });
+        let requests = [
+            Request::Chain { group, known: 0 },
+            Request::Lookup(key.sign(lookup)),
+            Request::Register(key.sign(Registration { user, home: server, handle: name.into() })),
+            Request::Found(key.sign(Charter {
+                version: VERSION,
+                owner: user,
+                server,
+                salt: [0; 16],
+            })),
+            Request::Witness { group, chain: chain.part(0, None), statement: Some(statement) },
+            wire.ask(&key, Operation::HandOff { order: stale, target: at.0.hint() }),
+        ];
+        for (index, request) in requests.iter().enumerate() {
+            self.record(&format!("{name}: errand {index}"), at, wire, request).await;
+        }
+    }
+
+    /// The outsider's home asks for its own member, and for people who never chose it.
+    async fn probe_as_home(&self, at: At<'_>) {
+        let wire = self.wire_as(Some(&self.home), None);
+        let users = [key_of("outsider"), key_of("removed"), insider(0), insider(1)];
+        let users = users.map(|user| user.public());
+        let chain = self.scene.owner.chain().unwrap();
+        let order = key_of("owner").sign(chain.order(at.0.key()));
+        let mut bodies = wire.handoff_steps(&chain, order, self.home.hint());
+        bodies.push(wire.memberships(&users));
+        let via_home = self.wire_as(None, Some(&self.home));
+        for stream in self.unseen().into_iter().chain([self.scene.stream]) {
+            bodies.extend(users.map(|user| wire.follow(stream, user, 0, true)));
+            let read = via_home.ask(&key_of("outsider"), Operation::Read(whole(stream)));
+            bodies.push(wire.pass(&read, stream));
+        }
+        for stream in self.unseen() {
+            bodies.extend(users.map(|user| wire.follow(stream, user, 3, false)));
+        }
+        for (index, body) in bodies.into_iter().enumerate() {
+            let label = format!("the home: request {index}");
+            self.record_raw(&label, at, &wire, Route::Server, body).await;
+        }
+    }
+}

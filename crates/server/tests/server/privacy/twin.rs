@@ -1,0 +1,258 @@
+//! One run of a pair. Keys, salts and the second in which each step falls are the same in both
+//! runs, so their responses can be compared with nothing masked.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use guildhall_host::{Handler, Reply};
+use guildhall_protocol::{
+    Addressed, Content, Entry, Frame, InviteTerms, Policy, Profile, Role, SecretKey, Setting,
+    StreamId, Verdict, decode, encode,
+};
+use guildhall_server::Server;
+use guildhall_testhost::{START_UNIX_SECONDS, World};
+use parking_lot::Mutex;
+
+use crate::harness::*;
+
+pub const INSIDERS: usize = 3;
+/// None of them is in a hidden circle, though the first three once were.
+pub const OBSERVERS: [&str; 5] = ["outsider", "moderator", "removed", "owner", "stranger"];
+/// The circle that the observers have left. It exists in both runs.
+const FORMER: usize = 0;
+/// The circle that the outsider and the moderator share with the insiders.
+pub const SHARED: usize = usize::MAX;
+
+/// What was asked, and the bytes that came back.
+pub type Transcript = Vec<(String, Vec<u8>)>;
+
+/// What happens in both runs, most of it to an insider.
+#[derive(Clone, Debug)]
+pub enum Visible {
+    Post(usize),
+    Kick(usize),
+    Leave(usize),
+    Rejoin(usize),
+    Purge,
+    HandOff,
+}
+
+/// What a circle's creator does in it, having created it if need be.
+#[derive(Clone, Debug)]
+pub struct Hidden {
+    pub circle: usize,
+    pub act: Act,
+}
+
+#[derive(Clone, Debug)]
+pub enum Act {
+    Post(usize),
+    Add(usize),
+    Kick(usize),
+    BanObservers,
+    DeadInvite,
+    Purge,
+    ExpireQuickly,
+}
+
+pub struct Twin {
+    pub scene: Scene,
+    pub second: Site,
+    pub home: Site,
+    /// For all that is the same in both runs.
+    pub wire: Wire,
+    /// For hidden circles, so that the other's salts do not count their entries.
+    secret: Wire,
+    /// An entry that the outsider saw committed before leaving the circle.
+    pub keepsake: Option<Addressed>,
+    pub transcript: Arc<Mutex<Transcript>>,
+    began: Instant,
+}
+
+pub fn insider(number: usize) -> SecretKey {
+    key_of(&format!("insider-{}", number % INSIDERS))
+}
+
+pub async fn transcript(
+    steps: &[Visible],
+    hidden: &[Vec<Hidden>],
+    wrap: fn(Arc<Server>) -> Arc<dyn Handler>,
+) -> Transcript {
+    let mut twin = Twin::new().await;
+    for replica in twin.scene.first.replicas() {
+        twin.scene.first.node(replica).serve(wrap(twin.scene.first.server(replica)));
+    }
+    twin.at(10).await;
+    twin.populate().await;
+    for (second, (step, hidden)) in (15..).step_by(4).zip(steps.iter().zip(hidden)) {
+        twin.at(second).await;
+        twin.hide(hidden).await;
+        twin.at(second + 1).await;
+        twin.open_tails().await;
+        twin.at(second + 2).await;
+        twin.show(step).await;
+        twin.at(second + 3).await;
+        twin.probe(second as usize % 3).await;
+    }
+    twin.at(15 + 4 * steps.len() as u64 + 4).await;
+    twin.transcript.lock().clone()
+}
+
+impl Twin {
+    async fn new() -> Self {
+        let (began, world) = (Instant::now(), World::new(1));
+        let site = async |name, replicas| {
+            // Each replica has its own rhythm of heartbeats, so the home must not get to choose.
+            let mut config = config(name, replicas);
+            config.addresses = vec![config.replicas[replicas / 2].clone()];
+            Site::new(&world, config, true).await
+        };
+        let (first, second, home) =
+            tokio::join!(site("first", 3), site("second", 3), site("home", 1));
+        let scene = Scene::on(world.clone(), first, Policy::Full).await;
+        let (wire, secret) = (scene.wire(None), scene.wire(None));
+        Self {
+            scene,
+            second,
+            home,
+            wire,
+            secret,
+            keepsake: None,
+            transcript: <_>::default(),
+            began,
+        }
+    }
+
+    async fn at(&self, second: u64) {
+        let due = self.began + seconds(second) + ms(200);
+        assert!(Instant::now() < due, "a step overran its second");
+        tokio::time::sleep_until(due).await;
+    }
+
+    pub fn authority(&self) -> &Site {
+        if self.wire.tenure == 0 { &self.scene.first } else { &self.second }
+    }
+
+    /// The entry that creates a circle, which names it whether or not it is ever submitted.
+    pub fn creation(&self, circle: usize) -> Addressed {
+        let (name, profile) = (format!("circle {circle}"), Profile::default());
+        let content = Content::Create { name, history: Policy::Full, profile };
+        let lifetime_s = if circle == FORMER { 10 } else { 290 };
+        let (group, deadline) = (self.wire.group, START_UNIX_SECONDS as u32 + lifetime_s);
+        let entry =
+            Entry::sign(&insider(circle), group, StreamId::ZERO, [0; 16], deadline, content);
+        Addressed { stream: entry.circle(group), entry }
+    }
+
+    fn join(&self, user: &SecretKey, profile: Profile) -> Addressed {
+        let (stream, invite) = &self.scene.link.invites[0];
+        let content = Content::join(self.wire.group, *stream, invite, user.public(), profile);
+        self.wire.entry(user, *stream, content)
+    }
+
+    async fn populate(&mut self) {
+        let [outsider, moderator, removed, owner, _] = OBSERVERS.map(key_of);
+        self.scene.settle_at(&outsider, &self.home).await.group.time().await.unwrap();
+        let (wire, stream) = (&self.wire, self.scene.stream);
+        let at_home = Profile { name: String::new(), home: Some(self.home.key()) };
+        let mut entries = vec![self.join(&outsider, at_home)];
+        let others = (0..INSIDERS).map(insider).chain([moderator.clone(), removed.clone()]);
+        entries.extend(others.map(|user| self.join(&user, Profile::default())));
+        let promotion = Content::SetRole { user: moderator.public(), role: Role::Moderator };
+        entries.push(wire.entry(&owner, stream, promotion));
+
+        let brief =
+            |circle, id, content| wire.entry_until(&insider(circle), id, content, wire.now());
+        let [former, shared] = [FORMER, SHARED].map(|circle| self.creation(circle).stream);
+        for (circle, id) in [(FORMER, former), (SHARED, shared)] {
+            let add = |user: &SecretKey| brief(circle, id, Content::Add { user: user.public() });
+            let added = [&outsider, &moderator, &removed, &insider(circle % INSIDERS + 1)].map(add);
+            entries.extend([self.creation(circle)].into_iter().chain(added));
+        }
+        let keepsake = brief(FORMER, former, text("bye"));
+        entries.push(keepsake.clone());
+        entries
+            .extend([&outsider, &moderator].map(|user| wire.entry(user, former, Content::Leave)));
+        entries.push(wire.entry(&owner, stream, Content::Kick { user: removed.public() }));
+        let frame = wire.call((self.authority(), 0), &wire.submit(entries)).await;
+        assert!(verdicts(&frame).iter().all(|it| matches!(it, Verdict::Committed(_))), "{frame:?}");
+        self.keepsake = Some(keepsake);
+    }
+
+    async fn hide(&self, hidden: &[Hidden]) {
+        let mut entries = Vec::new();
+        for Hidden { circle, act } in hidden {
+            let key = key_of("dead invite").public();
+            let contents = match *act {
+                Act::Post(count) => vec![text("hidden"); count],
+                Act::Add(user) => vec![Content::Add { user: insider(user).public() }],
+                Act::Kick(user) => vec![Content::Kick { user: insider(user).public() }],
+                Act::BanObservers => {
+                    OBSERVERS.map(|name| Content::Ban { user: key_of(name).public() }).to_vec()
+                }
+                Act::DeadInvite => {
+                    vec![Content::Invite { key, terms: InviteTerms { expires: 1, uses: None } }]
+                }
+                Act::Purge => vec![text("oops"), Content::Purge { ranges: vec![0..1, 1..2] }],
+                Act::ExpireQuickly => vec![Content::Set(Setting::RetentionS(Some(1)))],
+            };
+            let (creation, author) = (self.creation(*circle), insider(*circle));
+            let sign = |content| self.secret.entry(&author, creation.stream, content);
+            entries.extend([creation.clone()].into_iter().chain(contents.into_iter().map(sign)));
+        }
+        for entries in entries.chunks(256) {
+            let request = self.wire.submit(entries.to_vec());
+            let frame = self.secret.call((self.authority(), 0), &request).await;
+            assert_eq!(verdicts(&frame).len(), entries.len());
+        }
+    }
+
+    async fn show(&mut self, step: &Visible) {
+        let (wire, stream, moderator) = (&self.wire, self.scene.stream, key_of("moderator"));
+        let entries = match *step {
+            Visible::Post(user) => [stream, self.creation(SHARED).stream]
+                .map(|stream| wire.entry(&insider(user), stream, text("hello")))
+                .to_vec(),
+            Visible::Kick(user) => {
+                vec![wire.entry(&moderator, stream, Content::Kick { user: insider(user).public() })]
+            }
+            Visible::Leave(user) => vec![wire.entry(&insider(user), stream, Content::Leave)],
+            Visible::Rejoin(user) => vec![self.join(&insider(user), Profile::default())],
+            Visible::Purge => {
+                let last = wire.entry(&moderator, stream, text("spam"));
+                vec![
+                    last,
+                    wire.entry(&moderator, stream, Content::Purge { ranges: vec![0..1, 1..11] }),
+                ]
+            }
+            Visible::HandOff => {
+                let order = self.order(&key_of("owner"), &self.second);
+                self.record("the handoff", (self.authority(), 0), wire, &order).await;
+                self.wire.tenure = 1;
+                return;
+            }
+        };
+        self.record(&format!("{step:?}"), (self.authority(), 0), wire, &wire.submit(entries)).await;
+    }
+
+    /// Keeps reading `reply`, and notes the second in which each frame arrives. Within a second,
+    /// which stream's frames come first is up to the scheduler.
+    pub fn record_tail(&self, label: &str, mut reply: Reply) {
+        let (transcript, began) = (self.transcript.clone(), self.began);
+        let row = transcript.lock().len();
+        transcript
+            .lock()
+            .push((format!("{label}, from second {}", began.elapsed().as_secs()), Vec::new()));
+        tokio::spawn(async move {
+            let mut frames = std::collections::BTreeMap::<_, Vec<u8>>::new();
+            while let Some(Ok(frame)) = reply.next().await {
+                let stream = match decode(&frame[4..]) {
+                    Ok(Frame::Tail(tail)) => Some(tail.statement.value.heads[0].stream),
+                    _ => None,
+                };
+                frames.entry((began.elapsed().as_secs(), stream)).or_default().extend(frame);
+                transcript.lock()[row].1 = encode(&frames);
+            }
+        });
+    }
+}
