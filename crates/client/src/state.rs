@@ -1,11 +1,14 @@
 //! What is kept of a group between runs.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use guildhall_protocol::{Card, Chain, GroupId, Head, Hint, Signed, StreamId};
+use guildhall_protocol::verify::check_statement;
+use guildhall_protocol::{Card, Chain, GroupId, Head, Hint, Signed, Statement, StreamId};
 use serde::{Deserialize, Serialize};
 
-use crate::heads::{Heads, StoredHeads};
+use crate::Error;
+use crate::heads::{Heads, SignedHead, StoredHeads};
 
 /// What to store of a group between runs: its chain, addresses, signed heads and read positions.
 /// It holds no secret. The chain is verified again when it is loaded.
@@ -30,6 +33,20 @@ impl GroupState {
     pub fn from_chain(chain: Chain, hints: &[Hint]) -> Self {
         let blank = Self::new(chain.group(), 0, hints);
         Self { chain: Some(chain), ..blank }
+    }
+
+    /// Takes the heads of a statement that was kept elsewhere as verified, so that later heads
+    /// must descend from them. Fails unless a tenure of the stored chain signed it.
+    pub fn remember(&mut self, statement: Signed<Statement>) -> Result<(), Error> {
+        let chain = self.chain.as_ref().ok_or(Error::NotMember)?;
+        let lied = |lie| Error::Lied { server: chain.current().server, lie };
+        check_statement(chain, &statement).map_err(lied)?;
+        let (statement, mut heads) = (Arc::new(statement), Heads::from(self.heads.clone()));
+        for &head in &statement.value.heads {
+            heads.prove(chain, SignedHead { head, statement: statement.clone() })?;
+        }
+        self.heads = heads.store();
+        Ok(())
     }
 
     /// Adds what another process has stored of the same group since this one loaded its state:
