@@ -182,7 +182,9 @@ pub fn check(plan: &Plan, starting: &[StartingStream], record: &Record) -> Gates
         judge.check(complaint.gate, false, Subject { user, group, at }, problem);
     }
     // The other replicas may have hidden it from every client, but no run that has one is sound.
-    for crash in &record.crashes {
+    let is_excused =
+        record.faults.iter().any(|fault| plan.scenario.faults[fault.block].beyond_brief);
+    for crash in record.crashes.iter().filter(|_| !is_excused) {
         judge.gates.count(Gate::EveryoneIn, false, || crash.clone());
     }
     judge.gates

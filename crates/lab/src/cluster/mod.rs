@@ -155,7 +155,7 @@ impl Cluster {
         let log = File::options().append(true).create(true).open(self.log(id))?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         if self.ids.len() > CROWD && !self.plan.federation.servers[id.server].named {
-            command.env("TOKIO_WORKER_THREADS", "2");
+            command.env("TOKIO_WORKER_THREADS", "2").env("MIMALLOC_ALLOW_THP", "0");
         }
         let needs_shim = |kind| matches!(kind, FaultKind::PowerLoss | FaultKind::SlowDisk);
         if self.plan.scenario.faults.iter().any(|fault| needs_shim(fault.kind)) {

@@ -102,10 +102,7 @@ impl Faults {
             ids.clear();
         } else if !whole_server {
             if **turn.insert(self.turns[server].lock().await) {
-                world
-                    .recorder
-                    .note(format!("fault {} waited for a replica that never healed", block + 1));
-                return Ok(());
+                anyhow::bail!("it could not be made, because another replica never healed");
             }
             due = clock.now() + micros(self.lead_s());
             let mut groups = 0..world.plan.groups.len() as GroupNumber;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use guildhall_client::{Client, GroupState};
-use guildhall_protocol::{Chain, Hint, InviteLink, SecretKey};
+use guildhall_protocol::{Chain, Hint, InviteLink, SecretKey, Statement};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -165,17 +165,14 @@ pub async fn reconnect(world: &Arc<World>, planned: &PlannedReconnect) {
         return;
     }
     let scheduled = if *who == Who::Offline { planned.arrival.at } else { world.clock.now() };
-    let past = Past::new(world, group, (planned.away - planned.arrival.at).max(0));
-    let mut cursors = Cursors::new();
-    if planned.keeps_cache {
-        let streams = [world.plan.group(group).groupwide].into_iter().chain(circles);
-        cursors.extend(streams.filter_map(|stream| past.cursor(world, stream)));
-    }
+    let streams = [world.plan.group(group).groupwide].into_iter().chain(circles);
+    let (hint, cache) = last_synced(world, group, streams, planned.away - planned.arrival.at);
+    let cache = cache.filter(|_| planned.keeps_cache);
+    let heads = cache.iter().flat_map(GroupState::heads);
+    let cursors = Cursors::from_iter(heads.map(|head| (head.stream, head.position + 1)));
     let open = |client: &Client| {
-        let hints = std::slice::from_ref(&past.hint);
-        let stored = past.chain.clone().filter(|_| planned.keeps_cache);
-        let stored = stored.map(|chain| client.restore(GroupState::from_chain(chain, hints)));
-        let group = stored.unwrap_or_else(|| client.group(world.group_id(group), hints));
+        let blank = || client.group(world.group_id(group), &[hint]);
+        let group = cache.map_or_else(blank, |cache| client.restore(cache));
         cursors.iter().for_each(|(stream, next)| group.set_cursor(*stream, Some(*next)));
         group
     };
@@ -186,33 +183,34 @@ pub async fn reconnect(world: &Arc<World>, planned: &PlannedReconnect) {
     world.crowds.of(group).away.remove(&user);
 }
 
-/// A group as it was some time before the run.
-struct Past {
-    /// How much of the starting history had been written.
-    share: f64,
-    chain: Option<Chain>,
-    hint: Hint,
-}
-
-impl Past {
-    fn new(world: &World, group: GroupNumber, before_start: Micros) -> Self {
-        let share = (1.0 - before_start as f64 / (f64::from(HISTORY_S) * SECOND as f64)).max(0.0);
-        let (chain, servers) =
-            (&world.starting.chains[group as usize], &world.plan.group(group).tenures);
-        let tenure = ((share * servers.len() as f64) as usize).min(servers.len() - 1);
-        let chain = match tenure + 1 == servers.len() {
-            true => Some(chain.clone()),
-            false => Chain::verify(chain.group(), &chain.records()[..=tenure]).ok(),
-        };
-        Self { share, chain, hint: world.hint(servers[tenure]) }
-    }
-
-    fn cursor(
-        &self,
-        world: &World,
-        stream: StreamNumber,
-    ) -> Option<(guildhall_protocol::StreamId, u64)> {
-        let length = world.starting_stream(stream).length;
-        (length > 0).then(|| (world.stream_id(stream), (length as f64 * self.share).ceil() as u64))
-    }
+/// The authority that a member knew who last synced `before_start` the run, and what they stored.
+/// Anyone who synced later counts as having synced at the start.
+fn last_synced(
+    world: &World,
+    group: GroupNumber,
+    streams: impl Iterator<Item = StreamNumber>,
+    before_start: Micros,
+) -> (Hint, Option<GroupState>) {
+    let written = 1.0 - before_start as f64 / (f64::from(HISTORY_S) * SECOND as f64);
+    let heads = Vec::from_iter(streams.filter_map(|stream| {
+        let length = world.starting_stream(stream).length as f64 * written;
+        let heads = world.starting.heads[stream as usize].iter();
+        heads.take_while(|(head, _)| (head.position as f64) < length).last().copied()
+    }));
+    let tenure = heads.iter().map(|(_, tenure)| *tenure).max().unwrap_or(0) as usize;
+    let hint = world.hint(world.plan.group(group).tenures[tenure]);
+    let whole = &world.starting.chains[group as usize];
+    let stored = || {
+        let chain = Chain::verify(whole.group(), &whole.records()[..=tenure]).ok()?;
+        let mut state = GroupState::from_chain(chain, std::slice::from_ref(&hint));
+        for (head, tenure) in heads {
+            let (heads, time, request, verdicts) = (vec![head], 0, None, Vec::new());
+            let statement =
+                Statement { group: whole.group(), tenure, time, request, heads, verdicts };
+            state.remember(world.keys.tenure(group, tenure).sign(statement)).ok()?;
+        }
+        Some(state)
+    };
+    let state = stored();
+    (hint, state)
 }

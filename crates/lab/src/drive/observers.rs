@@ -2,8 +2,8 @@
 
 use futures::future::join_all;
 use guildhall_protocol::{
-    Addressed, Content, Entry, Frame, Hash, Head, MapName, Open, Operation, Profile, PublicKey,
-    Request, StreamId, Submit, TailMode, Want, Window,
+    Addressed, Content, Entry, Frame, Hash, MapName, Open, Operation, Profile, PublicKey, Request,
+    StreamId, Submit, TailMode, Want, Window,
 };
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -116,8 +116,7 @@ impl Observer<'_> {
         let (made_up, absent) = (StreamId(random.random()), StreamId(random.random()));
         let (way, pick) = (random.random_range(0..WAYS), random.random::<u32>());
         let hidden = group.hidden.clone().nth(pick as usize % group.hidden.len().max(1));
-        let hidden: Option<&Head> =
-            hidden.and_then(|one| world.starting.heads[one as usize].last());
+        let hidden = hidden.and_then(|one| Some(world.starting.heads[one as usize].last()?.0));
         let visible = self.visible_streams();
         let visible = visible[pick as usize % visible.len()];
         let (stream, starting) = (world.stream_id(visible), world.starting_stream(visible));

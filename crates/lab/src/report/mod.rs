@@ -71,7 +71,8 @@ impl Report {
         let lag_ms = figures.get("generator_lag_p99_ms").filter(|ms| **ms > GENERATOR_LAG_MS_MAX);
         let void = lag_ms.map(|ms| format!("the generator was {ms:.0} ms behind schedule at p99"));
         let void = record.void.clone().or(void);
-        let (joins, notes) = (join_figures(plan, record), record.notes.clone());
+        let (joins, notes) =
+            (join_figures(plan, record), [&record.notes[..], &record.crashes].concat());
         let (scenario, seed, budgets) = (plan.scenario.name.clone(), plan.seed, BTreeMap::new());
         let mut report = Self { scenario, seed, void, gates, figures, joins, budgets, notes };
         plan.scenario.budget.iter().for_each(|(key, limit)| report.judge_budget(key, *limit));

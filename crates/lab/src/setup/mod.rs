@@ -30,7 +30,7 @@ const ACCOUNT_FILE: &str = "account";
 #[derive(Serialize, Deserialize)]
 struct Seeded {
     id: StreamId,
-    heads: Vec<Head>,
+    heads: Vec<(Head, u32)>,
     account: StartingStream,
 }
 
@@ -40,8 +40,9 @@ struct Seeded {
 pub struct Starting {
     pub chains: Vec<Chain>,
     pub stream_ids: Vec<Option<StreamId>>,
-    /// Some of each stream's commits, in order and ending with its last.
-    pub heads: Vec<Vec<Head>>,
+    /// Some of each stream's commits, each with a tenure that could have signed it as a head.
+    /// They are in order, and end with the last.
+    pub heads: Vec<Vec<(Head, u32)>>,
     pub streams: Vec<StartingStream>,
 }
 

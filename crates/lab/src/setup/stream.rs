@@ -37,7 +37,7 @@ struct Folder<'a> {
     messages: Vec<(u64, u16)>,
     /// The positions whose whole ids are wanted, last first.
     wanted_heads: Vec<u64>,
-    heads: Vec<Head>,
+    heads: Vec<(Head, u32)>,
 }
 
 /// A stream's signer and its first entries.
@@ -193,11 +193,8 @@ impl<'a> Folder<'a> {
 
     fn keep_head(&mut self) {
         let tip = self.seed.tip();
-        self.heads.push(Head {
-            stream: tip.stream(),
-            position: tip.size() - 1,
-            id: tip.previous(),
-        });
+        let head = Head { stream: tip.stream(), position: tip.size() - 1, id: tip.previous() };
+        self.heads.push((head, tip.tenure()));
     }
 
     fn commit_chunk(
