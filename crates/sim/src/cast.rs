@@ -70,7 +70,7 @@ impl Cast {
         cast
     }
 
-    /// Registers the users and founds the groups. No fault has struck yet.
+    /// Registers the users and founds the groups. No server has failed yet.
     pub async fn populate(&mut self) -> Result<(), Error> {
         let stage = self.stage.clone();
         for index in 0..stage.plan.users {
@@ -129,7 +129,7 @@ impl Cast {
         let link = founder.invite(&[stream], FOR_GOOD, None).await?;
         let others = self.users[1..].iter().map(|user| user.client.invited(&link));
         let handles: Vec<_> = [founder].into_iter().chain(others).collect();
-        for handle in &handles[1..KEEPERS + dice.index(3)] {
+        for handle in &handles[1..KEEPERS + dice.index(plan.users - KEEPERS + 1)] {
             handle.join(&link, &NO_TAIL).await?;
         }
         handles[0].set_role(stream, handles[1].client().user(), Role::Moderator).await?;

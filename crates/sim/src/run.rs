@@ -42,6 +42,8 @@ async fn simulate(seed: u64) -> Report {
     let dice = Dice::new(seed);
     let plan = Plan::draw(&dice);
     let stage = Stage::new(dice, plan);
+    // Founding and registering meet lost answers and repeated requests too.
+    stage.set_stormy(true);
     let mut cast = Cast::new(&stage);
     let populated = async {
         cast.populate().await?;
@@ -51,7 +53,7 @@ async fn simulate(seed: u64) -> Report {
     let cast = Arc::new(cast);
     let played = match populated {
         Ok(()) => play(&cast).await,
-        Err(error) => Err((Rule::Live, format!("before any fault: {error}"))),
+        Err(error) => Err((Rule::Live, format!("while setting up: {error}"))),
     };
     if let Err((rule, detail)) = played {
         stage.record.violate(rule, detail);
@@ -68,7 +70,7 @@ async fn simulate(seed: u64) -> Report {
 
 async fn play(cast: &Arc<Cast>) -> Result<(), (Rule, String)> {
     let Stage { plan, record, .. } = &*cast.stage;
-    cast.stage.set_stormy(true);
+
     let (mut storm, mut apps) = (vec![Task::spawn(faults::run(cast.clone()))], Vec::new());
     let mut progress = BTreeMap::<_, Progress>::new();
     for group in 0..plan.groups {
