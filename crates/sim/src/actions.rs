@@ -22,6 +22,8 @@ pub enum Action {
     Zigzag,
     Resend,
     Snapshot,
+    /// A snapshot on a device that has been off since the founding.
+    WakeUp,
     Page,
     Roster,
     Retract,
@@ -50,6 +52,7 @@ pub const ACTIONS: &[(Action, u64)] = {
         (Zigzag, 1),
         (Resend, 4),
         (Snapshot, 6),
+        (WakeUp, 4),
         (Page, 8),
         (Roster, 1),
         (Retract, 2),
@@ -138,6 +141,11 @@ impl<'a> Actor<'a> {
             Action::Zigzag => self.zigzag(stream).await,
             Action::Resend => self.resend().await,
             Action::Snapshot => self.snapshot().await.map(drop),
+            Action::WakeUp => {
+                let handle = &handle.client().restore(self.guild.at_founding.clone());
+                let mut device = Actor { handle, streams: Vec::new(), posted: Vec::new(), ..*self };
+                self.cast.stage.record.vet(handle, device.snapshot().await.map(drop))
+            }
             Action::Page => self.page(stream, size).await,
             Action::Roster => self.roster(stream).await,
             Action::JoinCircle => self.join_circle().await,

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_client::{Client, Environment, Error, Group, Options, SharedAuthorCheck, View};
+use guildhall_client::{
+    Client, Environment, Error, Group, GroupState, Options, SharedAuthorCheck, View,
+};
 use guildhall_protocol::verify::AuthorCheck;
 use guildhall_protocol::{
     Addressed, Content, GroupId, Hint, InviteLink, Policy, Profile, PublicKey, Role, SecretKey,
@@ -45,6 +47,8 @@ pub struct Guild {
     pub id: GroupId,
     /// Made at the founding, so its hints go stale.
     pub link: InviteLink,
+    /// The first chain, and where its server was.
+    pub at_founding: GroupState,
     /// Each user's handle for actions. Tails have handles of their own.
     pub handles: Vec<Group>,
     /// Every stream that may exist, the group-wide one first, with the keeper who made it.
@@ -127,6 +131,8 @@ impl Cast {
         let (id, stream) = (founder.id(), founder.id().stream());
         tracing::info!("group {id:.6} is founded at {}", server.addresses[0]);
         let link = founder.invite(&[stream], FOR_GOOD, None).await?;
+        let chain = founder.chain().expect("it was just founded");
+        let at_founding = GroupState::from_chain((*chain).clone(), &link.hints);
         let others = self.users[1..].iter().map(|user| user.client.invited(&link));
         let handles: Vec<_> = [founder].into_iter().chain(others).collect();
         for handle in &handles[1..KEEPERS + dice.index(plan.users - KEEPERS + 1)] {
@@ -134,7 +140,8 @@ impl Cast {
         }
         handles[0].set_role(stream, handles[1].client().user(), Role::Moderator).await?;
         let streams = Mutex::new(vec![(stream, 0)]);
-        let guild = Guild { id, link, handles, streams, circle_links: Mutex::default() };
+        let guild =
+            Guild { id, link, at_founding, handles, streams, circle_links: Mutex::default() };
         for _ in 0..plan.circles {
             let keeper = dice.index(KEEPERS);
             let (circle, handle) =
