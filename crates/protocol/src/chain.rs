@@ -303,6 +303,14 @@ impl Chain {
         self.group
     }
 
+    /// What the group was founded on.
+    pub fn charter(&self) -> &Charter {
+        match &self.records()[0] {
+            Record::Genesis(genesis) => &genesis.charter.value,
+            _ => unreachable!("a chain begins with its genesis"),
+        }
+    }
+
     /// Every record.
     pub fn records(&self) -> &[Record] {
         &self.records

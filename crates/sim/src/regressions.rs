@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use guildhall_client::{Event, View};
-use guildhall_host::{Call, Route};
-use guildhall_protocol::{Policy, Profile};
+use guildhall_host::{Call, Lane, Route};
+use guildhall_protocol::{Charter, Frame, Policy, Profile, Request, VERSION, decode};
 use tokio::time::{sleep, timeout};
 
 use crate::dice::{Dice, ms, seconds};
@@ -154,5 +154,34 @@ fn a_piece_of_a_copy_that_arrives_again_does_not_bring_purged_text_back() {
         // The owner tires of waiting for the activation.
         let _ = tokio::join!(owner.hand_off(&target), repeat);
         assert_settles(&cast).await;
+    });
+}
+
+#[test]
+fn a_charter_sent_to_all_replicas_at_once_founds_one_group() {
+    guildhall_testhost::run(async {
+        let dice = Dice::new(0);
+        let plan = Plan { logs: 3, ..Plan::draw(&dice) };
+        let cast = Cast::new(&Stage::new(dice, plan));
+        settle::servers(&cast).await.unwrap();
+        let (owner, hint) = (cast.stage.dice.key(), cast.operators[0].hint());
+        let charter =
+            Charter { version: VERSION, owner: owner.public(), server: hint.server, salt: [0; _] };
+        let body = Request::Found(owner.sign(charter)).to_bytes();
+        let host = cast.stage.world.node("owner:1").start(None);
+        let found = async |address: &String| {
+            let (server, address, body) = (hint.server.0, address.as_str().into(), body.clone());
+            let call = Call { server, address, lane: Lane::Live, route: Route::Client, body };
+            let frame = host.net.call(call).await.unwrap().next().await.unwrap().unwrap();
+            let Ok(Frame::Chain(part)) = decode(&frame[4..]) else { panic!("not a chain") };
+            part.records
+        };
+        let chains = futures::future::join_all(hint.addresses.iter().map(found)).await;
+        assert!(
+            chains.iter().all(|chain| *chain == chains[0]),
+            "the answers name different groups"
+        );
+        sleep(seconds(1)).await;
+        assert_eq!(cast.operators[0].status(0).unwrap().groups, 1);
     });
 }

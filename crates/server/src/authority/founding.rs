@@ -5,15 +5,15 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use guildhall_protocol::verify::check_statement;
 use guildhall_protocol::{
-    Chain, ChainPart, Charter, Frame, Genesis, GroupId, Head, Problem, Record, SecretKey, Signed,
-    Statement,
+    Chain, ChainPart, Charter, Frame, Genesis, GroupId, Head, Problem, SecretKey, Signed,
+    Statement, Tagged,
 };
 
 use super::Load;
 use crate::Server;
 use crate::answer::{Answer, bad_request};
 use crate::history::{ReadError, Reader};
-use crate::machine::{Command, Halt, Known, TenureId};
+use crate::machine::{Command, Halt, Known, Outcome, TenureId};
 use crate::shard::Shard;
 
 impl Server {
@@ -22,24 +22,36 @@ impl Server {
             return Err(Problem::NotAllowed.into());
         }
         let _ticket = self.admission.admit(vec![Load::Errands])?;
-        let key = SecretKey::from_seed(self.host.random.bytes());
-        let chain = Chain::found(Genesis::sign(charter.clone(), key.public(), &self.config.key));
-        let chain = chain.map_err(|error| bad_request(&error.to_string()))?;
-        if let Some(known) = self.founded_by(charter).await? {
-            return Ok(Frame::Chain(self.chain_part(&known, 0)));
+        // Copies of one request must meet in one log, which takes only the first.
+        let log = self.config.log_of(GroupId(charter.value.digest().0));
+        let (key, chain) = loop {
+            let key = SecretKey::from_seed(self.host.random.bytes());
+            let chain =
+                Chain::found(Genesis::sign(charter.clone(), key.public(), &self.config.key));
+            let chain = chain.map_err(|error| bad_request(&error.to_string()))?;
+            if self.config.log_of(chain.group()) == log {
+                break (key, Arc::new(chain));
+            }
+        };
+        let mut founded = self.founded_by(charter.clone()).await?;
+        if founded.is_none() {
+            let known = Known { chain, card: None };
+            founded = match self.shards[log]
+                .propose(&Command::Found { known: known.clone(), key })
+                .await?
+            {
+                Outcome::Done => Some(Arc::new(known)),
+                _ => self.founded_by(charter).await?,
+            };
         }
-        let known = Known { chain: Arc::new(chain), card: None };
-        self.shard(known.chain.group())
-            .propose(&Command::Found { known: known.clone(), key })
-            .await?;
-        Ok(Frame::Chain(self.chain_part(&known, 0)))
+        Ok(Frame::Chain(self.chain_part(&*founded.ok_or(Problem::Unavailable)?, 0)))
     }
 
     /// The group that `charter` has founded. A genesis is public, so anyone can send it again.
     async fn founded_by(&self, charter: Signed<Charter>) -> Answer<Option<Arc<Known>>> {
         let views = try_join_all(self.shards.iter().map(Shard::confirmed_view)).await?;
         let search = async move {
-            let is_same = |known: &&Arc<Known>| matches!(&known.chain.records()[0], Record::Genesis(first) if first.charter.value == charter.value);
+            let is_same = |known: &&Arc<Known>| *known.chain.charter() == charter.value;
             views.iter().flat_map(|view| view.directory.values()).find(is_same).cloned()
         };
         Ok(self.host.threads.history(search).await)

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use guildhall_protocol::{GroupId, PublicKey, StreamId, Time};
+use guildhall_protocol::{GroupId, PublicKey, SecretKey, StreamId, Time};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
@@ -57,15 +57,7 @@ impl View {
             Command::Expire { tenure, stream, before, cited, salt } => {
                 self.expire(tenure, stream, (before, cited), salt, changes)
             }
-            Command::Found { known, key } => {
-                let id = TenureId { group: known.chain.group(), number: 0 };
-                if !self.directory.contains_key(&id.group) {
-                    let charge = Charge::new(id, 0, known.chain.clone(), key, Phase::Serving);
-                    self.groups.insert(id, Arc::new(Group::new(charge)));
-                    self.directory.insert(id.group, Arc::new(known));
-                }
-                Some(Outcome::Done)
-            }
+            Command::Found { known, key } => self.found(known, key),
             Command::Learn(known) => Some(self.learn(known, changes)),
             Command::Register { user, handle } => Some(self.register(user, handle)),
             Command::Halt { tenure, halt } => self.set_phase(tenure, Phase::Halted(halt), changes),
@@ -80,6 +72,20 @@ impl View {
             }
         };
         outcome.unwrap_or(Outcome::NotNow)
+    }
+
+    /// `None` if the charter has founded a group already.
+    fn found(&mut self, known: Known, key: SecretKey) -> Option<Outcome> {
+        let (id, charter) =
+            (TenureId { group: known.chain.group(), number: 0 }, known.chain.charter());
+        let is_rival = |held: &Arc<Group>| held.charge.chain.charter() == charter;
+        if self.directory.contains_key(&id.group) || self.groups.values().any(is_rival) {
+            return None;
+        }
+        let charge = Charge::new(id, 0, known.chain.clone(), key, Phase::Serving);
+        self.groups.insert(id, Arc::new(Group::new(charge)));
+        self.directory.insert(id.group, Arc::new(known));
+        Some(Outcome::Done)
     }
 
     pub(super) fn group_mut(&mut self, id: TenureId) -> Option<&mut Group> {
