@@ -21,3 +21,4 @@ One line for each: the fault, then how it was found.
 - A replica that caught up across the end of an incoming handoff could fetch slots that a later purge had withheld, judge the copy incomplete when it replayed the ready step, and drop a group that its fellows governed. Found by reading the code, and minutes later by the simulation, as a replica that lacked its group.
 - A piece of a handoff's copy that arrived a second time put its text in the target's log again, where it outlasted a purge until some other cause brought a checkpoint. A write or an import that reached the log after its tenure was erased did the same. Found by the simulation's search of the disks.
 - Copies of one founding request that reached two replicas at once, as a client's hedge does, founded a group each. Found by reading the code, and by the simulation, where replicas governed three groups after two foundings.
+- A new tail was sent a heartbeat from before it began, if its feed still held one, so an idle tail's frame count varied by two. Found by `twins.toml`.

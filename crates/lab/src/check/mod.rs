@@ -19,6 +19,7 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 use timeline::Timeline;
 pub use twins::compare_twins;
+pub use writes::refused_yet_saved;
 
 use crate::plan::{GroupNumber, Micros, Plan, SECOND, StreamNumber, UserNumber};
 use crate::record::{Digest, Gate, Record, StartingStream};

@@ -36,7 +36,10 @@ impl Judge<'_> {
     fn was_removed(&self, visit: &Visit) -> bool {
         let model = self.evidence.stream(self.evidence.plan.group(visit.group).groupwide);
         let mut removals = model.stays(visit.user).iter().filter_map(|stay| stay.removed);
-        model.banned.contains(&visit.user)
+        // Of a group that was lost for good, nobody can say who had been removed.
+        let is_unknown = model.slots.is_none() && visit.outcome == Outcome::Refused;
+        is_unknown
+            || model.banned.contains(&visit.user)
             || removals.any(|removed| {
                 let sent = model.sent(removed);
                 let after = |at| sent.is_none_or(|sent| sent + self.evidence.record.skew >= at);

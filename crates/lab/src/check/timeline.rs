@@ -104,13 +104,12 @@ impl<'a> Timeline<'a> {
         })
     }
 
-    /// Whether a fault beyond the brief struck this group's authority or this user's home.
+    /// Whether a fault beyond the brief struck one of this group's authorities or this user's home.
     pub fn is_beyond_brief(&self, user: Option<UserNumber>, group: GroupNumber) -> bool {
         let home = user.map(|user| self.plan.federation.home(user));
         self.faults.iter().any(|fault| {
             self.plan.scenario.faults[fault.block].beyond_brief
-                && (home == Some(fault.server)
-                    || self.governs(fault.server, group, fault.began, NEVER))
+                && (home == Some(fault.server) || self.governs(fault.server, group, 0, NEVER))
         })
     }
 

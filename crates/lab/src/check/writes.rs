@@ -5,27 +5,17 @@ use rustc_hash::FxHashSet;
 use super::model::Breach;
 use super::{Judge, Subject};
 use crate::plan::StreamNumber;
-use crate::record::{Answer, Fact, Gate, Motive, Receipt, Write};
+use crate::record::{Answer, Fact, Gate, Motive, Receipt, Record, Write};
 
 impl Judge<'_> {
     pub(super) fn check_writes(&mut self) {
         let evidence = self.evidence;
-        let mut refused = FxHashSet::default();
         for write in &evidence.record.writes {
             let subject = evidence.subject(write.author, write.stream, write.answered);
             match write.answer {
                 Answer::Saved(receipt) => self.check_receipt(subject, write, receipt),
-                Answer::Refused => {
-                    refused.insert(write.entry);
-                    self.check_refusal(subject, write);
-                }
+                Answer::Refused => self.check_refusal(subject, write),
                 Answer::Unknown => {}
-            }
-        }
-        for stream in evidence.record.final_streams.iter().filter(|_| !refused.is_empty()) {
-            for _ in stream.slots.iter().filter(|slot| refused.contains(&slot.entry)) {
-                let problem = format_args!("stream {} holds a refused entry", stream.stream);
-                self.check(Gate::Allowed, false, self.whole(stream.stream), problem);
             }
         }
     }
@@ -109,4 +99,15 @@ impl Judge<'_> {
             self.check(Gate::Allowed, gone, Subject { user: Some(user), ..subject }, problem);
         }
     }
+}
+
+/// How many entries were committed although all that their senders heard was a refusal. No gate
+/// covers this: a refusal answers one copy of an entry, and another may arrive after it.
+pub fn refused_yet_saved(record: &Record) -> usize {
+    let with = |answer: fn(&Write) -> bool| record.writes.iter().filter(move |write| answer(write));
+    let refused = with(|write| write.answer == Answer::Refused);
+    let mut refused = FxHashSet::from_iter(refused.map(|write| write.entry));
+    with(|write| write.receipt().is_some()).for_each(|write| _ = refused.remove(&write.entry));
+    let slots = record.final_streams.iter().flat_map(|stream| &stream.slots);
+    slots.filter(|slot| refused.contains(&slot.entry)).count()
 }

@@ -41,8 +41,10 @@ async fn check_group(world: Arc<World>, group: GroupNumber) {
     let mut last = FinalGroup { group, tenures, signers: Vec::new(), accepts_commits: false };
     if is_reachable {
         let content: Content = translate::content(plan::Content::Message(b"last".into()));
-        last.accepts_commits =
-            world.control(Author { stream: plan.groupwide, user: owner.user }, content).await;
+        let author = Author { stream: plan.groupwide, user: owner.user };
+        let last_word = world.prepare(author, content, Motive::Control, world.clock.now());
+        let answer = world.watch_write(last_word.write, owner.group.commit(last_word.entry)).await;
+        last.accepts_commits = matches!(answer, Answer::Saved(_));
         last.signers = signers(&world, group, &governance).await;
         let numbers = (plan.groupwide..plan.circles.end).chain(plan.hidden.clone());
         let mut owners =

@@ -64,7 +64,7 @@ impl Member {
                 biased;
                 session = self.open(link.as_ref(), &view) => session.ok_or(Outcome::Refused),
                 () = self.lose_patience(patience) => Err(Outcome::Abandoned),
-                never = self.give_fallback_hints() => never,
+                never = world.give_fallback_hints(self.user, self.number, &group) => never,
             }
         };
         let opened = world.patiently(scheduled, attempt).await.unwrap_or(Err(Outcome::Unfinished));
@@ -123,21 +123,40 @@ impl Member {
             }
         }
     }
+}
 
+impl World {
     /// Gives a client that is still looking the home of a member, and later of another.
-    async fn give_fallback_hints<T>(&self) -> T {
-        let World { plan, clock, .. } = &*self.world;
+    async fn give_fallback_hints<T>(
+        &self,
+        user: UserNumber,
+        number: GroupNumber,
+        group: &Group,
+    ) -> T {
+        let Self { plan, clock, .. } = self;
         let Some(after_s) = plan.scenario.clients.fallback_hint_after_s else {
             return pending().await;
         };
         clock.sleep_until(clock.now() + micros(after_s)).await;
-        let random = &mut sequence(plan.seed, "fallback", self.user.into());
+        let random = &mut sequence(plan.seed, "fallback", user.into());
         loop {
-            let member = plan.members(self.number).choose(random);
-            member.iter().for_each(|user| {
-                self.group.add_hint(self.world.hint(plan.federation.home(**user)))
-            });
+            if let Some(member) = plan.members(number).choose(random) {
+                group.add_hint(self.hint(plan.federation.home(*member)));
+            }
             clock.sleep_until(clock.now() + micros(after_s).max(RETRY_AFTER)).await;
+        }
+    }
+
+    /// The same for a member at work, whose addresses lead nowhere only if a server is lost for good.
+    pub async fn help_if_stranded<T>(
+        &self,
+        user: UserNumber,
+        number: GroupNumber,
+        group: &Group,
+    ) -> T {
+        match self.plan.scenario.faults.iter().any(|fault| fault.for_s.is_none()) {
+            true => Box::pin(self.give_fallback_hints(user, number, group)).await,
+            false => pending().await,
         }
     }
 }
@@ -177,8 +196,11 @@ impl Watcher {
         });
         let mut closing = std::pin::pin!(world.closing.cancelled());
         loop {
+            let (user, number, group) =
+                (self.member.user, self.member.number, self.member.group.clone());
             let follow = async { while self.step().await {} };
             tokio::select! {
+                never = world.help_if_stranded(user, number, &group) => return never,
                 () = follow => break,
                 () = &mut time_up => break,
                 () = &mut closing => {

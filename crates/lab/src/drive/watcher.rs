@@ -22,8 +22,8 @@ struct Followed {
     number: StreamNumber,
     screen: Option<RunBuilder>,
     tail: RunBuilder,
-    /// Where the reader was admitted, if this is the first that they see of the stream.
-    admitted: Option<u64>,
+    /// The reader was admitted while away, and has been handed none of it yet.
+    is_unread: bool,
 }
 
 /// An open session.
@@ -104,7 +104,10 @@ impl Watcher {
 
     /// Closes the session.
     pub fn close(mut self) -> (Member, Cursors) {
+        let unread =
+            Vec::from_iter(self.streams.iter().filter(|one| one.1.is_unread).map(|one| *one.0));
         self.close_runs();
+        self.cursors.retain(|stream, _| !unread.contains(stream));
         let world = &self.member.world;
         let reopening = self.member.seen.opens.lock().first().map(|open| open.1);
         if let Some(since) =
@@ -211,13 +214,17 @@ impl Watcher {
         world.note_saved(number, head.position);
         let run = |kind, expect| RunBuilder::new(reader, number, kind, expect, self.began);
         let cursor = self.cursors.get(&id).map(|cursor| row.floor.max(*cursor));
-        let has_screen = cursor.is_none() && self.screens.contains(&id);
+        let wants_screens = world.plan.scenario.clients.first_screen_commits > 0;
+        let has_screen = cursor.is_none() && wants_screens && self.screens.contains(&id);
+        // A stream that turns up in a resumed session is owed from the reader's admission.
+        let is_unread = cursor.is_none() && !has_screen && !self.cursors.is_empty();
+        let start = cursor.unwrap_or(if is_unread { row.joined } else { head.position + 1 });
         let followed = Followed {
             number,
             screen: has_screen
                 .then(|| run(ReadKind::Screen, Expect::EndsBefore(head.position + 1))),
-            tail: run(ReadKind::Tail, Expect::StartsAt(cursor.unwrap_or(head.position + 1))),
-            admitted: cursor.is_none().then_some(row.joined),
+            tail: run(ReadKind::Tail, Expect::StartsAt(start)),
+            is_unread,
         };
         self.streams.insert(id, followed);
         Some(View {
@@ -234,11 +241,7 @@ impl Watcher {
     fn take_commits(&mut self, id: StreamId, commits: &[Commit], origin: Origin) {
         let (world, reader) = (&self.member.world, self.member.user);
         let Some(stream) = self.streams.get_mut(&id) else { return };
-        if let Some(admitted) = stream.admitted.take().filter(|_| origin == Origin::Gap) {
-            let expect = Expect::StartsAt(admitted);
-            stream.tail =
-                RunBuilder::new(reader, stream.number, ReadKind::Tail, expect, self.began);
-        }
+        stream.is_unread = false;
         let screen = stream.screen.as_mut().filter(|_| origin == Origin::FirstScreen);
         world.push_commits(screen.unwrap_or(&mut stream.tail), stream.number, commits);
         if origin == Origin::Tail {

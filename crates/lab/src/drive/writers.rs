@@ -30,9 +30,9 @@ pub struct Prepared {
 }
 
 impl World {
-    fn writer(&self, author: UserNumber, group: GroupNumber) -> Writer {
+    fn writer(&self, author: UserNumber, group: GroupNumber) -> (Writer, Group) {
         let home = self.plan.federation.home(author);
-        if let Some((writer, _)) = self.writers.writers.read().get(&(home, group)) {
+        if let Some(writer) = self.writers.writers.read().get(&(home, group)) {
             return writer.clone();
         }
         let client = || self.client(author, Style::Shared, Arc::new(self.net(home, None)));
@@ -41,7 +41,7 @@ impl World {
             let group = client.restore(self.current_state(group));
             (Writer::new(group.clone()), group)
         };
-        self.writers.writers.write().entry((home, group)).or_insert_with(new).0.clone()
+        self.writers.writers.write().entry((home, group)).or_insert_with(new).clone()
     }
 
     /// Records the lies that the writers came across, and ends them.
@@ -94,11 +94,28 @@ impl World {
     }
 
     /// Sends an entry the way its author would.
-    pub async fn send(&self, Prepared { entry, mut write }: Prepared) -> Answer {
+    pub async fn send(&self, Prepared { entry, write }: Prepared) -> Answer {
+        let (author, number) = (write.author, self.plan.stream(write.stream).group);
+        let (writer, group) = self.writer(author, number);
+        let commit = async {
+            tokio::select! {
+                biased;
+                result = writer.commit(entry) => result,
+                never = self.help_if_stranded(author, number, &group) => never,
+            }
+        };
+        self.watch_write(write, commit).await
+    }
+
+    /// Runs `commit`, which sends the entry of `write`, and records what became of it.
+    pub async fn watch_write(
+        &self,
+        mut write: Write,
+        commit: impl Future<Output = Result<verify::Receipt, Error>>,
+    ) -> Answer {
         let group = self.plan.stream(write.stream).group;
-        let writer = self.writer(write.author, group);
         write.sent = self.clock.now();
-        let answer = match self.patiently(write.sent, writer.commit(entry)).await {
+        let answer = match self.patiently(write.sent, commit).await {
             Some(Ok(receipt)) => self.saved(&write, &receipt),
             Some(Err(Error::Refused(_) | Error::InviteInvalid)) => Answer::Refused,
             Some(Err(error)) => {

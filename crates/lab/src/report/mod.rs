@@ -75,6 +75,9 @@ impl Report {
             (join_figures(plan, record), [&record.notes[..], &record.crashes].concat());
         let (scenario, seed, budgets) = (plan.scenario.name.clone(), plan.seed, BTreeMap::new());
         let mut report = Self { scenario, seed, void, gates, figures, joins, budgets, notes };
+        if let count @ 1.. = check::refused_yet_saved(record) {
+            report.notes.push(format!("{count} refused entries were committed all the same"));
+        }
         plan.scenario.budget.iter().for_each(|(key, limit)| report.judge_budget(key, *limit));
         report
     }

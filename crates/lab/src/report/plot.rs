@@ -2,7 +2,7 @@
 
 use super::samples::{Samples, joins, latency};
 use crate::plan::{Micros, Plan, SECOND};
-use crate::record::Record;
+use crate::record::{Purpose, Record, Visit};
 
 const WIDTH: f64 = 960.0;
 const HEIGHT: f64 = 420.0;
@@ -34,7 +34,8 @@ impl Axes {
         for ms in (0..=self.decades).map(|decade| 10_f64.powi(decade)) {
             let (y, right) = (self.y(ms), WIDTH - MARGIN);
             svg += &format!("<path d='M{MARGIN} {y:.1}H{right}' stroke='#ddd'/>\n");
-            svg += &text(MARGIN - 6.0, y + 4.0, "end", "#444", &format!("{ms} ms"));
+            let label = if ms < 1e3 { format!("{ms} ms") } else { format!("{} s", ms / 1e3) };
+            svg += &text(MARGIN - 6.0, y + 4.0, "end", "#444", &label);
         }
         for at in (0..=10).map(|tenth| self.duration * tenth / 10) {
             let label = format!("{} s", (at * 10 / SECOND) as f64 / 10.0);
@@ -57,9 +58,14 @@ fn text(x: f64, y: f64, anchor: &str, colour: &str, words: &str) -> String {
     format!("<text x='{x:.1}' y='{y:.1}' text-anchor='{anchor}' fill='{colour}'>{words}</text>\n")
 }
 
-/// Draws percentiles of all valid joins by time of arrival. Unfinished ones lie on the top edge.
+/// Draws percentiles of joins by time of arrival, without slow clients and misleading locators.
+/// Unfinished joins lie on the top edge.
 pub fn plot(plan: &Plan, record: &Record) -> String {
-    let joins = Vec::from_iter(joins(record));
+    let is_plain = |join: &&Visit| {
+        matches!(join.purpose, Purpose::Join { misled: false, .. })
+            && plan.slowness(join.user).is_none()
+    };
+    let joins = Vec::from_iter(joins(record).filter(is_plain));
     let count = (joins.len() / JOINS_PER_BUCKET_MIN).clamp(1, BUCKETS_MAX);
     let width = plan.duration() / count as Micros + 1;
     let mut buckets = vec![Vec::new(); count];
@@ -81,7 +87,9 @@ pub fn plot(plan: &Plan, record: &Record) -> String {
         let name = plan.scenario.faults[fault.block].kind.name();
         (fault.began, fault.ended.unwrap_or(fault.began), "#e37400", name)
     });
-    for (row, (from, to, colour, label)) in faults.chain(handoffs).take(MARKS_MAX).enumerate() {
+    let mut marks = Vec::from_iter(faults.chain(handoffs).take(MARKS_MAX));
+    marks.sort();
+    for (row, (from, to, colour, label)) in marks.into_iter().enumerate() {
         svg += &axes.band(row, from, to, colour, label);
     }
     for (row, (percent, name, colour)) in (0..).zip(LINES) {
