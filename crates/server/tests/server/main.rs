@@ -14,3 +14,4 @@ mod overload;
 mod paging;
 mod privacy;
 mod recovery;
+mod timing;
