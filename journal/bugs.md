@@ -22,3 +22,4 @@ One line for each: the fault, then how it was found.
 - A piece of a handoff's copy that arrived a second time put its text in the target's log again, where it outlasted a purge until some other cause brought a checkpoint. A write or an import that reached the log after its tenure was erased did the same. Found by the simulation's search of the disks.
 - Copies of one founding request that reached two replicas at once, as a client's hedge does, founded a group each. Found by reading the code, and by the simulation, where replicas governed three groups after two foundings.
 - A new tail was sent a heartbeat from before it began, if its feed still held one, so an idle tail's frame count varied by two. Found by `twins.toml`.
+- A former member who resent someone's recent entry got `Busy` when the circle was at its limit. Found by reading the admission check for leaks.

@@ -49,9 +49,10 @@ impl Seat {
         };
         if let Some(index) = admission.full(&loads).into_iter().find(may_know) {
             let Addressed { stream, entry } = &entries[index];
-            if *stream == group.stream()
-                || entry.author_claim(&entry.hashes(group, *stream)).holds()
-            {
+            let hashes = entry.hashes(group, *stream);
+            // A former member may hold entries that are committed and still fresh.
+            let is_new = || cut.group.streams[stream].position_of(&hashes.entry).is_none();
+            if *stream == group.stream() || is_new() && entry.author_claim(&hashes).holds() {
                 return Err(admission.refuse(loads[index]));
             }
         }

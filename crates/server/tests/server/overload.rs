@@ -63,19 +63,21 @@ fn a_busy_hidden_circle_refuses_only_its_own_members() {
             wire.submit((0..count).map(|_| wire.entry(user, stream, text("busy"))).collect())
         };
         let flood: Vec<_> = (0..20).map(|_| batch(&key_of("owner"), circle, 256)).collect();
-        let (flood, knock, post) = tokio::join!(
+        let overheard = batch(&key_of("owner"), circle, 1);
+        let receipt = wire.call(at, &overheard).await;
+        let late = async |request| {
+            sleep(ms(10)).await;
+            wire.call(at, &request).await
+        };
+        let (flood, knock, post, replay) = tokio::join!(
             join_all(flood.iter().map(|request| wire.call(at, request))),
-            async {
-                sleep(ms(10)).await;
-                wire.call(at, &batch(&outsider.key, circle, 1)).await
-            },
-            async {
-                sleep(ms(10)).await;
-                wire.call(at, &batch(&outsider.key, scene.stream, 1)).await
-            }
+            late(batch(&outsider.key, circle, 1)),
+            late(batch(&outsider.key, scene.stream, 1)),
+            late(overheard),
         );
+        assert_eq!(verdicts(&replay), verdicts(&receipt));
         assert_eq!(flood.iter().filter(|frame| is_busy(frame)).count(), 4);
-        assert_eq!(history(&scene.owner, circle).await.len(), 1 + 16 * 256);
+        assert_eq!(history(&scene.owner, circle).await.len(), 2 + 16 * 256);
         assert_eq!((refusal(&knock), refusal(&post)), (Some(Refusal::NoAccess), None));
     });
 }
