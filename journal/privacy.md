@@ -22,7 +22,7 @@ were equal. The suite draws 6, and has a fixed pair with 250 busy circles agains
 
 ## Leaks found
 
-Both were found by reading, and asking of each branch what it depends on.
+All were found by reading, and asking of each branch what it depends on.
 
 - **The retry index.** It was looked up before the deadline, and forgets an entry only when its
   stream commits a later one. So an expired entry got its receipt from an idle circle and
@@ -34,6 +34,9 @@ Both were found by reading, and asking of each branch what it depends on.
   could time the copy. The target now files the chain when it activates, and holds requests only
   once it is ready. The twins cannot see this, since it lasts only as long as the copy; it has a
   test of its own.
+- **A circle's limit on entries.** It refuses only an entry that a member of the circle has freshly
+  signed. But a former member holds such entries for five minutes, and could resend one to see
+  whether the circle was at its limit. An entry that is already committed is no longer refused.
 
 ## Timing
 

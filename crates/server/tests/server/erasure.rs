@@ -242,6 +242,8 @@ fn an_aborted_copy_and_its_key_are_erased() {
             let marked = mark(&scene, "copied in vain").await;
             scene.repeat(scene.stream, &"x".repeat(20_000), 100).await;
             let (second, target) = (scene.site("second").await, config("second", 3).hint());
+            // Slow enough that the cut falls between the target's step and its answer.
+            scene.world.set_delay(ms(20), ms(20));
             let (handed, ()) = tokio::join!(scene.owner.hand_off(&target), async {
                 let has_some = || second.status(0).unsettled.iter().any(|copy| copy.commits > 2);
                 within(seconds(5), phase, || second.is_in_phase(phase) && has_some()).await;
