@@ -23,3 +23,4 @@ One line for each: the fault, then how it was found.
 - Copies of one founding request that reached two replicas at once, as a client's hedge does, founded a group each. Found by reading the code, and by the simulation, where replicas governed three groups after two foundings.
 - A new tail was sent a heartbeat from before it began, if its feed still held one, so an idle tail's frame count varied by two. Found by `twins.toml`.
 - A former member who resent someone's recent entry got `Busy` when the circle was at its limit. Found by reading the admission check for leaks.
+- An entry could be refused and then committed, when a hedged copy met a later state. Found by the lab's record in 2 of 8 seeds of `faults.toml`.

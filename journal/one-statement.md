@@ -23,6 +23,9 @@ client resumes on the same connection. The price is one round trip, when someone
 **The count of messages includes purges.** Otherwise a relay could hide a purge from a light tail by
 skipping it as if it were a join.
 
-**Left as it is.** A signed refusal says that this copy of the entry was not committed. A second copy,
-from a retry or a relay, is judged by the state that it meets, until the deadline. Making refusals
-final would put them in replicated state and in every handoff.
+**Refusals are remembered.** At first they were not, to keep them out of replicated state, on the
+guess that a second copy would hardly ever meet a different state. The lab saw it twice in eight
+seeds: a kick of someone who was still joining was refused, and its hedged copy then landed. Now a
+tenure remembers what its log refused until the deadline. Two cases remain, and are documented: a
+dishonest relay can carry a refused entry to the next tenure, and what a non-member sends is refused
+before the log, so a copy can land if they join meanwhile. The first would need the list in every handoff.

@@ -2,6 +2,7 @@
 
 mod archive;
 mod block;
+mod open_block;
 mod page;
 mod reader;
 mod retries;

@@ -57,7 +57,7 @@ impl<'a> Reader<'a> {
             return Ok(stream
                 .memo
                 .open_block
-                .get_or_init(|| Arc::new(stream.build_open()))
+                .get_or_init(|| Arc::new(stream.open.block()))
                 .clone());
         }
         if let Some(block) = self.held.borrow().get(&index) {
@@ -186,9 +186,13 @@ impl<'a> Reader<'a> {
     pub fn node(&self, node: Node) -> Result<Hash, ReadError> {
         let last = (node.end() - 1) / BLOCK_SLOTS;
         if node.level < BLOCK_LEVEL {
-            let ((group, id), block) = (self.names(), self.block(last)?);
             let first = (node.start % BLOCK_SLOTS) as usize;
-            return Ok(subtree(&block.ids(group, id)[first..first + (1 << node.level)]));
+            let under = first..first + (1 << node.level);
+            if last == self.stream.size() / BLOCK_SLOTS {
+                return Ok(subtree(&self.stream.open.ids[under]));
+            }
+            let ((group, id), block) = (self.names(), self.block(last)?);
+            return Ok(subtree(&block.ids(group, id)[under]));
         }
         let key = (self.stream.space, node);
         if let Some(hash) = self.archive.nodes.get(&key) {

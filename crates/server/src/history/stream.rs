@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use bytes::Bytes;
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{
-    Chain, Content, Entry, EntryHashes, Facts, GroupId, Hash, Header, Ledger, LinkFault, Opening,
-    Owed, Page, Positions, Refusal, ReplayError, Slot, Slots, State, StreamId, Time, Tip, decode,
+    Chain, Content, Entry, EntryHashes, Facts, GroupId, Hash, Header, Ledger, LinkFault, Owed,
+    Page, Positions, Refusal, ReplayError, Slot, Slots, State, StreamId, Time, Tip, decode,
 };
 use guildhall_store::Space;
 use imbl::{OrdMap, Vector};
@@ -15,6 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::block::{BLOCK_SLOTS, Block, Purge, stored_slot};
+use super::open_block::OpenBlock;
 use super::retries::Retries;
 use super::{ReadError, Reader};
 
@@ -25,10 +25,8 @@ pub struct Stream {
     ledger: Ledger,
     /// `None` only before the first commit, when no view shows the stream.
     head: Option<Header>,
-    /// Where the block that is not yet full begins.
-    open_opening: Arc<Opening>,
-    /// That block's packed slots with their ids. Purges are applied to it at once.
-    open: Vec<(Bytes, Hash)>,
+    /// Purges are applied to it at once.
+    pub(super) open: OpenBlock,
     /// Full blocks that the store may not have yet, by index.
     pub(super) unsaved: OrdMap<u64, Arc<Block>>,
     /// Purges that full blocks may not reflect yet, ascending. Readers apply them as they go.
@@ -80,9 +78,8 @@ impl Stream {
         Self {
             space,
             head: None,
-            open_opening: Arc::new(ledger.tip().opening()),
+            open: OpenBlock::new(ledger.tip().opening()),
             ledger,
-            open: Vec::new(),
             unsaved: OrdMap::new(),
             purges: Vector::new(),
             scrubbed: 0,
@@ -140,7 +137,7 @@ impl Stream {
         let (slot, header) = self.ledger.commit(chain, entry, hashes, time, cited)?;
         let mut packed = Vec::with_capacity(256);
         Slots::pack(&mut packed, &slot);
-        self.push(&slot, packed.into(), header, header.time);
+        self.push(&slot, &packed, header, header.time);
         Ok(header)
     }
 
@@ -163,18 +160,16 @@ impl Stream {
             let (header, _) = self.ledger.replay(chain, &slot, facts)?;
             slot.entry().map(&mut each);
             let end = offset + 2 + bytes.len();
-            self.push(&slot, slots.0.slice(offset..end), header, now);
+            self.push(&slot, &slots.0[offset..end], header, now);
             offset = end;
         }
-        // The open block must not keep the whole request alive, with text that may be purged.
-        self.open.iter_mut().for_each(|(packed, _)| *packed = Bytes::copy_from_slice(packed));
         Ok(())
     }
 
-    fn push(&mut self, slot: &Slot, packed: Bytes, header: Header, now: Time) {
+    fn push(&mut self, slot: &Slot, packed: &[u8], header: Header, now: Time) {
         self.memo = Memo::default();
         self.head = Some(header);
-        self.open.push((packed, self.tip().previous().into()));
+        self.open.push(packed, self.ledger.tip().previous().into());
         self.note_retry(slot, &header, now);
         if let Some(entry) = slot.entry()
             && let Some(purge) = Purge::of(&entry.content, header.position, self.expired)
@@ -183,16 +178,15 @@ impl Stream {
                 self.expired = self.expired.max(before);
             }
             if let Some(block) =
-                self.build_open().purged(self.tip().group(), header.stream, [&purge])
+                self.open.block().purged(self.tip().group(), header.stream, [&purge])
             {
-                self.set_open(&block);
+                self.open = OpenBlock::of(&block, self.tip().group(), header.stream);
             }
             self.purges.push_back(Arc::new(purge));
         }
-        if self.open.len() as u64 == BLOCK_SLOTS {
-            self.unsaved.insert(header.position / BLOCK_SLOTS, Arc::new(self.build_open()));
-            self.open = Vec::new();
-            self.open_opening = Arc::new(self.tip().opening());
+        if self.open.ids.len() as u64 == BLOCK_SLOTS {
+            self.unsaved.insert(header.position / BLOCK_SLOTS, Arc::new(self.open.block()));
+            self.open = OpenBlock::new(self.tip().opening());
         }
     }
 
@@ -202,18 +196,6 @@ impl Stream {
         let mut retries = self.retries.lock();
         retries.note(&header.entry, header.position, deadline, now);
         self.retries_from = retries.oldest().unwrap_or(header.position + 1);
-    }
-
-    pub(super) fn build_open(&self) -> Block {
-        let packed: Vec<&[u8]> = self.open.iter().map(|(packed, _)| &packed[..]).collect();
-        let ids = self.open.iter().map(|(_, id)| *id).collect();
-        Block::new((*self.open_opening).clone(), Slots(packed.concat().into()), ids)
-    }
-
-    fn set_open(&mut self, block: &Block) {
-        let ids = block.ids(self.tip().group(), self.tip().stream());
-        let slot = |(index, id): (usize, &Hash)| (block.slots.slice(index as u64, 1).0, *id);
-        self.open = ids.iter().enumerate().map(slot).collect();
     }
 
     pub fn has_purges(&self) -> bool {
@@ -250,7 +232,7 @@ impl Stream {
     pub fn save(&self) -> SavedStream {
         let Self { expired, retries_from, .. } = *self;
         let (state, head, owed) = (self.state().clone(), *self.head(), self.owed.clone());
-        SavedStream { state, open: self.build_open(), head, expired, owed, retries_from }
+        SavedStream { state, open: self.open.block(), head, expired, owed, retries_from }
     }
 
     /// The stream of a checkpoint. It knows no retries until [`Self::recall_retries`].
@@ -258,16 +240,14 @@ impl Stream {
         let SavedStream { state, open, head, expired, owed, retries_from } = saved;
         let mut tip = Tip::open(group, head.stream, &open.opening)?;
         open.slots.encoded().try_for_each(|slot| tip.append(&stored_slot(slot)).map(drop))?;
-        let mut stream = Self {
+        Ok(Self {
             head: Some(head),
-            open_opening: Arc::new(open.opening.clone()),
+            open: OpenBlock::of(&open, group, head.stream),
             expired,
             owed,
             retries_from,
             ..Self::at(space, Ledger::restore(tip, state)?)
-        };
-        stream.set_open(&open);
-        Ok(stream)
+        })
     }
 
     /// Rebuilds the retry index from the recent slots that `reader`, of this stream, finds.

@@ -10,6 +10,7 @@ use guildhall_store::Space;
 use imbl::{HashMap, OrdMap};
 use serde::{Deserialize, Serialize};
 
+use super::refusals::Refusals;
 use crate::history::Stream;
 
 /// Names a tenure of a group.
@@ -46,6 +47,7 @@ pub struct Charge {
     pub attempt: u64,
     /// Why that attempt was aborted, if it was.
     pub aborted: Option<HandoffOutcome>,
+    pub refusals: Refusals,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -97,7 +99,16 @@ impl Charge {
         key: SecretKey,
         phase: Phase,
     ) -> Self {
-        Self { id, arrival, chain, key, phase, attempt: 0, aborted: None }
+        Self {
+            id,
+            arrival,
+            chain,
+            key,
+            phase,
+            attempt: 0,
+            aborted: None,
+            refusals: Refusals::default(),
+        }
     }
 
     /// Where the store keeps a stream's blocks. No two copies share a space.

@@ -5,6 +5,7 @@ mod checkpoint;
 mod command;
 mod directory;
 mod group;
+mod refusals;
 mod sequence;
 mod source;
 mod target;

@@ -76,21 +76,28 @@ impl View {
 
 impl Sequencer<'_> {
     fn write(&mut self, write: Write) -> Written {
+        let (deadline, entry) = (write.addressed.entry.deadline, write.hashes.entry);
         let stream = self.group.streams.get(&write.addressed.stream);
-        if let Some(stream) = stream
-            && let Some(position) = stream.position_of(&write.hashes.entry)
-        {
-            // The retry has put the text in the log again.
-            *self.erasures += u64::from(stream.purged_since(position));
-            let form = write.addressed.entry.check_form(self.time);
-            return form.map_or_else(Written::Refused, |()| Written::Earlier(position));
+        let earlier = stream.and_then(|stream| Some((stream, stream.position_of(&entry)?)));
+        // A retry has put the text in the log again.
+        *self.erasures += u64::from(earlier.is_some_and(|(stream, at)| stream.purged_since(at)));
+        let refused = self.group.charge.refusals.find(deadline, entry);
+        if let Some(refusal) = write.addressed.entry.check_form(self.time).err().or(refused) {
+            return Written::Refused(refusal);
         }
-        self.write_new(write).map_or_else(Written::Refused, Written::New)
+        if let Some((_, position)) = earlier {
+            return Written::Earlier(position);
+        }
+        let written = self.write_new(write).inspect_err(|&refusal| {
+            Arc::make_mut(&mut self.group.charge)
+                .refusals
+                .note(deadline, entry, refusal, self.time);
+        });
+        written.map_or_else(Written::Refused, Written::New)
     }
 
     fn write_new(&mut self, write: Write) -> Result<Header, Refusal> {
         let Addressed { stream, entry } = &write.addressed;
-        entry.check_form(self.time)?;
         if entry.content.is_by_authority() {
             return Err(Refusal::NoAccess);
         }

@@ -210,3 +210,18 @@ fn a_handoff_to_a_server_whose_clocks_are_behind_blocks_no_write() {
         scene.owner.audit(circle, 1, |_| {}).await.unwrap();
     });
 }
+
+#[test]
+fn an_entry_that_was_refused_stays_refused_when_the_state_changes() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (user, stream) = (scene.user(), scene.stream);
+        let kick = scene.owner.sign(stream, Content::Kick { user: user.id }).await.unwrap();
+        let refused = Some(Refusal::NoSuchTarget.into());
+        assert_eq!(scene.owner.commit(kick.clone()).await.err(), refused);
+
+        scene.join(&user).await;
+        assert_eq!(scene.owner.commit(kick).await.err(), refused);
+        scene.owner.kick(stream, user.id).await.unwrap();
+    });
+}
