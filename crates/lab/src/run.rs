@@ -23,6 +23,8 @@ pub(crate) const START_S_MIN: f64 = 120.0;
 /// Files that the lab needs beside one socket for each member who stays online.
 const SPARE_FILES: usize = 1_000;
 
+const TAIL_NICENESS: i32 = 8;
+
 /// Where and how to run.
 pub struct RunOptions {
     pub seed: u64,
@@ -71,11 +73,18 @@ pub fn run(scenario: &Scenario, options: &RunOptions) -> anyhow::Result<Outcome>
 }
 
 pub(crate) fn runtime(name: &str, cores: &[usize]) -> std::io::Result<Runtime> {
+    runtime_with_niceness(name, cores, 0)
+}
+
+fn runtime_with_niceness(name: &str, cores: &[usize], niceness: i32) -> std::io::Result<Runtime> {
     let (threads, cores) = (cores.len().max(2), cores.to_vec());
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(threads).thread_name(name).enable_all();
     builder
-        .on_thread_start(move || pin(&cores).expect("the cores were taken from those allowed"))
+        .on_thread_start(move || {
+            pin(&cores).expect("the cores were taken from those allowed");
+            rustix::process::nice(niceness).expect("a thread may lower its own priority");
+        })
         .build()
 }
 
@@ -117,6 +126,10 @@ fn pass(
     let _relays = relay_runtime.block_on(async { network.relay(&cluster.ids) })?;
     let (runtime, pager_runtime) =
         (runtime("client", &cores.shared)?, runtime("pager", &cores.pagers)?);
+    // Real members have a processor each, so one's join never queues behind another's tail.
+    // Time that tails lose this way shows in their own lag.
+    let tail_runtime = runtime_with_niceness("tail", &cores.shared, TAIL_NICENESS)?;
+    world.tail_runtime.get_or_init(|| tail_runtime.handle().clone());
     cluster.ids.iter().try_for_each(|id| cluster.start(*id))?;
     let start_limit =
         Duration::from_secs_f64(scenario.setup_budget_s.unwrap_or(0.0).max(START_S_MIN));

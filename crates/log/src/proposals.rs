@@ -22,7 +22,7 @@ const QUEUE_COMMANDS_MAX: usize = 1 << 17;
 const BATCH_WEIGHT_MAX: usize = 2 << 20;
 const BATCH_COMMANDS_MAX: usize = 4096;
 /// While this many batches are on their way, commands gather. So batches grow with the load.
-const BATCHES_IN_FLIGHT_MAX: usize = 4;
+const BATCHES_IN_FLIGHT_MAX: usize = 2;
 
 pub struct Proposals<Outcome> {
     origin: u64,

@@ -154,9 +154,14 @@ impl Cluster {
         command.args(["--replica", &id.replica.to_string()]);
         let log = File::options().append(true).create(true).open(self.log(id))?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        if self.ids.len() > CROWD && !self.plan.federation.servers[id.server].named {
-            command.env("TOKIO_WORKER_THREADS", "2").env("MIMALLOC_ALLOW_THP", "0");
-        }
+        // Processes that share cores would each start a thread for every one of them.
+        let threads = match self.plan.federation.servers[id.server].named {
+            true => 8,
+            false if self.ids.len() > CROWD => 2,
+            false => 4,
+        };
+        let cores = self.cores.of_replica(id.server, id.replica).len();
+        command.env("TOKIO_WORKER_THREADS", cores.min(threads).to_string());
         let needs_shim = |kind| matches!(kind, FaultKind::PowerLoss | FaultKind::SlowDisk);
         if self.plan.scenario.faults.iter().any(|fault| needs_shim(fault.kind)) {
             command.env("LD_PRELOAD", self.directory.join("disk_shim.so"));

@@ -176,13 +176,15 @@ impl Watcher {
         }
         crowd.online.insert(user, sender.clone());
         drop(crowd);
-        world.tails.clone().spawn(async move {
+        let runtime =
+            world.tail_runtime.get().cloned().unwrap_or_else(tokio::runtime::Handle::current);
+        runtime.spawn(world.tails.clone().track_future(async move {
             self.hold(until, orders).await;
             let online = &mut world.crowds.of(group).online;
             if online.get(&user).is_some_and(|current| current.same_channel(&sender)) {
                 online.swap_remove(&user);
             }
-        });
+        }));
     }
 
     async fn hold(mut self, until: Option<Micros>, mut orders: mpsc::Receiver<PlannedReconnect>) {
@@ -201,7 +203,7 @@ impl Watcher {
             let follow = async { while self.step().await {} };
             tokio::select! {
                 never = world.help_if_stranded(user, number, &group) => return never,
-                () = follow => break,
+                biased;
                 () = &mut time_up => break,
                 () = &mut closing => {
                     if !is_slow {
@@ -216,6 +218,7 @@ impl Watcher {
                         None => return,
                     }
                 }
+                () = follow => break,
             }
         }
         self.close();

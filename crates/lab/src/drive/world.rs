@@ -74,6 +74,8 @@ pub struct World {
     pub work: TaskTracker,
     /// Open tails, which end after the drain.
     pub tails: TaskTracker,
+    /// Where they are read. Unless it is set, they stay where they were opened.
+    pub tail_runtime: std::sync::OnceLock<tokio::runtime::Handle>,
     /// Cancelled once the drain is over.
     pub closing: CancellationToken,
     /// When a whole server last came back.
@@ -126,6 +128,7 @@ impl World {
             creators: Mutex::default(),
             work: TaskTracker::new(),
             tails: TaskTracker::new(),
+            tail_runtime: Default::default(),
             closing: CancellationToken::new(),
             outage_ended: AtomicI64::new(Micros::MIN),
             saved: starting.streams.iter().map(|stream| AtomicU64::new(stream.length)).collect(),
