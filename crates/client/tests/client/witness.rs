@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use guildhall_client::{Error, Options, View};
+use guildhall_client::{Error, GroupState, Options, View};
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{Evidence, Frame, Policy, Request};
 use guildhall_testhost::{Image, Node, run};
@@ -36,6 +36,27 @@ fn a_lost_receipt_is_a_rollback_and_stops_the_server() {
             |request: &Request| matches!(request, Request::Witness { statement: Some(_), .. });
         assert!(user.net.sent_to(&world.first).iter().any(shown));
         assert!(world.homeless().client.join(&world.link, &View::default()).await.is_err());
+    });
+}
+
+#[test]
+fn a_remembered_statement_binds_the_authority_and_a_forged_one_is_refused() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (user, session) = world.member(false).await;
+        let images = back_up(&world);
+        world.post(1).await;
+        let statement = session.group().snapshot().await.unwrap().statement().clone();
+        let chain = (*session.group().chain().unwrap()).clone();
+        let mut state = GroupState::from_chain(chain, std::slice::from_ref(&world.first));
+        let mut forged = statement.clone();
+        forged.value.heads[0].position += 1;
+        assert!(matches!(state.remember(forged), Err(Error::Lied { lie: Lie::Signature, .. })));
+        state.remember(statement).unwrap();
+        drop(session);
+        restore(&world, &images).await;
+        let lied = Error::Lied { server: world.first.server, lie: Lie::Rollback };
+        assert_eq!(user.client.restore(state).snapshot().await.err(), Some(lied));
     });
 }
 
