@@ -78,7 +78,7 @@ impl Place<'_> {
 
     fn timing(&self, at_s: Option<f64>, after: Option<&After>, delay_s: f64) -> Checked {
         self.require(at_s.is_some() != after.is_some(), "at_s", "give either `at_s` or `after`")?;
-        self.within("at_s", at_s, 0.0..=self.scenario.duration_s)?;
+        self.within("at_s", at_s, 0.0..=self.scenario.duration_s + self.scenario.drain_s)?;
         self.within("delay_s", delay_s, SECONDS)?;
         let scenario = self.scenario;
         let handoffs = scenario.handoffs.iter().map(|block| (&block.label, &block.after));
