@@ -202,8 +202,8 @@ impl Watcher {
                 (self.member.user, self.member.number, self.member.group.clone());
             let follow = async { while self.step().await {} };
             tokio::select! {
-                never = world.help_if_stranded(user, number, &group) => return never,
                 biased;
+                never = world.help_if_stranded(user, number, &group) => return never,
                 () = &mut time_up => break,
                 () = &mut closing => {
                     if !is_slow {
