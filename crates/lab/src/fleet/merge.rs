@@ -53,7 +53,7 @@ struct Busy {
     name: String,
     machine: usize,
     machine_cores: u32,
-    /// The mean from the start until the tails were closed.
+    /// The mean from the start until all requests were over.
     cores_used: f64,
     peak_rss_mib: f64,
 }

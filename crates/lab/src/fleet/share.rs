@@ -20,13 +20,15 @@ use crate::cluster::{Cluster, binary, disk};
 use crate::drive::{self, World};
 use crate::keys::Keys;
 use crate::network::{Network, ReplicaId};
-use crate::plan::{Plan, derive};
+use crate::plan::{Micros, Plan, SECOND, derive};
 use crate::record::long_digest;
 use crate::run::{START_S_MIN, check_open_files, runtime};
 use crate::scenario::{ChurnKind, FaultKind, Scenario};
 use crate::setup::{self, Setup};
 
 const VOID: u8 = 4;
+/// Tails get the rest of the drain to catch up, and at least this long after the last receipt.
+const SETTLING_MIN: Micros = 5 * SECOND;
 
 #[derive(Args)]
 pub struct ShareArguments {
@@ -200,14 +202,19 @@ impl Machine<'_> {
         let runtimes = [clients.handle(), pagers.handle(), control.handle()];
         drive::play(world, cluster, cores, runtimes, Some(start))?;
         beacon.reach(Stage::Drained)?;
-        clients.block_on(drive::close_tails(world, cluster));
+        let usage = cluster.usage();
         part.lab_cpu = process::cpu(std::process::id()) - cpu_before;
         part.lab_peak_rss_bytes = process::peak_rss_bytes(std::process::id());
         part.measured = start.elapsed();
+        // A tail owes all that any machine saw saved, but waits only for what this one did.
+        let settled = world.drain_end().max(world.clock.now() + SETTLING_MIN);
+        clients.block_on(world.clock.sleep_until(settled));
+        clients.block_on(drive::close_tails(world, cluster));
         beacon.reach(Stage::Closed)?;
         part.soundings.extend(beacon.survey()?);
         self.progress("reading the final state");
         part.record = clients.block_on(drive::conclude(world, cluster));
+        part.record.usage = usage;
         beacon.reach(Stage::Read)?;
         part.record.crashes = cluster.ids.iter().filter_map(|id| cluster.crash(*id)).collect();
         cluster.kill(&cluster.ids);
