@@ -76,6 +76,14 @@ pub(crate) fn runtime(name: &str, cores: &[usize]) -> std::io::Result<Runtime> {
     runtime_with_niceness(name, cores, 0)
 }
 
+/// Real members have a processor each, so one's join never queues behind another's tail. Time that
+/// tails lose this way shows in their own lag.
+pub(crate) fn tail_runtime(world: &World, cores: &Cores) -> std::io::Result<Runtime> {
+    let runtime = runtime_with_niceness("tail", &cores.shared, TAIL_NICENESS)?;
+    world.tail_runtime.get_or_init(|| runtime.handle().clone());
+    Ok(runtime)
+}
+
 fn runtime_with_niceness(name: &str, cores: &[usize], niceness: i32) -> std::io::Result<Runtime> {
     let (threads, cores) = (cores.len().max(2), cores.to_vec());
     let mut builder = Builder::new_multi_thread();
@@ -126,10 +134,7 @@ fn pass(
     let _relays = relay_runtime.block_on(async { network.relay(&cluster.ids) })?;
     let (runtime, pager_runtime) =
         (runtime("client", &cores.shared)?, runtime("pager", &cores.pagers)?);
-    // Real members have a processor each, so one's join never queues behind another's tail.
-    // Time that tails lose this way shows in their own lag.
-    let tail_runtime = runtime_with_niceness("tail", &cores.shared, TAIL_NICENESS)?;
-    world.tail_runtime.get_or_init(|| tail_runtime.handle().clone());
+    let _tails = tail_runtime(&world, &cores)?;
     cluster.ids.iter().try_for_each(|id| cluster.start(*id))?;
     let start_limit =
         Duration::from_secs_f64(scenario.setup_budget_s.unwrap_or(0.0).max(START_S_MIN));

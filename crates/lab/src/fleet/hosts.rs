@@ -1,4 +1,4 @@
-//! The list of hosts: one a line, as `ADDRESS CORES [site=NAME] [by-hand]`.
+//! The list of hosts: one a line, as `ADDRESS CORES [site=NAME] [clients | by-hand]`.
 
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::Path;
@@ -19,6 +19,8 @@ pub struct Host {
     pub site: usize,
     /// The lab only installs its replicas. Someone else starts them, and may cut its power.
     pub by_hand: bool,
+    /// It plays clients, even if that leaves less than half of the machines for servers.
+    pub for_clients: bool,
 }
 
 pub fn load(path: &Path, scenario: &Scenario) -> anyhow::Result<Vec<Host>> {
@@ -46,18 +48,19 @@ fn parse_host(words: &[&str], scenario: &Scenario) -> anyhow::Result<Host> {
     let cores = cores.parse().ok().filter(|cores| *cores > 0);
     let cores = cores.with_context(|| format!("{:?} is not a number of cores", words[1]))?;
     let sites = scenario.network.as_ref().map_or(&[][..], |network| &network.sites);
-    let (mut site, mut by_hand) = (sites.is_empty().then_some(0), false);
+    let (mut site, mut by_hand, mut for_clients) = (sites.is_empty().then_some(0), false, false);
     for option in options {
         match option.strip_prefix("site=") {
             // A list made for one scenario's sites also serves a scenario that has none.
             Some(name) => site = site.or(sites.iter().position(|site| site.name == name)),
             None if *option == "by-hand" => by_hand = true,
-            None => bail!("{option:?} is neither site=NAME nor by-hand"),
+            None if *option == "clients" => for_clients = true,
+            None => bail!("{option:?} is not site=NAME, clients or by-hand"),
         }
     }
     let site = site.context("site=NAME must name one of the scenario's sites")?;
     let found = (*name, 0).to_socket_addrs().with_context(|| format!("cannot find {name:?}"))?;
     let address = found.filter(SocketAddr::is_ipv4).min();
     let address = address.with_context(|| format!("{name:?} has no IPv4 address"))?.ip();
-    Ok(Host { address, cores, site, by_hand })
+    Ok(Host { address, cores, site, by_hand, for_clients })
 }

@@ -46,7 +46,10 @@ impl Layout {
         let (named, mut others): (Vec<_>, Vec<_>) = servers.partition(|(_, server)| server.named);
         let mut free =
             Vec::from_iter((0..self.hosts.len()).filter(|h| self.hosts[*h].site == site));
-        free.sort_by_key(|host| (!self.hosts[*host].by_hand, Reverse(self.hosts[*host].cores)));
+        free.sort_by_key(|host| {
+            let Host { by_hand, for_clients, cores, .. } = self.hosts[*host];
+            (!by_hand, for_clients, Reverse(cores))
+        });
         let wanted = Vec::from_iter(named.iter().flat_map(|(server, _)| replicas(plan, *server)));
         let spare = others.iter().map(|(_, server)| server.replicas()).max().unwrap_or(1);
         if free.len() >= wanted.len() + spare {
@@ -59,7 +62,8 @@ impl Layout {
         if others.is_empty() {
             for_servers = &[];
         } else if free.len() >= 2 * SERVER_HOSTS_MIN {
-            (for_servers, for_clients) = free.split_at(free.len() / 2);
+            let unclaimed = free.iter().filter(|host| !self.hosts[**host].for_clients).count();
+            (for_servers, for_clients) = free.split_at(unclaimed.min(free.len() / 2));
         }
         let players = self.players.len();
         self.players.extend(for_clients.iter().filter(|host| !self.hosts[**host].by_hand));

@@ -22,7 +22,7 @@ use crate::keys::Keys;
 use crate::network::{Network, ReplicaId};
 use crate::plan::{Micros, Plan, SECOND, derive};
 use crate::record::long_digest;
-use crate::run::{START_S_MIN, check_open_files, runtime};
+use crate::run::{START_S_MIN, check_open_files, runtime, tail_runtime};
 use crate::scenario::{ChurnKind, FaultKind, Scenario};
 use crate::setup::{self, Setup};
 
@@ -34,7 +34,7 @@ const SETTLING_MIN: Micros = 5 * SECOND;
 pub struct ShareArguments {
     /// The scenario file.
     scenario: PathBuf,
-    /// The list of machines, one a line: ADDRESS CORES [site=NAME] [by-hand].
+    /// The list of machines, one a line: ADDRESS CORES [site=NAME] [clients | by-hand].
     #[arg(long, value_name = "FILE")]
     hosts: PathBuf,
     /// This machine's place in the list, from 0.
@@ -180,7 +180,7 @@ impl Machine<'_> {
         let (scenario, layout) = (&self.plan.scenario, &self.layout);
         let (clients, pagers) =
             (runtime("client", &cores.shared)?, runtime("pager", &cores.pagers)?);
-        let control = runtime("control", &cores.shared)?;
+        let (control, _tails) = (runtime("control", &cores.shared)?, tail_runtime(world, cores)?);
         self.progress("waiting for the other machines to build");
         beacon.reach(Stage::Built)?;
         beacon.set_clock()?;
