@@ -4,11 +4,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use guildhall_protocol::Chain;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::cluster::cores::{Cores, pin};
 use crate::cluster::process::WorkDirectory;
-use crate::cluster::{Cluster, replicas};
+use crate::cluster::{Cluster, replicas, server_name};
 use crate::drive::{self, World};
 use crate::keys::Keys;
 use crate::network::Network;
@@ -141,6 +142,9 @@ fn pass(
     runtime.block_on(cluster.wait_until_serving(&cluster.ids, start_limit))?;
     runtime.block_on(drive::prepare(&world))?;
     let setup_s = began.elapsed().as_secs_f64();
+    if options.keep {
+        describe_groups(&world, &directory.path)?;
+    }
 
     progress(&format!("running for {} s", scenario.duration_s));
     drive::play(
@@ -156,6 +160,23 @@ fn pass(
     cluster.kill(&cluster.ids);
     progress("checking");
     Ok(Pass { world, record, setup_s })
+}
+
+/// Writes what it takes to act as each group's owner on the command line.
+fn describe_groups(world: &World, directory: &Path) -> std::io::Result<()> {
+    let line = |(group, chain): (_, &Chain)| {
+        let authority = world.governance(group).authority();
+        let described = serde_json::json!({
+            "name": world.plan.stream_name(world.plan.group(group).groupwide),
+            "id": chain.group().to_string(),
+            "directory": server_name(authority),
+            "server": world.hint(authority).to_string(),
+            "owner_key": hex::encode(world.keys.user(world.plan.members(group)[0]).seed()),
+        });
+        format!("{described}\n")
+    };
+    let lines = (0..).zip(&world.starting.chains).map(line);
+    std::fs::write(directory.join("groups.jsonl"), String::from_iter(lines))
 }
 
 pub(crate) fn check_open_files(plan: &Plan, share: Share) -> anyhow::Result<()> {
