@@ -13,10 +13,11 @@ use crate::history::{Archive, Reach, ReadError, Reader, Stream};
 use crate::machine::{Changes, Phase, TenureId, View};
 use crate::tail::{BACKFILL_SLOTS_MAX, BATCH_BYTES_MAX, Batch, Close, Feed, Hub, Hubs, Source};
 
-/// After a batch, a stream's next waits for a multiple of this on the wall clock, so that the
-/// batches of all busy streams reach a reader in one write. The first commit after a lull does
-/// not wait.
+/// A busy stream publishes at multiples of this on the wall clock, so that the batches of all busy
+/// streams reach a reader in one write.
 const TICK_MS: u64 = 50;
+/// The first commit after a lull this long does not wait for a tick.
+const LULL: Duration = Duration::from_secs(1);
 pub const HEARTBEAT: Duration = Duration::from_secs(HEARTBEAT_S);
 
 /// Tells the hubs of a log what a new view changed.
@@ -103,7 +104,7 @@ impl Seat {
 
     /// Fills `feed` until nobody reads it, or returns how it ends.
     async fn publish(&self, hub: &Hub, feed: &Feed) -> Option<Close> {
-        let mut beat_due = Instant::now() + HEARTBEAT;
+        let (mut beat_due, mut busy_until) = (Instant::now() + HEARTBEAT, Instant::now());
         while !hub.retire(feed) {
             let beating = Instant::now() >= beat_due;
             if beating && self.shard().log.confirm().await.is_err() {
@@ -137,9 +138,16 @@ impl Seat {
             drop(cut);
             if beating || is_behind {
                 feed.wake();
-                sleep(self.until_tick(feed.pace())).await;
+            }
+            if is_behind {
+                busy_until = Instant::now() + LULL;
             }
             let _ = timeout_at(beat_due, feed.stirred.notified()).await;
+            if Instant::now() < busy_until
+                && self.glance().is_some_and(|cut| cut.group.charge.governs())
+            {
+                sleep(self.until_tick(feed.pace())).await;
+            }
         }
         None
     }

@@ -19,6 +19,10 @@ pub const BACKFILL_SLOTS_MAX: u64 = 1 << 16;
 /// A client's tail touches no feed for this long, so one that is closed at once costs nothing.
 const SETTLING: Duration = Duration::from_millis(15);
 
+/// The batches of one tick come from different tasks and replicas. A reader waits this long for
+/// the rest, and gets them in one write.
+const STRAGGLERS: Duration = Duration::from_millis(2);
+
 /// Delivers each stream from a position, in order, up to the commit that removes the reader.
 pub struct Tail {
     hub: Arc<Hub>,
@@ -122,6 +126,9 @@ impl Tail {
                     return Err(self.redirect.take());
                 }
                 self.listener.woken.notified().await;
+                if self.cursors.len() > 1 {
+                    tokio::time::sleep(STRAGGLERS).await;
+                }
                 continue;
             };
             let (stream, position) =
