@@ -55,9 +55,8 @@ For the stray blocks, the first idea was to remove all unnamed blocks at every c
 would take blocks from under a running catch-up, which could then install a stream with holes. So
 a catch-up holds a token until it is installed or dropped, and the removal waits for it.
 
-One oddity stays. An owner's order for a handoff is valid for two minutes, so a copy of it that the
-network delays past an abort begins a new attempt, after the owner was told that the first failed.
-The order is the owner's own, and no promise is broken.
+One oddity broke no promise: a copy of an owner's request, delayed past the abort of its attempt,
+began a new one. A tenure now remembers the request behind its last attempt, and repeats that outcome.
 
 ## Figures
 

@@ -31,13 +31,19 @@ pub async fn order(seat: Seat, ask: Signed<Ask>, relay: Option<PublicKey>) -> An
         let charge = &cut.group.charge;
         match charge.outgoing() {
             _ if charge.chain.owner() != user => return Err(refuse(Refusal::NotAllowed)),
+            // A late copy of a request must not begin again what the owner was told had failed.
+            _ if charge.requested_by == Some(claim.digest) => break charge.attempt,
             Some(attempt) if attempt.order == *order => break charge.attempt,
             Some(_) => return Err(refuse(Refusal::HandoffUnderWay)),
             None => {}
         }
         let (attempt, step) = (
             charge.attempt + 1,
-            SourceStep::Begin { order: order.clone(), target: target.clone() },
+            SourceStep::Begin {
+                order: order.clone(),
+                target: target.clone(),
+                request: claim.digest,
+            },
         );
         match seat.shard().propose(&Command::Source { tenure: seat.id, attempt, step }).await? {
             Outcome::Done => break attempt,

@@ -35,7 +35,7 @@ pub struct Write {
 /// The outgoing server's steps. `tenure` is the one that ends.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum SourceStep {
-    Begin { order: Signed<Order>, target: Hint },
+    Begin { order: Signed<Order>, target: Hint, request: Hash },
     Accepted { succession: Signed<Succession>, card: Signed<Card> },
     Freeze,
     Release { heads: Hash, salt: Salt },

@@ -45,6 +45,8 @@ pub struct Charge {
     pub phase: Phase,
     /// The latest attempt to hand the group on.
     pub attempt: u64,
+    /// The digest of the request that began it.
+    pub requested_by: Option<Hash>,
     /// Why that attempt was aborted, if it was.
     pub aborted: Option<HandoffOutcome>,
     pub refusals: Refusals,
@@ -106,6 +108,7 @@ impl Charge {
             key,
             phase,
             attempt: 0,
+            requested_by: None,
             aborted: None,
             refusals: Refusals::default(),
         }

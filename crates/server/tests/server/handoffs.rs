@@ -138,3 +138,21 @@ fn a_group_can_go_back_and_forth_and_stay_where_it_is() {
         scene.audit().await;
     });
 }
+
+#[test]
+fn a_late_copy_of_an_order_does_not_begin_again_after_its_abort() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (target, wire, owner) = (scene.site("second").await, scene.wire(None), key_of("owner"));
+        let order = owner.sign(scene.owner.locate().await.unwrap().order(target.key()));
+        let request = wire
+            .ask(&owner, guildhall_protocol::Operation::HandOff { order, target: target.hint() });
+        target.each(|node| scene.world.isolate(node.address()));
+        let aborted = [guildhall_protocol::Verdict::Handoff(HandoffOutcome::Stalled)];
+        assert_eq!(verdicts(&wire.call((&scene.first, 0), &request).await), aborted);
+
+        scene.world.heal();
+        assert_eq!(verdicts(&wire.call((&scene.first, 1), &request).await), aborted);
+        assert_eq!(scene.owner.hand_off(&target.hint()).await.unwrap().number, 1);
+    });
+}

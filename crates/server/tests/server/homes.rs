@@ -275,3 +275,40 @@ fn the_users_of_a_home_that_dies_and_returns_miss_nothing() {
         assert!(sessions.iter().all(Session::is_via_home));
     });
 }
+
+#[test]
+fn light_tails_cost_a_fraction_of_a_full_one_in_a_rush() {
+    run(async {
+        let scene = Scene::new(Policy::SinceJoin).await;
+        let (home, mut tails) = (scene.home("home").await, Vec::new());
+        for mode in [TailMode::Full, TailMode::Messages, TailMode::Heads] {
+            let (user, view) =
+                (scene.resident(&home).await, View { tail: Some(mode), ..View::default() });
+            tails.push((user.group.join(&scene.link, &view).await.unwrap(), user));
+        }
+        sleep(seconds(1)).await;
+        let mut received = Vec::new();
+        for (session, user) in &mut tails {
+            catch_up(session).await;
+            received.push(user.group.counts().received_bytes);
+        }
+        // A fifth of a second at 2,500 joins and 30 messages a second.
+        let join = async |index: u64| {
+            sleep(ms(index * 2 / 5)).await;
+            let user = scene.user();
+            drop(scene.join(&user).await);
+        };
+        let say = async |index: u64| {
+            sleep(ms(index * 33)).await;
+            scene.say("hello").await
+        };
+        tokio::join!(join_all((0..500).map(join)), join_all((0..6).map(say)));
+        let last = scene.say("the end").await;
+        for ((session, user), bytes) in tails.iter_mut().zip(&mut received) {
+            reach(session, scene.stream, last).await;
+            *bytes = user.group.counts().received_bytes - *bytes;
+        }
+        println!("bytes for a full, a messages and a heads tail: {received:?}");
+        assert!(received[1] * 10 < received[0] && received[2] < received[1]);
+    });
+}
