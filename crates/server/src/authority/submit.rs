@@ -15,8 +15,9 @@ pub struct Checked(Vec<(Write, bool)>);
 
 impl Seat {
     pub async fn submit(self, submit: Submit) -> Answer {
-        let (cut, digest) = (self.recent().await?, submit.digest());
+        let cut = self.recent().await?;
         let _ticket = self.admit_entries(&cut, &submit.entries)?;
+        let digest = submit.digest();
         let streams: Vec<StreamId> =
             submit.entries.iter().map(|addressed| addressed.stream).collect();
         let (checked, _) = self.check_signatures(submit.entries, None).await;
