@@ -11,7 +11,7 @@ import type { User } from "./directory.js";
 import { Unreachable } from "./errors.js";
 import { Group } from "./group.js";
 import type { Session, View } from "./session.js";
-import { NEVER } from "./timing.js";
+import { never } from "./timing.js";
 
 export interface Options {
   readonly key: SecretKey;
@@ -44,7 +44,7 @@ export class Client {
         routes: caller.routes(home, home.server),
         lane: "live",
         limitMs: timeLimitMs,
-        signal: NEVER,
+        signal: never(),
         attempt: async (send) => check((await send({ kind: "Register", value })).first.kind === "Done", "Shape"),
       });
       hangUp();

@@ -12,7 +12,7 @@ import type { Request } from "../wire/requests.js";
 import type { Hash, Key, Signed } from "../wire/state.js";
 import type { Caller, Route } from "./caller.js";
 import { Unreachable } from "./errors.js";
-import { NEVER, within } from "./timing.js";
+import { never, within } from "./timing.js";
 
 /** What all of one user's groups share. */
 export interface User {
@@ -100,7 +100,7 @@ export class Directory {
         routes,
         lane: "live",
         limitMs: SOURCE_LIMIT_MS,
-        signal: NEVER,
+        signal: never(),
         attempt: async (send, { via }) => {
           const { first } = await send(
             via ? this.lookup(via) : { kind: "Chain", group: this.group, known: this.chain?.records.length ?? 0 },

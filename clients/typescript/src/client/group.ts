@@ -22,7 +22,7 @@ import { OutcomeUnknown, Refused, Unreachable } from "./errors.js";
 import { GroupReader, NO_SLOTS } from "./reader.js";
 import { isAboutTime, Requester } from "./requester.js";
 import { Follower, type GroupParts, type Session, type View } from "./session.js";
-import { NEVER } from "./timing.js";
+import { never } from "./timing.js";
 
 const SAVED_VERSION = 1;
 const Saved = struct({
@@ -88,7 +88,7 @@ export class Group {
   /** Finds and verifies the chain now. Every other call does so when it needs to. */
   locate(link?: InviteLink): Promise<Chain> {
     if (link) this.expect(link);
-    return this.parts.directory.locate(NEVER);
+    return this.parts.directory.locate(never());
   }
 
   /** Joins the link's streams, unless the user is in them, and follows all of the user's streams. */
@@ -125,24 +125,24 @@ export class Group {
   /** The user's streams as they are now, with no pages. A non-member gets none. */
   async snapshot(): Promise<Snapshot> {
     const opening = { joins: [], tail: null, expected: [], windowOf: () => NO_SLOTS };
-    const { value, hangUp } = await this.parts.reader.open(opening, NEVER);
+    const { value, hangUp } = await this.parts.reader.open(opening, never());
     hangUp();
     return value.answer;
   }
 
   /** One page, which may stop short at the far end of its window. */
   read(stream: Hash, window: Window): Promise<StreamView> {
-    return this.parts.reader.read(stream, window, NEVER);
+    return this.parts.reader.read(stream, window, never());
   }
 
   /** All that the user may read in `start..end`, oldest first. */
   pages(stream: Hash, start = 0n, end = 2n ** 53n): AsyncIterable<readonly Commit[]> {
-    return this.parts.reader.pages(stream, start, end, NEVER);
+    return this.parts.reader.pages(stream, start, end, never());
   }
 
   /** Every row of a map. Each page of it is proven complete under the head of its moment. */
   list<Name extends MapName>(stream: Hash, map: Name): AsyncIterable<Row<MapValues[Name]>> {
-    return this.parts.reader.list(stream, map, NEVER);
+    return this.parts.reader.list(stream, map, never());
   }
 
   sendText(stream: Hash, text: string): Promise<Receipt> {
@@ -170,7 +170,7 @@ export class Group {
   async submit(entries: readonly Addressed[]): Promise<(Receipt | Refusal)[]> {
     if (entries.length < 1 || entries.length > LIMITS.entries)
       throw new RangeError(`submit 1 to ${LIMITS.entries} entries`);
-    return this.parts.requester.submit(entries, NEVER).catch((error: unknown) => {
+    return this.parts.requester.submit(entries, never()).catch((error: unknown) => {
       throw error instanceof Unreachable ? new OutcomeUnknown(entries, error) : error;
     });
   }

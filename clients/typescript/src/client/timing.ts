@@ -26,4 +26,7 @@ export function backoffMs(failures: number): number {
   return Math.min(50 * 2 ** failures, 2000) * (1 + Math.random() / 2);
 }
 
-export const NEVER: AbortSignal = new AbortController().signal;
+/** A new one each time, because Node warns of a leak once a signal has more than ten listeners. */
+export function never(): AbortSignal {
+  return new AbortController().signal;
+}
