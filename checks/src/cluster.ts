@@ -1,0 +1,114 @@
+// Real server processes on loopback.
+
+import { type ChildProcess, spawn } from "node:child_process";
+import { once } from "node:events";
+import { closeSync, openSync, readdirSync, readFileSync } from "node:fs";
+import { type AddressInfo, createServer } from "node:net";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { must, owned, PROGRAM } from "./program.js";
+import { marksIn, type Note, now } from "./record.js";
+
+const RECOVERY_LIMIT_MS = 30_000;
+/** Below the range that the system gives to outgoing connections, so none takes a dead replica's port. */
+let nextPort = 20_000 + (process.pid % 500) * 20;
+
+async function freePorts(count: number): Promise<number> {
+  for (let free = 0; ; ) {
+    const probe = createServer().listen(nextPort++, "127.0.0.1");
+    try {
+      await once(probe, "listening");
+      const { port } = probe.address() as AddressInfo;
+      await once(probe.close(), "close");
+      if (++free === count) return port - count + 1;
+    } catch (error) {
+      if (nextPort > 32_000) throw error;
+      free = 0;
+    }
+  }
+}
+
+export class Replica {
+  readonly data: string;
+  private child: ChildProcess | null = null;
+
+  constructor(
+    private readonly directory: string,
+    readonly name: string,
+    readonly number: number,
+    private readonly operatorPort: number,
+    private readonly note: Note,
+  ) {
+    this.data = join(directory, "data", `replica-${number}`);
+  }
+
+  start(): void {
+    const log = openSync(join(this.directory, `${this.number}.log`), "a");
+    const words = ["serve", "--config", join(this.directory, "guildhall.toml"), "--replica", `${this.number}`];
+    const child = owned(spawn(PROGRAM, words, { stdio: ["ignore", log, log] }));
+    closeSync(log);
+    child.once("exit", (code, signal) => {
+      if (this.child !== child) return;
+      this.child = null;
+      this.note({ kind: "trouble", what: `${this.name} ended by itself: ${code ?? signal}` });
+    });
+    this.child = child;
+  }
+
+  signal(signal: "SIGSTOP" | "SIGCONT"): void {
+    this.child?.kill(signal);
+  }
+
+  async stop(signal: "SIGKILL" | "SIGTERM" = "SIGKILL"): Promise<void> {
+    const { child } = this;
+    this.child = null;
+    if (child?.kill(signal)) await once(child, "exit");
+  }
+
+  async serving(): Promise<void> {
+    for (const limit = now() + RECOVERY_LIMIT_MS; now() < limit; await sleep(50)) {
+      const url = `http://127.0.0.1:${this.operatorPort}/health`;
+      const answer = await fetch(url, { signal: AbortSignal.timeout(2000) }).catch(() => null);
+      await answer?.body?.cancel();
+      if (answer?.ok) return;
+    }
+    this.note({ kind: "trouble", what: `${this.name} did not serve within ${RECOVERY_LIMIT_MS} ms` });
+  }
+
+  files(): string[] {
+    const entries = readdirSync(this.data, { recursive: true, withFileTypes: true });
+    return entries.filter((entry) => entry.isFile()).map((file) => join(file.parentPath, file.name));
+  }
+
+  /** The marks in its files and its log. It is paused meanwhile, so that no file moves. */
+  async marks(): Promise<string[]> {
+    this.signal("SIGSTOP");
+    await sleep(20);
+    const files = [join(this.directory, `${this.number}.log`), ...this.files()];
+    const marks = files.flatMap((file) => marksIn(readFileSync(file)));
+    this.signal("SIGCONT");
+    return [...new Set(marks)];
+  }
+}
+
+export interface Server {
+  name: string;
+  /** `KEY@ADDRESSES` */
+  hint: string;
+  replicas: Replica[];
+}
+
+export async function startServer(root: string, name: string, size: 1 | 3, note: Note): Promise<Server> {
+  const directory = join(root, name);
+  const first = await freePorts(2 * size);
+  const numbers = [...Array(size).keys()];
+  const hint = await must(
+    ...["server", "init", directory, "--name", name, "--operator-port", `${first + size}`],
+    ...["--replicas", numbers.map((number) => `127.0.0.1:${first + number}`).join()],
+    ...["--registrations", "anyone", ...(size === 3 ? ["--groups", "anyone", "--handoffs", "anyone"] : [])],
+  );
+  const replicas = numbers.map((at) => new Replica(directory, `${name} ${at}`, at, first + size + at, note));
+  for (const replica of replicas) replica.start();
+  await Promise.all(replicas.map((replica) => replica.serving()));
+  return { name, hint, replicas };
+}

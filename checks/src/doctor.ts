@@ -1,0 +1,103 @@
+// For each rule, one change to a good record that the rule must notice.
+
+import type { Model } from "./model.js";
+import { type Fact, only } from "./record.js";
+import type { RuleName } from "./rules.js";
+
+/** It changes `facts`, a copy of what `model` was made from. */
+type Doctor = (facts: Fact[], model: Model) => void;
+
+function some<T>(found: T | undefined | null): T {
+  if (found === undefined || found === null) throw new Error("the run had no case to doctor");
+  return found;
+}
+
+const receipted = (facts: Fact[]) => some(only(facts, "write").findLast(({ receipt, salt }) => receipt && salt));
+const fullPage = (facts: Fact[]) => some(only(facts, "page").find(({ slots }) => slots.length > 2));
+const wideSnapshots = (facts: Fact[]) => only(facts, "snapshot").filter(({ streams }) => streams.length > 4);
+const liveMessage = (facts: Fact[]) =>
+  some(some(only(facts, "history")[0]).slots.find(({ entry }) => entry?.deed.mark));
+const stranger = "00".repeat(32);
+
+function purgedMessage({ marks }: Model) {
+  const [mark, place] = some([...marks].find(([, { stream, position }]) => stream.purgedAt[position] !== Infinity));
+  return { mark, ...place };
+}
+
+export const DOCTORS: Record<RuleName, Doctor> = {
+  receiptsKept(facts) {
+    const { stream, receipt } = receipted(facts);
+    some(only(facts, "history").find((history) => history.stream === stream)).slots.length = some(receipt).position;
+  },
+  repeatsLandOnce(facts) {
+    const write = receipted(facts);
+    facts.push({ ...write, receipt: { id: stranger, position: some(write.receipt).position + 1 } });
+  },
+  noRefusalAfterReceipt(facts) {
+    const { receipt: _, ...write } = receipted(facts);
+    facts.push({ ...write, start: write.end + 1, refusal: "NoAccess" });
+  },
+  refusalsAreTrue(facts) {
+    receipted(facts).refusal = "Misplaced";
+  },
+  commitsAreAllowed(facts) {
+    const { slots } = some(only(facts, "history")[0]);
+    some(slots.find(({ entry }) => entry?.deed.kind === "Kick")?.entry).author = stranger;
+  },
+  valuesAreTheFold(facts) {
+    fullPage(facts).values.members++;
+  },
+  headsAreCurrent(facts) {
+    const [old, recent] = [some(wideSnapshots(facts)[1]), some(wideSnapshots(facts).at(-1))];
+    facts.push({ ...old, start: recent.start, end: recent.end });
+  },
+  headsAreOfOneMoment(facts) {
+    const recent = some(wideSnapshots(facts).at(-1));
+    recent.streams[1] = some(wideSnapshots(facts).find(({ group }) => group === recent.group)?.streams[1]);
+  },
+  membersAreServed(facts) {
+    some(wideSnapshots(facts).at(-1)).streams.pop();
+  },
+  pagesHaveNoGaps(facts) {
+    fullPage(facts).slots.splice(1, 1);
+  },
+  tailsHaveNoGaps(facts) {
+    const { reader, group } = some(only(facts, "lastReader")[0]);
+    const tail = only(facts, "delivery").filter((fact) => fact.reader === reader && fact.stream === group);
+    facts.splice(facts.indexOf(some(tail[tail.length >> 1])), 1);
+  },
+  withheldIffPurged(facts) {
+    Object.assign(liveMessage(facts), { entry: null, purge: 1 });
+  },
+  retentionIsOnTime(facts) {
+    for (const { slots } of only(facts, "history"))
+      for (const slot of slots) if (slot.entry?.deed.kind === "Expire") slot.time -= 3;
+  },
+  readsKeepToFloors(facts) {
+    const page = some(only(facts, "page").find(({ values }) => values.floor > 1));
+    page.slots.unshift({ ...liveMessage(facts), position: 0 });
+  },
+  wiresCarryNoSecrets(facts) {
+    some(only(facts, "wire").find(({ marks }) => marks.length > 0)).user = stranger;
+  },
+  hiddenLooksAbsent(facts, { streams }) {
+    some(only(facts, "refusedRead").find(({ stream }) => !streams.has(stream))).refusal = "NoSuchTarget";
+  },
+  purgedIsNotSent(facts, model) {
+    const { mark } = purgedMessage(model);
+    facts.push({ kind: "wire", user: stranger, start: 1e15, end: 1e15, lane: "history", marks: [mark], circles: [] });
+  },
+  disksHoldOnlyLiveMessages(facts, model) {
+    some(only(facts, "disk")[0]).marks.push(purgedMessage(model).mark);
+  },
+  everyoneSawOneHistory(facts) {
+    some(fullPage(facts).slots[0]).id = stranger;
+  },
+  tenuresEndInSeals(facts) {
+    const { slots } = some(only(facts, "history")[0]);
+    some(slots.find(({ tenure }) => tenure === 1)).tenure = 0;
+  },
+  noLiesOrCrashes(facts) {
+    facts.push({ kind: "trouble", what: "planted" });
+  },
+};

@@ -1,0 +1,154 @@
+// Faults that the promises cover: a server loses at most one disk, and is well again before its next fault.
+
+import { cp, readFile, rm, writeFile } from "node:fs/promises";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Replica, Server } from "./cluster.js";
+import type { Dice } from "./dice.js";
+import { run } from "./program.js";
+import { type Note, now } from "./record.js";
+
+type Fault = (replica: Replica, server: Server, dice: Dice) => Promise<void>;
+
+const erase = (directory: string) => rm(directory, { recursive: true, force: true });
+
+function restart(meanwhile: (replica: Replica, dice: Dice) => Promise<unknown>, signal?: "SIGTERM"): Fault {
+  return async (replica, _, dice) => {
+    await replica.stop(signal);
+    await meanwhile(replica, dice);
+    await dice.pause(1500);
+    replica.start();
+  };
+}
+
+async function backUp({ data }: Replica): Promise<void> {
+  await erase(`${data}.old`);
+  await cp(data, `${data}.old`, { recursive: true });
+}
+
+async function rollBack({ data }: Replica): Promise<void> {
+  await erase(data);
+  await cp(`${data}.old`, data, { recursive: true });
+}
+
+/** Flips one bit of a file, or cuts the file off. */
+async function damage(replica: Replica, dice: Dice): Promise<void> {
+  const file = dice.pick(replica.files().filter((name) => !name.endsWith("lock")));
+  const bytes = await readFile(file);
+  // Zeros at the end are room that is not yet used.
+  const used = bytes.findLastIndex((byte) => byte !== 0) + 1;
+  if (used === 0) return;
+  const at = dice.below(used);
+  bytes.writeUInt8(bytes.readUInt8(at) ^ 1, at);
+  await writeFile(file, dice.below(2) === 0 ? bytes : bytes.subarray(0, at));
+}
+
+/** The newest commits are left on one paused replica, while the other two could form a quorum without them. */
+async function ambush(_: Replica, { replicas }: Server, dice: Dice): Promise<void> {
+  const [behind, wiped, keeper] = dice.shuffled(replicas) as [Replica, Replica, Replica];
+  await behind.stop();
+  await sleep(1200);
+  keeper.signal("SIGSTOP");
+  await wiped.stop();
+  await erase(wiped.data);
+  wiped.start();
+  behind.start();
+  await sleep(1500);
+  keeper.signal("SIGCONT");
+}
+
+const FAULTS = {
+  ambush,
+  damage: restart(damage),
+  kill: restart(backUp),
+  drain: restart(async () => {}, "SIGTERM"),
+  wipe: restart(({ data }) => erase(data)),
+  rollback: restart(rollBack),
+  async pause(replica, _, dice) {
+    replica.signal("SIGSTOP");
+    await sleep(500 + dice.below(3500));
+    replica.signal("SIGCONT");
+  },
+  async blackout(_, { replicas }, dice) {
+    await Promise.all(replicas.map((replica) => replica.stop()));
+    await dice.pause(500);
+    for (const replica of replicas) replica.start();
+  },
+} satisfies Record<string, Fault>;
+
+type FaultName = keyof typeof FAULTS;
+
+/** A group, and the profile of its owner. */
+export interface Owned {
+  group: string;
+  profile: string;
+}
+
+export class Saboteur {
+  constructor(
+    private readonly dice: Dice,
+    private readonly note: Note,
+    private readonly until: number,
+  ) {}
+
+  /** Gives every replica an old disk to be rolled back to. */
+  async prepare(servers: readonly Server[]): Promise<void> {
+    for (const replica of servers.flatMap(({ replicas }) => replicas)) {
+      await replica.stop("SIGTERM");
+      await backUp(replica);
+      replica.start();
+      await replica.serving();
+    }
+  }
+
+  async harassHome(home: Server): Promise<void> {
+    while (now() + 8000 < this.until) {
+      await sleep(4000 + this.dice.below(4000));
+      await this.strike(this.dice.pick(["kill", "kill", "pause"]), home);
+    }
+  }
+
+  /** Rounds alternate between a fault on each server, and handoffs during which one side is struck. Group N starts on server N. */
+  async harass(servers: readonly [Server, Server], groups: readonly Owned[]): Promise<void> {
+    const decks = servers.map((): FaultName[] => []);
+    const draw = (side: number) => {
+      const deck = decks[side] ?? [];
+      if (deck.length === 0) deck.push(...this.dice.shuffled(Object.keys(FAULTS) as FaultName[]));
+      return deck.pop() as FaultName;
+    };
+    const governed = groups.map((owned, side) => ({ ...owned, side }));
+    while (now() < this.until) {
+      await Promise.all(servers.map((server, side) => this.strike(draw(side), server)));
+      await this.dice.pause(1000);
+      let underWay = governed.length;
+      const handoffs = governed.map(async (owned) => {
+        if (await this.handOff(owned, servers[1 - owned.side] as Server)) owned.side = 1 - owned.side;
+        underWay--;
+      });
+      await this.dice.pause(150);
+      const occasion = underWay > 0 ? " in a handoff" : "";
+      const side = this.dice.below(2);
+      await Promise.all([this.strike(draw(side), servers[side] as Server, occasion), ...handoffs]);
+      await this.dice.pause(1000);
+    }
+  }
+
+  private async strike(name: FaultName, server: Server, occasion = ""): Promise<void> {
+    const start = now();
+    await FAULTS[name](this.dice.pick(server.replicas), server, this.dice);
+    await Promise.all(server.replicas.map((replica) => replica.serving()));
+    this.note({
+      kind: "fault",
+      what: name + (server.replicas.length === 1 ? " of the home" : occasion),
+      start,
+      end: now(),
+    });
+  }
+
+  private async handOff({ group, profile }: Owned, target: Server): Promise<boolean> {
+    const start = now();
+    const { code, errors } = await run("--json", "--profile", profile, "handoff", group, target.hint);
+    if (code === 0) this.note({ kind: "fault", what: "handoff", start, end: now() });
+    else this.note({ kind: [3, 6, 7].includes(code) ? "unanswered" : "trouble", what: `handoff: ${code} ${errors}` });
+    return code === 0;
+  }
+}

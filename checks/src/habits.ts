@@ -1,0 +1,99 @@
+// What the owner and the members do, over and over. Much of it is meant to be refused.
+
+import { createHash, randomBytes } from "node:crypto";
+import type { Addressed, Content } from "guildhall";
+import type { Dice } from "./dice.js";
+import { message, type User, type World } from "./user.js";
+
+export type Habits = [weight: number, () => Promise<unknown>][];
+
+/** Well within an entry's two minutes, so that a repeat must get the first answer. */
+const REPEAT_WITHIN_MS = 60_000;
+
+function saltHash(salt: string): string {
+  return createHash("sha256").update(`03${salt}`, "hex").digest("hex");
+}
+
+function readingAndWriting(user: User, world: World, dice: Dice): Habits {
+  const sent: { at: number; entries: Addressed[] }[] = [];
+  const retractable: { stream: string; content: Content }[] = [];
+  const absent = randomBytes(32).toString("hex");
+  const anywhere = () => dice.pick([world.group, absent, ...world.circles]);
+  const somewhere = () => (dice.below(8) === 0 ? anywhere() : dice.pick([world.group, ...user.heads.keys()]));
+  const send = async (copies: number) => {
+    const entries: Addressed[] = [];
+    for (let left = 1 + dice.below(3); left > 0; left--)
+      entries.push(await user.group.sign(somewhere(), message(dice.pick([0, 0, 200, 4000]))));
+    sent.push({ at: Date.now(), entries });
+    const [results] = await Promise.all(Array.from({ length: copies }, () => user.submit(entries)));
+    entries.forEach(({ stream, entry }, at) => {
+      const result = results?.[at];
+      if (typeof result !== "object") return;
+      retractable.push({
+        stream,
+        content: { kind: "Retract", position: result.position, salt_hash: saltHash(entry.salt) },
+      });
+    });
+  };
+  const repeat = async () => {
+    const recent = sent.filter(({ at }) => Date.now() - at < REPEAT_WITHIN_MS);
+    if (recent.length > 0) await user.submit(dice.pick(recent).entries);
+  };
+  const retract = async () => {
+    const last = retractable.pop();
+    if (last) await user.write(last.stream, last.content);
+  };
+  const page = () => {
+    const stream = somewhere();
+    const head = user.heads.get(stream) ?? 0;
+    return user.page(stream, dice.pick([dice.below(head + 1), Math.max(0, head - dice.below(30))]), 8);
+  };
+  return [
+    [24, () => send(1)],
+    [4, () => send(2)],
+    [10, repeat],
+    [4, retract],
+    [14, page],
+    [12, () => user.snapshot()],
+    [4, () => user.roster(somewhere())],
+  ];
+}
+
+export function memberHabits(user: User, others: readonly string[], world: World, dice: Dice): Habits {
+  const somewhere = () => dice.pick([world.group, ...user.heads.keys()]);
+  const other = () => dice.pick(others.filter((id) => id !== user.id));
+  return [
+    ...readingAndWriting(user, world, dice),
+    [10, async () => user.isFollowing || user.join(world.link)],
+    [3, () => user.resume()],
+    [1, () => user.write(somewhere(), { kind: "Leave" })],
+    [1, () => user.write(somewhere(), { kind: "Kick", user: other() })],
+  ];
+}
+
+/** The last circle stays the owner's alone. */
+export function ownerHabits(owner: User, members: readonly string[], world: World, dice: Dice): Habits {
+  const shared = world.circles.slice(0, -1);
+  const write = (content: Content) => owner.write(dice.pick([world.group, world.group, ...shared]), content);
+  const ban = async () => {
+    const [stream, user] = [dice.pick([world.group, ...shared]), dice.pick(members)];
+    await owner.write(stream, { kind: "Ban", user });
+    await dice.pause(600);
+    await owner.write(stream, { kind: "Unban", user });
+  };
+  const purge = () => {
+    const stream = dice.pick([world.group, ...world.circles]);
+    const end = 1 + dice.below((owner.heads.get(stream) ?? 0) + 1);
+    return owner.write(stream, { kind: "Purge", ranges: [{ start: BigInt(Math.max(0, end - 4)), end: BigInt(end) }] });
+  };
+  return [
+    ...readingAndWriting(owner, world, dice),
+    [20, () => owner.write(dice.pick(shared), { kind: "Add", user: dice.pick(members) })],
+    [6, () => write({ kind: "Kick", user: dice.pick(members) })],
+    [3, ban],
+    [8, purge],
+    [4, () => write({ kind: "SetRole", user: dice.pick(members), role: dice.pick(["Member", "Moderator"]) })],
+    [6, () => write({ kind: "Set", value: { kind: "History", value: dice.pick(["Full", "SinceJoin"]) } })],
+    [3, () => write({ kind: "Set", value: { kind: "Topic", value: `topic ${dice.below(1000)}` } })],
+  ];
+}

@@ -1,0 +1,104 @@
+// One group's load. It is a process of its own, because signatures are checked on the calling thread.
+
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { SecretKey } from "guildhall";
+import { Dice } from "./dice.js";
+import { type Habits, memberHabits, ownerHabits } from "./habits.js";
+import { noteEveryLie, slotOf } from "./observe.js";
+import { must, run } from "./program.js";
+import { type Note, recorder, type Slot } from "./record.js";
+import { shellUser } from "./shell-user.js";
+import { User, type World } from "./user.js";
+
+export interface Orders {
+  seed: string;
+  record: string;
+  profile: string;
+  /** The first authority, which is some members' home as well. */
+  first: string;
+  home: string;
+}
+
+const RETENTION_S = 8;
+/** Long enough for retention to run its course, and for every tail to find its way back. */
+const SETTLE_MS = 18_000;
+
+async function found({ profile, first }: Orders, note: Note) {
+  const command = async (...words: string[]) => JSON.parse(await must("--json", "--profile", profile, ...words));
+  const { group } = await command("group", "create", "Hall", "--server", first, "--as", "owner");
+  const names = ["porch", "study", "brief", "vault"];
+  for (const name of names) await command("circle", "create", group, name);
+  await command("settings", `${group}/brief`, "--retention", `${RETENTION_S}s`);
+  const { link } = await command("invite", "create", group, "--with", "porch");
+  const { link: scarceLink } = await command("invite", "create", group, "--uses", "4");
+  const key = new SecretKey(readFileSync(join(profile, "user.key"), "utf8"));
+  const world: World = { group, link, note, circles: [] };
+  const { streams } = await new User(world, { key }).group.snapshot();
+  world.circles = names.map(
+    (name) => streams.find(({ state }) => state.settings.name === name)?.state.head.stream ?? "",
+  );
+  return { world, key, scarceLink };
+}
+
+async function readEverything({ group, circles, note }: World, owner: User, profile: string): Promise<void> {
+  for (const stream of [group, ...circles]) {
+    const nowS = Date.now() / 1000;
+    const slots: Slot[] = [];
+    for await (const commits of owner.group.pages(stream)) slots.push(...commits.map(slotOf));
+    const { tenures, current } = await owner.group.locate();
+    const tenureKeys = tenures.map(({ key }) => key);
+    note({ kind: "history", group, stream, slots, tenureKeys, authority: current.server, nowS });
+    const { code, errors } = await run("--profile", profile, "audit", stream === group ? group : `${group}/${stream}`);
+    if (code !== 0) note({ kind: "trouble", what: `audit: ${code} ${errors}` });
+  }
+}
+
+const orders: Orders = JSON.parse(process.argv[2] ?? "");
+const note = recorder(orders.record);
+noteEveryLie(note);
+const { world, key, scarceLink } = await found(orders, note);
+const owner = new User(world, { key });
+const members: User[] = [];
+for (const home of [orders.home, orders.home, orders.first, undefined, undefined]) {
+  const member = new User(world, { home });
+  if (home) await member.client.register(member.id.slice(0, 12));
+  members.push(member);
+}
+const ids = members.map(({ id }) => id);
+const send = await shellUser(world, `${orders.profile}-shell`, orders.home);
+const witnesses = [0, 1, 2].map((replica) => new User(world, { key, replica }));
+
+let running = true;
+async function live(user: User, name: string, pauseMs: number, habitsOf: (dice: Dice) => Habits): Promise<void> {
+  const dice = new Dice(`${orders.seed} ${name}`);
+  const habits = habitsOf(dice);
+  for (; running; await dice.pause(pauseMs)) await user.attempt(dice.weighted(habits));
+}
+
+async function visit(link: string): Promise<void> {
+  const newcomer = new User(world);
+  await newcomer.join(link);
+  await sleep(300);
+  await newcomer.hangUp();
+}
+
+const lives = [
+  live(owner, "owner", 100, (dice) => ownerHabits(owner, ids, world, dice)),
+  ...members.map((user, at) => live(user, `member ${at}`, 500, (dice) => memberHabits(user, ids, world, dice))),
+  // Each asks one replica only, so that a stale replica cannot hide behind a quicker one.
+  ...witnesses.map((user, at) => live(user, `witness ${at}`, 600, () => [[1, () => user.snapshot()]])),
+  live(owner, "newcomers", 3000, (dice) => [[1, () => visit(dice.pick([world.link, scarceLink]))]]),
+  live(owner, "shell", 400, (dice) => [[1, () => send(dice.below(3) === 0)]]),
+];
+process.send?.(world.group);
+await once(process, "message");
+running = false;
+await Promise.all(lives);
+await sleep(SETTLE_MS);
+for (const member of members) if (member.isFollowing) member.noteLastReader();
+for (const witness of witnesses) await witness.snapshot();
+await readEverything(world, owner, orders.profile);
+process.exit(0);

@@ -1,0 +1,190 @@
+// What should have happened: a fold written from the protocol's table, and when each commit can have been made.
+
+import { type Asked, type Deed, type Fact, only, type Place, type Row, type Slot } from "./record.js";
+
+export interface State {
+  roster: Map<string, Row>;
+  bans: Set<string>;
+  invites: Map<string, number>;
+  topic: string;
+  fullSince: number | null;
+  retentionS: number | null;
+}
+
+const EMPTY: State = {
+  roster: new Map(),
+  bans: new Set(),
+  invites: new Map(),
+  topic: "",
+  fullSince: null,
+  retentionS: null,
+};
+const RANKS = ["Member", "Moderator", "Owner"];
+const LEAST_RANK: Record<string, number> = { Message: 0, Leave: 0, Retract: 0, SetRole: 2 };
+export const BY_TENURE = ["Removal", "Expire", "Seal", "HandoffAborted"];
+
+/** Why a user's entry would be refused in this state, or null. */
+export function refusal(
+  { roster, bans, invites }: State,
+  author: string,
+  deed: Deed,
+  inCircle: boolean,
+): string | null {
+  const rank = (user: string) => RANKS.indexOf(roster.get(user)?.role ?? "");
+  const { kind, user = "" } = deed;
+  if (kind === "Create") return roster.size > 0 ? "NoAccess" : null;
+  if (kind === "Join") {
+    if (roster.has(author)) return "AlreadyMember";
+    if (!invites.get(deed.invite ?? "")) return "InviteInvalid";
+    return bans.has(author) ? (inCircle ? "InviteInvalid" : "Banned") : null;
+  }
+  if (!roster.has(author)) return "NoAccess";
+  if (rank(author) < (LEAST_RANK[kind] ?? 1)) return "NotAllowed";
+  if (kind === "Add") return roster.has(user) ? "AlreadyMember" : bans.has(user) ? "Banned" : null;
+  if (kind === "Unban") return bans.has(user) ? null : "NoSuchTarget";
+  if ((kind === "Kick" || kind === "SetRole") && !roster.has(user)) return "NoSuchTarget";
+  return rank(user) >= rank(author) ? "NotAllowed" : null;
+}
+
+function fold(before: State, { position, entry }: Slot): State {
+  if (!entry || entry.deed.kind === "Message") return before;
+  const state = structuredClone(before);
+  const { kind, user = entry.author, invite = "", uses, role = "", full, topic, retentionS } = entry.deed;
+  if (full !== undefined) state.fullSince = full ? (state.fullSince ?? position) : null;
+  if (topic !== undefined) state.topic = topic;
+  if (retentionS !== undefined) state.retentionS = retentionS;
+  if (["Create", "Join", "Add"].includes(kind)) {
+    const floor = state.fullSince ?? position;
+    state.roster.set(user, { role: kind === "Create" ? "Owner" : "Member", joined: position, floor });
+  }
+  if (["Leave", "Kick", "Ban", "Removal"].includes(kind)) state.roster.delete(user);
+  if (kind === "Ban") state.bans.add(user);
+  if (kind === "Unban") state.bans.delete(user);
+  if (kind === "Invite") state.invites.set(invite, uses ?? Infinity);
+  if (kind === "Join") state.invites.set(invite, (state.invites.get(invite) ?? 0) - 1);
+  const row = state.roster.get(user);
+  if (kind === "SetRole" && row) row.role = role;
+  return state;
+}
+
+export function covers(slot: Slot | undefined, position: number): boolean {
+  return (
+    !!slot &&
+    position < slot.position &&
+    !!slot.entry?.deed.ranges?.some(([start, end]) => start <= position && position < end)
+  );
+}
+
+export class Stream {
+  private readonly states: State[] = [];
+  /** For each position, a time before which it cannot have been committed, and one by which it had been. */
+  readonly notBefore: number[];
+  readonly knownBy: number[];
+  /** For each position, the first purge that covers it. */
+  readonly purgedAt: number[];
+
+  constructor(readonly history: Fact<"history">) {
+    const { slots } = history;
+    for (const slot of slots) this.states.push(fold(this.states.at(-1) ?? EMPTY, slot));
+    this.notBefore = slots.map(() => 0);
+    this.knownBy = slots.map(() => Infinity);
+    const purges = slots.filter(({ entry }) => entry?.deed.ranges);
+    this.purgedAt = slots.map(({ position }) => purges.find((purge) => covers(purge, position))?.position ?? Infinity);
+  }
+
+  get isCircle(): boolean {
+    return this.history.stream !== this.history.group;
+  }
+
+  at(position: number): State {
+    return this.states[position] ?? EMPTY;
+  }
+
+  hadFloor(user: string, position: number): boolean {
+    return this.states.some(({ roster }) => roster.get(user)?.floor === position);
+  }
+
+  /** Every state that the stream can have been in during a request. */
+  during({ start, end }: Omit<Asked, "user">): State[] {
+    const first = this.knownBy.findLastIndex((time) => time < start);
+    return this.states.slice(Math.max(first, 0), this.notBefore.findLastIndex((time) => time <= end) + 1);
+  }
+
+  /** Whether some membership that the user held during the request reaches over the position. */
+  mayRead(asked: Asked, position: number): boolean {
+    const rowBefore = this.at(position - 1).roster.get(asked.user) ?? this.at(position).roster.get(asked.user);
+    return this.during(asked).some(({ roster }) => {
+      const row = roster.get(asked.user);
+      return row && row.floor <= position && (position <= row.joined || rowBefore?.joined === row.joined);
+    });
+  }
+}
+
+export interface Sighting extends Place {
+  stream: string;
+  end: number;
+}
+
+function sightings(fact: Fact): Sighting[] {
+  const seen = (stream: string, end: number) => (place: Place) => ({
+    stream,
+    end,
+    position: place.position,
+    id: place.id,
+  });
+  if (fact.kind === "write" && fact.receipt) return [seen(fact.stream, fact.end)(fact.receipt)];
+  if (fact.kind === "snapshot") return fact.streams.map((values) => seen(values.stream, fact.end)(values));
+  if (fact.kind === "page") return [fact.values, ...fact.slots].map(seen(fact.values.stream, fact.end));
+  return fact.kind === "delivery" ? fact.slots.map(seen(fact.stream, fact.end)) : [];
+}
+
+export function entryName({ salt, deed }: { salt: string | null; deed: Deed }): string | null {
+  return deed.mark ?? salt;
+}
+
+export class Model {
+  readonly streams = new Map<string, Stream>();
+  readonly sightings: Sighting[];
+  /** Each entry's first submission. */
+  readonly firstSent = new Map<string | null, Fact<"write">>();
+  /** Where each message is, even if it is withheld by now. */
+  readonly marks = new Map<string, { stream: Stream; position: number }>();
+
+  constructor(readonly facts: readonly Fact[]) {
+    for (const history of only(facts, "history")) this.streams.set(history.stream, new Stream(history));
+    this.sightings = facts.flatMap(sightings);
+    for (const write of only(facts, "write").sort((a, b) => b.start - a.start)) {
+      if (entryName(write)) this.firstSent.set(entryName(write), write);
+      if (write.receipt) this.locate(write.deed.mark, write.stream, write.receipt.position);
+    }
+    for (const { stream, slots } of [...only(facts, "delivery"), ...only(facts, "history")])
+      for (const { entry, position } of slots) this.locate(entry?.deed.mark, stream, position);
+    for (const { values, slots } of only(facts, "page"))
+      for (const { entry, position } of slots) this.locate(entry?.deed.mark, values.stream, position);
+    this.boundTimes();
+  }
+
+  streamsOf(group: string): Stream[] {
+    return [...this.streams.values()].filter(({ history }) => history.group === group);
+  }
+
+  private locate(mark: string | undefined, id: string, position: number): void {
+    const stream = this.streams.get(id);
+    if (mark && stream) this.marks.set(mark, { stream, position });
+  }
+
+  private boundTimes(): void {
+    for (const { stream, position, end } of this.sightings) {
+      const knownBy = this.streams.get(stream)?.knownBy ?? [];
+      for (let at = Math.min(position, knownBy.length - 1); end < (knownBy[at] ?? 0); at--) knownBy[at] = end;
+    }
+    for (const [mark, { stream, position }] of this.marks)
+      if (position < stream.notBefore.length) stream.notBefore[position] = this.firstSent.get(mark)?.start ?? 0;
+    for (const { history, notBefore } of this.streams.values()) {
+      for (const { position, entry } of history.slots) {
+        const sent = (entry && this.firstSent.get(entryName(entry))?.start) ?? 0;
+        notBefore[position] = Math.max(sent, notBefore[position] ?? 0, notBefore[position - 1] ?? 0);
+      }
+    }
+  }
+}

@@ -1,0 +1,97 @@
+// Turns what the TypeScript client hands over, and the bytes that it receives, into facts.
+
+import { type Commit, type Content, Lie, type Member, type StreamView, type Transport } from "guildhall";
+import { PinnedTransport } from "guildhall/node";
+import { type Deed, marksIn, type Note, now, type Row, type Slot, type StreamValues } from "./record.js";
+
+export function deedOf(content: Content): Deed {
+  const { kind } = content;
+  switch (kind) {
+    case "Message":
+      return { kind, mark: marksIn(Buffer.from(content.body))[0] ?? "unmarked" };
+    case "Create":
+      return { kind, full: content.history === "Full" };
+    case "Join":
+      return { kind, invite: content.invite };
+    case "Invite":
+      return { kind, invite: content.key, uses: content.terms.uses };
+    case "SetRole":
+      return { kind, user: content.user, role: content.role };
+    case "Retract":
+      return { kind, ranges: [[Number(content.position), Number(content.position) + 1]] };
+    case "Purge":
+      return { kind, ranges: content.ranges.map(({ start, end }) => [Number(start), Number(end)]) };
+    case "Expire":
+      return { kind, ranges: [[0, Number(content.before)]] };
+    case "Set": {
+      const setting = content.value;
+      if (setting.kind === "History") return { kind, full: setting.value === "Full" };
+      if (setting.kind === "RetentionS") return { kind, retentionS: setting.value };
+      return setting.kind === "Topic" ? { kind, topic: setting.value } : { kind };
+    }
+    default:
+      return "user" in content ? { kind, user: content.user } : { kind };
+  }
+}
+
+export function slotOf({ position, id, header, entry, purge }: Commit): Slot {
+  return {
+    position: Number(position),
+    id,
+    tenure: header.tenure,
+    time: header.time,
+    entry: entry && { author: entry.author, salt: entry.salt, deed: deedOf(entry.content) },
+    purge: purge === null ? null : Number(purge),
+  };
+}
+
+export function rowOf({ role, joined, floor }: Member): Row {
+  return { role, joined: Number(joined), floor: Number(floor) };
+}
+
+export function valuesOf({ state: { head, members, settings }, member }: StreamView): StreamValues {
+  return {
+    ...head,
+    ...rowOf(member),
+    position: Number(head.position),
+    members: Number(members),
+    topic: settings.topic,
+    fullSince: settings.full_since === null ? null : Number(settings.full_since),
+  };
+}
+
+/** A transport that notes the marks and circle ids that reach `user`. With `replica` it calls only that one. */
+export function tapped(user: string, circles: readonly string[], note: Note, replica?: number): Transport {
+  const inner = new PinnedTransport();
+  return {
+    addresses: (server) => inner.addresses(server).filter((_, at) => at === (replica ?? at)),
+    async *call(call) {
+      const start = now();
+      const unseen = new Set(circles);
+      let window = Buffer.alloc(0);
+      for await (const chunk of inner.call(call)) {
+        // A mark or an id may straddle two chunks.
+        window = Buffer.concat([window.subarray(-31), chunk]);
+        const marks = marksIn(window);
+        const found = [...unseen].filter((circle) => window.includes(circle, 0, "hex") && unseen.delete(circle));
+        if (marks.length + found.length > 0)
+          note({ kind: "wire", user, start, end: now(), lane: call.lane, marks, circles: found });
+        yield chunk;
+      }
+    },
+  };
+}
+
+/**
+ * The client works around a false answer without a word, and these servers are meant to be honest.
+ * Every failed check makes a `Lie`, so a base class slipped under it hears of them all.
+ */
+export function noteEveryLie(note: Note): void {
+  class Noted extends Error {
+    constructor(message: string) {
+      super(message);
+      note({ kind: "trouble", what: `${this.stack}` });
+    }
+  }
+  Object.setPrototypeOf(Lie, Noted);
+}

@@ -1,0 +1,44 @@
+// The `guildhall` program, as a user at a shell meets it.
+
+import { type ChildProcess, execFile } from "node:child_process";
+import { resolve } from "node:path";
+
+export const PROGRAM = resolve(
+  process.env.INIT_CWD ?? ".",
+  process.env.GUILDHALL_PROGRAM ?? "target/release/guildhall",
+);
+
+const children = new Set<ChildProcess>();
+process.on("exit", () => {
+  for (const child of children) child.kill("SIGKILL");
+});
+for (const signal of ["SIGINT", "SIGTERM", "disconnect"]) process.on(signal, () => process.exit(130));
+
+/** Ends the child with this process. */
+export function owned<Child extends ChildProcess>(child: Child): Child {
+  children.add(child);
+  child.once("exit", () => children.delete(child));
+  return child;
+}
+
+export interface Outcome {
+  code: number;
+  output: string;
+  errors: string;
+}
+
+export function run(...words: string[]): Promise<Outcome> {
+  return new Promise((done) => {
+    const options = { maxBuffer: 1 << 28, timeout: 90_000 };
+    const child = execFile(PROGRAM, words, options, (error, output, errors) =>
+      done({ code: child.exitCode ?? -1, output: output.trim(), errors: errors.trim() || (error?.message ?? "") }),
+    );
+    owned(child);
+  });
+}
+
+export async function must(...words: string[]): Promise<string> {
+  const { code, output, errors } = await run(...words);
+  if (code !== 0) throw new Error(`guildhall ${words.join(" ")} exited with ${code}: ${errors}`);
+  return output;
+}

@@ -1,0 +1,100 @@
+// The record: what clients sent and got, as JSON Lines. The rules see nothing else.
+
+import { appendFileSync, readFileSync } from "node:fs";
+
+/** An entry's content, reduced to what the rules need. */
+export interface Deed {
+  kind: string;
+  /** Every message carries a mark that occurs nowhere else, so that it can be found on a wire or a disk. */
+  mark?: string;
+  user?: string;
+  role?: string;
+  invite?: string;
+  uses?: number | null;
+  full?: boolean;
+  topic?: string;
+  retentionS?: number | null;
+  ranges?: [start: number, end: number][];
+}
+
+export interface Place {
+  position: number;
+  id: string;
+}
+
+export interface Slot extends Place {
+  tenure: number;
+  time: number;
+  /** Null if the slot is withheld. Then `purge` is the position of the reason. */
+  entry: { author: string; salt: string | null; deed: Deed } | null;
+  purge: number | null;
+}
+
+export interface Row {
+  role: string;
+  joined: number;
+  floor: number;
+}
+
+export interface StreamValues extends Place, Row {
+  stream: string;
+  members: number;
+  topic: string;
+  fullSince: number | null;
+}
+
+/** Times are in milliseconds on the machine's monotonic clock, which all processes share. */
+export interface Asked {
+  user: string;
+  start: number;
+  end: number;
+}
+
+interface Kinds {
+  /** With neither receipt nor refusal, the outcome is unknown. */
+  write: Asked & { stream: string; salt: string | null; deed: Deed; receipt?: Place; refusal?: string };
+  snapshot: Asked & { group: string; streams: StreamValues[] };
+  page: Asked & { values: StreamValues; from: number; slots: Slot[] };
+  refusedRead: Asked & { stream: string; refusal: string };
+  roster: Asked & { stream: string; rows: [string, Row][] };
+  /** A `reader` lasts through reconnects and resumes. No slots means that it was told of its removal. */
+  delivery: { user: string; reader: string; stream: string; end: number; slots: Slot[] };
+  /** This reader was still following when the load had stopped and the servers were well. */
+  lastReader: { user: string; reader: string; group: string };
+  /** The marks and circle ids in a response's raw bytes, whether or not the client used that response. */
+  wire: Asked & { lane: string; marks: string[]; circles: string[] };
+  /** A whole stream, as its owner read it at the end. */
+  history: { group: string; stream: string; slots: Slot[]; tenureKeys: string[]; authority: string; nowS: number };
+  disk: { server: string; replica: number; marks: string[] };
+  fault: { what: string; start: number; end: number };
+  /** A failed verification, a crash, a failed audit, or a server that did not come back. */
+  trouble: { what: string };
+  /** No answer in time, which faults may cause. */
+  unanswered: { what: string };
+}
+
+type AnyFact = { [Kind in keyof Kinds]: { kind: Kind } & Kinds[Kind] }[keyof Kinds];
+export type Fact<Kind extends keyof Kinds = keyof Kinds> = Extract<AnyFact, { kind: Kind }>;
+
+export function only<Kind extends keyof Kinds>(facts: readonly Fact[], kind: Kind): Fact<Kind>[] {
+  return facts.filter((fact): fact is Fact<Kind> => fact.kind === kind);
+}
+
+export function now(): number {
+  return Number(process.hrtime.bigint() / 1000n) / 1000;
+}
+
+export type Note = (fact: Fact) => void;
+
+export function recorder(file: string): Note {
+  return (fact) => appendFileSync(file, `${JSON.stringify(fact)}\n`);
+}
+
+export function readRecord(file: string): Fact[] {
+  const lines = readFileSync(file, "utf8").trimEnd().split("\n");
+  return lines.map((line) => JSON.parse(line));
+}
+
+export function marksIn(bytes: Buffer): string[] {
+  return [...new Set(bytes.toString("latin1").match(/mark-[0-9a-f]{16}/g))];
+}

@@ -1,0 +1,279 @@
+// The promises, as rules over a record. Each rule calls `expect` once for every case that it judges.
+
+import { isDeepStrictEqual as equal } from "node:util";
+import { BY_TENURE, covers, entryName, type Model, refusal, type State } from "./model.js";
+import { only, type Slot } from "./record.js";
+
+type Expect = (holds: unknown, evidence: unknown) => void;
+type Rule = (model: Model, expect: Expect) => void;
+
+const PURGE_GRACE_MS = 11_000;
+
+/** Each stream's values in each snapshot and page. */
+function views({ facts }: Model) {
+  return [
+    ...only(facts, "snapshot").flatMap((fact) => fact.streams.map((values) => ({ fact, values }))),
+    ...only(facts, "page").map((fact) => ({ fact, values: fact.values })),
+  ];
+}
+
+function isRun(slots: readonly Slot[], first: number): boolean {
+  return slots.every(({ position }, at) => position === first + at);
+}
+
+const saved = {
+  receiptsKept({ facts, streams }, expect) {
+    for (const write of only(facts, "write")) {
+      if (!write.receipt) continue;
+      const slot = streams.get(write.stream)?.history.slots[write.receipt.position];
+      expect(slot?.id === write.receipt.id && (!slot.entry || entryName(slot.entry) === entryName(write)), write);
+    }
+  },
+  repeatsLandOnce({ facts, streams }, expect) {
+    const places = new Map<string | null, number>();
+    const place = (name: string | null, position: number) => {
+      if (places.has(name)) expect(places.get(name) === position, { name, position });
+      places.set(name, position);
+    };
+    for (const { history } of streams.values())
+      for (const { entry, position } of history.slots)
+        if (entry && !BY_TENURE.includes(entry.deed.kind)) place(entryName(entry), position);
+    for (const write of only(facts, "write")) if (write.receipt) place(entryName(write), write.receipt.position);
+  },
+  noRefusalAfterReceipt({ facts }, expect) {
+    const receipts = new Map<string | null, number>();
+    for (const write of only(facts, "write")) {
+      const name = entryName(write);
+      if (write.start > (receipts.get(name) ?? Infinity)) expect(!write.refusal, write);
+      if (write.receipt && !receipts.has(name)) receipts.set(name, write.end);
+    }
+  },
+  refusalsAreTrue({ facts, streams, firstSent }, expect) {
+    for (const write of only(facts, "write")) {
+      if (!write.refusal) continue;
+      const stream = streams.get(write.stream);
+      // A repeat may be given the refusal of its first copy.
+      const span = { start: firstSent.get(entryName(write))?.start ?? write.start, end: write.end };
+      const reasons = stream?.during(span).map((state) => refusal(state, write.user, write.deed, stream.isCircle));
+      const outside = ({ roster }: State) => !roster.has(write.deed.user ?? "");
+      if (
+        write.deed.kind === "Add" &&
+        streams
+          .get(stream?.history.group ?? "")
+          ?.during(span)
+          .some(outside)
+      )
+        reasons?.push("NoSuchTarget");
+      expect((reasons ?? ["NoAccess"]).includes(write.refusal), { write, reasons: [...new Set(reasons)] });
+    }
+  },
+} satisfies Record<string, Rule>;
+
+const whole = {
+  commitsAreAllowed({ streams, firstSent }, expect) {
+    for (const stream of streams.values()) {
+      for (const { position, entry, tenure } of stream.history.slots) {
+        if (!entry) continue;
+        const { author, deed } = entry;
+        const allowed = BY_TENURE.includes(deed.kind)
+          ? author === stream.history.tenureKeys[tenure]
+          : refusal(stream.at(position - 1), author, deed, stream.isCircle) === null;
+        const sent = deed.mark ? firstSent.get(deed.mark) : { user: author, stream: stream.history.stream };
+        expect(allowed && sent?.user === author && sent.stream === stream.history.stream, { position, entry });
+      }
+    }
+  },
+  valuesAreTheFold(model, expect) {
+    for (const { fact, values } of views(model)) {
+      const { roster, topic, fullSince } = model.streams.get(values.stream)?.at(values.position) ?? {};
+      const row = roster?.get(fact.user);
+      expect(row && equal(values, { ...values, ...row, members: roster?.size, topic, fullSince }), { values, row });
+    }
+    for (const fact of only(model.facts, "roster")) {
+      const fits = ({ roster }: State) => roster.has(fact.user) && equal(roster, new Map(fact.rows));
+      expect(model.streams.get(fact.stream)?.during(fact).some(fits), fact);
+    }
+  },
+  headsAreCurrent(model, expect) {
+    for (const { fact, values } of views(model)) {
+      const nextKnownBy = model.streams.get(values.stream)?.knownBy[values.position + 1] ?? Infinity;
+      expect(nextKnownBy >= fact.start, { values, user: fact.user, start: fact.start, nextKnownBy });
+    }
+  },
+  headsAreOfOneMoment({ facts, streams }, expect) {
+    for (const fact of only(facts, "snapshot").filter((snapshot) => snapshot.streams.length > 1)) {
+      const heads = fact.streams.map(({ stream, position }) => ({ stream: streams.get(stream), position }));
+      const from = Math.max(...heads.map(({ stream, position }) => stream?.notBefore[position] ?? 0));
+      const until = Math.min(...heads.map(({ stream, position }) => stream?.knownBy[position + 1] ?? Infinity));
+      const rosters = heads.map(({ stream, position }) => stream?.at(position).roster ?? new Map());
+      const everyone = rosters[heads.findIndex(({ stream }) => !stream?.isCircle)];
+      expect(from <= until && rosters.every((roster) => [...roster.keys()].every((user) => everyone?.has(user))), fact);
+    }
+  },
+  membersAreServed(model, expect) {
+    for (const fact of only(model.facts, "snapshot")) {
+      for (const stream of model.streamsOf(fact.group)) {
+        if (fact.streams.some((values) => values.stream === stream.history.stream)) continue;
+        expect(
+          stream.during(fact).some(({ roster }) => !roster.has(fact.user)),
+          fact,
+        );
+      }
+    }
+    for (const fact of only(model.facts, "refusedRead"))
+      expect(
+        model.streams
+          .get(fact.stream)
+          ?.during(fact)
+          .some(({ roster }) => !roster.has(fact.user)) ?? true,
+        fact,
+      );
+  },
+  pagesHaveNoGaps({ facts }, expect) {
+    for (const fact of only(facts, "page")) {
+      const { from, values, slots } = fact;
+      const first = Math.max(from, values.floor);
+      expect(isRun(slots, first) && (slots.length > 0 || first > values.position), fact);
+    }
+  },
+  tailsHaveNoGaps(model, expect) {
+    const cursors = new Map<string, number>();
+    for (const { user, reader, stream, slots } of only(model.facts, "delivery")) {
+      const [name, first] = [`${reader} ${stream}`, slots[0]?.position];
+      const cursor = cursors.get(name);
+      cursors.delete(name);
+      if (first === undefined) continue;
+      // After a removal and a rejoin that it slept through, a reader goes on from its new floor.
+      const isFloor = () => model.streams.get(stream)?.hadFloor(user, first) && first > (cursor ?? 0);
+      expect(isRun(slots, first) && (first === (cursor ?? first) || isFloor()), { user, stream, cursor, first });
+      cursors.set(name, first + slots.length);
+    }
+    for (const { user, reader, group } of only(model.facts, "lastReader")) {
+      for (const stream of model.streamsOf(group)) {
+        const { length } = stream.history.slots;
+        const cursor = cursors.get(`${reader} ${stream.history.stream}`);
+        if (stream.at(length - 1).roster.has(user)) expect(cursor === length, { reader, cursor, length });
+      }
+    }
+  },
+  withheldIffPurged({ facts, streams }, expect) {
+    const judge = (id: string, slots: readonly Slot[], head: number) => {
+      const stream = streams.get(id);
+      for (const slot of slots) {
+        if (!slot.entry) expect(covers(stream?.history.slots[slot.purge ?? -1], slot.position), { id, slot });
+        else if (slot.entry.deed.mark) expect((stream?.purgedAt[slot.position] ?? 0) > head, { id, slot, head });
+      }
+    };
+    for (const { values, slots } of only(facts, "page")) judge(values.stream, slots, values.position);
+    for (const { stream, slots } of only(facts, "history")) judge(stream, slots, slots.length);
+    for (const { stream, slots } of only(facts, "delivery")) judge(stream, slots, -1);
+  },
+  retentionIsOnTime({ streams }, expect) {
+    for (const stream of streams.values()) {
+      const { slots, nowS } = stream.history;
+      const { retentionS } = stream.at(slots.length - 1);
+      if (retentionS === null) continue;
+      for (const slot of slots.filter(({ entry }) => !entry || entry.deed.mark)) {
+        const purge = slots[stream.purgedAt[slot.position] ?? -1];
+        const early = purge?.entry?.deed.kind === "Expire" && purge.time - slot.time < retentionS;
+        // The promised delay, and a second because times are whole.
+        expect(!early && (purge || nowS - slot.time <= retentionS * 1.1 + 5 + 1), slot);
+      }
+    }
+  },
+} satisfies Record<string, Rule>;
+
+const secret = {
+  readsKeepToFloors({ facts, streams }, expect) {
+    for (const fact of only(facts, "page"))
+      for (const { position } of fact.slots) expect(streams.get(fact.values.stream)?.mayRead(fact, position), fact);
+    for (const { user, stream, end, slots } of only(facts, "delivery"))
+      for (const { position } of slots)
+        expect(streams.get(stream)?.mayRead({ user, start: 0, end }, position), { user, stream, position });
+  },
+  wiresCarryNoSecrets({ facts, streams, marks }, expect) {
+    for (const { marks: seen, circles, ...asked } of only(facts, "wire")) {
+      for (const mark of seen) {
+        const place = marks.get(mark);
+        // A message with no receipt may have been purged before anyone told where it was.
+        if (place) expect(place.stream.mayRead(asked, place.position), { asked, mark, position: place.position });
+      }
+      const wasIn = ({ roster }: State) => roster.has(asked.user);
+      for (const circle of circles)
+        expect(
+          streams
+            .get(circle)
+            ?.during({ ...asked, start: 0 })
+            .some(wasIn),
+          { asked, circle },
+        );
+    }
+  },
+  hiddenLooksAbsent({ facts, streams }, expect) {
+    for (const fact of [...only(facts, "refusedRead"), ...only(facts, "write")]) {
+      const stream = streams.get(fact.stream);
+      if (stream && !stream.isCircle) continue;
+      const hidden = !stream?.during({ ...fact, start: 0 }).some(({ roster }) => roster.has(fact.user));
+      if (hidden && (fact.refusal || "receipt" in fact)) expect(fact.refusal === "NoAccess", fact);
+    }
+  },
+  purgedIsNotSent({ facts, marks }, expect) {
+    for (const { marks: seen, lane, start, user } of only(facts, "wire")) {
+      for (const mark of seen) {
+        const { stream, position = -1 } = marks.get(mark) ?? {};
+        const purgedBy = stream?.knownBy[stream.purgedAt[position] ?? -1];
+        if (purgedBy)
+          expect(start <= purgedBy + (lane === "live" ? PURGE_GRACE_MS : 0), { mark, user, lane, start, purgedBy });
+      }
+    }
+  },
+  /** Finding every live message also shows that the search would find a purged one. */
+  disksHoldOnlyLiveMessages({ facts, marks }, expect) {
+    for (const { server, replica, marks: found } of only(facts, "disk")) {
+      const onDisk = new Set(found);
+      for (const [mark, { stream, position }] of marks) {
+        const live = stream.history.authority === server && stream.purgedAt[position] === Infinity;
+        expect(onDisk.has(mark) === live, {
+          server,
+          replica,
+          mark,
+          position,
+          live,
+          authority: stream.history.authority,
+        });
+      }
+    }
+  },
+} satisfies Record<string, Rule>;
+
+const oneHistory = {
+  everyoneSawOneHistory({ sightings, streams }, expect) {
+    for (const seen of sightings) expect(streams.get(seen.stream)?.history.slots[seen.position]?.id === seen.id, seen);
+  },
+  tenuresEndInSeals({ streams }, expect) {
+    for (const { history } of streams.values()) {
+      let [tenure, time] = [0, 0];
+      for (const [position, slot] of history.slots.entries()) {
+        expect(slot.position === position && slot.tenure === tenure && slot.time >= time, slot);
+        if (slot.entry?.deed.kind === "Seal") tenure++;
+        time = slot.time;
+      }
+      expect(tenure === history.tenureKeys.length - 1, { stream: history.stream, tenure });
+    }
+  },
+  noLiesOrCrashes({ facts }, expect) {
+    for (const fact of facts) if (fact.kind === "fault" || fact.kind === "trouble") expect(fact.kind === "fault", fact);
+  },
+} satisfies Record<string, Rule>;
+
+export const RULES = { ...saved, ...whole, ...secret, ...oneHistory };
+export type RuleName = keyof typeof RULES;
+
+export function judge(name: RuleName, model: Model): { cases: number; failures: unknown[] } {
+  const verdict = { cases: 0, failures: [] as unknown[] };
+  RULES[name](model, (holds, evidence) => {
+    verdict.cases++;
+    if (!holds) verdict.failures.push(evidence);
+  });
+  return verdict;
+}

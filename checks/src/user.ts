@@ -1,0 +1,199 @@
+// One user of the TypeScript client, all of whose requests and answers are noted.
+
+import { randomBytes, randomUUID } from "node:crypto";
+import {
+  type Addressed,
+  Client,
+  type Content,
+  type Group,
+  OutcomeUnknown,
+  parseHint,
+  parseLink,
+  Refused,
+  SecretKey,
+  type Session,
+  type Snapshot,
+  Unreachable,
+} from "guildhall";
+import { deedOf, rowOf, slotOf, tapped, valuesOf } from "./observe.js";
+import { type Asked, type Note, now, type Row } from "./record.js";
+
+export interface World {
+  group: string;
+  circles: string[];
+  /** The first link made. It names only the first server, so handoffs make it stale. */
+  link: string;
+  note: Note;
+}
+
+export function newMark(): string {
+  return `mark-${randomBytes(8).toString("hex")}`;
+}
+
+export function message(padding = 0): Content {
+  return { kind: "Message", content_type: "text/plain", body: Buffer.from(newMark() + " ".repeat(padding)) };
+}
+
+export class User {
+  readonly id: string;
+  readonly client: Client;
+  group: Group;
+  /** The last head that the user saw of each of their streams. */
+  heads = new Map<string, number>();
+  private readonly reader = randomUUID();
+  private following: { session: Session; ended: Promise<void> } | null = null;
+
+  constructor(
+    private readonly world: World,
+    { key = new SecretKey(), home, replica }: { key?: SecretKey; home?: string | undefined; replica?: number } = {},
+  ) {
+    this.id = key.public;
+    const transport = tapped(this.id, world.circles, world.note, replica);
+    this.client = new Client({ key, transport, timeLimitMs: 8000, ...(home ? { home: parseHint(home) } : {}) });
+    this.group = this.client.group(world.group, parseLink(world.link).hints);
+  }
+
+  get isFollowing(): boolean {
+    return this.following !== null;
+  }
+
+  /** Faults may leave a request unanswered. Any other error is trouble. */
+  async attempt(action: () => Promise<unknown>): Promise<void> {
+    try {
+      await action();
+    } catch (error) {
+      const kind = error instanceof Unreachable || error instanceof OutcomeUnknown ? "unanswered" : "trouble";
+      this.world.note({ kind, what: error instanceof Error ? `${error.stack}` : `${error}` });
+    }
+  }
+
+  async submit(entries: readonly Addressed[]) {
+    const start = now();
+    let results: Awaited<ReturnType<Group["submit"]>> = [];
+    try {
+      results = await this.group.submit(entries);
+      return results;
+    } finally {
+      const asked = this.since(start);
+      entries.forEach(({ stream, entry }, at) => {
+        const result = results[at];
+        const outcome =
+          typeof result === "string"
+            ? { refusal: result }
+            : result && { receipt: { position: Number(result.position), id: result.id } };
+        this.world.note({ kind: "write", ...asked, stream, salt: entry.salt, deed: deedOf(entry.content), ...outcome });
+      });
+    }
+  }
+
+  async write(stream: string, content: Content): Promise<void> {
+    await this.submit([await this.group.sign(stream, content)]);
+  }
+
+  async snapshot(): Promise<void> {
+    const start = now();
+    this.noteSnapshot(start, await this.group.snapshot());
+  }
+
+  page(stream: string, from: number, count: number): Promise<void> {
+    return this.read(stream, async (start) => {
+      const view = await this.group.read(stream, { kind: "From", start: BigInt(from), count });
+      this.world.note({
+        kind: "page",
+        ...this.since(start),
+        values: valuesOf(view),
+        from,
+        slots: view.page.map(slotOf),
+      });
+    });
+  }
+
+  roster(stream: string): Promise<void> {
+    return this.read(stream, async (start) => {
+      const rows: [string, Row][] = [];
+      for await (const [key, value] of this.group.list(stream, "Roster")) rows.push([key, rowOf(value)]);
+      this.world.note({ kind: "roster", ...this.since(start), stream, rows });
+    });
+  }
+
+  async join(pasted: string): Promise<void> {
+    await this.hangUp();
+    const link = parseLink(pasted);
+    const start = now();
+    try {
+      this.follow(start, await this.group.join(link, { screen: 10 }));
+    } catch (error) {
+      if (!(error instanceof Refused)) throw error;
+      // A join that was let in, and removed again before its snapshot.
+      if (error.refusal === "NoAccess") return;
+      const deed = { kind: "Join", invite: new SecretKey(link.invites[0]?.[1]).public };
+      this.world.note({
+        kind: "write",
+        ...this.since(start),
+        stream: link.group,
+        salt: null,
+        deed,
+        refusal: error.refusal,
+      });
+    }
+  }
+
+  /** Stops, and comes back with only what an application would have stored. */
+  async resume(): Promise<void> {
+    await this.hangUp();
+    this.group = this.client.restore(this.group.save());
+    await this.read(this.world.group, async (start) => this.follow(start, await this.group.resume({ screen: 10 })));
+  }
+
+  async hangUp(): Promise<void> {
+    this.following?.session.close();
+    await this.following?.ended;
+  }
+
+  noteLastReader(): void {
+    this.world.note({ kind: "lastReader", user: this.id, reader: this.reader, group: this.world.group });
+  }
+
+  private follow(opened: number, session: Session): void {
+    const listen = async () => {
+      // A session asks again only once its last event has been taken.
+      let start = opened;
+      for await (const event of session) {
+        if (event.kind === "Snapshot") this.noteSnapshot(start, event.snapshot);
+        if (event.kind === "Commits" || event.kind === "StreamRemoved") {
+          const slots = event.kind === "Commits" ? event.commits.map(slotOf) : [];
+          const { stream } = event;
+          this.world.note({ kind: "delivery", user: this.id, reader: this.reader, stream, end: now(), slots });
+          const last = slots.at(-1);
+          if (last) this.heads.set(stream, last.position);
+          else this.heads.delete(stream);
+        }
+        if (event.kind === "Commits" || event.kind === "Reconnecting") start = now();
+      }
+    };
+    const ended = this.attempt(listen).then(() => {
+      this.following = null;
+    });
+    this.following = { session, ended };
+  }
+
+  private async read(stream: string, action: (start: number) => Promise<void>): Promise<void> {
+    const start = now();
+    try {
+      await action(start);
+    } catch (error) {
+      if (!(error instanceof Refused)) throw error;
+      this.world.note({ kind: "refusedRead", ...this.since(start), stream, refusal: error.refusal });
+    }
+  }
+
+  private noteSnapshot(start: number, snapshot: Snapshot): void {
+    const streams = snapshot.streams.map(valuesOf);
+    this.heads = new Map(streams.map(({ stream, position }) => [stream, position]));
+    this.world.note({ kind: "snapshot", ...this.since(start), group: this.world.group, streams });
+  }
+
+  private since(start: number): Asked {
+    return { user: this.id, start, end: now() };
+  }
+}
