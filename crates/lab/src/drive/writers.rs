@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::{StreamExt, stream};
 use guildhall_client::{Client, Error, Group, Writer};
 use guildhall_protocol::verify;
 use guildhall_protocol::{Addressed, Content, Entry};
@@ -14,6 +15,8 @@ use super::raw::VALID_S;
 use crate::plan::{Author, GroupNumber, Micros, ServerNumber, UserNumber};
 use crate::record::{Answer, Motive, Receipt, Write, digest, long_digest};
 use crate::translate;
+
+const PATHS_WARMED_AT_ONCE: usize = 128;
 
 /// The authors of one home share its connections, and one batching writer for each group.
 #[derive(Default)]
@@ -42,6 +45,22 @@ impl World {
             (Writer::new(group.clone()), group)
         };
         self.writers.writers.write().entry((home, group)).or_insert_with(new).clone()
+    }
+
+    /// Asks for one snapshot along each path from an author's home to a first authority, so that
+    /// the run begins with the connections that a running federation would have. Joiners' paths,
+    /// and those to a handoff's target, stay cold.
+    pub async fn warm_writers(&self) {
+        let (plan, mut paths) = (&self.plan, FxHashMap::default());
+        for commit in plan.commits.iter().filter(|one| self.share.has_user(plan, one.author.user)) {
+            let (user, group) = (commit.author.user, commit.arrival.group);
+            let path = (plan.federation.home(user), plan.group(group).tenures.last());
+            paths.entry(path).or_insert((user, group));
+        }
+        let warm = async |(user, group)| {
+            self.patiently(self.clock.now(), self.writer(user, group).1.snapshot()).await;
+        };
+        stream::iter(paths.into_values()).for_each_concurrent(PATHS_WARMED_AT_ONCE, warm).await;
     }
 
     /// Records the lies that the writers came across, and ends them.

@@ -192,6 +192,7 @@ impl Machine<'_> {
         beacon.reach(Stage::Serving)?;
         self.progress("bringing members online");
         clients.block_on(drive::prepare(world))?;
+        clients.block_on(world.warm_writers());
         beacon.reach(Stage::Online)?;
         part.soundings = beacon.survey()?;
         let start = beacon.agree_on_start()?;
