@@ -19,7 +19,11 @@ const LINK_AGE: Duration = Duration::from_secs(5);
 /// How long a server that could not be reached counts as failing.
 const FAILURE_AGE: Duration = Duration::from_secs(5);
 
-/// One link for each of a server's replicas, used in turn.
+/// So many calls in each `LINK_AGE` go to one replica, always the same. Each further connection
+/// costs two round trips to open, which only a busy caller earns back.
+const QUIET_CALLS: usize = 16;
+
+/// One link for each of a server's replicas, used in turn once there are many calls.
 struct Spread {
     links: Vec<Link>,
     turn: AtomicUsize,
@@ -58,10 +62,11 @@ impl Server {
             return spread.clone();
         }
         spreads.retain(|_, spread| is_fresh(spread));
-        let link = |replica| Link::new(hint, self.host.net.clone(), &Fixed(replica));
-        let links = (0..hint.addresses.len().max(1) as u64).map(link).collect();
-        let turn = AtomicUsize::new(self.host.random.below(64) as usize);
-        let spread = Arc::new(Spread { links, turn, made: Instant::now() });
+        let count = hint.addresses.len().max(1) as u64;
+        let first = u64::from(self.config.key.public().0[0]) + self.config.replica as u64;
+        let link = |turn| Link::new(hint, self.host.net.clone(), &Fixed((first + turn) % count));
+        let links = (0..count).map(link).collect();
+        let spread = Arc::new(Spread { links, turn: AtomicUsize::new(0), made: Instant::now() });
         spreads.insert(hint.server, spread.clone());
         spread
     }
@@ -76,7 +81,8 @@ impl Server {
         limit: Duration,
     ) -> Result<(Bytes, Frames), Problem> {
         let spread = self.spread(hint);
-        let link = &spread.links[spread.turn.fetch_add(1, Ordering::Relaxed) % spread.links.len()];
+        let turn = spread.turn.fetch_add(1, Ordering::Relaxed).saturating_sub(QUIET_CALLS);
+        let link = &spread.links[turn % spread.links.len()];
         let answer = tokio::time::timeout(limit, link.call(route, lane, body))
             .await
             .ok()
