@@ -24,7 +24,9 @@ const COPY_WAIT: Duration = Duration::from_secs(30);
 const FREEZE_WAIT: Duration = Duration::from_secs(3);
 /// One call's limit, after which the target is asked again what it has.
 const CALL_WAIT: Duration = Duration::from_secs(10);
-const CHUNKS_IN_FLIGHT: usize = 12;
+/// Requests wait in the target's log as well as on the wire, and are answered in bursts. This many
+/// keep a long link full meanwhile, and fit in one connection's window.
+const CHUNKS_IN_FLIGHT: usize = 28;
 /// The group freezes once a pass sends no more than this,
 const LAG_BYTES: usize = 128 << 10;
 /// or, if passes have stopped shrinking, this. After so many passes the link is too slow.
