@@ -19,7 +19,7 @@ pub struct Host {
     pub site: usize,
     /// The lab only installs its replicas. Someone else starts them, and may cut its power.
     pub by_hand: bool,
-    /// It plays clients, even if that leaves less than half of the machines for servers.
+    /// In a site that has such hosts, they play all the clients, and the others run the servers.
     pub for_clients: bool,
 }
 

@@ -59,11 +59,12 @@ impl Layout {
             others.splice(..0, named);
         }
         let (mut for_servers, mut for_clients) = (&free[..], &free[..]);
-        if others.is_empty() {
+        if let Some(first) = free.iter().position(|host| self.hosts[*host].for_clients) {
+            (for_servers, for_clients) = free.split_at(first);
+        } else if others.is_empty() {
             for_servers = &[];
         } else if free.len() >= 2 * SERVER_HOSTS_MIN {
-            let unclaimed = free.iter().filter(|host| !self.hosts[**host].for_clients).count();
-            (for_servers, for_clients) = free.split_at(unclaimed.min(free.len() / 2));
+            (for_servers, for_clients) = free.split_at(free.len() / 2);
         }
         let players = self.players.len();
         self.players.extend(for_clients.iter().filter(|host| !self.hosts[**host].by_hand));
