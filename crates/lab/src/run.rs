@@ -110,14 +110,14 @@ fn pass(
     let directory = WorkDirectory::new(&options.parent_directory, options.keep)?;
     progress(&format!("building the starting state in {}", directory.path.display()));
     let network = Network::new(plan.clone())?;
-    let cores = Cores::new(&plan, usize::from(network.addresses.block) * 7)?;
+    let ids = Vec::from_iter(
+        (0..plan.federation.servers.len()).flat_map(|server| replicas(&plan, server)),
+    );
+    let cores = Cores::new(&plan, (Share::WHOLE, &ids), usize::from(network.addresses.block) * 7)?;
     let keys = Keys::new(&plan);
     let setup = Setup { plan: &plan, keys: &keys, addresses: &network.addresses, epoch };
     let store: &Path = &options.cache.clone().unwrap_or_else(|| directory.path.join("starting"));
     let (seeded, starting) = setup.load(store)?;
-    let ids = Vec::from_iter(
-        (0..plan.federation.servers.len()).flat_map(|server| replicas(&plan, server)),
-    );
     progress(&format!("starting {} processes", ids.len()));
     let places = (directory.path.as_path(), seeded.as_path());
     let cluster = Arc::new(Cluster::install(

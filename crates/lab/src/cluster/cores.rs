@@ -4,7 +4,8 @@ use std::collections::HashMap;
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use crate::plan::{Plan, ServerNumber};
+use crate::network::ReplicaId;
+use crate::plan::{Plan, ServerNumber, Share};
 
 /// With fewer cores than this left over, nothing is pinned.
 const SHARED_CORES_MIN: usize = 4;
@@ -24,14 +25,17 @@ pub struct Cores {
 
 impl Cores {
     /// `turn` rotates the choice, so that runs side by side seldom pin the same cores.
-    pub fn new(plan: &Plan, turn: usize) -> std::io::Result<Self> {
+    pub fn new(
+        plan: &Plan,
+        (share, here): (Share, &[ReplicaId]),
+        turn: usize,
+    ) -> std::io::Result<Self> {
         let allowed = sched_getaffinity(None)?;
         let mut shared = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)));
         let count = shared.len();
         shared.rotate_left(turn % count);
-        let named = plan.federation.servers.iter().enumerate().filter(|(_, server)| server.named);
-        let replicas =
-            Vec::from_iter(named.flat_map(|(server, _)| (0..3).map(move |one| (server, one))));
+        let named = here.iter().filter(|id| plan.federation.servers[id.server].named);
+        let replicas = Vec::from_iter(named.map(|id| (id.server, id.replica)));
         let each = plan.scenario.federation.replica_cores.unwrap_or(0);
         let wanted = replicas.len() * each;
         let (mut pinned, mut shortage) = (HashMap::new(), None);
@@ -44,7 +48,8 @@ impl Cores {
         }
         let busy_pagers = plan.scenario.pagers.iter().map(|block| {
             let page_s = f64::from(block.page_commits) * PAGED_SLOT_S;
-            f64::from(block.count) * page_s / (page_s + block.think_ms / 1e3)
+            (0..block.count).filter(|pager| share.has(*pager)).count() as f64 * page_s
+                / (page_s + block.think_ms / 1e3)
         });
         let for_pagers = (busy_pagers.sum::<f64>().ceil() as usize).min(shared.len() * 2 / 3);
         let pagers = match shared.len() >= SHARED_CORES_MIN && for_pagers > 0 {

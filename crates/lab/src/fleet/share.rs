@@ -135,10 +135,7 @@ impl Machine<'_> {
         let directory = WorkDirectory::new(&parent, arguments.keep || beacon.is_none())?;
         self.progress(&format!("building {} replicas in {:?}", ids.len(), directory.path));
         let network = Network::spread(plan.clone(), layout.spread(part.index, arguments.port)?)?;
-        let mut cores = Cores::new(plan, 0)?;
-        if !(0..share.count).any(|number| share.has(number)) && cores.pagers != cores.shared {
-            cores.shared.extend(&cores.pagers);
-        }
+        let cores = Cores::new(plan, (share, &ids), 0)?;
         let (keys, seeded) = (Keys::new(plan), directory.path.join("starting"));
         let setup = Setup { plan, keys: &keys, addresses: &network.addresses, epoch: self.epoch };
         let starting = setup.build(&seeded)?;
@@ -155,6 +152,7 @@ impl Machine<'_> {
         rustix::fs::syncfs(File::open(&directory.path)?)?;
         let Some(beacon) = beacon else { return self.write_commands(&cluster) };
         let world = Arc::new(World::new(plan.clone(), share, keys, starting, network));
+        cores.shortage.iter().for_each(|shortage| world.recorder.note(shortage.clone()));
         self.play(beacon, &world, &Arc::new(cluster), &cores, part)
     }
 
