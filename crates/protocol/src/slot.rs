@@ -73,6 +73,20 @@ impl Slot {
         })
     }
 
+    /// The time of a well-formed encoded slot, if it holds a message or is withheld. Cheaper than
+    /// decoding it.
+    pub fn message_time(encoded: &[u8]) -> Option<Time> {
+        /// After the slot's variant and time, and the entry's version, author, salt and deadline.
+        const CONTENT_OFFSET: usize = 1 + 4 + 1 + 32 + 16 + 4;
+        let is_message =
+            Self::purge_of(encoded).is_some() || encoded.get(CONTENT_OFFSET) == Some(&0);
+        encoded
+            .get(1..)?
+            .first_chunk()
+            .filter(|_| is_message)
+            .map(|time| Time::from_le_bytes(*time))
+    }
+
     /// The purge that an encoded slot names, if it is withheld. Cheaper than decoding it.
     pub fn purge_of(encoded: &[u8]) -> Option<u64> {
         const WITHHELD: u8 = 1;

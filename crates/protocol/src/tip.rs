@@ -28,16 +28,24 @@ pub struct Opening {
 }
 
 impl Opening {
-    /// Moves past a slot whose id is known, in all but the peaks. Far cheaper than hashing it.
-    pub fn pass(&mut self, slot: &Slot, id: Hash) {
-        let class = slot.entry().map_or(Class::Message, |entry| entry.content.class());
-        if let Slot::Full { changes, .. } = slot {
-            self.roots = self.roots.with(changes);
+    /// Moves past an encoded slot whose id is known, in all but the peaks. Far cheaper than
+    /// hashing it.
+    pub fn pass(&mut self, encoded: &[u8], id: Hash) -> Result<(), crate::DecodeError> {
+        let mut class = Class::Message;
+        match Slot::message_time(encoded) {
+            Some(time) => self.time = time,
+            None => {
+                if let Slot::Full { time, entry, changes } = crate::decode(encoded)? {
+                    (class, self.time) = (entry.content.class(), time);
+                    self.roots = self.roots.with(&changes);
+                }
+            }
         }
         self.position += 1;
         self.messages += u64::from(class.is_counted());
         self.tenure += u32::from(class == Class::Seal);
-        (self.previous, self.time) = (CommitId(id.0), slot.time());
+        self.previous = CommitId(id.0);
+        Ok(())
     }
 }
 

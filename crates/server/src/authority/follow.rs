@@ -1,5 +1,7 @@
 //! What a home may ask for its members' tails. It reads as one of them, and sees no more.
 
+use std::sync::Arc;
+
 use futures::{StreamExt, stream};
 use guildhall_protocol::{Frame, PublicKey, StreamId};
 use tokio::time::timeout;
@@ -32,8 +34,14 @@ impl Seat {
         let opening = move |archive: &_, reach| Reader::new(&stream, archive, reach).opening(from);
         let opening = PeerFrame::Opening(self.shard().holdings.read(opening).await?);
         let tail = Tail::new(self.hub(), user, &self.server.open_tails);
-        let allowed =
-            move || self.glance().is_none_or(|cut| cut.check_relay(user, Some(home)).is_ok());
+        // A member who leaves and comes back with another home has been removed on the way.
+        let mut checked = cut.group.homes_mark.clone();
+        let allowed = move || {
+            self.glance().is_none_or(|cut| {
+                let before = std::mem::replace(&mut checked, cut.group.homes_mark.clone());
+                Arc::ptr_eq(&before, &checked) || cut.check_relay(user, Some(home)).is_ok()
+            })
+        };
         Ok(one(opening.to_bytes()).chain(tail.for_home(id, from, allowed)).boxed())
     }
 

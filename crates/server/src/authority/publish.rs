@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use guildhall_protocol::limits::{HEARTBEAT_S, PAGE_SLOTS_MAX};
-use guildhall_protocol::{ChainPart, Head, PublicKey, Slot, Slots, StreamId, Tip};
+use guildhall_protocol::{ChainPart, Entry, Head, PublicKey, Slot, Slots, StreamId, Tip};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Cut, Seat};
-use crate::history::{Archive, Reach, ReadError, Reader, Stream};
+use crate::history::{Archive, Reach, ReadError, Reader, Stream, stored_slot};
 use crate::machine::{Changes, Phase, TenureId, View};
 use crate::tail::{BACKFILL_SLOTS_MAX, BATCH_BYTES_MAX, Batch, Close, Feed, Hub, Hubs, Source};
 
@@ -57,12 +57,13 @@ fn build(
     let slots =
         reader.slots(from..stream.size().min(from + u64::from(PAGE_SLOTS_MAX)), BATCH_BYTES_MAX)?;
     let (mut end, mut removed, mut purge, mut time) = (from, None, None, 0);
-    for slot in slots.iter().map_while(Result::ok) {
-        (end, time) = (end + 1, slot.time());
-        match slot {
-            Slot::Full { entry, .. } => removed = entry.removes(),
-            Slot::Withheld { purge: position, .. } => purge = purge.max(Some(position)),
-        }
+    for slot in slots.encoded() {
+        (end, purge) = (end + 1, purge.max(Slot::purge_of(slot)));
+        time = Slot::message_time(slot).unwrap_or_else(|| {
+            let slot = stored_slot(slot);
+            removed = slot.entry().and_then(Entry::removes);
+            slot.time()
+        });
         if removed.is_some() {
             break;
         }

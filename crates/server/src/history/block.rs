@@ -101,7 +101,7 @@ impl Block {
         if count > 0 {
             let ids = self.ids(group, stream);
             for (slot, id) in self.slots.encoded().zip(ids).take(count) {
-                opening.pass(&stored_slot(slot), *id);
+                opening.pass(slot, *id).expect("a stored slot decodes");
             }
             let peak = |node: tree::Node| subtree(&ids[node.start as usize..node.end() as usize]);
             opening.peaks.extend(tree::cover(0, count as u64).map(peak));

@@ -9,7 +9,7 @@ mod retries;
 mod stream;
 
 pub use archive::{Archive, ReadError};
-pub use block::{BLOCK_SLOTS, Block, subtree};
+pub use block::{BLOCK_SLOTS, Block, stored_slot, subtree};
 pub use page::PAGE_BYTES_MAX;
 pub use reader::{Reach, Reader};
 pub use stream::Stream;

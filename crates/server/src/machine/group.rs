@@ -157,6 +157,8 @@ pub struct Group {
     pub streams: OrdMap<StreamId, Arc<Stream>>,
     /// Each member's circles, sorted. It follows from the rosters, and is never stored.
     circles: HashMap<PublicKey, Arc<[StreamId]>>,
+    /// Replaced whenever a member may have named another home.
+    pub homes_mark: Arc<()>,
 }
 
 impl Group {
@@ -174,7 +176,7 @@ impl Group {
                 .for_each(|(user, _)| circles.entry(*user).or_default().push(*id));
         }
         let circles = circles.into_iter().map(|(user, circles)| (user, Arc::<[_]>::from(circles)));
-        Self { charge, streams, circles: circles.collect() }
+        Self { charge, streams, circles: circles.collect(), homes_mark: Arc::new(()) }
     }
 
     pub fn id(&self) -> TenureId {

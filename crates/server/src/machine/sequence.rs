@@ -105,6 +105,9 @@ impl Sequencer<'_> {
             self.check_circle_entry(*stream, entry)?;
             return self.commit(write);
         }
+        if matches!(entry.content, Content::SetProfile(_)) {
+            self.group.homes_mark = Arc::new(());
+        }
         let (removed, chain) = (entry.removes(), self.chain_after(entry)?);
         self.newcomer = entry.admits().filter(|user| self.group.member(user).is_none());
         let header = self.commit(write).inspect_err(|_| self.newcomer = None)?;

@@ -98,20 +98,17 @@ impl Tail {
         mut self,
         stream: StreamId,
         from: u64,
-        allowed: impl Fn() -> bool + Clone + Send + 'static,
+        allowed: impl FnMut() -> bool + Send + 'static,
     ) -> Response {
         self.attach(stream, from);
-        let frame = move |tail: Option<Self>| {
-            let allowed = allowed.clone();
-            async move {
-                let mut tail = tail?;
-                match tail.next().await {
-                    Ok(batch) => allowed().then(|| (batch.for_home(), Some(tail))),
-                    Err(last) => Some((last?, None)),
-                }
+        let frames = stream::unfold(Some((self, allowed)), |state| async move {
+            let (mut tail, mut allowed) = state?;
+            match tail.next().await {
+                Ok(batch) => allowed().then(|| (batch.for_home(), Some((tail, allowed)))),
+                Err(last) => Some((last?, None)),
             }
-        };
-        stream::unfold(Some(self), frame).boxed()
+        });
+        frames.boxed()
     }
 
     /// The next batch of any stream, or the frame that ends the tail, if there is one.
