@@ -5,7 +5,6 @@ use std::convert::Infallible;
 use std::str::FromStr;
 
 use futures::FutureExt;
-use futures::future::OptionFuture;
 use guildhall_client::{Client, Environment, Fault, Group, Options};
 use guildhall_net::NetOptions;
 use guildhall_protocol::limits::LISTING_ROWS_MAX;
@@ -136,10 +135,15 @@ impl Account {
         let group = self.open(&client, id, || client.group(id, &[]))?;
         hints.iter().for_each(|hint| group.add_hint(hint.clone()));
         // A snapshot names no addresses. Without this, a member whose last known replica keeps
-        // answering would not hear that the others have moved. A home keeps track by itself.
-        let is_direct = client.options().direct || client.options().home.is_none();
-        let refresh = OptionFuture::from(is_direct.then(|| group.locate()));
-        let (snapshot, _) = tokio::try_join!(group.snapshot(), refresh.map(Ok))?;
+        // answering would not hear that the others have moved.
+        let (snapshot, _) = tokio::try_join!(group.snapshot(), group.locate().map(Ok))?;
+        if let (Some(mut home), Some(card)) = (self.store.home()?, group.card())
+            && home.server.server == card.hint.server
+            && home.server != card.hint
+        {
+            home.server = card.hint;
+            self.store.set_home(Some(&home))?;
+        }
         self.saw(&snapshot);
         Ok(Visit { group, snapshot, stream: id.stream() })
     }

@@ -159,6 +159,10 @@ fn members_follow_a_server_as_it_changes_every_address() {
     let world = World::new();
     let mut server = world.server("ember", 3);
     let (ada, old_link) = world.guild(&server);
+    let (hearth, resident) = (world.server("hearth", 1), world.user("cy"));
+    resident.ok(&format!("register {} cy", hearth.hint));
+    resident.ok(&format!("join {old_link}"));
+    ada.ok(&format!("register {} ada", server.hint));
     let ports = [(); 3].map(|()| Port::reserve().unwrap());
     for (moved, port) in ports.iter().enumerate() {
         let old = format!("\"{}\"", server.hint.addresses[moved]);
@@ -172,11 +176,16 @@ fn members_follow_a_server_as_it_changes_every_address() {
         }
         start(&mut server);
         ada.ok(&format!("send Guild replica {moved} has moved"));
+        // The home asks for the card in the background, and the member then hears of it.
+        let has_moved = |_| resident.ok("group show Guild").contains(&port.address.to_string());
+        assert!((0..600).any(has_moved));
         if moved < 2 {
             world.member(&format!("joiner-{moved}"), &old_link);
         }
     }
     assert_eq!(world.member("bob", &ada.invite("Guild")).messages("Guild").len(), 3);
+    resident.ok("send Guild still here");
+    ada.ok("group create Another");
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use guildhall_protocol::tree::{self, Node};
 use guildhall_protocol::{
     CommitId, Facts, GroupId, Hash, Header, Inclusion, Opening, Positions, Slot, Slots, Span,
-    StreamId,
+    StreamId, decode,
 };
 use guildhall_store::Key;
 
@@ -157,11 +157,16 @@ impl<'a> Reader<'a> {
 
     /// The facts that importing `slots` at `start`, within this stream or at its end, needs.
     pub fn cited_by(&self, start: u64, slots: &Slots) -> Result<BTreeMap<u64, Facts>, ReadError> {
-        let slots: Vec<Slot> = slots.iter().map_while(Result::ok).collect();
+        let slots: Vec<&[u8]> = slots.encoded().collect();
+        let others = slots.iter().filter(|slot| Slot::message_time(slot).is_none());
         let mut cited = BTreeMap::new();
-        for position in slots.iter().filter_map(|slot| slot.entry()?.content.cites()) {
+        for position in
+            others.filter_map(|slot| decode::<Slot>(slot).ok()?.entry()?.content.cites())
+        {
             let facts = match position.checked_sub(start) {
-                Some(index) => slots.get(index as usize).map(Slot::facts),
+                Some(index) => slots
+                    .get(index as usize)
+                    .and_then(|slot| Some(decode::<Slot>(slot).ok()?.facts())),
                 None => self.facts(position)?,
             };
             cited.extend(facts.map(|facts| (position, facts)));

@@ -94,7 +94,7 @@ impl Server {
         Ok(Frame::Chain(self.chain_part(&*self.known(group).ok_or(Problem::UnknownGroup)?, had)))
     }
 
-    async fn ask_chain(self: &Arc<Self>, hint: &Hint, group: GroupId) {
+    pub(super) async fn ask_chain(self: &Arc<Self>, hint: &Hint, group: GroupId) {
         let known = self.known(group).map_or(0, |known| known.chain.records().len() as u32);
         let body = Request::Chain { group, known }.to_bytes();
         if let Ok((frame, _)) = self.call(hint, Route::Client, Lane::Live, body, LOOKUP_WAIT).await

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod cache;
+mod cards;
 mod directory;
 mod links;
 mod proxy;
@@ -23,6 +24,7 @@ pub struct Home {
     /// Chains that were just learned, and are still on their way into the log.
     learning: RwLock<BTreeMap<GroupId, Arc<Known>>>,
     links: links::Links,
+    cards: cards::Cards,
     pub cache: cache::Cache,
     pub relays: Hubs<GroupId>,
 }

@@ -90,6 +90,7 @@ impl Server {
         limit: Duration,
     ) -> Answer<Bytes> {
         let known = self.known(group).ok_or(Problem::UnknownGroup)?;
+        self.freshen(&known);
         let hint = known.hint().ok_or(Problem::UnknownGroup)?;
         let (answer, _) = self.call(hint, route, lane, body, limit).await?;
         if Frame::is_chain(&answer)
