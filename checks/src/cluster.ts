@@ -67,12 +67,24 @@ export class Replica {
 
   async serving(): Promise<void> {
     for (const limit = now() + RECOVERY_LIMIT_MS; now() < limit; await sleep(50)) {
-      const url = `http://127.0.0.1:${this.operatorPort}/health`;
-      const answer = await fetch(url, { signal: AbortSignal.timeout(2000) }).catch(() => null);
-      await answer?.body?.cancel();
-      if (answer?.ok) return;
+      if ((await this.operator("health")) !== null) return;
     }
     this.note({ kind: "trouble", what: `${this.name} did not serve within ${RECOVERY_LIMIT_MS} ms` });
+  }
+
+  async isInHandoff(): Promise<boolean> {
+    return JSON.parse((await this.operator("status")) ?? "{}").unsettled?.length > 0;
+  }
+
+  private async operator(path: string): Promise<string | null> {
+    const read = async () => {
+      const answer = await fetch(`http://127.0.0.1:${this.operatorPort}/${path}`, {
+        signal: AbortSignal.timeout(2000),
+      });
+      const text = await answer.text();
+      return answer.ok ? text : null;
+    };
+    return read().catch(() => null);
   }
 
   files(): string[] {

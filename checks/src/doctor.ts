@@ -37,6 +37,9 @@ export const DOCTORS: Record<RuleName, Doctor> = {
     const { receipt: _, ...write } = receipted(facts);
     facts.push({ ...write, start: write.end + 1, refusal: "NoAccess" });
   },
+  refusedIsNotSaved(facts) {
+    some(only(facts, "write").find(({ receipt, deed }) => receipt && deed.kind === "Add")).refusal = "Banned";
+  },
   refusalsAreTrue(facts) {
     receipted(facts).refusal = "Misplaced";
   },

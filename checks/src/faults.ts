@@ -68,6 +68,12 @@ const FAULTS = {
     await sleep(500 + dice.below(3500));
     replica.signal("SIGCONT");
   },
+  /** Longer than a frozen handoff waits, and at times longer than an offer or a client does. */
+  async stall(_, { replicas }, dice) {
+    for (const replica of replicas) replica.signal("SIGSTOP");
+    await sleep(dice.pick([4000, 11_000]));
+    for (const replica of replicas) replica.signal("SIGCONT");
+  },
   async blackout(_, { replicas }, dice) {
     await Promise.all(replicas.map((replica) => replica.stop()));
     await dice.pause(500);
@@ -124,10 +130,14 @@ export class Saboteur {
         if (await this.handOff(owned, servers[1 - owned.side] as Server)) owned.side = 1 - owned.side;
         underWay--;
       });
-      await this.dice.pause(150);
+      // A handoff takes tens of milliseconds, so most strikes wait until it shows. The rest meet its offer.
+      const waits = this.dice.below(3) > 0;
+      while (waits && underWay > 0 && !(await servers[0].replicas[0]?.isInHandoff())) await sleep(2);
+      if (waits) await this.dice.pause(60);
       const occasion = underWay > 0 ? " in a handoff" : "";
       const side = this.dice.below(2);
-      await Promise.all([this.strike(draw(side), servers[side] as Server, occasion), ...handoffs]);
+      const name = this.dice.below(2) === 0 ? draw(side) : this.dice.pick<FaultName>(["stall", "blackout"]);
+      await Promise.all([this.strike(name, servers[side] as Server, occasion), ...handoffs]);
       await this.dice.pause(1000);
     }
   }

@@ -48,6 +48,13 @@ const saved = {
       if (write.receipt && !receipts.has(name)) receipts.set(name, write.end);
     }
   },
+  refusedIsNotSaved({ facts, streams }, expect) {
+    const slots = [...streams.values()].flatMap(({ history }) => history.slots);
+    const salts = new Set(slots.map(({ entry }) => entry?.salt));
+    // What a non-member sent is not remembered, and lands if it is repeated after a join.
+    for (const write of only(facts, "write"))
+      if (write.salt && write.refusal && write.refusal !== "NoAccess") expect(!salts.has(write.salt), write);
+  },
   refusalsAreTrue({ facts, streams, firstSent }, expect) {
     for (const write of only(facts, "write")) {
       if (!write.refusal) continue;
