@@ -27,3 +27,4 @@ One line for each: the fault, then how it was found.
 - A late copy of a handoff request began a new attempt after the owner had been told of the abort. Found in the simulation's traces.
 - A home, and the members who went through one, never learned an authority's new addresses while an old one answered, and lost the group once all three had moved. Found by following the operator's guide as a new user.
 - A home took an authority's replicas in turn, so a lookup and the join after it each opened a connection, at two extra round trips. Found by `lanternfall.toml` over a real 80 ms.
+- The command line showed the removal of an application key as setting it. Found by following the manual as a new user.

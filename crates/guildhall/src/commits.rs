@@ -187,6 +187,9 @@ impl Names {
             Content::SetProfile(Profile { home, .. }) => {
                 format!("set their name, with home {}", home.map_or("none".into(), short))
             }
+            Content::Set(Setting::Key { name, value: None }) => {
+                format!("removed the key {}", quoted(name))
+            }
             Content::Set(Setting::Key { name, .. }) => format!("set the key {}", quoted(name)),
             Content::Set(setting) => {
                 let fields = setting_json(setting);

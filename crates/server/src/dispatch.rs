@@ -64,7 +64,7 @@ impl Server {
                     ));
                 }
                 return match ask.value.operation {
-                    Operation::Open(_) => seat.open(ask, caller, held).await,
+                    Operation::Open(_) => seat.open(ask, caller).await,
                     Operation::HandOff { .. } => Box::pin(handoff::order(seat, ask, caller)).await,
                     _ => self.host.threads.history(seat.read(ask, caller, held)).await,
                 };

@@ -57,7 +57,7 @@ fn snapshot_frame(
 
 impl Seat {
     /// Join, snapshot and tail. `relay` is the home that passed it on, which carries the tail itself.
-    pub async fn open(self, ask: Signed<Ask>, relay: Option<PublicKey>, held: Vec<Held>) -> Answer {
+    pub async fn open(self, ask: Signed<Ask>, relay: Option<PublicKey>) -> Answer {
         let Operation::Open(open) = &ask.value.operation else {
             return Err(bad_request("not an open"));
         };
@@ -91,7 +91,7 @@ impl Seat {
         };
         let statement =
             cut.sign(Some(claim.digest), heads.clone(), written.into_iter().map(verdict).collect());
-        let snapshot = one(snapshot_frame(statement, streams, &held));
+        let snapshot = one(Frame::Snapshot { statement, streams }.to_bytes());
         metrics::counter!("guildhall_snapshots_total").increment(1);
         Ok(match tail {
             Some((tail, mode)) => {

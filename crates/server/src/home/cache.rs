@@ -7,9 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_protocol::{
-    Ask, GroupId, Operation, Positions, Slot, Slots, Span, StreamId, StreamSnapshot, Want, Window,
-};
+use guildhall_protocol::tree::SIZE_MAX;
+use guildhall_protocol::{GroupId, Positions, Slot, Slots, Span, StreamId, StreamSnapshot, Want};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache as Lru;
 use serde::{Deserialize, Serialize};
@@ -22,15 +21,6 @@ const CACHE_BYTES: u64 = 128 << 20;
 /// A piece goes when the authority has not vouched for it for this long, and any purged text with it.
 const PIECE_AGE: Duration = Duration::from_secs(40);
 const SWEEP_PAUSE: Duration = Duration::from_secs(10);
-/// In place of a block's index: a stream's last first screen.
-const SCREEN: u64 = u64::MAX;
-
-/// Which side of the trade-off runs: whether a home also fills in first screens.
-pub fn screens_at_home() -> bool {
-    static ON: std::sync::LazyLock<bool> =
-        std::sync::LazyLock::new(|| std::env::var_os("GUILDHALL_SCREENS_AT_HOME").is_some());
-    *ON
-}
 
 /// Positions of a stream: held by a home, or left out of an answer to it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,60 +62,33 @@ impl Default for Cache {
 }
 
 impl Cache {
-    /// The pieces that the answer to `ask` may need, ascending within each stream.
-    pub fn pieces_for(&self, ask: &Ask) -> Vec<Arc<Piece>> {
-        let get = |want: &Want, index| self.0.get(&(ask.group, want.stream, index));
-        match &ask.operation {
-            Operation::Read(want) => {
-                let positions = want.window.within(0..guildhall_protocol::tree::SIZE_MAX);
-                let blocks = positions.start / BLOCK_SLOTS..positions.end.div_ceil(BLOCK_SLOTS);
-                blocks.filter_map(|index| get(want, index)).collect()
-            }
-            Operation::Open(open) if screens_at_home() => {
-                let screens =
-                    open.wants.iter().filter(|want| matches!(want.window, Window::Before { .. }));
-                screens.filter_map(|want| get(want, SCREEN)).collect()
-            }
-            _ => Vec::new(),
-        }
+    /// The pieces that the answer to `want` may need, ascending.
+    pub fn pieces_for(&self, group: GroupId, want: &Want) -> Vec<Arc<Piece>> {
+        let positions = want.window.within(0..SIZE_MAX);
+        let blocks = positions.start / BLOCK_SLOTS..positions.end.div_ceil(BLOCK_SLOTS);
+        blocks.filter_map(|index| self.0.get(&(group, want.stream, index))).collect()
     }
 
-    /// Keeps what an answer to `ask` holds.
-    pub fn keep(&self, ask: &Ask, streams: &[StreamSnapshot]) {
-        for (stream, span) in
-            streams.iter().filter_map(|part| Some((part.header.stream, &part.page.as_ref()?.span)))
-        {
-            let put = |index, start: u64, slots: Slots| {
-                let key = (ask.group, stream, index);
-                let same = self
-                    .0
-                    .peek(&key)
-                    .filter(|old| old.start == start && old.slots.0.len() == slots.0.len());
-                // A copy, so that the rest of the answer is not kept alive with it.
-                let slots =
-                    same.map_or_else(|| Slots(slots.0.to_vec().into()), |old| old.slots.clone());
-                let end = start.saturating_add(slots.count());
-                self.0.insert(
-                    key,
-                    Arc::new(Piece { stream, start, end, slots, vouched: Instant::now() }),
-                );
-            };
-            if matches!(ask.operation, Operation::Open(_)) {
-                put(SCREEN, span.opening.position, span.slots.clone());
-                continue;
-            }
-            let mut start = span
-                .opening
-                .position
-                .min(guildhall_protocol::tree::SIZE_MAX)
-                .next_multiple_of(BLOCK_SLOTS);
-            let mut rest = span.slots.slice(start.saturating_sub(span.opening.position), u64::MAX);
+    /// Keeps the whole blocks of the pages in an answer.
+    pub fn keep(&self, group: GroupId, streams: &mut [StreamSnapshot]) {
+        for (stream, span) in spans(streams) {
+            let first = span.opening.position;
+            let mut start = first.min(SIZE_MAX).next_multiple_of(BLOCK_SLOTS);
+            let mut rest = span.slots.slice(start.saturating_sub(first), u64::MAX);
             while let block = rest.slice(0, BLOCK_SLOTS)
                 && block.count() == BLOCK_SLOTS
             {
                 rest = Slots(rest.0.slice(block.0.len()..));
-                put(start / BLOCK_SLOTS, start, block);
-                start += BLOCK_SLOTS;
+                let (key, end) = ((group, stream, start / BLOCK_SLOTS), start + BLOCK_SLOTS);
+                let same = self.0.peek(&key).filter(|old| old.slots.0.len() == block.0.len());
+                // A copy, so that the rest of the answer is not kept alive with it.
+                let slots =
+                    same.map_or_else(|| Slots(block.0.to_vec().into()), |old| old.slots.clone());
+                self.0.insert(
+                    key,
+                    Arc::new(Piece { stream, start, end, slots, vouched: Instant::now() }),
+                );
+                start = end;
             }
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use guildhall_host::{Lane, Route};
-use guildhall_protocol::{Ask, Frame, GroupId, Operation, Problem, Submit};
+use guildhall_protocol::{Ask, Frame, GroupId, Operation, Problem, Submit, Want};
 
 use super::cache;
 use crate::Server;
@@ -31,17 +31,14 @@ impl Server {
         let (lane, limit, mode) = match &ask.operation {
             Operation::Open(open) => (Lane::Live, LIVE_WAIT, open.tail),
             Operation::HandOff { .. } => (Lane::Live, HANDOFF_WAIT, None),
-            Operation::Read(_) | Operation::List { .. } => (Lane::History, HISTORY_WAIT, None),
+            Operation::List { .. } => (Lane::History, HISTORY_WAIT, None),
+            Operation::Read(want) => {
+                return Ok(one(self.forward_read(ask.group, want, body).await?));
+            }
         };
         let tail =
             mode.map(|mode| (Tail::new(self.relay(ask.group), ask.user, &self.open_tails), mode));
-        let answer = match ask.operation {
-            Operation::Read(_) => self.forward_cached(ask, lane, body, limit).await?,
-            Operation::Open(_) if cache::screens_at_home() => {
-                self.forward_cached(ask, lane, body, limit).await?
-            }
-            _ => self.forward(ask.group, Route::Client, lane, body, limit).await?,
-        };
+        let answer = self.forward(ask.group, Route::Client, lane, body, limit).await?;
         // The authority has checked the user's signature, and its snapshot says where each of
         // their streams starts. The user gets nothing from before that.
         Ok(match tail.and_then(|tail| Some((tail, Frame::snapshot_heads(&answer)?))) {
@@ -53,28 +50,28 @@ impl Server {
     }
 
     /// Has the authority leave out the slots that are in the cache, and keeps those that are not.
-    async fn forward_cached(
+    async fn forward_read(
         self: &Arc<Self>,
-        ask: &Ask,
-        lane: Lane,
+        group: GroupId,
+        want: &Want,
         body: Bytes,
-        limit: Duration,
     ) -> Answer<Bytes> {
-        let pieces = self.home.cache.pieces_for(ask);
+        let pieces = self.home.cache.pieces_for(group, want);
         let request =
             PeerRequest::Pass { body, held: pieces.iter().map(|piece| piece.held()).collect() };
-        let answer =
-            self.forward(ask.group, Route::Server, lane, request.to_bytes(), limit).await?;
+        let answer = self
+            .forward(group, Route::Server, Lane::History, request.to_bytes(), HISTORY_WAIT)
+            .await?;
         match Heard::from_prefixed(&answer) {
             Some(Heard::Peer(PeerFrame::Thin { statement, mut streams, gaps })) => {
                 cache::fill(&mut streams, &gaps, &pieces).ok_or(Problem::Unavailable)?;
                 let hits = gaps.iter().map(|gap| gap.positions.end - gap.positions.start).sum();
                 metrics::counter!("guildhall_cached_slots_served_total").increment(hits);
-                self.home.cache.keep(ask, &streams);
+                self.home.cache.keep(group, &mut streams);
                 Ok(Frame::Snapshot { statement, streams }.to_bytes())
             }
-            Some(Heard::Client(Frame::Snapshot { streams, .. })) => {
-                self.home.cache.keep(ask, &streams);
+            Some(Heard::Client(Frame::Snapshot { mut streams, .. })) => {
+                self.home.cache.keep(group, &mut streams);
                 Ok(answer)
             }
             _ => Ok(answer),
