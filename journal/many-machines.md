@@ -35,9 +35,12 @@ is on the one machine that reads the large group back.
   The small groups connect thousands of pairs of servers, a new connection costs two more round trips of
   80 ms, and a home took an authority's three replicas in turn. So a lookup and the join after it each paid
   for one. A quiet home now keeps to one replica, and the lab warms the writers' paths.
-- The same run copied 116,000 commits a second. The first guess was the target's single apply thread, from a
+- The same run copied 113,000 commits a second. The first guess was the target's single apply thread, from a
   misread `top`; its threads together used one core. The socket could carry 44 MB/s and averaged 24, and answers
   came in bursts of four or five. Requests in flight went from 12 to 28.
+- A second full run had those three changes, larger tail writes, and 27 machines for the other servers instead
+  of 19, so their effects cannot be told apart. Calm commits fell to 180 ms and joins to 358, and the handoff
+  from 441 s to 382. Its write pause rose from 120 ms to 242, for a reason that was not looked into.
 - Unexplained: in one small run of twelve loopback hosts, on eight cores shared with other heavy work, a
   handoff took 14 s instead of 2.6, and writes then stopped for 29 s after the new leader was killed. Its logs
   were not kept, and it did not recur in any run on separate machines. A follower that was being refilled by
