@@ -85,3 +85,5 @@ source gives up, and most damage to a store is found at a start, which refills i
 
 The test suite takes 32 seeds, and searches from seed 0 for each planted fault. On two cores that
 took 19 s. The search's length changes with the code, and a later run on a busy machine took 59 s.
+
+Seeds 10,000 to 19,999 were run at `85dcf05`, after refusals became final and the speed work. None failed.

@@ -20,6 +20,11 @@ with the machine becoming quiet.
 | A stream stays on the tick for a second; a reader waits 2 ms for the rest of a tick | One write a tick for each reader | void; 1,143 joins/s, on a busy machine |
 | Signature batches on a 3 ms beat under load; no decoding of messages for openings; no roster lookup for each relayed frame | See below | 121, 52 and 81 ms around the switch |
 
+That it was partly the machine showed afterwards. On a second one, the final code was void in five runs of
+five, at 1,550 to 1,900 joins/s in the three that alternated with the baseline's 580 to 640. A rush that is
+a little past capacity does not run a little late: tails that open late have more to catch up on, and
+requests that wait are hedged.
+
 The last step was also run against the one before it, once each, at half the rush. The authority's CPU
 fell by 7%, the p99 around the switch from 135 to 108 ms, and the pause from 73 to 45 ms.
 

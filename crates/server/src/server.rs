@@ -49,6 +49,10 @@ impl Server {
         if !card.is_valid() {
             return Err(OpenError::Config("the server's name or web address is too long".into()));
         }
+        Admission::announce_counters();
+        for name in ["snapshots", "pages", "cached_slots_served"] {
+            metrics::counter!(format!("guildhall_{name}_total")).increment(0);
+        }
         let config = Arc::new(config);
         let shards =
             try_join_all((0..config.logs).map(|log| open_shard(&host, &config, log))).await?;

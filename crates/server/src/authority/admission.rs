@@ -26,6 +26,10 @@ pub enum Load {
 }
 
 impl Load {
+    fn refusals(self) -> metrics::Counter {
+        metrics::counter!("guildhall_limit_refusals_total", "limit" => self.limit().0)
+    }
+
     /// The name that an operator sees, the limit, and how long a refused caller should wait.
     fn limit(self) -> (&'static str, usize, u32) {
         match self {
@@ -55,6 +59,15 @@ pub struct Ticket {
 }
 
 impl Admission {
+    /// Shows each limit's counter at zero, so that a monitor sees its first rise.
+    pub fn announce_counters() {
+        let (stream, user) = (StreamId::ZERO, PublicKey::ZERO);
+        let keyed = [Load::Opens(stream), Load::Entries(stream), Load::Pages(user)];
+        for load in keyed.into_iter().chain([Load::History, Load::Errands, Load::Replica]) {
+            load.refusals().increment(0);
+        }
+    }
+
     /// Admits one unit of each of `loads`, unless any is at its limit.
     pub fn admit(&self, loads: Vec<Load>) -> Answer<Ticket> {
         match self.full(&loads).first() {
@@ -81,7 +94,7 @@ impl Admission {
     pub fn refuse(&self, load: Load) -> Early {
         let (limit, _, retry_after_ms) = load.limit();
         *self.0.lock().fired.entry(limit).or_default() += 1;
-        metrics::counter!("guildhall_limit_refusals_total", "limit" => limit).increment(1);
+        load.refusals().increment(1);
         Problem::Busy { retry_after_ms }.into()
     }
 
