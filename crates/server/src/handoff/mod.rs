@@ -26,17 +26,15 @@ pub async fn supervise(server: Arc<Server>, shard: Shard) {
         for charge in shard.view().groups.values().map(|group| &group.charge).filter(|_| leading) {
             let seat = || server.seat(charge.id);
             let key = (charge.id, charge.arrival, charge.attempt);
-            let task = match (charge.outgoing(), charge.incoming()) {
-                (None, None) => continue,
-                _ if running.contains_key(&key) => running.remove(&key).flatten(),
-                (Some(attempt), _) => {
-                    Some(Task::spawn(source::drive(seat(), charge.attempt, attempt.clone())))
+            let task = match (running.remove(&key), charge.outgoing(), charge.incoming()) {
+                (_, None, None) => continue,
+                (Some(task), ..) => task,
+                (_, Some(attempt), _) => {
+                    Task::spawn(source::drive(seat(), charge.attempt, attempt.clone()))
                 }
-                (_, Some(incoming)) => Some(Task::spawn(target::await_fate(
-                    seat(),
-                    charge.arrival,
-                    incoming.source.clone(),
-                ))),
+                (.., Some(incoming)) => {
+                    Task::spawn(target::await_fate(seat(), charge.arrival, incoming.source.clone()))
+                }
             };
             tasks.insert(key, task);
         }

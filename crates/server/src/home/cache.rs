@@ -30,17 +30,17 @@ pub struct Held {
     pub positions: Positions,
 }
 
+/// One whole block.
 pub struct Piece {
     stream: StreamId,
     start: u64,
-    end: u64,
     slots: Slots,
     vouched: Instant,
 }
 
 impl Piece {
     pub fn held(&self) -> Held {
-        Held { stream: self.stream, positions: self.start..self.end }
+        Held { stream: self.stream, positions: self.start..self.start + BLOCK_SLOTS }
     }
 }
 
@@ -79,16 +79,14 @@ impl Cache {
                 && block.count() == BLOCK_SLOTS
             {
                 rest = Slots(rest.0.slice(block.0.len()..));
-                let (key, end) = ((group, stream, start / BLOCK_SLOTS), start + BLOCK_SLOTS);
+                let key = (group, stream, start / BLOCK_SLOTS);
                 let same = self.0.peek(&key).filter(|old| old.slots.0.len() == block.0.len());
                 // A copy, so that the rest of the answer is not kept alive with it.
                 let slots =
                     same.map_or_else(|| Slots(block.0.to_vec().into()), |old| old.slots.clone());
-                self.0.insert(
-                    key,
-                    Arc::new(Piece { stream, start, end, slots, vouched: Instant::now() }),
-                );
-                start = end;
+                self.0
+                    .insert(key, Arc::new(Piece { stream, start, slots, vouched: Instant::now() }));
+                start += BLOCK_SLOTS;
             }
         }
     }
@@ -146,7 +144,9 @@ pub fn fill(streams: &mut [StreamSnapshot], gaps: &[Held], pieces: &[Arc<Piece>]
             (Vec::new(), span.opening.position, span.slots.clone());
         while let Some(Held { positions: gap, .. }) = gaps.next_if(|gap| gap.stream == stream) {
             let covers = |piece: &&Arc<Piece>| {
-                piece.stream == stream && piece.start <= gap.start && gap.end <= piece.end
+                piece.stream == stream
+                    && piece.start <= gap.start
+                    && gap.end <= piece.start + BLOCK_SLOTS
             };
             let (piece, before) =
                 (pieces.iter().find(covers)?, sent.slice(0, gap.start.checked_sub(position)?));

@@ -32,15 +32,15 @@ impl Server {
     }
 
     /// Verifies `part`, and files what is new in it. Everyone here sees it at once.
-    pub(crate) fn learn(self: &Arc<Self>, group: GroupId, part: &ChainPart) -> bool {
+    pub(crate) fn learn(self: &Arc<Self>, group: GroupId, part: &ChainPart) {
         let ours = self.known(group);
-        let Some(shown) = Known::from_part(ours.as_deref(), group, part) else { return false };
+        let Some(shown) = Known::from_part(ours.as_deref(), group, part) else { return };
         let mut learning = self.home.learning.write();
         let better = match learning.get(&group).or(ours.as_ref()) {
             Some(ours) => ours.improved_by(&shown),
             None => Some(shown),
         };
-        let Some(better) = better.map(Arc::new) else { return false };
+        let Some(better) = better.map(Arc::new) else { return };
         learning.insert(group, better.clone());
         let server = self.clone();
         self.spawn(async move {
@@ -50,15 +50,14 @@ impl Server {
             }
             server.home.learning.write().retain(|_, latest| !Arc::ptr_eq(latest, &better));
         });
-        true
     }
 
     pub(crate) async fn chain(&self, group: GroupId, had: u32) -> Answer<Frame> {
         // A replica that lags may not have the group yet, or the records that the caller has.
-        let is_enough = |known: &Arc<Known>| known.chain.records().len() >= had as usize;
-        if !self.known(group).is_some_and(|known| is_enough(&known) && had == 0) {
+        let is_enough = |known: Arc<Known>| known.chain.records().len() >= had as usize;
+        if had > 0 || self.known(group).is_none() {
             let confirmed = self.shard(group).log.confirm().await;
-            if !self.known(group).is_some_and(|known| is_enough(&known)) {
+            if !self.known(group).is_some_and(is_enough) {
                 confirmed?;
             }
         }

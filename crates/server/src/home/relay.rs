@@ -130,7 +130,7 @@ impl Relay {
         while let Some(heard) = next_gathering(&mut frames, &mut gather).await {
             match heard {
                 Heard::Peer(frame) => gather.add(link(frame, &mut tip).ok_or(Ended::Failed)?),
-                Heard::Client(Frame::Chain(part)) => drop(self.server.learn(self.group, &part)),
+                Heard::Client(Frame::Chain(part)) => self.server.learn(self.group, &part),
                 // A replica that is leaving says so too. One batch shows whether the gap can be had.
                 Heard::Client(Frame::Renew)
                     if tip.size() == from && self.is_lost(stream, user, from).await =>
