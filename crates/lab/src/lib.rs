@@ -10,12 +10,14 @@
 //! | [`record`] | What the clients sent and saw |
 //! | [`check`], [`report`] | Gates and figures, from the record alone |
 //! | [`fleet`] | The same run, shared among many machines |
+//! | [`calls`] | Times what one user calls, on idle servers |
 //!
 //! `plan`, `record`, `check` and `report` use nothing of the product's.
 
 // Most fields are keys of a scenario file or a report, which `docs/lab.md` describes.
 #![allow(missing_docs)]
 
+pub mod calls;
 pub mod check;
 pub mod cluster;
 pub mod drive;

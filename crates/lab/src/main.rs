@@ -32,6 +32,8 @@ enum Command {
     Share(fleet::ShareArguments),
     /// Merges the records of a run on many machines, and reports and exits as `run` does.
     Merge(fleet::MergeArguments),
+    /// Times each thing that a user calls, on idle servers, and checks every answer.
+    Calls(guildhall_lab::calls::Arguments),
     /// Becomes a program that dies with the lab.
     #[command(hide = true)]
     Tether {
@@ -78,6 +80,7 @@ fn main() -> ExitCode {
         Command::Run(arguments) => run_scenario(arguments),
         Command::Share(arguments) => fleet::share(&arguments),
         Command::Merge(arguments) => fleet::merge(&arguments),
+        Command::Calls(arguments) => guildhall_lab::calls::run(&arguments),
         Command::Tether { parent, cores, command } => {
             process::tether(parent, &cores, &command).map(|_| 0)
         }

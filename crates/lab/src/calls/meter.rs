@@ -1,0 +1,78 @@
+//! Counts one client's bytes above and beneath TLS, and times its calls.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use guildhall_host::{Call, Lane, Net, NetError, Reply};
+use guildhall_net::{ByteStream, Dial, HttpNet, NetOptions, connect_tcp};
+use parking_lot::Mutex;
+use tokio_util::io::{InspectReader, InspectWriter};
+
+/// One call.
+pub struct Metered {
+    pub request_bytes: usize,
+    pub reply: Vec<u8>,
+    pub began: Instant,
+    /// When the last bytes of `reply` came.
+    pub answered: Instant,
+}
+
+/// What has passed so far.
+#[derive(Default)]
+pub struct Readings {
+    pub calls: Vec<Metered>,
+    /// What TCP carried, the handshakes of TLS and HTTP/2 included.
+    pub received_bytes: usize,
+    pub sent_bytes: usize,
+}
+
+pub struct Meter {
+    net: HttpNet,
+    pub readings: Arc<Mutex<Readings>>,
+}
+
+struct Sockets(Arc<Mutex<Readings>>);
+
+impl Meter {
+    pub fn new() -> Self {
+        let readings = Arc::<Mutex<Readings>>::default();
+        let dial: Arc<dyn Dial> = Arc::new(Sockets(readings.clone()));
+        Self { net: HttpNet::new(NetOptions { dial: Some(dial), ..NetOptions::user() }), readings }
+    }
+}
+
+impl Net for Meter {
+    fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
+        let (readings, began) = (self.readings.clone(), Instant::now());
+        let calls = &mut self.readings.lock().calls;
+        let (index, request_bytes) = (calls.len(), call.body.len());
+        calls.push(Metered { request_bytes, reply: Vec::new(), began, answered: began });
+        let note = move |chunk: &Bytes| {
+            let call = &mut readings.lock().calls[index];
+            call.reply.extend_from_slice(chunk);
+            call.answered = Instant::now();
+        };
+        self.net.call(call).map(|reply| Ok(reply?.inspect_ok(note).boxed())).boxed()
+    }
+}
+
+impl Dial for Sockets {
+    fn dial(
+        &self,
+        address: SocketAddr,
+        _: Lane,
+    ) -> BoxFuture<'static, io::Result<Box<dyn ByteStream>>> {
+        let (reads, writes) = (self.0.clone(), self.0.clone());
+        let read = move |bytes: &[u8]| reads.lock().received_bytes += bytes.len();
+        let write = move |bytes: &[u8]| writes.lock().sent_bytes += bytes.len();
+        Box::pin(async move {
+            let socket = InspectReader::new(connect_tcp(address).await?, read);
+            Ok(Box::new(InspectWriter::new(socket, write)) as Box<dyn ByteStream>)
+        })
+    }
+}
