@@ -28,3 +28,7 @@ One line for each: the fault, then how it was found.
 - A home, and the members who went through one, never learned an authority's new addresses while an old one answered, and lost the group once all three had moved. Found by following the operator's guide as a new user.
 - A home took an authority's replicas in turn, so a lookup and the join after it each opened a connection, at two extra round trips. Found by `lanternfall.toml` over a real 80 ms.
 - The command line showed the removal of an application key as setting it. Found by following the manual as a new user.
+- A member whom others had added to 2,000 circles with full settings got a snapshot of 20 MB, and a caller who wanted a page of each could make it 90 MB. Found by multiplying the limits out.
+- A member of more than 512 streams whose home had just begun to follow the group had their tail renewed, because the home's list of their streams overflowed the tail's notices. Found by the test for the bug above.
+- A group that was stopped after a restore answered `Unavailable`, so members were told to try later for ever. Found by following the operator's guide.
+- A purge past the head was refused as "no such member, ban, invite or message". Found by following the manual as a new user.

@@ -20,6 +20,7 @@ import {
   Refused,
   SecretKey,
   type Session,
+  Stopped,
   type Transport,
   Unreachable,
   WebTransport,
@@ -328,4 +329,20 @@ test("a tail outlives a frozen home and then a killed replica", limit, async ({ 
   } finally {
     process.kill(cluster.hearthProcess, "SIGCONT");
   }
+});
+
+test("a group that its server has stopped is not called unreachable", limit, async () => {
+  let stopped = false;
+  const transport: Transport = {
+    addresses: (server) => pinned.addresses(server),
+    async *call(call: Call) {
+      // A frame of two bytes: `Problem`, `Stopped`. The chain is still served.
+      if (stopped && call.body[1] !== 0) yield Uint8Array.of(2, 0, 0, 0, 7, 7);
+      else yield* pinned.call(call);
+    },
+  };
+  const { group, session } = await direct({ transport }).join(await cluster.found("Stopped"));
+  session.close();
+  stopped = true;
+  await assert.rejects(group.snapshot(), Stopped);
 });

@@ -42,6 +42,16 @@ pub enum Error {
     /// A server turned the request down on its own account.
     #[error("server {server:.12} declined: {problem}; change the request or ask its operator")]
     Declined { server: PublicKey, problem: Problem },
+    /// The authority was restored from a backup, and stopped the group rather than fork it.
+    #[error(
+        "server {server:.12} says that the group is stopped: its authority was restored from a \
+         backup and lost part of its history, so trying again will not help; its operator can \
+         look for a later backup, and otherwise the owner must found a new group"
+    )]
+    Stopped { server: PublicKey },
+    /// A purge named a position that the stream had not reached.
+    #[error("nothing was purged: position {position} is past the stream's head; name earlier ones")]
+    PastHead { position: u64 },
     /// The entries may or may not be saved. Signing their content again could save it twice.
     #[error(
         "the write may or may not be saved; resend the same entries or read the stream: {cause}"
@@ -167,6 +177,7 @@ impl From<Incident> for Error {
             Fault::Lied(lie) => Self::Lied { server, lie },
             Fault::Problem(Problem::NotRegistered) => Self::NotRegistered { home: server },
             Fault::Problem(Problem::Busy { .. }) => Self::Busy { server },
+            Fault::Problem(Problem::Stopped) => Self::Stopped { server },
             Fault::Problem(problem)
                 if !matches!(problem, Problem::UnknownGroup | Problem::Unavailable) =>
             {

@@ -18,9 +18,6 @@ use crate::{Direction, Error, Group, Session};
 
 /// Slots of each stream's gap that are asked for with the snapshot. The rest are paged.
 const GAP_SLOTS: u32 = 1024;
-/// Streams that are asked for any. Each page holds at least one slot, however large, so many more
-/// could take a snapshot past the limit on frames.
-const GAP_STREAMS_MAX: usize = 256;
 
 /// What a session shows.
 #[derive(Clone, Debug)]
@@ -61,9 +58,8 @@ impl Opener {
     /// Asks for what follows each of `cursors`.
     pub fn resuming(cursors: &BTreeMap<StreamId, u64>, tail: Option<TailMode>) -> Self {
         let count = if tail == Some(TailMode::Heads) { 0 } else { GAP_SLOTS };
-        let counts = std::iter::repeat_n(count, GAP_STREAMS_MAX).chain(std::iter::repeat(0));
-        let gap = |((&stream, &start), count)| (stream, Window::From { start, count });
-        let windows = cursors.iter().zip(counts).map(gap).collect();
+        let gap = |(&stream, &start)| (stream, Window::From { start, count });
+        let windows = cursors.iter().map(gap).collect();
         Self { joins: Vec::new(), invites: Vec::new(), windows, tail, asker: Asker::default() }
     }
 
@@ -73,8 +69,8 @@ impl Opener {
         for stream in snapshot.streams_mut() {
             let mut page = stream.take_page();
             if let Some(&window @ Window::Before { count, .. }) = self.windows.get(&stream.id()) {
-                let start = window.within(stream.readable()).start;
-                let missing = start..page.first().map_or(start, Commit::position);
+                let wanted = window.within(stream.readable());
+                let missing = wanted.start..page.first().map_or(wanted.end, Commit::position);
                 let mut earlier = group.pages(stream.id(), missing, Direction::Backwards, count);
                 loop {
                     match earlier.next().await {

@@ -262,6 +262,11 @@ impl Group {
 
     /// Purges the messages in ascending, disjoint `ranges`.
     pub async fn purge(&self, stream: StreamId, ranges: Vec<Positions>) -> Result<Receipt, Error> {
-        self.write(stream, Content::Purge { ranges }).await
+        let position = ranges.last().map_or(0, |range| range.end.saturating_sub(1));
+        self.write(stream, Content::Purge { ranges }).await.map_err(|error| match error {
+            // The fold has no other reason to refuse a purge that way.
+            Error::Refused(Refusal::NoSuchTarget) => Error::PastHead { position },
+            error => error,
+        })
     }
 }

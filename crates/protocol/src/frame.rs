@@ -77,7 +77,7 @@ impl Frame {
     }
 
     fn size_hint(&self) -> usize {
-        let part = |part: &StreamSnapshot| 4096 + part.page.as_ref().map_or(0, Page::size_hint);
+        let part = |part: &StreamSnapshot| 4096 + part.page.as_ref().map_or(0, Page::weight);
         let step =
             |step: &Step| if let Step::Slots(slots) = step { slots.0.len() + 8 } else { 1024 };
         256 + match self {
@@ -113,6 +113,9 @@ pub enum Problem {
     /// The request breaks the protocol.
     #[error("bad request: {0:?}")]
     BadRequest(String),
+    /// The authority has lost part of the group's history, and will not sign a second one.
+    #[error("the server has stopped the group, because it lost part of its history")]
+    Stopped,
 }
 
 /// A stream's commit at one position.
@@ -204,8 +207,8 @@ pub struct Page {
 }
 
 impl Page {
-    /// Roughly its encoded size.
-    pub fn size_hint(&self) -> usize {
+    /// Roughly its encoded size, by a rule that readers share.
+    pub fn weight(&self) -> usize {
         self.purges.iter().chain([&self.span]).map(|span| span.slots.0.len() + 1536).sum()
     }
 }
@@ -237,7 +240,7 @@ pub struct StreamSnapshot {
     pub seal: Option<Span>,
     /// For [`crate::Want::known`], if it is readable.
     pub known: Option<Inclusion>,
-    /// For [`crate::Want::window`], unless no readable slot is in it.
+    /// For [`crate::Want::window`], unless no readable slot is in it or earlier pages weigh enough.
     pub page: Option<Page>,
 }
 

@@ -30,6 +30,8 @@ pub const ENTRIES_MAX: usize = 256;
 pub const CIRCLES_MAX: usize = 1024;
 /// Streams in a snapshot. Others can add a member to more; those joined first are listed.
 pub const SNAPSHOT_STREAMS_MAX: usize = 2048;
+/// Once a snapshot's pages have this [weight](crate::Page::weight), the rest may be left out.
+pub const SNAPSHOT_PAGES_WEIGHT: usize = 2 << 20;
 /// Slots in a page.
 pub const PAGE_SLOTS_MAX: u32 = 4096;
 /// Rows in a page of a roster, of bans or of invites.

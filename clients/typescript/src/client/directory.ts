@@ -89,7 +89,7 @@ export class Directory {
   }
 
   /** Asks every source at once, and returns with the first usable chain. Slower ones may still lengthen it. */
-  async locate(signal: AbortSignal): Promise<Chain> {
+  async locate(signal: AbortSignal, hearAll = false): Promise<Chain> {
     const { caller, home } = this.user;
     const sources = [
       ...(home ? [caller.routes(home, home.server)] : []),
@@ -114,6 +114,7 @@ export class Directory {
       hangUp();
       return value;
     });
+    if (hearAll) await within(Promise.allSettled(asked), SOURCE_LIMIT_MS, signal);
     const first = Promise.any(asked).catch(({ errors }: AggregateError) => {
       throw new Unreachable(errors.flatMap((source: Unreachable) => source.errors));
     });

@@ -33,6 +33,18 @@ export class Declined extends Error {
   }
 }
 
+/** The authority was restored from a backup, and stopped the group rather than fork it. */
+export class Stopped extends Error {
+  override readonly name = "Stopped";
+
+  constructor() {
+    super(
+      "the group is stopped: its authority was restored from a backup and lost part of its history. " +
+        "Its operator can look for a later backup, and otherwise the owner must found a new group",
+    );
+  }
+}
+
 /** The entries may have been saved. Submit them again: they land once. After their deadline, read the stream. */
 export class OutcomeUnknown extends Error {
   override readonly name = "OutcomeUnknown";

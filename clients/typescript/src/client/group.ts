@@ -18,7 +18,7 @@ import { type Card, ChainPart, Hint } from "../wire/records.js";
 import type { MapName, Window } from "../wire/requests.js";
 import { Hash, type Signed } from "../wire/state.js";
 import { Directory, type User } from "./directory.js";
-import { OutcomeUnknown, Refused, Unreachable } from "./errors.js";
+import { OutcomeUnknown, Refused, Stopped, Unreachable } from "./errors.js";
 import { GroupReader, NO_SLOTS } from "./reader.js";
 import { isAboutTime, Requester } from "./requester.js";
 import { Follower, type GroupParts, type Session, type View } from "./session.js";
@@ -171,7 +171,7 @@ export class Group {
     if (entries.length < 1 || entries.length > LIMITS.entries)
       throw new RangeError(`submit 1 to ${LIMITS.entries} entries`);
     return this.parts.requester.submit(entries, never()).catch((error: unknown) => {
-      throw error instanceof Unreachable ? new OutcomeUnknown(entries, error) : error;
+      throw error instanceof Unreachable || error instanceof Stopped ? new OutcomeUnknown(entries, error) : error;
     });
   }
 

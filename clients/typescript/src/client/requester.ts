@@ -11,7 +11,7 @@ import type { Frame, Refusal } from "../wire/frames.js";
 import type { Ask, Operation, Request } from "../wire/requests.js";
 import { declines, type Route, type Send, type Won } from "./caller.js";
 import type { Directory, User } from "./directory.js";
-import { Declined, Refused, Unreachable } from "./errors.js";
+import { Declined, Refused, Stopped, Unreachable } from "./errors.js";
 import { Ledger } from "./ledger.js";
 import { backoffMs, sleep } from "./timing.js";
 
@@ -127,6 +127,7 @@ export class Requester {
         call.hangUp();
       } catch (error) {
         if (!(error instanceof Unreachable)) throw error;
+        if (await this.isStopped(error, signal)) throw new Stopped();
         const pauseMs = Math.max(backoffMs(failures++), busyMs(error));
         if (performance.now() + pauseMs >= deadline) throw error;
         // The authority may have moved. A longer chain is picked up by a later round.
@@ -134,6 +135,14 @@ export class Requester {
         await sleep(pauseMs, signal);
       }
     }
+  }
+
+  /** A restored server may not know that it had handed the group on, so other sources are asked first. */
+  private async isStopped(error: Unreachable, signal: AbortSignal): Promise<boolean> {
+    if (!declines(error).some(({ problem }) => problem.kind === "Stopped")) return false;
+    const tenure = this.directory.chain?.current.number;
+    await this.directory.locate(signal, true).catch(() => {});
+    return this.directory.chain?.current.number === tenure;
   }
 
   /** Null means a redirect to a later tenure. */

@@ -9,7 +9,7 @@ import type { TailMode, Window } from "../wire/requests.js";
 import type { Hash, Key } from "../wire/state.js";
 import type { Won } from "./caller.js";
 import type { Directory, User } from "./directory.js";
-import { Declined, Forked, Refused } from "./errors.js";
+import { Declined, Forked, Refused, Stopped } from "./errors.js";
 import { type GroupReader, NO_SLOTS, newest, PAGE_SLOTS } from "./reader.js";
 import type { Reply, Requester } from "./requester.js";
 import { backoffMs, sleep, within } from "./timing.js";
@@ -133,6 +133,7 @@ export class Follower {
           yield* this.tail(opened);
         } catch (cause) {
           if (this.signal.aborted) return;
+          if (cause instanceof Stopped) throw cause;
           // `NoAccess` comes from a gap in a stream that the user has just left, and the next snapshot says so.
           if (cause instanceof Forked || (cause instanceof Refused && cause.refusal !== "NoAccess")) throw cause;
           if (opened) this.parts.user.caller.demote(opened.route);

@@ -5,7 +5,7 @@ import { provenRows } from "../rules/map.js";
 import { headNamedBy, headOf, nextTenure, sameHead, type Tip, tipAfter } from "../rules/tip.js";
 import { Tree } from "../rules/tree.js";
 import type { Head } from "../wire/entries.js";
-import type { Frame, Refusal, StreamSnapshot } from "../wire/frames.js";
+import type { Frame, Page, Refusal, StreamSnapshot } from "../wire/frames.js";
 import type { Ask, Window } from "../wire/requests.js";
 import { type Hash, type Key, Member, type Settings } from "../wire/state.js";
 import type { Chain } from "./chain.js";
@@ -65,13 +65,16 @@ export function verifySnapshot(chain: Chain, ask: Ask, held: ReadonlyMap<Hash, H
   else check(heads.length === 1 && heads[0]?.stream === operation.value.stream, "Shape");
 
   const linker = new Linker(chain);
+  let weight = 0;
   const checked = frame.streams.map((claimed, index) => {
     const tip = checkHead(chain, claimed, heads[index]);
     const member = checkMembership(ask.user, claimed);
     const seal = isOpen ? checkSeal(chain, linker, tip, claimed) : null;
     checkDescent(tip, member, claimed, held.get(tip.stream));
     const page = claimed.page ? linker.page(tip, claimed.page) : [];
-    checkWindow(page, wants.get(tip.stream), member.floor, tip.tree.size);
+    if (claimed.page || weight < LIMITS.pagesWeight)
+      checkWindow(page, wants.get(tip.stream), member.floor, tip.tree.size);
+    if (claimed.page) weight += weightOf(claimed.page);
     return { tip, settings: claimed.settings, member, seal, page };
   });
   const pass = linker.finish();
@@ -79,6 +82,10 @@ export function verifySnapshot(chain: Chain, ask: Ask, held: ReadonlyMap<Hash, H
     verified({ state: streamState(tip, settings), member, seal: seal && pass(seal), page: page.map(pass) }),
   );
   return verified({ statement, refusals, streams });
+}
+
+function weightOf({ span, purges }: Page): number {
+  return [span, ...purges].reduce((sum, { slots }) => sum + slots.length + 1536, 0);
 }
 
 function checkHead(chain: Chain, { header, peaks, roots, settings }: StreamSnapshot, head: Head | undefined): Tip {

@@ -81,6 +81,7 @@ export const Problem = variants({
   HandleTaken: {},
   NotAllowed: {},
   BadRequest: { value: string },
+  Stopped: {},
 });
 export type Problem = Infer<typeof Problem>;
 

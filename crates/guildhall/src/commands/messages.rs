@@ -2,6 +2,7 @@
 
 use std::io::Read;
 
+use guildhall_client::Error;
 use guildhall_protocol::Positions;
 use guildhall_protocol::limits::MESSAGE_BYTES_MAX;
 
@@ -53,7 +54,15 @@ impl MessageCommand {
             }
             Self::Purge { place, positions } => {
                 let visit = account.visit(&place).await?;
-                ("Purged", visit.group.purge(visit.stream, disjoint(positions)).await?)
+                let purged = visit.group.purge(visit.stream, disjoint(positions)).await;
+                let head = visit.state().head().position;
+                let explain = |error| match error {
+                    Error::PastHead { .. } => {
+                        Failure::from(error).next(format_args!("name positions up to {head}"))
+                    }
+                    error => error.into(),
+                };
+                ("Purged", purged.map_err(explain)?)
             }
         };
         saved(account.output, done, receipt)

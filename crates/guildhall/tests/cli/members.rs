@@ -109,6 +109,8 @@ fn moderators_invite_remove_and_purge() {
         .map(|text| cyd.json(&format!("send Guild {text}"))[0]["position"].clone());
     bob.fails(&format!("retract Guild {}", sent[0]), Kind::Refused, "no such");
     cyd.ok(&format!("retract Guild {}", sent[0]));
+    let past = bob.fails("purge Guild 1,7-900", Kind::Refused, "position 900 is past the");
+    assert!(past.contains("name positions up to "), "{past}");
     let purge = bob.json(&format!("purge Guild {}", sent[1]))[0]["position"].clone();
     assert_eq!(ada.messages("Guild"), ["three"]);
     assert_eq!(ada.column("history Guild", "purge")[1], purge);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::{Commit, Lie, Verifier, ensure};
-use crate::limits::SNAPSHOT_STREAMS_MAX;
+use crate::limits::{SNAPSHOT_PAGES_WEIGHT, SNAPSHOT_STREAMS_MAX};
 use crate::tree::Frontier;
 use crate::{
     Ask, Claim, Class, Head, Header, Inclusion, LinkFault, Member, Operation, Positions, Refusal,
@@ -65,7 +65,7 @@ impl VerifiedStream {
     }
 
     /// The commits of the window asked for, ascending. They reach its near end, and may stop
-    /// short of its far end.
+    /// short of its far end. A large snapshot has none for its later streams.
     pub fn page(&self) -> &[Commit] {
         &self.page
     }
@@ -149,7 +149,7 @@ impl Verifier<'_> {
         let windows: BTreeMap<_, _> =
             wants.iter().map(|Want { stream, window, .. }| (stream, *window)).collect();
         let known: BTreeMap<_, _> = known.iter().map(|head| (head.stream, head)).collect();
-        let mut claims = Vec::new();
+        let (mut claims, mut weight) = (Vec::new(), 0);
         let mut streams = Vec::with_capacity(parts.len());
         for (head, part) in heads.iter().zip(parts) {
             let mut stream = self.state(ask, head, part)?;
@@ -162,8 +162,11 @@ impl Verifier<'_> {
             let window = windows.get(&head.stream).copied().unwrap_or(Window::NONE);
             if let Some(page) = &part.page {
                 stream.page = self.page(&stream.tip, page, &mut claims)?;
+                weight += page.weight();
             }
-            check_range(&stream, window)?;
+            if part.page.is_some() || weight < SNAPSHOT_PAGES_WEIGHT {
+                check_range(&stream, window)?;
+            }
             streams.push(stream);
         }
         ensure(self.authors.check(&claims), Lie::Author)?;

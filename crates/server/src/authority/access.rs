@@ -4,13 +4,20 @@ use std::sync::Arc;
 
 use guildhall_protocol::limits::SNAPSHOT_STREAMS_MAX;
 use guildhall_protocol::{
-    Frame, Hash, Head, Listing, MapName, PublicKey, Refusal, Signed, Statement, StreamId,
+    Frame, Hash, Head, Listing, MapName, PublicKey, Refusal, Settings, Signed, Statement, StreamId,
     StreamSnapshot, Time, Verdict, Want,
 };
 
 use crate::answer::Early;
 use crate::history::{Archive, Reach, ReadError, Reader, Stream};
 use crate::machine::Group;
+
+/// A snapshot without its pages.
+const SNAPSHOT_STATE_BYTES: usize = 8 << 20;
+/// So many streams fit in that, whatever their settings and proofs.
+const STREAMS_SURE_TO_FIT: usize = 256;
+/// Circles whose settings are larger are the first to be left out of a full snapshot.
+const PLAIN_SETTINGS_BYTES: usize = 2 << 10;
 
 /// One group at one moment, permissions included.
 #[derive(Clone)]
@@ -46,15 +53,23 @@ impl Cut {
         })
     }
 
-    /// Every stream that `user` may see, the group-wide one first.
+    /// The streams that `user` may see, the group-wide one first, as far as a snapshot has room.
     pub fn grants(&self, user: PublicKey) -> Vec<Grant> {
         let streams = [self.group.id().group.stream()]
             .into_iter()
             .chain(self.group.circles_of(&user).iter().copied());
         let mut grants: Vec<_> = streams.filter_map(|stream| self.grant(user, stream)).collect();
-        if grants.len() > SNAPSHOT_STREAMS_MAX {
-            grants[1..].sort_by_key(|grant| grant.joined.0);
+        if grants.len() > STREAMS_SURE_TO_FIT {
+            // Anyone can add a member to circles, which must not push out those that they had.
+            grants[1..].sort_by_cached_key(|grant| {
+                (grant.settings_bytes() > PLAIN_SETTINGS_BYTES, grant.joined.0)
+            });
             grants.truncate(SNAPSHOT_STREAMS_MAX);
+            let mut bytes = 0;
+            grants.retain(|grant| {
+                bytes += grant.state_bytes_max();
+                bytes <= SNAPSHOT_STATE_BYTES
+            });
         }
         grants
     }
@@ -108,6 +123,24 @@ impl Grant {
             position: self.stream.size() - 1,
             id: self.stream.tip().previous(),
         }
+    }
+
+    fn settings_bytes(&self) -> usize {
+        let Settings { name, topic, keys, .. } = &*self.stream.state().settings;
+        let keys = keys.iter().map(|(name, value)| name.len() + value.len() + 3);
+        name.len() + topic.len() + keys.sum::<usize>()
+    }
+
+    /// The most that the stream can add to a snapshot, besides a page. It does not depend on the
+    /// request, so that a home which asks for the user's streams hears of the same ones.
+    fn state_bytes_max(&self) -> usize {
+        /// Its head, header and roots, the user's row, and the seal's slot and opening.
+        const FIXED_BYTES: usize = 1152;
+        /// The head's peaks, and peaks and a closing for the seal and for the known head.
+        const TREE_PROOFS: usize = 5;
+        let levels = self.stream.size().ilog2() as usize + 1;
+        let siblings = self.stream.state().roster.prove(&self.user).0.len() / 2;
+        FIXED_BYTES + self.settings_bytes() + TREE_PROOFS * levels * 32 + siblings * 34
     }
 
     /// The stream, to a reader who starts at `position`, if that is readable or just past the head.

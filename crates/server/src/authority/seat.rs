@@ -45,7 +45,7 @@ impl Seat {
             self.server.redirect(self.id)?;
             match cut {
                 Some(cut) if matches!(cut.group.charge.phase, Phase::Halted(_)) => {
-                    return Err(Problem::Unavailable.into());
+                    return Err(Problem::Stopped.into());
                 }
                 Some(cut) if !fit(&cut.group.charge) => {}
                 cut => return Ok(cut),

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use guildhall_protocol::limits::LISTING_ROWS_MAX;
+use guildhall_protocol::limits::{LISTING_ROWS_MAX, SNAPSHOT_PAGES_WEIGHT};
 use guildhall_protocol::{
-    Ask, Frame, Operation, PublicKey, Refusal, Signed, Statement, StreamId, StreamSnapshot,
-    Verdict, Want,
+    Ask, Frame, Operation, Page, PublicKey, Refusal, Signed, Statement, StreamId, StreamSnapshot,
+    Verdict, Want, Window,
 };
 
 use super::access::Grant;
@@ -19,25 +19,19 @@ use crate::machine::Written;
 use crate::peer::PeerFrame;
 use crate::tail::Tail;
 
-/// Once a snapshot's pages reach this size, each further one holds a single slot.
-const SNAPSHOT_PAGE_BYTES: usize = 2 << 20;
-
 fn parts(
     grants: &[Grant],
     wants: &BTreeMap<StreamId, Want>,
     archive: &Archive,
     reach: Reach,
 ) -> Result<Vec<StreamSnapshot>, ReadError> {
-    let mut left = SNAPSHOT_PAGE_BYTES;
+    let mut left = SNAPSHOT_PAGES_WEIGHT;
     let part = |grant: &Grant| {
-        let part = grant.snapshot(
-            archive,
-            reach,
-            wants.get(&grant.stream()),
-            true,
-            left.min(PAGE_BYTES_MAX),
-        )?;
-        left = left.saturating_sub(part.page.as_ref().map_or(0, |page| page.size_hint()));
+        // With no room left, the stream still gets its proof of descent.
+        let window = |want: &Want| if left > 0 { want.window } else { Window::NONE };
+        let want = wants.get(&grant.stream()).map(|want| Want { window: window(want), ..*want });
+        let part = grant.snapshot(archive, reach, want.as_ref(), true, left.min(PAGE_BYTES_MAX))?;
+        left = left.saturating_sub(part.page.as_ref().map_or(0, Page::weight));
         Ok(part)
     };
     grants.iter().map(part).collect()

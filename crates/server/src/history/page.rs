@@ -56,7 +56,7 @@ impl Reader<'_> {
         let forwards = matches!(window, Window::From { .. });
         let (page, positions) = self.build(wanted.clone(), forwards, bytes_max)?;
         let is_screen = positions == wanted && wanted.end == self.stream.size() && !forwards;
-        if is_screen && wanted.start > floor && page.size_hint() <= SCREEN_BYTES_MAX {
+        if is_screen && wanted.start > floor && page.weight() <= SCREEN_BYTES_MAX {
             screen.get_or_init(|| (wanted, page.clone()));
         }
         Ok(Some(page))

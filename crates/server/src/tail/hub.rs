@@ -12,8 +12,9 @@ use tokio::sync::{Notify, mpsc};
 use super::{Batch, Close, Feed};
 use crate::machine::Notice;
 
-/// Notices that a tail has not looked at. With more, it renews to be safe.
-const NOTICES_MAX: usize = 512;
+/// Notices that a tail has not looked at. With more, it renews to be safe. A home that starts to
+/// listen gets one for each of the user's streams, so those alone must not be too many.
+const NOTICES_MAX: usize = guildhall_protocol::limits::SNAPSHOT_STREAMS_MAX + 512;
 /// Notices that a home has not read. With more, it is cut off and asks again.
 const HOME_NOTICES_MAX: usize = 4096;
 

@@ -31,11 +31,57 @@ fn shown_a_head_that_it_signed_and_lost_it_stops_for_good() {
         assert!(site.is_in_phase("stopped"));
         let write = wire.submit(vec![wire.entry(&key_of("owner"), scene.stream, text("a fork"))]);
         for replica in site.replicas() {
-            assert_eq!(
-                wire.call((site, replica), &write).await,
-                Frame::Problem(Problem::Unavailable)
-            );
+            assert_eq!(wire.call((site, replica), &write).await, Frame::Problem(Problem::Stopped));
         }
+    });
+}
+
+#[test]
+fn members_of_a_stopped_group_are_told_so_and_a_later_backup_brings_it_back() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, site) = (scene.home("home").await, &scene.first);
+        let members = [scene.user(), scene.resident(&home).await];
+        let mut sessions = [scene.join(&members[0]).await, scene.join(&members[1]).await];
+        let early = site.back_up();
+        let last = scene.say("about to be lost").await;
+        let late = site.back_up();
+        site.restore(&early).await;
+        assert!(matches!(scene.owner.snapshot().await, Err(Error::Lied { .. })));
+
+        let (stopped, began) = (Some(Error::Stopped { server: site.key() }), Instant::now());
+        for member in &members {
+            assert_eq!(member.group.snapshot().await.err(), stopped);
+        }
+        assert_eq!(scene.user().group.join(&scene.link, &View::default()).await.err(), stopped);
+        assert!(began.elapsed() < seconds(1));
+        for session in &mut sessions {
+            let end = async {
+                loop {
+                    session.next().await?;
+                }
+            };
+            let end: Result<(), _> = timeout(seconds(30), end).await.unwrap();
+            assert_eq!(end.err(), stopped);
+        }
+
+        site.restore(&late).await;
+        assert_eq!(scene.say("back").await, last + 1);
+        reach(&mut sessions[1], scene.stream, last + 1).await;
+    });
+}
+
+#[test]
+fn a_stopped_groups_history_can_be_exported_from_the_same_backup_by_a_new_profile() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (kept, backup) = (scene.say("kept").await, scene.first.back_up());
+        scene.say("lost").await;
+        scene.first.restore(&backup).await;
+        assert!(scene.owner.snapshot().await.is_err() && scene.first.is_in_phase("stopped"));
+        scene.first.restore(&backup).await;
+        let owner = scene.device(&key_of("owner"), <_>::default()).group;
+        assert_eq!(owner.audit(scene.stream, 1, |_| {}).await.unwrap().head.position, kept);
     });
 }
 

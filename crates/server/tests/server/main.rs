@@ -9,6 +9,7 @@ mod harness;
 mod homes;
 mod joining;
 mod loopback;
+mod many_circles;
 mod ordering;
 mod overload;
 mod paging;

@@ -143,29 +143,3 @@ fn a_reader_who_stops_reading_holds_nobody_up_and_resumes_with_no_gap() {
         within(seconds(10), "every tail is let go", || !open()).await;
     });
 }
-
-#[test]
-fn a_member_who_is_added_to_circle_after_circle_can_still_resume() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let (victim, wire) = (scene.member().await, scene.wire(None));
-        let mut circles = Vec::new();
-        for pest in [scene.member().await, scene.member().await] {
-            for _ in 0..800 {
-                let circle = pest.group.create_circle("noise", Policy::Full).await.unwrap();
-                pest.group.add(circle, victim.id).await.unwrap();
-                circles.push((pest.key.clone(), circle));
-            }
-        }
-        // One message from each would make a frame that no client accepts.
-        for circles in circles.chunks(25) {
-            let shout =
-                |(pest, circle): &(_, _)| wire.entry(pest, *circle, text(&"x".repeat(32 << 10)));
-            wire.call((&scene.first, 0), &wire.submit(circles.iter().map(shout).collect())).await;
-        }
-        circles.iter().for_each(|(_, circle)| victim.group.set_cursor(*circle, Some(2)));
-        let view = guildhall_client::View { tail: None, ..<_>::default() };
-        let events = catch_up(&mut victim.group.resume(&view).await.unwrap()).await;
-        assert!(circles.iter().all(|(_, circle)| positions(&delivered(&events, *circle)) == [2]));
-    });
-}

@@ -55,6 +55,7 @@ fn frames() -> Vec<Frame> {
         Problem::NotRegistered,
         Problem::HandleTaken,
         Problem::NotAllowed,
+        Problem::Stopped,
         Problem::BadRequest("why".into()),
     ];
     let answered = [
