@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep_until};
 const PATIENCE: Duration = Duration::from_millis(250);
 /// A first call also pays for two handshakes: three round trips in all, 240 ms on an 80 ms link.
 const PATIENCE_FIRST: Duration = Duration::from_millis(350);
-/// History is served at low priority, so silence there says less.
+/// Pages are served at low priority and a copy's parts wait their turn, so silence says less.
 const PATIENCE_HISTORY: Duration = Duration::from_secs(1);
 /// Patience follows the replies' usual delay up to this.
 const PATIENCE_MAX: Duration = Duration::from_secs(2);
@@ -195,7 +195,7 @@ impl Link {
     fn patience(&self, lane: Lane) -> Duration {
         let health = self.health.lock();
         let least = match (lane, health.heard[health.preferred]) {
-            (Lane::History, _) => PATIENCE_HISTORY,
+            (Lane::History | Lane::Copy, _) => PATIENCE_HISTORY,
             (_, None) => PATIENCE_FIRST,
             _ => PATIENCE,
         };

@@ -35,8 +35,10 @@ impl Route {
 pub enum Lane {
     /// Joins, writes and tails.
     Live,
-    /// Pages and copies, served by low-priority threads.
+    /// Pages, served by low-priority threads.
     History,
+    /// A handoff's copy and a replica's refill, which writers may come to wait for.
+    Copy,
     /// Consensus between replicas.
     Log,
 }

@@ -9,7 +9,11 @@ pub trait Threads: Send + Sync + 'static {
     /// Runs a short job that a commit waits for and that blocks, such as an fsync.
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
 
-    /// Runs a long blocking job at low priority, such as a checkpoint.
+    /// Runs a long blocking job that writers may come to wait for, such as a checkpoint or a part
+    /// of a copy. A few threads take these in turn, at the live threads' priority.
+    fn spawn_bulk(&self, job: Box<dyn FnOnce() + Send>);
+
+    /// Runs a long blocking job that no request waits for, at low priority.
     fn spawn_background(&self, job: Box<dyn FnOnce() + Send>);
 
     /// Runs a task on the history lane's low-priority threads, where it may read the disk.
@@ -21,6 +25,13 @@ impl dyn Threads {
     pub async fn blocking<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
         let (sender, result) = oneshot::channel();
         self.spawn_blocking(Box::new(move || drop(sender.send(job()))));
+        finished(result).await
+    }
+
+    /// Awaits the result of [`Threads::spawn_bulk`].
+    pub async fn bulk<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let (sender, result) = oneshot::channel();
+        self.spawn_bulk(Box::new(move || drop(sender.send(job()))));
         finished(result).await
     }
 
@@ -59,6 +70,10 @@ pub struct InlineThreads;
 impl Threads for InlineThreads {
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
         tokio::spawn(async { job() });
+    }
+
+    fn spawn_bulk(&self, job: Box<dyn FnOnce() + Send>) {
+        self.spawn_blocking(job);
     }
 
     fn spawn_background(&self, job: Box<dyn FnOnce() + Send>) {

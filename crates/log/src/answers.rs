@@ -74,7 +74,7 @@ impl Replica {
             Request::Manifest => {
                 let (mark, build) = self.order(Order::Manifest).await?;
                 self.state.lock().followers[peer].begin_refill(count_through(mark.position));
-                let manifest = self.host.threads.background(build).await;
+                let manifest = self.host.threads.bulk(build).await;
                 *attachment = vec![frame_prefix(manifest.len()).to_vec().into(), manifest];
                 Some(Answer::Manifest(mark))
             }

@@ -94,7 +94,7 @@ pub(crate) async fn connect(
 const fn reply_window_bytes(lane: Lane) -> u32 {
     match lane {
         Lane::Live => 1 << 20,
-        Lane::History | Lane::Log => 16 << 20,
+        Lane::History | Lane::Copy | Lane::Log => 16 << 20,
     }
 }
 

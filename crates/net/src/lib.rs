@@ -62,6 +62,7 @@ const fn lane_name(lane: Lane) -> &'static str {
     match lane {
         Lane::Live => "live.invalid",
         Lane::History => "history.invalid",
+        Lane::Copy => "copy.invalid",
         Lane::Log => "log.invalid",
     }
 }

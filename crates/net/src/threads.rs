@@ -10,6 +10,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinHandle;
 
 const HISTORY_THREADS_MAX: usize = 8;
+const BULK_THREADS_MAX: usize = 8;
 const BACKGROUND_THREADS_MAX: usize = 4;
 
 thread_local! {
@@ -22,7 +23,8 @@ pub struct SystemThreads {
     live: Handle,
     cores: usize,
     history: OnceLock<Runtime>,
-    /// Only its pool for blocking jobs is used.
+    /// Of these two, only the pools for blocking jobs are used.
+    bulk: OnceLock<Runtime>,
     background: OnceLock<Runtime>,
 }
 
@@ -38,25 +40,39 @@ impl SystemThreads {
 
     /// Like [`SystemThreads::new`], for a process that should use only `cores` cores.
     pub fn with_cores(cores: usize) -> Self {
-        let (history, background) = Default::default();
-        Self { live: Handle::current(), cores, history, background }
+        let (history, bulk, background) = Default::default();
+        Self { live: Handle::current(), cores, history, bulk, background }
+    }
+
+    fn spawn_at_live_priority(&self, pool: &Handle, job: Box<dyn FnOnce() + Send>) {
+        // A new thread inherits its creator's priority for good, so a live thread must create it.
+        if IS_LOW_PRIORITY.get() {
+            let pool = pool.clone();
+            self.live.spawn(async move { drop(pool.spawn_blocking(job)) });
+        } else {
+            pool.spawn_blocking(job);
+        }
     }
 }
 
 impl Threads for SystemThreads {
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
-        // A new thread inherits its creator's priority for good, so a live thread must create it.
-        if IS_LOW_PRIORITY.get() {
-            self.live.spawn(async { drop(tokio::task::spawn_blocking(job)) });
-        } else {
-            self.live.spawn_blocking(job);
-        }
+        self.spawn_at_live_priority(&self.live, job);
+    }
+
+    fn spawn_bulk(&self, job: Box<dyn FnOnce() + Send>) {
+        let pool = self.bulk.get_or_init(|| {
+            // One more than the cores, because a checkpoint may be waiting for the disk.
+            let count = (self.cores + 1).min(BULK_THREADS_MAX);
+            start(Builder::new_current_thread().max_blocking_threads(count), "bulk")
+        });
+        self.spawn_at_live_priority(pool.handle(), job);
     }
 
     fn spawn_background(&self, job: Box<dyn FnOnce() + Send>) {
         let pool = self.background.get_or_init(|| {
             let count = self.cores.clamp(2, BACKGROUND_THREADS_MAX);
-            start(Builder::new_current_thread().max_blocking_threads(count), "background")
+            start_low(Builder::new_current_thread().max_blocking_threads(count), "background")
         });
         pool.spawn_blocking(job);
     }
@@ -65,7 +81,7 @@ impl Threads for SystemThreads {
         let pool = self.history.get_or_init(|| {
             // Two at least, because one may be waiting for the disk.
             let count = self.cores.clamp(2, HISTORY_THREADS_MAX);
-            start(Builder::new_multi_thread().worker_threads(count).enable_all(), "history")
+            start_low(Builder::new_multi_thread().worker_threads(count).enable_all(), "history")
         });
         pool.spawn(task)
     }
@@ -74,17 +90,17 @@ impl Threads for SystemThreads {
 impl Drop for SystemThreads {
     fn drop(&mut self) {
         // The last owner may be a task, which must not wait for threads to end.
-        let pools = [self.history.take(), self.background.take()];
+        let pools = [self.history.take(), self.bulk.take(), self.background.take()];
         pools.into_iter().flatten().for_each(Runtime::shutdown_background);
     }
 }
 
 fn start(builder: &mut Builder, name: &str) -> Runtime {
-    builder
-        .thread_name(name)
-        .on_thread_start(lower_priority)
-        .build()
-        .expect("the system has no room for another thread pool")
+    builder.thread_name(name).build().expect("the system has no room for another thread pool")
+}
+
+fn start_low(builder: &mut Builder, name: &str) -> Runtime {
+    start(builder.on_thread_start(lower_priority), name)
 }
 
 fn lower_priority() {
@@ -93,7 +109,7 @@ fn lower_priority() {
     #[cfg(target_os = "linux")]
     {
         use rustix::process::{getpid, getpriority_process, setpriority_process};
-        // The lowest priority would starve a handoff's copy, and any lock that it holds.
+        // The lowest priority would starve a reader, and whoever waits for a lock that it holds.
         const NICENESS: i32 = 10;
         let lowered = getpriority_process(Some(getpid()))
             .and_then(|live| setpriority_process(Some(rustix::thread::gettid()), live + NICENESS));

@@ -40,7 +40,9 @@ pub struct Facts {
 
 /// Where an entry is about to go.
 pub(crate) struct Place<'a> {
+    /// At `position`, or before it if the slots between were hashed elsewhere.
     pub tip: &'a Tip,
+    pub position: u64,
     pub time: Time,
     pub tenure: &'a Tenure,
     pub cited: Option<Facts>,
@@ -126,12 +128,18 @@ impl State {
     pub(crate) fn fold(&mut self, entry: &Entry, place: &Place<'_>) -> Result<(), Refusal> {
         entry.check_form(place.time)?;
         self.authorize(entry, place)?;
-        if let Some(settings) = self.settings.after(&entry.content, place.tip.size()) {
+        if let Some(settings) = self.settings.after(&entry.content, place.position) {
             require(settings.within_limits(), Refusal::TooLarge)?;
             self.settings = Arc::new(settings);
         }
         self.update_maps(entry, place);
         Ok(())
+    }
+
+    /// [`Self::fold`] for messages whose form has been checked: any member may write one, and it
+    /// changes nothing.
+    pub(crate) fn fold_messages(&self, authors: &[PublicKey]) -> Result<(), Refusal> {
+        require(self.roster.contains_all(authors), Refusal::NoAccess)
     }
 
     fn role(&self, user: &PublicKey) -> Option<Role> {
@@ -149,7 +157,7 @@ impl State {
                     true => entry.author == place.tenure.owner,
                     false => entry.circle(tip.group()) == tip.stream(),
                 };
-                require(entitled && tip.size() == 0, Refusal::NoAccess)?;
+                require(entitled && place.position == 0, Refusal::NoAccess)?;
                 profile_fits(profile)
             }
             Content::Join { invite, profile, .. } => {
@@ -166,7 +174,7 @@ impl State {
                 profile_fits(profile)
             }
             content if content.is_by_authority() => {
-                require(entry.author == place.tenure.key && tip.size() > 0, Refusal::NoAccess)?;
+                require(entry.author == place.tenure.key && place.position > 0, Refusal::NoAccess)?;
                 self.authorize_authority(content, place)
             }
             _ => {
@@ -224,11 +232,11 @@ impl State {
                 // One answer for every miss, so that nothing shows of a slot below the floor.
                 let author = Entry::author_hash(entry.author, *salt_hash);
                 let own = |facts: Facts| facts.class == Class::Message && facts.author == author;
-                require(*position < place.tip.size() && place.cited.is_some_and(own), NoSuchTarget)
+                require(*position < place.position && place.cited.is_some_and(own), NoSuchTarget)
             }
             Content::Purge { ranges } => {
                 require(ascending(ranges), Misplaced)?;
-                require(ranges.iter().all(|range| range.end <= place.tip.size()), NoSuchTarget)
+                require(ranges.iter().all(|range| range.end <= place.position), NoSuchTarget)
             }
             Content::PassOwnership { user, record } => {
                 let named = record.as_ref().map(|record| (record.value.group, record.value.owner));
@@ -246,11 +254,11 @@ impl State {
             Content::Expire { before, retention_s } => {
                 let old = |facts: Facts| facts.time.saturating_add(retention_s) <= place.time;
                 self.settings.retention_s == Some(retention_s)
-                    && (1..=tip.size()).contains(&before)
+                    && (1..=place.position).contains(&before)
                     && place.cited.is_some_and(old)
             }
             Content::Seal { position, previous, .. } => {
-                position == tip.size() && previous == tip.previous()
+                [place.position, tip.size()] == [position; 2] && previous == tip.previous()
             }
             _ => tip.is_group_wide(),
         };
@@ -258,7 +266,7 @@ impl State {
     }
 
     fn update_maps(&mut self, entry: &Entry, place: &Place<'_>) {
-        let position = place.tip.size();
+        let position = place.position;
         let floor = self.settings.full_since.unwrap_or(position);
         let member = |role, profile: &Profile| Member {
             role,

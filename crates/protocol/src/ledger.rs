@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use crate::fold::Place;
 use crate::{
-    Chain, Entry, EntryHashes, Facts, GroupId, Header, LinkFault, Refusal, Slot, State, StreamId,
-    Tagged, Time, Tip,
+    Chain, Class, Entry, EntryHashes, Facts, GroupId, Header, LinkFault, PublicKey, Refusal, Roots,
+    Slot, State, StreamId, Tagged, Time, Tip,
 };
 
 /// A recorded slot is not what the fold makes of its entry.
@@ -27,6 +27,71 @@ pub enum ReplayError {
 pub struct Ledger {
     tip: Tip,
     state: State,
+}
+
+/// [`Ledger::replay`] without the hashing, for linked slots that hold no seal. Unless it is
+/// finished, the ledger is of no further use.
+pub struct Refold<'a> {
+    ledger: &'a mut Ledger,
+    chain: &'a Chain,
+    end: (u64, Roots),
+    /// Of the messages since the state last changed, which are judged together.
+    authors: Vec<PublicKey>,
+}
+
+impl Refold<'_> {
+    /// Takes a message by `author`, which need not be decoded. See [`Slot::message_author`].
+    pub fn message(&mut self, author: PublicKey) {
+        self.authors.push(author);
+        self.end.0 += 1;
+    }
+
+    /// Takes any slot.
+    pub fn slot(&mut self, slot: &Slot, cited: Option<Facts>) -> Result<(), ReplayError> {
+        match slot {
+            Slot::Withheld { .. } => {}
+            Slot::Full { entry, .. } if entry.content.class() == Class::Message => {
+                self.authors.push(entry.author);
+            }
+            Slot::Full { time, entry, changes } => {
+                self.judge_messages()?;
+                if self.ledger.fold(self.chain, self.end, entry, *time, cited)? != *changes {
+                    return Err(LinkFault::Roots.into());
+                }
+                self.end.1 = self.end.1.with(changes);
+            }
+        }
+        self.end.0 += 1;
+        Ok(())
+    }
+
+    /// Moves the ledger to `tip`, where linking the same slots ended.
+    pub fn finish(mut self, tip: Tip) -> Result<(), ReplayError> {
+        self.judge_messages()?;
+        if (self.end, self.ledger.tip.tenure()) != ((tip.size(), *tip.roots()), tip.tenure()) {
+            return Err(LinkFault::Roots.into());
+        }
+        self.ledger.tip = tip;
+        Ok(())
+    }
+
+    fn judge_messages(&mut self) -> Result<(), Refusal> {
+        if !self.authors.is_empty() {
+            self.chain.tenure(self.ledger.tip.tenure()).ok_or(Refusal::StaleChain)?;
+            self.ledger.state.fold_messages(&self.authors)?;
+            self.authors.clear();
+        }
+        Ok(())
+    }
+}
+
+impl Tip {
+    /// The half of a replay that needs no state: the hashing, and the checks of an entry's form.
+    /// [`Ledger::refold`] does the other half.
+    pub fn link(&mut self, slot: &Slot) -> Result<Header, ReplayError> {
+        slot.entry().map_or(Ok(()), |entry| entry.check_form(slot.time()))?;
+        Ok(self.append(slot)?.0)
+    }
 }
 
 impl Ledger {
@@ -61,7 +126,7 @@ impl Ledger {
         cited: Option<Facts>,
     ) -> Result<(Slot, Header), Refusal> {
         let time = time.max(self.tip.time());
-        let changes = self.fold(chain, &entry, time, cited)?;
+        let changes = self.fold(chain, self.end(), &entry, time, cited)?;
         let facts = Facts { class: entry.content.class(), time, author: hashes.author };
         let header = self.tip.push(facts, hashes.entry, &changes);
         Ok((Slot::Full { time, entry, changes }, header))
@@ -76,26 +141,37 @@ impl Ledger {
         cited: Option<Facts>,
     ) -> Result<(Header, Option<EntryHashes>), ReplayError> {
         if let Slot::Full { time, entry, changes } = slot
-            && self.fold(chain, entry, *time, cited)? != *changes
+            && self.fold(chain, self.end(), entry, *time, cited)? != *changes
         {
             return Err(LinkFault::Roots.into());
         }
         Ok(self.tip.append(slot)?)
     }
 
+    /// Begins to replay slots that [`Tip::link`] has already taken on from this ledger's tip.
+    pub fn refold<'a>(&'a mut self, chain: &'a Chain) -> Refold<'a> {
+        Refold { end: self.end(), ledger: self, chain, authors: Vec::new() }
+    }
+
+    /// The next position, and the roots before it.
+    fn end(&self) -> (u64, Roots) {
+        (self.tip.size(), *self.tip.roots())
+    }
+
     fn fold(
         &mut self,
         chain: &Chain,
+        (position, old): (u64, Roots),
         entry: &Entry,
         time: Time,
         cited: Option<Facts>,
     ) -> Result<Vec<crate::RootChange>, Refusal> {
         let tenure = chain.tenure(self.tip.tenure()).ok_or(Refusal::StaleChain)?;
-        let (old, settings) = (self.tip.roots(), Arc::as_ptr(&self.state.settings));
-        self.state.fold(entry, &Place { tip: &self.tip, time, tenure, cited })?;
+        let settings = Arc::as_ptr(&self.state.settings);
+        self.state.fold(entry, &Place { tip: &self.tip, position, time, tenure, cited })?;
         // The fold makes the new settings before it drops the old, so the addresses differ.
         let unchanged = settings == Arc::as_ptr(&self.state.settings);
         let settings = if unchanged { old.settings } else { self.state.settings.digest() };
-        Ok(self.state.roots_with(settings).changes_from(old))
+        Ok(self.state.roots_with(settings).changes_from(&old))
     }
 }

@@ -42,7 +42,7 @@ pub use frame::{
 pub use ids::{CommitId, GroupId, Hash, ParseIdError, PublicKey, Signature, StreamId, Time};
 pub use invite::{Hint, InviteLink, LinkError};
 pub use keys::{Claim, SecretKey, Signed};
-pub use ledger::{Ledger, ReplayError};
+pub use ledger::{Ledger, Refold, ReplayError};
 pub use map::{MapProof, MapProofError, MerkleMap, Token};
 pub use owed::Owed;
 pub use refusal::Refusal;

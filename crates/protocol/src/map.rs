@@ -201,6 +201,28 @@ impl<V: Clone + Serialize> MerkleMap<V> {
         }
     }
 
+    /// Whether every key has a value. The searches go down together, a level at a time, so that
+    /// their waits for memory overlap.
+    pub fn contains_all(&self, keys: &[PublicKey]) -> bool {
+        let mut searches: Vec<_> = keys.iter().map(|key| (&self.root, path_of(key), key)).collect();
+        let (mut depth, mut all) = (0, true);
+        while !searches.is_empty() {
+            searches.retain_mut(|(link, path, key)| {
+                match link {
+                    Link::Empty => all = false,
+                    Link::Leaf(leaf) => all &= leaf.key == **key,
+                    Link::Branch(branch) => {
+                        *link = &branch.children[bit(path, depth)];
+                        return true;
+                    }
+                }
+                false
+            });
+            depth += 1;
+        }
+        all
+    }
+
     /// Sets the value of `key`.
     pub fn insert(&mut self, key: PublicKey, value: V) {
         self.len += u64::from(!self.root.replace(&key, &path_of(&key), 0, Link::leaf(key, value)));

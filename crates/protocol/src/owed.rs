@@ -33,6 +33,11 @@ impl Owed {
         Ok(())
     }
 
+    /// Whether a purge is awaited at one of `positions`. If not, messages there need not be read.
+    pub fn awaits(&self, positions: Positions) -> bool {
+        self.0.range(positions).next().is_some()
+    }
+
     /// Fails if any withheld slot still lacks its purge.
     pub fn settled(&self) -> Result<(), ReplayError> {
         let first = self.0.values().filter_map(|runs| Some(runs.front()?.start)).min();

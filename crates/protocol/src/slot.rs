@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{encode_into, tagged};
 use crate::{
-    Class, CommitId, DecodeError, Entry, Facts, GroupId, Hash, Head, RootChange, StreamId, Tagged,
-    Time, decode,
+    Class, CommitId, DecodeError, Entry, Facts, GroupId, Hash, Head, PublicKey, RootChange,
+    StreamId, Tagged, Time, decode,
 };
 
 /// What cannot be recomputed of one position.
@@ -76,15 +76,24 @@ impl Slot {
     /// The time of a well-formed encoded slot, if it holds a message or is withheld. Cheaper than
     /// decoding it.
     pub fn message_time(encoded: &[u8]) -> Option<Time> {
-        /// After the slot's variant and time, and the entry's version, author, salt and deadline.
-        const CONTENT_OFFSET: usize = 1 + 4 + 1 + 32 + 16 + 4;
         let is_message =
-            Self::purge_of(encoded).is_some() || encoded.get(CONTENT_OFFSET) == Some(&0);
+            Self::purge_of(encoded).is_some() || Self::message_author(encoded).is_some();
         encoded
             .get(1..)?
             .first_chunk()
             .filter(|_| is_message)
             .map(|time| Time::from_le_bytes(*time))
+    }
+
+    /// The author of a well-formed encoded slot, if it holds a message that is not withheld.
+    #[inline]
+    pub fn message_author(encoded: &[u8]) -> Option<PublicKey> {
+        /// After the slot's variant and time, and the entry's version.
+        const AUTHOR_OFFSET: usize = 1 + 4 + 1;
+        /// After the author, the salt and the deadline.
+        const CONTENT_OFFSET: usize = AUTHOR_OFFSET + 32 + 16 + 4;
+        let is_message = *encoded.get(CONTENT_OFFSET)? == 0 && encoded[0] == 0;
+        encoded[AUTHOR_OFFSET..].first_chunk().filter(|_| is_message).map(|key| PublicKey(*key))
     }
 
     /// The purge that an encoded slot names, if it is withheld. Cheaper than decoding it.
@@ -139,7 +148,9 @@ impl Slots {
     pub fn slice(&self, skip: u64, take: u64) -> Self {
         let mut sizes = self.encoded().map(|slot| slot.len() + 2);
         let start: usize = sizes.by_ref().take(skip as usize).sum();
-        let size: usize = sizes.take(take as usize).sum();
+        // Every slot has at least one byte, so there is no need to count that many.
+        let takes_all = take >= self.0.len() as u64;
+        let size: usize = if takes_all { self.0.len() } else { sizes.take(take as usize).sum() };
         Self(self.0.slice(start.min(self.0.len())..(start + size).min(self.0.len())))
     }
 }

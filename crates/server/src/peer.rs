@@ -39,7 +39,7 @@ pub enum PeerRequest {
     /// By a handoff's source, as often as it likes: take the group.
     Offer { attempt: u64, records: Vec<Record>, order: Signed<Order>, source: Hint },
     /// By a handoff's source: more history, and perhaps the next step.
-    Copy { tenure: TenureId, attempt: u64, runs: Vec<Run>, then: Then },
+    Copy { tenure: TenureId, attempt: u64, runs: Vec<Part>, then: Then },
     /// By a handoff's source: is the tenure active on all three replicas?
     Settled { tenure: TenureId },
     /// By a handoff's target: what became of the attempt to begin this tenure?
@@ -59,6 +59,9 @@ impl PeerRequest {
         }
     }
 }
+
+/// A run, and the opening of its first whole block.
+pub type Part = (Run, Option<Opening>);
 
 /// From one replica to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -107,18 +110,14 @@ pub enum PeerFrame {
         heads: Hash,
         signature: Signature,
     },
-    /// With the tenure in which the stream began, if they are its first.
-    Slots {
-        born: u32,
-        slots: Slots,
-    },
+    Part(Part),
     Block(Block),
 }
 
 impl PeerFrame {
     pub fn to_bytes(&self) -> Bytes {
         let slots = match self {
-            Self::Batch { slots, .. } | Self::Slots { slots, .. } => slots.0.len(),
+            Self::Batch { slots, .. } | Self::Part((Run { slots, .. }, _)) => slots.0.len(),
             _ => 0,
         };
         Frame::prefixed(&(PEER_TAG, self), slots + 256)
@@ -156,7 +155,7 @@ pub async fn ask_replica(
     let call = Call {
         server: config.key.public().0,
         address: config.replicas.get(replica)?.as_str().into(),
-        lane: Lane::History,
+        lane: Lane::Copy,
         route: Route::Replica,
         body: encode(&(REPLICA_TAG, request)).into(),
     };

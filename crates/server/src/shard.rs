@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use guildhall_host::Host;
 use guildhall_log::{Log, Unavailable};
-use guildhall_protocol::encode;
+use guildhall_protocol::{Time, encode};
 use guildhall_store::{Space, StoreError};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -28,8 +28,8 @@ pub struct Holdings {
     pub hubs: Hubs<TenureId>,
     /// Counts changes to the machine, so that a catch-up can tell that it has moved.
     pub applied: AtomicU64,
-    /// How far an unfinished catch-up got, and the value of `applied` that it holds for.
-    pub fetched: Mutex<(u64, BTreeMap<Space, Stream>)>,
+    /// How far an unfinished catch-up got as of what time, and the `applied` that it holds for.
+    pub fetched: Mutex<(u64, BTreeMap<Space, (Time, Stream)>)>,
     /// A catch-up holds a clone from its start until it is installed or dropped.
     pub catching_up: Arc<()>,
     /// A catch-up has stored blocks, and no checkpoint has looked for unwanted ones since.
@@ -126,6 +126,15 @@ impl Holdings {
             }
             result => result,
         }
+    }
+
+    /// Runs `read` for a copy, on a thread that no load can starve.
+    pub async fn read_for_copy<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(&Archive, Reach) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<T, ReadError> {
+        let holdings = self.clone();
+        self.host.threads.bulk(move || read(&holdings.archive, Reach::Bulk)).await
     }
 
     /// Runs `read` on the history lane's threads.

@@ -58,7 +58,7 @@ impl Wire {
         record.trace(&call.address, &call.body);
         let delay_ms = match (call.route, call.lane) {
             (Route::Server, _) => plan.server_delay_ms,
-            (Route::Replica, Lane::History) => plan.history_delay_ms,
+            (Route::Replica, Lane::Copy) => plan.history_delay_ms,
             _ => 0,
         };
         if delay_ms > 0 && self.stage.is_stormy() && !dice.one_in(4) {

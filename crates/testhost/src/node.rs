@@ -147,6 +147,10 @@ impl Threads for Process {
         }));
     }
 
+    fn spawn_bulk(&self, job: Box<dyn FnOnce() + Send>) {
+        self.spawn_blocking(job);
+    }
+
     fn spawn_background(&self, job: Box<dyn FnOnce() + Send>) {
         self.spawn_blocking(job);
     }

@@ -1,62 +1,84 @@
 //! Cuts what the target lacks into requests.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use guildhall_protocol::StreamId;
+use guildhall_protocol::{Positions, StreamId};
 
 use crate::history::{Archive, Reach, ReadError, Reader};
 use crate::machine::{Group, Run};
+use crate::peer::Part;
 
 /// The slots in one request. The target applies them in one step, while other groups wait.
 const CHUNK_BYTES: usize = 512 << 10;
 /// What a run costs beside its slots.
 const RUN_BYTES: usize = 64;
+const OPENING_BYTES: usize = 2 << 10;
+/// A run waits at the target until the one before it is applied. This many streams take turns,
+/// which keeps the target busy, and bounds what its other groups' writes can find ahead of them.
+const STREAMS_AT_ONCE: usize = 4;
 
 /// How much of each stream the target has been sent.
 pub type Sizes = BTreeMap<StreamId, u64>;
+
+/// The first slots of `positions`, for a handoff's target or a replica that is catching up.
+pub fn part(
+    reader: &Reader<'_>,
+    stream: StreamId,
+    positions: Positions,
+    bytes_max: usize,
+) -> Result<Part, ReadError> {
+    let start = positions.start;
+    let (slots, opening) = reader.run(positions, bytes_max)?;
+    Ok((Run { stream, born: reader.born(start)?, start, slots }, opening))
+}
 
 /// A pass over one view of a group, up to its heads.
 #[derive(Clone)]
 pub struct Pass {
     group: Arc<Group>,
-    /// Streams with more to send and where to go on from, the next one last.
-    left: Vec<(StreamId, u64)>,
+    /// Streams with more to send, by how many slots that is. The longest goes first, so that it
+    /// is not left to finish alone.
+    left: BTreeSet<(u64, StreamId)>,
+    /// Those that the last few requests broke off, and so would have to wait for.
+    resting: VecDeque<Option<(u64, StreamId)>>,
 }
 
 impl Pass {
     pub fn new(group: Arc<Group>, sizes: &Sizes) -> Self {
-        let sent = group
-            .streams
-            .iter()
-            .map(|(id, stream)| (*id, sizes.get(id).copied().unwrap_or(0), stream.size()));
-        let left =
-            sent.filter(|(_, sent, size)| sent < size).map(|(id, sent, _)| (id, sent)).collect();
-        Self { group, left }
+        let left = group.streams.iter().map(|(id, stream)| {
+            (stream.size().saturating_sub(sizes.get(id).copied().unwrap_or(0)), *id)
+        });
+        let left = left.filter(|(count, _)| *count > 0).collect();
+        Self { group, left, resting: VecDeque::new() }
     }
 
     pub fn is_done(&self) -> bool {
-        self.left.is_empty()
+        self.left.is_empty() && self.resting.iter().all(Option::is_none)
     }
 
     /// The next request's runs, each of another stream, and the pass after them.
-    pub fn next(&self, archive: &Archive, reach: Reach) -> Result<(Vec<Run>, Self), ReadError> {
-        let (mut rest, mut runs, mut bytes) = (self.clone(), Vec::new(), 0);
+    pub fn next(&self, archive: &Archive, reach: Reach) -> Result<(Vec<Part>, Self), ReadError> {
+        let (mut rest, mut parts, mut bytes) = (self.clone(), Vec::new(), 0);
+        while (rest.resting.len() >= STREAMS_AT_ONCE || rest.left.is_empty())
+            && let Some(rested) = rest.resting.pop_front()
+        {
+            rest.left.extend(rested);
+        }
+        let mut unfinished = None;
         while bytes < CHUNK_BYTES
-            && let Some((id, start)) = rest.left.pop()
+            && unfinished.is_none()
+            && let Some((count, id)) = rest.left.pop_last()
         {
             let stream = &self.group.streams[&id];
             let reader = Reader::new(stream, archive, reach);
-            let slots = reader.slots(start..stream.size(), CHUNK_BYTES - bytes)?;
-            let (born, end) = (reader.born(start)?, start + slots.count());
-            bytes += slots.0.len() + RUN_BYTES;
-            runs.push(Run { stream: id, born, start, slots });
-            if end < stream.size() {
-                // Streams take turns, so that the target need not wait between requests.
-                rest.left.insert(0, (id, end));
-                break;
-            }
+            let positions = stream.size() - count..stream.size();
+            let (run, opening) = part(&reader, id, positions, CHUNK_BYTES - bytes)?;
+            bytes += run.slots.0.len() + RUN_BYTES + opening.as_ref().map_or(0, |_| OPENING_BYTES);
+            unfinished = Some((count - run.slots.count(), id)).filter(|(count, _)| *count > 0);
+            parts.push((run, opening));
         }
-        Ok((runs, rest))
+        rest.resting.push_back(unfinished);
+        Ok((parts, rest))
     }
 }

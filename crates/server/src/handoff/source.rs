@@ -4,18 +4,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use guildhall_client::Link;
 use guildhall_host::{Lane, Route};
+use guildhall_protocol::limits::ADDRESSES_MAX;
 use guildhall_protocol::{Claim, Frame, HandoffOutcome, Problem, Record};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::copy::{Pass, Sizes};
 use crate::authority::Seat;
-use crate::machine::{Attempt, Command, Group, Phase, Run, SourceStep, Then};
-use crate::peer::{Heard, PeerFrame, PeerRequest};
+use crate::machine::{Attempt, Command, Group, Phase, SourceStep, Then};
+use crate::peer::{Heard, Part, PeerFrame, PeerRequest};
 
 /// An attempt is aborted after this long without progress: before the target accepts, while
 /// copying, and while frozen.
@@ -43,7 +45,9 @@ struct Driver {
     seat: Seat,
     number: u64,
     attempt: Attempt,
-    link: Link,
+    /// One that starts at each of the target's replicas, so that they share the hashing, and the
+    /// copy leaves none of them behind. Everything but the bulk goes by the first.
+    links: Vec<Link>,
     /// `None` after a failure, until the target has said.
     sizes: Option<Sizes>,
     /// When to give up, unless the group is released.
@@ -54,14 +58,22 @@ struct Driver {
 
 pub async fn drive(seat: Seat, number: u64, attempt: Attempt) {
     let host = &seat.server.host;
-    let link = Link::new(&attempt.target, host.net.clone(), &*host.random);
+    let mut links = vec![Link::new(&attempt.target, host.net.clone(), &*host.random)];
+    let replicas = attempt.target.addresses.len().min(ADDRESSES_MAX);
+    for step in 1..replicas {
+        let link = Link::new(&attempt.target, host.net.clone(), &*host.random);
+        while link.replica() != (links[0].replica() + step) % replicas {
+            link.avoid(link.replica());
+        }
+        links.push(link);
+    }
     let frozen = seat.glance().is_some_and(|cut| !cut.group.charge.takes_writes());
     let deadline = Mutex::new(Instant::now() + if frozen { FREEZE_WAIT } else { OFFER_WAIT });
     let mut driver = Driver {
         seat,
         number,
         attempt,
-        link,
+        links,
         sizes: None,
         deadline,
         passes: 0,
@@ -114,8 +126,12 @@ impl Driver {
         self.seat.shard().propose(&command).await.map(drop).or(Err(Failure::Again))
     }
 
-    async fn call(&self, lane: Lane, request: PeerRequest) -> Result<PeerFrame, Failure> {
-        let call = self.link.call(Route::Server, lane, request.to_bytes());
+    async fn call(&self, request: PeerRequest) -> Result<PeerFrame, Failure> {
+        self.call_by(&self.links[0], Lane::Live, request.to_bytes()).await
+    }
+
+    async fn call_by(&self, link: &Link, lane: Lane, request: Bytes) -> Result<PeerFrame, Failure> {
+        let call = link.call(Route::Server, lane, request);
         let deadline = (*self.deadline.lock()).min(Instant::now() + CALL_WAIT);
         let (frame, _) =
             timeout_at(deadline, call).await.ok().and_then(Result::ok).ok_or(Failure::Again)?;
@@ -132,7 +148,7 @@ impl Driver {
         match &group.charge.phase {
             Phase::Released { activated: true, .. } => {
                 let request = PeerRequest::Settled { tenure: self.seat.id.next() };
-                match self.call(Lane::Live, request).await? {
+                match self.call(request).await? {
                     PeerFrame::Yes => self.propose(SourceStep::Erase).await,
                     _ => Err(Failure::Again),
                 }
@@ -176,7 +192,7 @@ impl Driver {
         let records = chain.records()[..chain.records().len() - usize::from(is_released)].to_vec();
         let (order, source) = (self.attempt.order.clone(), self.seat.server.config.hint());
         let request = PeerRequest::Offer { attempt: self.number, records, order, source };
-        let (succession, card, sizes) = match self.call(Lane::Live, request).await? {
+        let (succession, card, sizes) = match self.call(request).await? {
             PeerFrame::Accepted { succession, card, sizes } => (succession, card, sizes),
             PeerFrame::Yes if is_released => return self.propose(SourceStep::Activated).await,
             _ => return Err(Failure::Final(HandoffOutcome::Declined)),
@@ -217,23 +233,24 @@ impl Driver {
     /// last answer, and the bytes sent.
     async fn send(&mut self, group: Arc<Group>, then: Then) -> Result<(PeerFrame, usize), Failure> {
         let mut pass = Pass::new(group.clone(), self.sizes.as_ref().ok_or(Failure::Again)?);
-        // Writers wait for the last passes, so those do not queue behind readers of history.
+        // Writers wait for the last passes, so those do not queue behind other copies.
         let is_bulk = matches!(then, Then::Wait) && self.last_pass_bytes > LAG_BYTES_MAX;
         let (lane, holdings) =
-            (if is_bulk { Lane::History } else { Lane::Live }, &self.seat.shard().holdings);
+            (if is_bulk { Lane::Copy } else { Lane::Live }, &self.seat.shard().holdings);
         let (mut calls, mut bytes) = (FuturesOrdered::new(), 0);
+        let mut links = self.links[..if is_bulk { self.links.len() } else { 1 }].iter().cycle();
         let (mut answer, mut sent_last) = (PeerFrame::Yes, false);
         while !sent_last || !calls.is_empty() {
             if !sent_last && calls.len() < CHUNKS_IN_FLIGHT {
                 let next = move |archive: &_, reach| pass.next(archive, reach);
-                let runs: Vec<Run>;
+                let runs: Vec<Part>;
                 let read = if is_bulk {
-                    holdings.read_bulk(next).await
+                    holdings.read_for_copy(next).await
                 } else {
                     holdings.read(next).await
                 };
                 (runs, pass) = read.or(Err(Failure::Again))?;
-                bytes += runs.iter().map(|run| run.slots.0.len()).sum::<usize>();
+                bytes += runs.iter().map(|(run, _)| run.slots.0.len()).sum::<usize>();
                 sent_last = pass.is_done();
                 let then = if sent_last { then.clone() } else { Then::Wait };
                 // The step that follows the copy needs every earlier request to have landed.
@@ -248,7 +265,8 @@ impl Driver {
                     runs,
                     then,
                 };
-                calls.push_back(self.call(lane, request));
+                let link = links.next().expect("there is a first link");
+                calls.push_back(self.call_by(link, lane, request.to_bytes()));
                 match futures::poll!(calls.next()) {
                     std::task::Poll::Ready(Some(result)) => answer = taken(result)?,
                     _ => continue,

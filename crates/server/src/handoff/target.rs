@@ -12,11 +12,11 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::Server;
 use crate::answer::{Answer, bad_request};
 use crate::authority::{Load, Seat};
-use crate::history::{Reader, Stream};
+use crate::history::{Links, Reader, Stream};
 use crate::machine::{
-    Command, Group, Incoming, Known, Outcome, Run, TargetStep, TenureId, Then, View,
+    Checked, Command, Group, Incoming, Known, Outcome, Run, TargetStep, TenureId, Then, View,
 };
-use crate::peer::{Heard, PeerFrame, PeerRequest, ReplicaRequest, all_replicas_say};
+use crate::peer::{Heard, Part, PeerFrame, PeerRequest, ReplicaRequest, all_replicas_say};
 
 /// How long a request waits for the ones before it, or for the disk to keep up.
 const TURN_WAIT: Duration = Duration::from_secs(5);
@@ -89,14 +89,11 @@ async fn await_turn(
     seat: &Seat,
     source: PublicKey,
     attempt: u64,
-    runs: &[Run],
+    runs: &[(Run, Links)],
 ) -> Answer<Option<Arc<Group>>> {
     let mut views = seat.shard().holdings.views();
-    if incoming(&seat.shard().view(), seat.id, attempt, source).is_none() {
-        seat.shard().log.confirm().await?;
-    }
     let is_turn = |group: &Arc<Group>| {
-        let reaches = |run: &Run| {
+        let reaches = |(run, _): &(Run, _)| {
             run.start <= group.streams.get(&run.stream).map_or(0, |stream| stream.size())
         };
         let unsaved: usize = group.streams.values().map(|stream| stream.unsaved_blocks()).sum();
@@ -110,26 +107,42 @@ async fn await_turn(
     Ok(copy(&view))
 }
 
+/// Hashes the whole blocks of `parts`, while earlier requests are still on their way to the log.
+async fn link(seat: &Seat, parts: Vec<Part>) -> Vec<(Run, Links)> {
+    let (group, has_blocks) = (seat.id.group, parts.iter().any(|(_, opening)| opening.is_some()));
+    let link = move |(run, opening): Part| {
+        let links = Links::check((group, run.stream), run.start, &run.slots, opening.as_ref());
+        (run, links)
+    };
+    let all = move || parts.into_iter().map(link).collect();
+    if has_blocks { seat.server.host.threads.bulk(all).await } else { all() }
+}
+
 /// `No` if the attempt is over, or its copy does not verify.
 pub async fn copy(
     seat: &Seat,
     caller: PublicKey,
     attempt: u64,
-    runs: Vec<Run>,
+    parts: Vec<Part>,
     then: Then,
 ) -> Answer<PeerFrame> {
     let (shard, id) = (seat.shard(), seat.id);
-    let mut outcome = Outcome::NotNow;
+    let is_expected = || incoming(&shard.view(), id, attempt, caller).is_some();
+    if !is_expected() {
+        shard.log.confirm().await?;
+    }
+    if !is_expected() {
+        return Ok(if shard.view().has_activated(id) { PeerFrame::Yes } else { PeerFrame::No });
+    }
+    let (runs, mut outcome) = (link(seat, parts).await, Outcome::NotNow);
     if let Some(group) = await_turn(seat, caller, attempt, &runs).await? {
         let with_facts = move |archive: &_, reach| {
-            let cite = |run: &Run| {
+            let cite = |(run, links): &(Run, Links)| {
                 let empty =
                     || Arc::new(Stream::new(Default::default(), id.group, run.stream, run.born));
                 let stream = group.streams.get(&run.stream).cloned().unwrap_or_else(empty);
-                Ok((
-                    run.clone(),
-                    Reader::new(&stream, archive, reach).cited_by(run.start, &run.slots)?,
-                ))
+                let cited = Reader::new(&stream, archive, reach).cited_by(run.start, &run.slots)?;
+                Ok(Checked { run: run.clone(), links: links.clone(), cited })
             };
             runs.iter().map(cite).collect()
         };

@@ -74,6 +74,11 @@ impl Block {
         Self { opening, slots, root, ids: ids.into() }
     }
 
+    /// A full block whose root is known, and whose ids are computed only if a reader needs them.
+    pub fn with_root(opening: Opening, slots: Slots, root: Hash) -> Self {
+        Self { opening, slots, root, ids: OnceLock::new() }
+    }
+
     pub fn start(&self) -> u64 {
         self.opening.position
     }

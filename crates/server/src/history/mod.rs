@@ -2,6 +2,7 @@
 
 mod archive;
 mod block;
+mod links;
 mod open_block;
 mod page;
 mod reader;
@@ -10,6 +11,7 @@ mod stream;
 
 pub use archive::{Archive, ReadError};
 pub use block::{BLOCK_SLOTS, Block, stored_slot, subtree};
+pub use links::Links;
 pub use page::PAGE_BYTES_MAX;
 pub use reader::{Reach, Reader};
 pub use stream::Stream;

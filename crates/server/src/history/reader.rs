@@ -136,6 +136,30 @@ impl<'a> Reader<'a> {
         Ok(Slots(packed.into()))
     }
 
+    /// [`Self::slots`] for a copy. They end with a block where they can, and come with the opening
+    /// of their first whole block, from which the receiver can hash them out of turn.
+    pub fn run(
+        &self,
+        positions: Positions,
+        bytes_max: usize,
+    ) -> Result<(Slots, Option<Opening>), ReadError> {
+        let (mut pieces, mut bytes) = (Vec::new(), 0);
+        for piece in self.pieces(positions.clone()) {
+            let piece = piece?.0;
+            bytes += piece.len();
+            if bytes > bytes_max {
+                break;
+            }
+            pieces.push(piece);
+        }
+        if pieces.is_empty() {
+            return Ok((self.slots(positions, bytes_max)?, None));
+        }
+        let first = positions.start.next_multiple_of(BLOCK_SLOTS);
+        let opening = (first + BLOCK_SLOTS <= positions.end).then(|| self.opening(first));
+        Ok((Slots(pieces.concat().into()), opening.transpose()?))
+    }
+
     pub fn slot(&self, position: u64) -> Result<Slot, ReadError> {
         Ok(stored_slot(&self.slots(position..position + 1, 0)?.0[2..]))
     }

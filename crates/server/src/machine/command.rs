@@ -9,9 +9,10 @@ use guildhall_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::{Halt, Incoming, Known, TenureId};
+use crate::history::Links;
 
-/// Signatures and chains in a command were checked by the replica that proposed it. Any command
-/// may be applied twice. A `salt` seeds the entries that the tenure key signs.
+/// Signatures, chains and links in a command were checked by the replica that proposed it. Any
+/// command may be applied twice. A `salt` seeds the entries that the tenure key signs.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Command {
     Write { tenure: TenureId, writes: Vec<Write>, salt: Salt },
@@ -52,7 +53,8 @@ pub enum TargetStep {
         key: SecretKey,
         incoming: Incoming,
     },
-    Import {
+    /// An import with no links. Only logs from earlier releases hold one.
+    ImportUnlinked {
         runs: Vec<(Run, BTreeMap<u64, Facts>)>,
         then: Then,
     },
@@ -60,6 +62,18 @@ pub enum TargetStep {
     Discard {
         even_ready: bool,
     },
+    Import {
+        runs: Vec<Checked>,
+        then: Then,
+    },
+}
+
+/// A run with what its proposer worked out, so that applying it needs no disk and little hashing.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Checked {
+    pub run: Run,
+    pub links: Links,
+    pub cited: BTreeMap<u64, Facts>,
 }
 
 /// Consecutive slots of one stream.

@@ -22,7 +22,7 @@ use guildhall_protocol::{Time, decode, encode};
 use tokio::time::Instant;
 
 pub use checkpoint::{Manifest, load, remove_unused, save, unused};
-pub use command::{Command, Outcome, Run, SourceStep, TargetStep, Then, Write, Written};
+pub use command::{Checked, Command, Outcome, Run, SourceStep, TargetStep, Then, Write, Written};
 pub use directory::{Accounts, Known};
 pub use group::{Attempt, Charge, Group, Halt, Incoming, Phase, TenureId};
 pub use view::{Changes, Notice, View};
@@ -97,10 +97,7 @@ impl guildhall_log::Machine for Machine {
         let holdings = self.holdings.clone();
         Box::pin(async move {
             let threads = holdings.host.threads.clone();
-            threads
-                .background(move || holdings.save(&view, &saved, mark))
-                .await
-                .map_err(io::Error::other)
+            threads.bulk(move || holdings.save(&view, &saved, mark)).await.map_err(io::Error::other)
         })
     }
 

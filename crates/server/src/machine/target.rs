@@ -1,15 +1,15 @@
 //! A handoff as the incoming server decides it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use guildhall_protocol::{Class, Facts, Handoff, Record, SecretKey, Time};
+use guildhall_protocol::{Class, Handoff, Record, SecretKey, Time};
 
 use super::group::RosterChange;
 use super::{
-    Changes, Charge, Group, Incoming, Known, Outcome, Phase, Run, TargetStep, TenureId, Then, View,
+    Changes, Charge, Checked, Group, Incoming, Known, Outcome, Phase, TargetStep, TenureId, Then,
+    View,
 };
-use crate::history::Stream;
+use crate::history::{Links, Stream};
 
 impl View {
     /// Whether the tenure began here. Once it has been handed on and erased, only the chain shows it.
@@ -38,11 +38,16 @@ impl View {
                 self.erase(id, changes);
                 Some(Outcome::Done)
             }
+            TargetStep::ImportUnlinked { runs, then } => {
+                let checked = |(run, cited)| Checked { run, links: Links::default(), cited };
+                let runs = runs.into_iter().map(checked).collect();
+                self.target_step(id, attempt, TargetStep::Import { runs, then }, changes)
+            }
             TargetStep::Import { runs, then } => {
                 // Nothing is kept of a command that fails, so a ready copy cannot be spoiled.
                 let mut group = (**held).clone();
-                for (run, cited) in &runs {
-                    let imported = group.import(run, cited, self.time, &mut self.erasures)?;
+                for run in &runs {
+                    let imported = group.import(run, self.time, &mut self.erasures)?;
                     if !imported {
                         return Some(self.reject(id, &incoming, changes));
                     }
@@ -129,8 +134,7 @@ impl Group {
     /// Appends what is new of `run`. `None` if it would leave a gap, and `false` if it is wrong.
     fn import(
         &mut self,
-        run: &Run,
-        cited: &BTreeMap<u64, Facts>,
+        Checked { run, links, cited }: &Checked,
         now: Time,
         erasures: &mut u64,
     ) -> Option<bool> {
@@ -147,7 +151,7 @@ impl Group {
         };
         let stream = Arc::make_mut(self.streams.entry(run.stream).or_insert_with(new));
         let mut roster = Vec::new();
-        let imported = stream.import(&charge.chain, &slots, cited, now, |entry| {
+        let imported = stream.import(&charge.chain, (&slots, links), cited, now, |entry| {
             roster.extend(RosterChange::of(entry))
         });
         if let Err(error) = &imported {

@@ -1,19 +1,22 @@
 //! Refills a replica from another. Slots are linked and refolded as in a handoff's copy.
 
+use std::cmp::Reverse;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use futures::future::join;
 use futures::{StreamExt, TryStreamExt, stream};
-use guildhall_protocol::{Head, Slots, decode};
+use guildhall_protocol::{Head, Positions, Slots, StreamId, Time, decode};
 
-use crate::history::{Reach, Reader, Stream};
-use crate::machine::{Charge, Manifest, View};
-use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
+use crate::history::{Links, Reach, Reader, Stream};
+use crate::machine::{Charge, Manifest, TenureId, View};
+use crate::peer::{Part, PeerFrame, ReplicaRequest, ask_replica};
 use crate::shard::Holdings;
 
 const STREAMS_AT_ONCE: usize = 8;
+const PARTS_AHEAD: usize = 2;
 /// A stream's blocks are stored once it has this many in memory, or fewer at its end.
 const FLUSH_BLOCKS: usize = 512;
 const FLUSH_BLOCKS_LAST: usize = 16;
@@ -39,13 +42,15 @@ pub fn catch_up(
     let catch_up = Arc::new(CatchUp { holdings, local, from, applied, hold });
     async move {
         let threads = &catch_up.holdings.host.threads;
-        let decoded = threads.background(move || decode(&manifest)).await;
+        let decoded = threads.bulk(move || decode(&manifest)).await;
         let Manifest { outline, accounts, owed } = decoded.map_err(io::Error::other)?;
-        let wanted: Vec<_> =
-            outline.streams().map(|(charge, head)| (charge.clone(), *head)).collect();
-        let fetches = (0..).zip(wanted).map(|(index, (charge, head))| {
-            let catch_up = catch_up.clone();
-            async move { io::Result::Ok((index, catch_up.stream(charge, head).await?)) }
+        let wanted = outline.streams().map(|(charge, head)| (charge.clone(), *head));
+        let mut wanted: Vec<_> = wanted.enumerate().collect();
+        // The longest first, so that it is not left to finish alone.
+        wanted.sort_by_key(|(_, (_, head))| Reverse(head.position));
+        let fetches = wanted.into_iter().map(|(index, (charge, head))| {
+            let (catch_up, now) = (catch_up.clone(), outline.time);
+            async move { io::Result::Ok((index, catch_up.stream(charge, head, now).await?)) }
         });
         let fetches: Vec<_> = fetches.collect();
         let mut streams: Vec<(usize, Stream)> =
@@ -54,14 +59,14 @@ pub fn catch_up(
         catch_up.holdings.fetched.lock().1.clear();
         let (_, mut streams): (Vec<_>, Vec<_>) = streams.into_iter().unzip();
         streams.iter_mut().zip(owed).for_each(|(stream, owed)| stream.owed = owed);
-        let view = threads.background(move || outline.filled(accounts, streams)).await;
+        let view = threads.bulk(move || outline.filled(accounts, streams)).await;
         Ok((view, catch_up.hold.clone()))
     }
 }
 
 impl CatchUp {
     /// The longest start of the stream that this replica has: its own, or an earlier try's.
-    fn base(&self, charge: &Charge, head: &Head) -> Option<Stream> {
+    fn base(&self, charge: &Charge, head: &Head, now: Time) -> Option<Stream> {
         let space = charge.space(head.stream);
         let own =
             self.local.groups.get(&charge.id).and_then(|group| group.streams.get(&head.stream));
@@ -69,38 +74,66 @@ impl CatchUp {
         if std::mem::replace(applied, self.applied) != self.applied {
             fetched.clear();
         }
-        let bases = own.map(|own| &**own).into_iter().chain(fetched.get(&space));
+        // A try that was made for a later time has forgotten retries that are still live.
+        let tried = fetched.get(&space).filter(|(time, _)| *time <= now).map(|(_, tried)| tried);
+        let bases = own.map(|own| &**own).into_iter().chain(tried);
         let bases = bases.filter(|base| base.space == space && base.size() <= head.position + 1);
         bases.max_by_key(|base| base.size()).map(Stream::fork)
     }
 
-    async fn stream(self: Arc<Self>, charge: Arc<Charge>, head: Head) -> io::Result<Stream> {
-        let (Holdings { host, config, .. }, end) = (&*self.holdings, head.position + 1);
-        let mut stream = self.base(&charge, &head);
-        loop {
-            let start = stream.as_ref().map_or(0, Stream::size);
-            if let Some(whole) = stream.take_if(|_| start == end) {
-                let matches = whole.tip().previous() == head.id;
-                return matches
-                    .then_some(whole)
-                    .ok_or_else(|| io::Error::other("the copy ends at another head"));
-            }
-            let request =
-                ReplicaRequest::Slots { tenure: charge.id, stream: head.stream, start, end };
-            let Some(PeerFrame::Slots { born, slots }) =
-                ask_replica(host, config, self.from, &request).await
-            else {
-                return Err(io::Error::other("the other replica did not send the history"));
-            };
+    /// The stream up to `head`, as of the log's time `now`. Later parts are fetched and hashed
+    /// while an earlier one is folded.
+    async fn stream(
+        self: Arc<Self>,
+        charge: Arc<Charge>,
+        head: Head,
+        now: Time,
+    ) -> io::Result<Stream> {
+        let (threads, end) = (&self.holdings.host.threads, head.position + 1);
+        let mut stream = self.base(&charge, &head, now);
+        let start = stream.as_ref().map_or(0, Stream::size);
+        let names = (charge.id.group, head.stream);
+        let link = |(run, opening): Part| {
+            threads.bulk(move || {
+                let links = Links::check(names, run.start, &run.slots, opening.as_ref());
+                Ok((run, links))
+            })
+        };
+        let parts =
+            stream::try_unfold(start, |start| self.fetch(charge.id, head.stream, start..end));
+        let mut parts = parts.map_ok(link).try_buffered(PARTS_AHEAD).boxed();
+        let mut next = parts.try_next().await?;
+        while let Some((run, links)) = next {
             let base = stream.unwrap_or_else(|| {
-                Stream::new(charge.space(head.stream), charge.id.group, head.stream, born)
+                Stream::new(charge.space(head.stream), charge.id.group, head.stream, run.born)
             });
             let (catch_up, charge) = (self.clone(), charge.clone());
-            stream = Some(
-                host.threads
-                    .background(move || catch_up.import(&charge, base, &slots, end))
-                    .await?,
-            );
+            let import = move || catch_up.import(&charge, base, (&run.slots, &links), end, now);
+            let (imported, fetched) = join(threads.bulk(import), parts.try_next()).await;
+            (stream, next) = (Some(imported?), fetched?);
+        }
+        let whole = stream.filter(|whole| whole.tip().previous() == head.id);
+        whole.ok_or_else(|| io::Error::other("the copy ends at another head"))
+    }
+
+    /// The first part of `positions`, if there are any, and where the next begins.
+    async fn fetch(
+        &self,
+        tenure: TenureId,
+        stream: StreamId,
+        Positions { start, end }: Positions,
+    ) -> io::Result<Option<(Part, u64)>> {
+        if start >= end {
+            return Ok(None);
+        }
+        let Holdings { host, config, .. } = &*self.holdings;
+        let request = ReplicaRequest::Slots { tenure, stream, start, end };
+        match ask_replica(host, config, self.from, &request).await {
+            Some(PeerFrame::Part((run, opening))) if run.start == start => {
+                let next = start + run.slots.count();
+                Ok(Some(((run, opening), next)))
+            }
+            _ => Err(io::Error::other("the other replica did not send the history")),
         }
     }
 
@@ -108,16 +141,17 @@ impl CatchUp {
         &self,
         charge: &Charge,
         mut stream: Stream,
-        slots: &Slots,
+        (slots, links): (&Slots, &Links),
         end: u64,
+        now: Time,
     ) -> io::Result<Stream> {
         let archive = &self.holdings.archive;
         let cited = Reader::new(&stream, archive, Reach::Bulk)
             .cited_by(stream.size(), slots)
             .map_err(io::Error::other)?;
-        // The stream's own time is never ahead of the log's, so no live retry is forgotten.
-        let now = slots.iter().map_while(Result::ok).last().map_or(0, |slot| slot.time());
-        stream.import(&charge.chain, slots, &cited, now, |_| {}).map_err(io::Error::other)?;
+        stream
+            .import(&charge.chain, (slots, links), &cited, now, |_| {})
+            .map_err(io::Error::other)?;
         if stream.unsaved_blocks()
             >= if stream.size() == end { FLUSH_BLOCKS_LAST } else { FLUSH_BLOCKS }
         {
@@ -132,7 +166,7 @@ impl CatchUp {
             archive.flush(&mut stream, writer).map_err(io::Error::other)?;
             let (applied, fetched) = &mut *self.holdings.fetched.lock();
             if *applied == self.applied {
-                fetched.insert(stream.space, stream.fork());
+                fetched.insert(stream.space, (now, stream.fork()));
             }
         }
         Ok(stream)

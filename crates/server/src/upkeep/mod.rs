@@ -10,11 +10,11 @@ use std::time::Duration;
 
 pub use catch_up::catch_up;
 
-use crate::Server;
 use crate::answer::Answer;
 use crate::history::{BLOCK_SLOTS, Reader};
 use crate::peer::{PeerFrame, ReplicaRequest};
 use crate::shard::{Holdings, Shard};
+use crate::{Server, handoff};
 
 /// Files are rewritten for purges at most this often.
 const ERASE_PAUSE: Duration = Duration::from_secs(20);
@@ -71,10 +71,7 @@ pub async fn answer_replica(server: &Server, request: ReplicaRequest) -> Answer<
         let reader = Reader::new(&stream, archive, reach);
         Ok(match request {
             ReplicaRequest::Slots { start, end, .. } if start < end && end <= stream.size() => {
-                PeerFrame::Slots {
-                    born: reader.born(start)?,
-                    slots: reader.slots(start..end, SLOTS_BYTES)?,
-                }
+                PeerFrame::Part(handoff::part(&reader, id, start..end, SLOTS_BYTES)?)
             }
             ReplicaRequest::Block { index, .. } if index < stream.size() / BLOCK_SLOTS => {
                 PeerFrame::Block((*reader.block(index)?).clone())
@@ -82,5 +79,5 @@ pub async fn answer_replica(server: &Server, request: ReplicaRequest) -> Answer<
             _ => PeerFrame::No,
         })
     };
-    Ok(shard.holdings.read_bulk(read).await?)
+    Ok(shard.holdings.read_for_copy(read).await?)
 }

@@ -80,7 +80,7 @@ async fn replace(holdings: &Arc<Holdings>, key: Key) -> bool {
             }
             Ok::<_, StoreError>(())
         };
-        return holdings.host.threads.background(put).await.is_ok();
+        return holdings.host.threads.bulk(put).await.is_ok();
     }
     false
 }

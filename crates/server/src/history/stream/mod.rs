@@ -1,12 +1,13 @@
 //! One stream as a replica holds it. A clone is a frozen view of it.
 
-use std::collections::BTreeMap;
+mod import;
+
 use std::sync::{Arc, OnceLock};
 
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{
     Chain, Content, Entry, EntryHashes, Facts, GroupId, Hash, Header, Ledger, LinkFault, Owed,
-    Page, Positions, Refusal, ReplayError, Slot, Slots, State, StreamId, Time, Tip, decode,
+    Page, Positions, Refusal, Slot, Slots, State, StreamId, Time, Tip,
 };
 use guildhall_store::Space;
 use imbl::{OrdMap, Vector};
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::block::{BLOCK_SLOTS, Block, Purge, stored_slot};
 use super::open_block::OpenBlock;
-use super::retries::Retries;
+use super::retries::{self, Retries};
 use super::{ReadError, Reader};
 
 #[derive(Clone, Debug)]
@@ -141,61 +142,30 @@ impl Stream {
         Ok(header)
     }
 
-    /// Appends recorded slots, refolding each. `cited` describes the positions that they
-    /// cite, `now` is the importer's time, and `each` sees every entry. After an error the stream
-    /// must be dropped.
-    pub fn import(
-        &mut self,
-        chain: &Chain,
-        slots: &Slots,
-        cited: &BTreeMap<u64, Facts>,
-        now: Time,
-        mut each: impl FnMut(&Entry),
-    ) -> Result<(), ImportError> {
-        let mut offset = 0;
-        for bytes in slots.encoded() {
-            let slot: Slot = decode(bytes).or(Err(ImportError::Malformed))?;
-            let facts = slot.entry().and_then(|entry| cited.get(&entry.content.cites()?).copied());
-            self.owed.read(self.size(), &slot)?;
-            let (header, _) = self.ledger.replay(chain, &slot, facts)?;
-            slot.entry().map(&mut each);
-            let end = offset + 2 + bytes.len();
-            self.push(&slot, &slots.0[offset..end], header, now);
-            offset = end;
-        }
-        Ok(())
-    }
-
     fn push(&mut self, slot: &Slot, packed: &[u8], header: Header, now: Time) {
         self.memo = Memo::default();
         self.head = Some(header);
         self.open.push(packed, self.ledger.tip().previous().into());
-        self.note_retry(slot, &header, now);
-        if let Some(entry) = slot.entry()
-            && let Some(purge) = Purge::of(&entry.content, header.position, self.expired)
-        {
-            if let Content::Expire { before, .. } = entry.content {
-                self.expired = self.expired.max(before);
-            }
+        let mut retries = self.retries.lock();
+        retries.note(&header.entry, header.position, retries::deadline(slot), now);
+        self.retries_from = retries.oldest().unwrap_or(header.position + 1);
+        drop(retries);
+        if let Some(purge) = purge_in(slot, header.position, &mut self.expired) {
             if let Some(block) =
-                self.open.block().purged(self.tip().group(), header.stream, [&purge])
+                self.open.block().purged(self.tip().group(), header.stream, [&*purge])
             {
                 self.open = OpenBlock::of(&block, self.tip().group(), header.stream);
             }
-            self.purges.push_back(Arc::new(purge));
+            self.purges.push_back(purge);
         }
         if self.open.ids.len() as u64 == BLOCK_SLOTS {
-            self.unsaved.insert(header.position / BLOCK_SLOTS, Arc::new(self.open.block()));
-            self.open = OpenBlock::new(self.tip().opening());
+            self.close_block(self.open.block());
         }
     }
 
-    fn note_retry(&mut self, slot: &Slot, header: &Header, now: Time) {
-        let latest = header.time.saturating_add(DEADLINE_S_MAX);
-        let deadline = slot.entry().map_or(latest, |entry| entry.deadline);
-        let mut retries = self.retries.lock();
-        retries.note(&header.entry, header.position, deadline, now);
-        self.retries_from = retries.oldest().unwrap_or(header.position + 1);
+    fn close_block(&mut self, block: Block) {
+        self.unsaved.insert(block.start() / BLOCK_SLOTS, Arc::new(block));
+        self.open = OpenBlock::new(self.tip().opening());
     }
 
     pub fn has_purges(&self) -> bool {
@@ -255,29 +225,24 @@ impl Stream {
         if self.tip().time().saturating_add(DEADLINE_S_MAX) < now {
             return Ok(());
         }
-        let (group, id) = (self.tip().group(), self.tip().stream());
+        let names = (self.tip().group(), self.tip().stream());
         let mut retries = self.retries.lock();
         for index in self.retries_from / BLOCK_SLOTS..self.size().div_ceil(BLOCK_SLOTS) {
             let block = reader.block(index)?;
             for (position, slot) in (block.start()..).zip(block.slots.encoded().map(stored_slot)) {
-                let (entry, deadline) = match slot {
-                    Slot::Full { entry, .. } => (entry.hashes(group, id).entry, entry.deadline),
-                    Slot::Withheld { entry, time, .. } => {
-                        (entry, time.saturating_add(DEADLINE_S_MAX))
-                    }
-                };
-                retries.note(&entry, position, deadline, now);
+                retries.note_slot(names, &slot, position, now);
             }
         }
         Ok(())
     }
 }
 
-/// Why recorded slots cannot be appended.
-#[derive(Debug, thiserror::Error)]
-pub enum ImportError {
-    #[error("a slot does not decode")]
-    Malformed,
-    #[error(transparent)]
-    Replay(#[from] ReplayError),
+/// The purge that `slot` holds, if it has anything left to withhold. Keeps `expired` up to date.
+fn purge_in(slot: &Slot, position: u64, expired: &mut u64) -> Option<Arc<Purge>> {
+    let content = &slot.entry()?.content;
+    let purge = Purge::of(content, position, *expired)?;
+    if let Content::Expire { before, .. } = *content {
+        *expired = before.max(*expired);
+    }
+    Some(Arc::new(purge))
 }

@@ -1,0 +1,77 @@
+//! The hashing half of an import, which needs no state, and so can run on any thread of any
+//! replica, before the slots' turn comes.
+
+use std::collections::BTreeMap;
+
+use guildhall_protocol::{
+    GroupId, Hash, Header, Opening, Slots, StreamId, Tag, Tip, decode, hash, tree,
+};
+use serde::{Deserialize, Serialize};
+
+use super::block::{BLOCK_LEVEL, BLOCK_SLOTS};
+
+/// What this server computed of one whole block, starting from an opening that it was only told.
+/// It counts for nothing unless the stream's own tip turns out to be that opening.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Link {
+    from: Hash,
+    pub root: Hash,
+    pub head: Header,
+    pub to: Opening,
+}
+
+/// The links of some slots' whole blocks, by position. An import hashes the rest itself.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Links(BTreeMap<u64, Link>);
+
+fn digest(opening: &Opening) -> Hash {
+    hash(Tag::Server, &("opening", opening))
+}
+
+impl Links {
+    /// Hashes the whole blocks of `slots`, which begin at `start`. `opening` is the sender's word
+    /// for the first of those blocks. Stops at a slot that is wrong, which the import will refuse.
+    pub fn check(
+        (group, stream): (GroupId, StreamId),
+        start: u64,
+        slots: &Slots,
+        opening: Option<&Opening>,
+    ) -> Self {
+        let mut links = Self::default();
+        let first = start.checked_next_multiple_of(BLOCK_SLOTS);
+        let opening = opening.filter(|opening| Some(opening.position) == first);
+        let Some(mut tip) = opening.and_then(|opening| Tip::open(group, stream, opening).ok())
+        else {
+            return links;
+        };
+        let encoded: Vec<_> = slots.encoded().skip((tip.size() - start) as usize).collect();
+        for block in encoded.as_chunks().0 {
+            let (position, tenure) = (tip.size(), tip.tenure());
+            let Some(link) = Link::over(&mut tip, block) else { break };
+            // The fold judges a seal by the id before it, which a link does not keep.
+            if tip.tenure() == tenure {
+                links.0.insert(position, link);
+            }
+        }
+        links
+    }
+
+    /// The link of the block that begins with `opening`.
+    pub(super) fn after(&self, opening: &Opening) -> Option<&Link> {
+        self.0.get(&opening.position).filter(|link| link.from == digest(opening))
+    }
+}
+
+impl Link {
+    fn over(tip: &mut Tip, [slots @ .., last]: &[&[u8]; BLOCK_SLOTS as usize]) -> Option<Self> {
+        let from = digest(&tip.opening());
+        for slot in slots {
+            tip.link(&decode(slot).ok()?).ok()?;
+        }
+        // The lowest peaks are now the left siblings of the block's last id.
+        let siblings = tip.tree().peaks().into_iter().rev().take(BLOCK_LEVEL as usize);
+        let head = tip.link(&decode(last).ok()?).ok()?;
+        let root = siblings.fold(tip.previous().into(), |right, left| tree::parent(&left, &right));
+        Some(Self { from, root, head, to: tip.opening() })
+    }
+}

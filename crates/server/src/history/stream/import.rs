@@ -1,0 +1,95 @@
+//! Appends slots that another replica or server recorded.
+
+use std::collections::BTreeMap;
+
+use bytes::Buf;
+use guildhall_protocol::limits::DEADLINE_S_MAX;
+use guildhall_protocol::{Chain, Entry, Facts, Owed, ReplayError, Slot, Slots, Time, Tip, decode};
+
+use super::{Memo, Stream, purge_in};
+use crate::history::links::{Link, Links};
+use crate::history::{BLOCK_SLOTS, Block};
+
+/// Why recorded slots cannot be appended.
+#[derive(Debug, thiserror::Error)]
+pub enum ImportError {
+    #[error("a slot does not decode")]
+    Malformed,
+    #[error(transparent)]
+    Replay(#[from] ReplayError),
+}
+
+impl Stream {
+    /// Appends recorded slots, refolding each, and hashing those that `links` does not cover.
+    /// `cited` describes the positions that they cite, `now` is the importer's time, and `each`
+    /// sees every entry but old messages. After an error the stream must be dropped.
+    pub fn import(
+        &mut self,
+        chain: &Chain,
+        (slots, links): (&Slots, &Links),
+        cited: &BTreeMap<u64, Facts>,
+        now: Time,
+        mut each: impl FnMut(&Entry),
+    ) -> Result<(), ImportError> {
+        let mut rest = slots.clone();
+        while !rest.0.is_empty() {
+            let piece = rest.slice(0, BLOCK_SLOTS - self.size() % BLOCK_SLOTS);
+            rest.0.advance(piece.0.len());
+            let mut read = |owed: &mut Owed, position, encoded: &[u8]| {
+                let slot: Slot = decode(encoded).or(Err(ImportError::Malformed))?;
+                owed.read(position, &slot)?;
+                slot.entry().map(&mut each);
+                let facts = slot.entry().and_then(|entry| cited.get(&entry.content.cites()?));
+                Ok((facts.copied(), slot))
+            };
+            let opening = self.tip().opening();
+            if let Some(link) = links.after(&opening) {
+                let block = Block::with_root(opening, piece, link.root);
+                self.import_linked(chain, block, link, now, read)?;
+                continue;
+            }
+            let mut offset = 0;
+            for encoded in piece.encoded() {
+                let (facts, slot) = read(&mut self.owed, self.ledger.tip().size(), encoded)?;
+                let (header, _) = self.ledger.replay(chain, &slot, facts)?;
+                let end = offset + 2 + encoded.len();
+                self.push(&slot, &piece.0[offset..end], header, now);
+                offset = end;
+            }
+        }
+        Ok(())
+    }
+
+    fn import_linked(
+        &mut self,
+        chain: &Chain,
+        block: Block,
+        link: &Link,
+        now: Time,
+        mut read: impl FnMut(&mut Owed, u64, &[u8]) -> Result<(Option<Facts>, Slot), ImportError>,
+    ) -> Result<(), ImportError> {
+        let names = (self.tip().group(), self.tip().stream());
+        let end = Tip::open(names.0, names.1, &link.to).map_err(ReplayError::from)?;
+        let is_old = end.time().saturating_add(DEADLINE_S_MAX) < now;
+        let (mut refold, mut retries) = (self.ledger.refold(chain), self.retries.lock());
+        let mut awaits_purge = self.owed.awaits(block.start()..end.size());
+        for (position, encoded) in (block.start()..).zip(block.slots.encoded()) {
+            if let Some(author) = Slot::message_author(encoded).filter(|_| is_old && !awaits_purge)
+            {
+                refold.message(author);
+                continue;
+            }
+            let (facts, slot) = read(&mut self.owed, position, encoded)?;
+            awaits_purge |= Slot::purge_of(encoded).is_some_and(|purge| purge < end.size());
+            refold.slot(&slot, facts)?;
+            retries.note_slot(names, &slot, position, now);
+            self.purges.extend(purge_in(&slot, position, &mut self.expired));
+        }
+        refold.finish(end)?;
+        self.retries_from = retries.oldest().unwrap_or(link.to.position);
+        drop(retries);
+        (self.head, self.memo) = (Some(link.head), Memo::default());
+        self.close_block(block);
+        Ok(())
+    }
+}
