@@ -16,6 +16,9 @@ use crate::history::{Archive, Reach, ReadError, Stream};
 use crate::machine::{self, Changes, Command, Machine, Outcome, TenureId, View};
 use crate::tail::Hubs;
 
+/// Starts of streams, each with the time as of which it remembers retries.
+type Fetched = BTreeMap<Space, (Time, Stream)>;
+
 /// What a log's machine shares with the rest of the replica.
 pub struct Holdings {
     pub host: Host,
@@ -28,8 +31,8 @@ pub struct Holdings {
     pub hubs: Hubs<TenureId>,
     /// Counts changes to the machine, so that a catch-up can tell that it has moved.
     pub applied: AtomicU64,
-    /// How far an unfinished catch-up got as of what time, and the `applied` that it holds for.
-    pub fetched: Mutex<(u64, BTreeMap<Space, (Time, Stream)>)>,
+    /// How far an unfinished catch-up got, and the value of `applied` that it holds for.
+    pub fetched: Mutex<(u64, Fetched)>,
     /// A catch-up holds a clone from its start until it is installed or dropped.
     pub catching_up: Arc<()>,
     /// A catch-up has stored blocks, and no checkpoint has looked for unwanted ones since.

@@ -1,6 +1,8 @@
 //! One stream as a replica holds it. A clone is a frozen view of it.
 
 mod import;
+#[cfg(test)]
+mod import_tests;
 
 use std::sync::{Arc, OnceLock};
 
