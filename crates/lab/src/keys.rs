@@ -15,15 +15,19 @@ use crate::record::long_digest;
 pub struct Keys {
     seed: u64,
     pub servers: Vec<SecretKey>,
-    pub users: Vec<PublicKey>,
     secrets: Vec<OnceLock<Box<SecretKey>>>,
     invites: Vec<OnceLock<SecretKey>>,
+    /// Of the plan's actors. Deriving every user's key would take one core most of a minute.
     numbers: FxHashMap<u64, UserNumber>,
 }
 
 /// The key that a run uses for one purpose.
 pub fn secret(seed: u64, purpose: &str, index: u64) -> SecretKey {
     SecretKey::from_seed(derive(seed, purpose, index))
+}
+
+fn user_key(seed: u64, user: UserNumber) -> SecretKey {
+    secret(seed, "user", user.into())
 }
 
 /// 16 bytes of salt for one purpose.
@@ -36,24 +40,24 @@ impl Keys {
     pub fn new(plan: &Plan) -> Self {
         let seed = plan.seed;
         let servers = 0..plan.federation.servers.len() as u64;
-        let users = (0..plan.federation.users()).into_par_iter();
-        let users: Vec<_> = users.map(|user| secret(seed, "user", user.into()).public()).collect();
+        let actors = Vec::from_iter(plan.actors()).into_par_iter();
+        let number = |user: UserNumber| (long_digest(&user_key(seed, user).public().0), user);
         Self {
             seed,
             servers: servers.map(|server| secret(seed, "server", server)).collect(),
-            secrets: users.iter().map(|_| OnceLock::new()).collect(),
+            secrets: (0..plan.federation.users()).map(|_| OnceLock::new()).collect(),
             invites: plan.streams.iter().map(|_| OnceLock::new()).collect(),
-            numbers: users.iter().map(|key| long_digest(&key.0)).zip(0..).collect(),
-            users,
+            numbers: actors.map(number).collect(),
         }
     }
 
     pub fn user(&self, user: UserNumber) -> &SecretKey {
-        self.secrets[user as usize].get_or_init(|| Box::new(secret(self.seed, "user", user.into())))
+        self.secrets[user as usize].get_or_init(|| Box::new(user_key(self.seed, user)))
     }
 
     pub fn public(&self, user: UserNumber) -> PublicKey {
-        self.users[user as usize]
+        let kept = self.secrets[user as usize].get().map(|key| key.public());
+        kept.unwrap_or_else(|| user_key(self.seed, user).public())
     }
 
     /// The name under which a user is registered.
@@ -67,7 +71,7 @@ impl Keys {
         Profile { name: Self::handle(user), home: Some(home) }
     }
 
-    /// A key that is no user's gets a number that is no user's.
+    /// A key that is no actor's gets a number that is no user's.
     pub fn user_number(&self, key: &PublicKey) -> UserNumber {
         self.numbers.get(&long_digest(&key.0)).copied().unwrap_or(UserNumber::MAX)
     }

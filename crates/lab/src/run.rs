@@ -20,7 +20,7 @@ use crate::scenario::Scenario;
 use crate::setup::{self, Setup};
 
 /// Replicas get this long to start, or the scenario's whole setup budget if that is longer.
-pub(crate) const START_S_MIN: f64 = 120.0;
+const START_S_MIN: f64 = 120.0;
 /// Files that the lab needs beside one socket for each member who stays online.
 const SPARE_FILES: usize = 1_000;
 
@@ -70,7 +70,7 @@ pub fn run(scenario: &Scenario, options: &RunOptions) -> anyhow::Result<Outcome>
         report.add_twin(twin.report(), &twin.record, &pass.record);
     }
     report.add_figure("setup_s", pass.setup_s, scenario.setup_budget_s);
-    Ok(Outcome { report, plot: report::plot(&pass.world.plan, &pass.record) })
+    Ok(Outcome { report, plot: report::plot(&pass.world.plan, &pass.record, &[]) })
 }
 
 pub(crate) fn runtime(name: &str, cores: &[usize]) -> std::io::Result<Runtime> {
@@ -115,7 +115,13 @@ fn pass(
     );
     let cores = Cores::new(&plan, (Share::WHOLE, &ids), usize::from(network.addresses.block) * 7)?;
     let keys = Keys::new(&plan);
-    let setup = Setup { plan: &plan, keys: &keys, addresses: &network.addresses, epoch };
+    let setup = Setup {
+        plan: &plan,
+        keys: &keys,
+        addresses: &network.addresses,
+        epoch,
+        seals_apart: false,
+    };
     let store: &Path = &options.cache.clone().unwrap_or_else(|| directory.path.join("starting"));
     let (seeded, starting) = setup.load(store)?;
     progress(&format!("starting {} processes", ids.len()));

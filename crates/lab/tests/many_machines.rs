@@ -1,13 +1,17 @@
 //! A run on many machines, which here are loopback addresses.
 
+use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::{Command, Output, Stdio};
+use std::process::{Child, Command, Output, Stdio};
+use std::time::Duration;
 
 use serde_json::Value;
 
 const SMOKE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/smoke.toml");
 /// Three for each of the two servers that the scenario names, and three for all else.
 const MACHINES: usize = 9;
+/// It has a replica of the first authority, which the scenario's own fault spares.
+const BY_HAND: usize = 2;
 
 fn lab(directory: &Path, arguments: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_guildhall-lab"));
@@ -26,19 +30,58 @@ fn text(output: &Output) -> String {
     (String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr)).into()
 }
 
+/// A replica that is run by hand, until this is dropped.
+struct ByHand(Child);
+
+impl ByHand {
+    fn start(printed: &str) -> Self {
+        let line = format!("exec {}", printed.trim_end().trim_end_matches('&'));
+        Self(Command::new("sh").args(["-c", &line]).stderr(Stdio::null()).spawn().unwrap())
+    }
+}
+
+impl Drop for ByHand {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// Plays every share, and stops the replica that is run by hand for a second on the way.
+fn play(directory: &Path) {
+    let attended = (0..MACHINES).filter(|index| *index != BY_HAND);
+    let mut shares =
+        Vec::from_iter(attended.map(|at| share(directory, SMOKE, at).spawn().unwrap()));
+    let installed = share(directory, SMOKE, BY_HAND).arg("--sealed-dir=sealed").output().unwrap();
+    assert!(installed.status.success(), "{}", text(&installed));
+    let printed = String::from_utf8(installed.stdout).unwrap();
+    let replica = ByHand::start(&printed);
+    let progress = BufReader::new(shares[0].stderr.as_mut().unwrap()).lines();
+    let lead_s = progress.map_while(Result::ok).find_map(|line| {
+        line.split_once("running in ")?.1.trim_end_matches(" s").parse::<f64>().ok()
+    });
+    std::thread::sleep(Duration::from_secs_f64(lead_s.expect("the run did not start") + 1.0));
+    drop(replica);
+    std::thread::sleep(Duration::from_secs(1));
+    let _replica = ByHand::start(&printed);
+    for share in shares {
+        let output = share.wait_with_output().unwrap();
+        assert!(output.status.success(), "{}", text(&output));
+    }
+}
+
 #[test]
 fn smoke_passes_every_gate_on_nine_machines() {
     let temporary = tempfile::tempdir().unwrap();
     let directory = temporary.path();
     let [low, high, ..] = std::process::id().to_le_bytes();
-    let host = |index| format!("127.{}.{low}.{} 1\n", 250 + high % 5, index + 1);
+    let host = |index| {
+        let marks = if index == BY_HAND { "by-hand" } else { "" };
+        format!("127.{}.{low}.{} 1 {marks}\n", 250 + high % 5, index + 1)
+    };
     std::fs::write(directory.join("hosts"), String::from_iter((0..MACHINES).map(host))).unwrap();
-    let shares = (0..MACHINES).map(|index| share(directory, SMOKE, index).spawn().unwrap());
-    for share in Vec::from_iter(shares) {
-        let output = share.wait_with_output().unwrap();
-        assert!(output.status.success(), "{}", text(&output));
-    }
-    assert!(std::fs::read_dir(directory.join("run")).unwrap().next().is_none());
+    play(directory);
+    assert_eq!(std::fs::read_dir(directory.join("run")).unwrap().count(), 1);
+    assert!(!guildhall_lab::cluster::disk::files(&directory.join("sealed")).is_empty());
 
     let records = Vec::from_iter((0..MACHINES).map(|index| format!("{index}.record")));
     let merge = |records: &[String]| {
@@ -56,10 +99,22 @@ fn smoke_passes_every_gate_on_nine_machines() {
     assert!(report["figures"]["handoff_done_s"].is_number(), "{summary}");
     // Only a replica that was struck and came back gives this figure here.
     assert!(report["figures"]["recover_s"].is_number(), "{summary}");
+    assert!(summary.contains("replica 2 of server:1, run by hand, did not serve"), "{summary}");
+    assert_eq!(report["machines"].as_array().unwrap().len(), MACHINES - 1);
 
     let incomplete = merge(&records[..MACHINES - 1]);
     assert_eq!(incomplete.status.code(), Some(2));
     assert!(text(&incomplete).contains("0 records of machine 8"));
+
+    // Machine 1 only runs a replica, which no fault strikes. Machine 8 also plays clients.
+    for (lost, is_void) in [(1, false), (8, true)] {
+        let mut arguments = records.clone();
+        arguments[lost] = format!("--lost={lost}");
+        let summary = text(&merge(&arguments));
+        assert!(summary.contains(&format!("lost or left behind: machine {lost}")), "{summary}");
+        assert_eq!(summary.contains("void: the clients of machine"), is_void, "{summary}");
+        assert!(!summary.contains("A gate was violated"), "{summary}");
+    }
 }
 
 #[test]

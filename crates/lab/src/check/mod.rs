@@ -111,9 +111,11 @@ impl<'a> Evidence<'a> {
         Subject { user: Some(user), group: self.plan.stream(stream).group, at }
     }
 
-    /// The group's whole authority was lost for good, so nothing could be read after the drain.
+    /// The group's whole authority was lost for good, or the machine that was to read it back was.
     fn is_lost(&self, group: GroupNumber) -> bool {
+        let is_unread = || self.record.final_groups.iter().all(|last| last.group != group);
         self.timeline.outages(None, group).any(|outage| outage.1 == timeline::NEVER)
+            || self.record.is_partial && is_unread()
     }
 }
 

@@ -75,7 +75,9 @@ impl Judge<'_> {
                 let breach = breach.map(|breach| breach.1);
                 let problem = format_args!("slot {position} of stream {stream}: {breach:?}");
                 self.check(gate, breach.is_none(), subject, problem);
-                if matches!(slot.fact, Fact::Message | Fact::Set { .. } | Fact::Purge(_)) {
+                let is_traffic =
+                    matches!(slot.fact, Fact::Message | Fact::Set { .. } | Fact::Purge(_));
+                if is_traffic && !evidence.record.is_partial {
                     let problem = format_args!("nobody sent slot {position} of stream {stream}");
                     self.check(Gate::Fold, sent.contains(&slot.entry), subject, problem);
                 }

@@ -29,6 +29,7 @@ use crate::network::{Addresses, Network, ReplicaId};
 use crate::plan::{Micros, Plan, ServerNumber};
 use crate::record::Usage;
 use crate::scenario::FaultKind;
+use crate::setup::sealed_part;
 
 const POLL: Duration = Duration::from_millis(20);
 /// With more processes than this, the servers that no block names get few threads.
@@ -110,6 +111,20 @@ impl Cluster {
 
     pub fn data(&self, id: ReplicaId) -> PathBuf {
         self.path(id.server, &format!("data/replica-{}", id.replica))
+    }
+
+    /// Gives each replica its finished history from `seeded`, in a directory under `sealed`.
+    pub fn install_sealed(&self, seeded: &Path, sealed: &Path) -> anyhow::Result<()> {
+        for ReplicaId { server, replica } in &self.ids {
+            let (name, config) = (server_name(*server), self.path(*server, "server.toml"));
+            let own = sealed.join(&name);
+            let built = sealed_part(&seeded.join(name));
+            disk::clone_directory(&built, &own.join(format!("replica-{replica}")))?;
+            let own = toml::Value::from(own.to_str().context("a path is not UTF-8")?);
+            let rest = fs::read_to_string(&config)?;
+            fs::write(config, format!("sealed_directory = {own}\n{rest}"))?;
+        }
+        Ok(())
     }
 
     pub fn disk(&self, id: ReplicaId) -> DiskControl {

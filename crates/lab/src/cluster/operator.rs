@@ -28,7 +28,7 @@ impl Cluster {
         serde_json::from_str(response.split_once("\r\n\r\n")?.1).ok()
     }
 
-    pub(super) async fn is_serving(&self, id: ReplicaId) -> bool {
+    pub async fn is_serving(&self, id: ReplicaId) -> bool {
         self.status(id).await.is_some_and(|status| status.serving)
     }
 

@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use guildhall_client::Group;
+use guildhall_protocol::{Chain, Frame, Request};
 
 use super::World;
 use super::member::{Member, Style};
-use crate::plan::{GroupNumber, MILLISECOND, Micros, PlannedHandoff, ServerNumber};
+use super::raw::{self, Line};
+use crate::plan::{GroupNumber, MILLISECOND, Micros, PlannedHandoff, ServerNumber, UserNumber};
 use crate::record::Handoff;
 
 /// The pause before an order that failed is given again.
@@ -67,14 +69,34 @@ async fn watch(world: &Arc<World>, planned: &PlannedHandoff) {
     let Some(to) = planned.targets.into_iter().find(|target| *target != from) else { return };
     let is_near = [from, to].into_iter().any(|server| world.network.addresses.is_here(server));
     let owner = Member::up_to_date(world, (world.plan.members(group)[0], group), Style::Operator);
+    // A thousand machines that asked the authority would be a load of their own, so most ask a
+    // home that they call anyway, and that follows the group for a member who is online.
+    let home = |user: &UserNumber| world.plan.federation.home(*user);
+    let resident = world.plan.group(group).online.iter().filter(|_| !is_near).find(|user| {
+        world.share.has_user(&world.plan, **user) || world.network.addresses.is_here(home(user))
+    });
+    let line = resident.map(|user| Line::new(world, *user, (group, 0), &world.hint(home(user))));
     let moved = async {
         while world.governance(group).authority() != to {
             world.clock.sleep_until(world.clock.now() + WATCH_EVERY[usize::from(!is_near)]).await;
-            owner.group.locate().await.err().inspect(|error| owner.complain(error));
-            world.learn_chain(group, &owner.group);
+            match &line {
+                Some(line) => world.adopt_chain(group, ask_chain(line).await),
+                None => {
+                    owner.group.locate().await.err().inspect(|error| owner.complain(error));
+                    world.learn_chain(group, &owner.group);
+                }
+            }
         }
     };
     world.patiently(began, moved).await;
+}
+
+/// The group's chain, with what the server adds to it.
+async fn ask_chain(line: &Line<'_>) -> Option<Arc<Chain>> {
+    let chain = line.world.governance(line.group).chain;
+    let request = Request::Chain { group: chain.group(), known: chain.records().len() as u32 };
+    let Frame::Chain(part) = raw::frame(&line.send(&request).await?.0)? else { return None };
+    (*chain).clone().appended(&part.records).ok().map(Arc::new)
 }
 
 /// The tenure after `first` in which `to` serves, or `None` after a clean failure that is allowed.
@@ -104,9 +126,12 @@ async fn order(owner: &Member, (first, to): (u32, ServerNumber), may_fail: bool)
 impl World {
     /// Takes over a client's chain if it is longer.
     pub fn learn_chain(&self, number: GroupNumber, group: &Group) {
+        self.adopt_chain(number, group.chain());
+    }
+
+    fn adopt_chain(&self, number: GroupNumber, chain: Option<Arc<Chain>>) {
         let governance = &mut *self.governance[number as usize].write();
-        let longer =
-            group.chain().filter(|chain| chain.records().len() > governance.chain.records().len());
+        let longer = chain.filter(|chain| chain.records().len() > governance.chain.records().len());
         let Some(chain) = longer else { return };
         let servers = chain.tenures().iter().map(|tenure| self.keys.server_number(&tenure.server));
         if let Some(servers) = servers.collect() {

@@ -1,29 +1,33 @@
 //! All that machines learn of each other outside the product: the time, and how far each has come.
 //!
-//! A beacon answers any datagram of its own size with its status. It takes no orders.
+//! A machine trades what it knows of everyone's stage with three others, so that its work does not
+//! grow with their number and no one machine is needed to pass the word on. It takes no orders.
 
+use std::collections::HashSet;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use guildhall_host::{Clock, SystemClock};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::plan::{Micros, SECOND};
+use super::clock::{Reading, SharedClock};
+use crate::plan::{MILLISECOND, Micros, SECOND};
 
-const DATAGRAM_BYTES: usize = 64;
-/// How long a round waits for late answers, and the least time between rounds.
-const ROUND: Duration = Duration::from_millis(250);
-/// Between two questions, so that a thousand answers do not overflow the socket.
-const ASK_EVERY: Duration = Duration::from_micros(200);
-/// Of these, the answer with the shortest round trip gives the offset.
-const SURVEY_ROUNDS: usize = 12;
-/// A machine that has not answered for this long is lost, or was never started.
-const SILENCE_MAX: Duration = Duration::from_secs(180);
+const DATAGRAM_BYTES_MAX: usize = 1 << 16;
+/// Between two trades with the same machine.
+pub const ROUND: Duration = Duration::from_millis(250);
+/// So many machines follow one machine's clock. A thousand are then two steps from the first.
+const FOLLOWERS: usize = 32;
+/// Tunnels and address caches forget a peer after about twice this.
+const WARM_EVERY: Duration = Duration::from_secs(12);
+/// Each pass over the neighbours takes in this many more, so that links open a few at a time.
+const WARMED_MORE: usize = 40;
 /// How long a machine that is done stays to tell the others so.
 const FAREWELL: Duration = Duration::from_secs(5);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(30);
+const NAMED_MAX: usize = 8;
 
 /// How far a machine has come. None begins the next stage before all have reached this one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,7 +35,6 @@ pub enum Stage {
     Starting,
     Built,
     Serving,
-    Online,
     Ready,
     Drained,
     Closed,
@@ -40,169 +43,297 @@ pub enum Stage {
     Failed,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Status {
+/// One machine's place among the others.
+pub struct Place {
     /// Differs between machines that were given different runs.
-    run: u64,
-    stage: Stage,
-    /// When it became ready.
-    ready: Micros,
-    /// The shared clock's reading at `origin`.
-    clock_at_origin: Micros,
+    pub run: u64,
+    pub index: usize,
+    /// Every machine's beacon, by index.
+    pub addresses: Vec<SocketAddr>,
+    /// The machines that have one. The earlier keep time for the later.
+    pub attended: Vec<usize>,
+    /// The machines that this one's servers or clients will call.
+    pub neighbours: Vec<usize>,
 }
 
-/// One answer: the asker's time as they sent it, the answerer's time, and its status.
-type Answer = (Micros, Micros, Status);
+#[derive(Serialize, Deserialize)]
+struct Message {
+    run: u64,
+    is_answer: bool,
+    /// The asker's own time.
+    asked: Micros,
+    /// The shared time, and how far off it may be.
+    told: Option<(Micros, Micros)>,
+    /// When the last of the machines that `stages` shows to be ready became so.
+    last_ready: Micros,
+    /// By machine. Empty if the message only keeps a link warm.
+    stages: Vec<Stage>,
+}
 
-/// Another machine, as seen from this one.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Sounding {
-    pub round_trip: Micros,
-    /// How far its clock is ahead, if the way there is as long as the way back.
-    pub offset: Micros,
+#[derive(Default)]
+struct Knowledge {
+    stages: Vec<Stage>,
+    last_ready: Micros,
+    clock: SharedClock,
+    /// A listed machine that plays another run.
+    stranger: Option<SocketAddr>,
+    given_up: Vec<usize>,
+    longest_round_trip: Micros,
 }
 
 /// This machine's beacon, and its view of the others'.
 pub struct Beacon {
+    place: Place,
+    /// Whose clock it follows. The first machine follows none.
+    leader: Option<SocketAddr>,
     origin: Instant,
-    status: Arc<Mutex<Status>>,
-    /// Every machine that has a beacon, this one included.
-    peers: Vec<SocketAddr>,
-    asking: UdpSocket,
+    socket: UdpSocket,
+    known: Mutex<Knowledge>,
 }
 
-fn reading(origin: Instant, status: &Mutex<Status>) -> Micros {
-    status.lock().clock_at_origin + origin.elapsed().as_micros() as Micros
+/// The first few of `machines`, in words.
+pub fn name_machines(machines: &[usize]) -> String {
+    let named = Vec::from_iter(machines.iter().take(NAMED_MAX).map(usize::to_string)).join(", ");
+    match machines.len() {
+        1 => format!("machine {named}"),
+        ..=NAMED_MAX => format!("machines {named}"),
+        count => format!("machines {named} and {} more", count - NAMED_MAX),
+    }
 }
 
 impl Beacon {
-    /// Answers on `own` for as long as the process lives.
-    pub fn light(own: SocketAddr, peers: Vec<SocketAddr>, run: u64) -> anyhow::Result<Self> {
+    /// Asks and answers for as long as the process lives.
+    pub fn light(place: Place) -> anyhow::Result<Arc<Self>> {
+        let Place { index, addresses, attended, .. } = &place;
+        let own = addresses[*index];
         let socket = UdpSocket::bind(own).with_context(|| format!("cannot listen on {own}"))?;
-        let (origin, clock_at_origin) = (Instant::now(), SystemClock.wall().as_micros() as Micros);
-        let status = Status { run, stage: Stage::Starting, ready: 0, clock_at_origin };
-        let status = Arc::new(Mutex::new(status));
-        let shown = status.clone();
-        std::thread::spawn(move || {
-            let mut datagram = [0; DATAGRAM_BYTES];
-            loop {
-                if let Ok((DATAGRAM_BYTES, asker)) = socket.recv_from(&mut datagram) {
-                    let asked = Micros::from_le_bytes(std::array::from_fn(|at| datagram[at]));
-                    let now = reading(origin, &shown);
-                    let answer: Answer = (asked, now, *shown.lock());
-                    let _ = bcs::to_bytes(&answer).map(|answer| socket.send_to(&answer, asker));
+        let rank = attended.iter().position(|one| one == index).context("it has no beacon")?;
+        let at_rank = |rank: usize| addresses[attended[rank % attended.len()]];
+        let leader = rank.checked_sub(1).map(|rank| at_rank(rank / FOLLOWERS));
+        // The second goes around a lost machine, and the third out of a lost leader's followers.
+        let partners = leader.into_iter().chain([rank + 1, rank + FOLLOWERS + 1].map(at_rank));
+        let partners = Vec::from_iter(partners);
+        let mut stages = vec![Stage::Done; addresses.len()];
+        attended.iter().for_each(|machine| stages[*machine] = Stage::Starting);
+        let known = Mutex::new(Knowledge { stages, ..Knowledge::default() });
+        let beacon = Arc::new(Self { place, leader, origin: Instant::now(), socket, known });
+        let [listening, trading, warming] = [(); 3].map(|()| beacon.clone());
+        std::thread::spawn(move || listening.listen());
+        std::thread::spawn(move || trading.trade(&partners));
+        std::thread::spawn(move || warming.keep_links_warm());
+        Ok(beacon)
+    }
+
+    fn own_time(&self) -> Micros {
+        self.origin.elapsed().as_micros() as Micros
+    }
+
+    fn tell(&self, known: &Knowledge) -> Option<(Micros, Micros)> {
+        self.leader.map_or(Some((self.own_time(), 0)), |_| known.clock.tell(self.own_time()))
+    }
+
+    /// Sends a question, or the answer to one. What is lost is sent again in the next round.
+    fn send(&self, to: SocketAddr, answers: Option<Micros>, with_stages: bool) {
+        let known = self.known.lock();
+        let message = Message {
+            run: self.place.run,
+            stages: if with_stages { known.stages.clone() } else { Vec::new() },
+            last_ready: known.last_ready,
+            is_answer: answers.is_some(),
+            asked: answers.unwrap_or_else(|| self.own_time()),
+            told: self.tell(&known),
+        };
+        drop(known);
+        let _ = bcs::to_bytes(&message).map(|bytes| self.socket.send_to(&bytes, to));
+    }
+
+    fn listen(&self) {
+        let listed: HashSet<_> = self.place.addresses.iter().collect();
+        let mut datagram = vec![0; DATAGRAM_BYTES_MAX];
+        loop {
+            if let Ok((bytes, from)) = self.socket.recv_from(&mut datagram)
+                && let now = self.own_time()
+                && listed.contains(&from)
+                && let Ok(message) = bcs::from_bytes::<Message>(&datagram[..bytes])
+            {
+                self.hear(from, &message, now);
+                if !message.is_answer {
+                    self.send(from, Some(message.asked), !message.stages.is_empty());
                 }
             }
-        });
-        let asking = UdpSocket::bind((own.ip(), 0))?;
-        asking.set_read_timeout(Some(ROUND / 10))?;
-        Ok(Self { origin, status, peers, asking })
+        }
     }
 
-    fn now(&self) -> Micros {
-        reading(self.origin, &self.status)
-    }
-
-    /// Asks each of `peers` once, and returns the answers that came.
-    fn round(&self, peers: &[SocketAddr]) -> Vec<(SocketAddr, Sounding, Status)> {
-        let ask = || {
-            for peer in peers {
-                let mut datagram = [0; DATAGRAM_BYTES];
-                datagram[..size_of::<Micros>()].copy_from_slice(&self.now().to_le_bytes());
-                // A lost question is asked again in the next round.
-                let _ = self.asking.send_to(&datagram, peer);
-                std::thread::sleep(ASK_EVERY);
+    fn hear(&self, from: SocketAddr, message: &Message, now: Micros) {
+        let known = &mut *self.known.lock();
+        if message.run != self.place.run {
+            return known.stranger = Some(from);
+        }
+        known.last_ready = known.last_ready.max(message.last_ready);
+        for (ours, theirs) in known.stages.iter_mut().zip(&message.stages) {
+            *ours = (*ours).max(*theirs);
+        }
+        if message.is_answer && (0..=now).contains(&message.asked) {
+            known.longest_round_trip = known.longest_round_trip.max(now - message.asked);
+            if let Some(told) = message.told.filter(|_| self.leader == Some(from)) {
+                known.clock.hear(Reading { asked: message.asked, answered: now, told });
             }
-            std::thread::sleep(ROUND);
-        };
-        std::thread::scope(|scope| {
-            let (asker, mut answers) = (scope.spawn(ask), Vec::new());
-            let mut datagram = [0; DATAGRAM_BYTES];
-            while !asker.is_finished() {
-                let Ok((bytes, peer)) = self.asking.recv_from(&mut datagram) else { continue };
-                let (now, answer) = (self.now(), bcs::from_bytes::<Answer>(&datagram[..bytes]));
-                if let Some((asked, theirs, status)) = answer.ok().filter(|_| peers.contains(&peer))
-                {
-                    let round_trip = now.saturating_sub(asked);
-                    let offset = theirs.saturating_sub(asked.midpoint(now));
-                    answers.push((peer, Sounding { round_trip, offset }, status));
+        }
+    }
+
+    fn trade(&self, partners: &[SocketAddr]) {
+        for partner in partners.iter().cycle() {
+            self.send(*partner, None, true);
+            std::thread::sleep(ROUND / partners.len() as u32);
+        }
+    }
+
+    /// Some networks take seconds over a first packet to a peer, which is none of the product's doing.
+    fn keep_links_warm(&self) {
+        let Place { neighbours, addresses, index, .. } = &self.place;
+        for pass in (1..).take_while(|_| !neighbours.is_empty()) {
+            let count = neighbours.len().min(pass * WARMED_MORE);
+            for neighbour in neighbours.iter().cycle().skip(*index).take(count) {
+                self.send(addresses[*neighbour], None, false);
+                std::thread::sleep(WARM_EVERY / count as u32);
+            }
+        }
+    }
+
+    /// Waits until all have reached `stage`, or for `limit`. Returns those that have not.
+    fn wait(&self, stage: Stage, limit: Duration) -> anyhow::Result<Vec<usize>> {
+        let (began, mut complain_at) = (Instant::now(), COMPLAIN_EVERY);
+        loop {
+            let mut known = self.known.lock();
+            let now = self.tell(&known).map(|told| told.0);
+            // A machine that does not know the time yet is not ready.
+            if stage != Stage::Ready || now.is_some() {
+                if stage == Stage::Ready && known.stages[self.place.index] < stage {
+                    known.last_ready = known.last_ready.max(now.unwrap_or(0));
                 }
+                known.stages[self.place.index] = stage.max(known.stages[self.place.index]);
             }
-            answers
-        })
-    }
-
-    /// Announces `stage`, and waits until all have reached it. Returns when the last became ready.
-    pub fn reach(&self, stage: Stage) -> anyhow::Result<Micros> {
-        self.wait_for_all(stage, SILENCE_MAX)
-    }
-
-    fn wait_for_all(&self, stage: Stage, silence_max: Duration) -> anyhow::Result<Micros> {
-        let (now, mut status) = (self.now(), self.status.lock());
-        (status.stage, status.ready) =
-            (stage, if stage == Stage::Ready { now } else { status.ready });
-        let (run, mut last_ready) = (status.run, status.ready);
-        drop(status);
-        let mut awaited = Vec::from_iter(self.peers.iter().map(|peer| (*peer, Instant::now())));
-        while !awaited.is_empty() {
-            for (peer, _, status) in self.round(&Vec::from_iter(awaited.iter().map(|one| one.0))) {
-                ensure!(status.run == run, "{peer} has another scenario, seed, host list or day");
-                ensure!(status.stage != Stage::Failed, "{peer} has failed");
-                last_ready = last_ready.max(status.ready);
-                awaited.retain(|one| one.0 != peer || status.stage < stage);
-                awaited
-                    .iter_mut()
-                    .filter(|one| one.0 == peer)
-                    .for_each(|one| one.1 = Instant::now());
+            let failed = known.stages.iter().position(|stage| *stage == Stage::Failed);
+            match (known.stranger, failed) {
+                _ if stage > Stage::Ready => {}
+                (Some(peer), _) => bail!("{peer} has another scenario, seed, host list or day"),
+                (_, Some(machine)) => bail!("machine {machine} has failed"),
+                (None, None) => {}
             }
-            if let Some((peer, _)) = awaited.iter().find(|one| one.1.elapsed() > silence_max) {
-                bail!("{peer} has been silent for {silence_max:?}");
+            let is_late = |one: &usize| known.stages[*one] < stage && !known.given_up.contains(one);
+            let late = Vec::from_iter((0..known.stages.len()).filter(is_late));
+            drop(known);
+            if late.is_empty() || began.elapsed() > limit {
+                return Ok(late);
+            } else if began.elapsed() > complain_at {
+                eprintln!("           not {stage:?} yet: {}", name_machines(&late));
+                complain_at += COMPLAIN_EVERY;
             }
+            std::thread::sleep(ROUND / 5);
         }
-        Ok(last_ready)
     }
 
-    /// Sounds every machine, in the order of the list. This also warms the links to them.
-    pub fn survey(&self) -> anyhow::Result<Vec<Sounding>> {
-        self.sound(&self.peers)
-    }
-
-    fn sound(&self, peers: &[SocketAddr]) -> anyhow::Result<Vec<Sounding>> {
-        let answers = Vec::from_iter((0..SURVEY_ROUNDS).flat_map(|_| self.round(peers)));
-        let best = |peer: &SocketAddr| {
-            let own = answers.iter().filter(|answer| answer.0 == *peer).map(|answer| answer.1);
-            own.min_by_key(|one| one.round_trip).with_context(|| format!("{peer} does not answer"))
-        };
-        peers.iter().map(best).collect()
-    }
-
-    /// Adopts the first machine's time. The system's clock is left alone.
-    pub fn set_clock(&self) -> anyhow::Result<()> {
-        let first = self.sound(&self.peers[..1])?[0];
-        if self.peers[0].ip() != self.asking.local_addr()?.ip() {
-            self.status.lock().clock_at_origin += first.offset;
-        }
+    /// Announces `stage`, and waits for all to reach it. Before the run, one that has not within
+    /// `limit` stops all. After it the others go on, since what they saw is worth keeping.
+    pub fn reach(&self, stage: Stage, limit: Duration) -> anyhow::Result<()> {
+        let late = self.wait(stage, limit)?;
+        let may_go_on = late.is_empty() || stage > Stage::Ready;
+        ensure!(may_go_on, "not {stage:?} within {limit:?}: {}", name_machines(&late));
+        self.known.lock().given_up.extend(late);
         Ok(())
     }
 
-    /// Waits until all are ready. Every machine then works out the same start, far enough ahead
-    /// for the slowest to have done so.
-    pub fn agree_on_start(&self) -> anyhow::Result<Instant> {
-        let rounds = (ROUND + ASK_EVERY * self.peers.len() as u32).as_micros() as Micros * 8;
-        let start = self.reach(Stage::Ready)? + rounds + SECOND;
-        let left = u64::try_from(start - self.now()).context("this machine missed the start")?;
-        Ok(Instant::now() + Duration::from_micros(left))
+    /// Waits until all are ready. Every machine then works out the same start, in shared time and
+    /// far enough ahead for the word to have gone round.
+    pub fn agree_on_start(&self, limit: Duration) -> anyhow::Result<Micros> {
+        self.reach(Stage::Ready, limit)?;
+        let lead = 3 * SECOND + 8 * MILLISECOND * self.place.attended.len() as Micros;
+        Ok(self.known.lock().last_ready + lead)
+    }
+
+    /// When it is `at` in shared time, as far as is known now.
+    pub fn instant(&self, at: Micros) -> Instant {
+        let own_time = self.own_time();
+        let now = self.tell(&self.known.lock()).map_or(own_time, |told| told.0);
+        self.origin + Duration::from_micros((at - now + own_time).max(0) as u64)
+    }
+
+    /// Leaves setup out of [`Self::findings`].
+    pub fn start_measuring(&self) {
+        let mut known = self.known.lock();
+        known.clock.forget_errors();
+        known.longest_round_trip = 0;
+    }
+
+    /// How far its clock may have been off, its longest round trip, and whom it stopped waiting for.
+    pub fn findings(&self) -> (Micros, Micros, Vec<usize>) {
+        let known = self.known.lock();
+        let error = self.tell(&known).map_or(0, |told| told.1);
+        (error, known.longest_round_trip, known.given_up.clone())
     }
 
     /// Tells the others how this machine ended, for as long as they may need to hear it.
     pub fn go_out(&self, failed: bool) {
-        if failed {
-            self.status.lock().stage = Stage::Failed;
-            std::thread::sleep(FAREWELL);
-        } else {
-            // The run is whole by now, whoever has left already.
-            let _ = self.wait_for_all(Stage::Done, FAREWELL);
-            std::thread::sleep(ROUND * 4);
-        }
+        let _ = self.wait(if failed { Stage::Failed } else { Stage::Done }, FAREWELL);
+        std::thread::sleep(ROUND * 4);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LONG: Duration = Duration::from_secs(60);
+
+    /// Lights all of `count` beacons but `absent`, and runs `part` for each.
+    fn each<T: Send>(
+        (port, count): (u16, usize),
+        absent: &[usize],
+        part: impl Fn(usize, &Beacon) -> T + Sync,
+    ) -> Vec<T> {
+        let [low, high, ..] = std::process::id().to_le_bytes();
+        let address = |index| SocketAddr::from(([127, 250 + high % 5, low, index as u8 + 1], port));
+        let play = |index| {
+            let (addresses, attended) = ((0..count).map(address).collect(), (0..count).collect());
+            let place = Place { run: 1, index, addresses, attended, neighbours: Vec::new() };
+            part(index, &Beacon::light(place).unwrap())
+        };
+        std::thread::scope(|scope| {
+            let present = (0..count).filter(|index| !absent.contains(index));
+            let threads = Vec::from_iter(present.map(|index| scope.spawn(move || play(index))));
+            threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+        })
+    }
+
+    #[test]
+    fn machines_two_steps_apart_agree_on_the_start() {
+        let starts = each((7_391, 70), &[], |_, beacon| beacon.agree_on_start(LONG).unwrap());
+        assert!(starts.iter().all(|start| *start == starts[0]), "{starts:?}");
+    }
+
+    #[test]
+    fn the_word_goes_round_lost_timekeepers_and_only_they_are_given_up() {
+        each((7_392, 70), &[0, 1], |_, beacon| {
+            let is_heard = || beacon.wait(Stage::Drained, ROUND).unwrap() == [0, 1];
+            assert!((0..240).any(|_| is_heard()));
+            beacon.reach(Stage::Drained, ROUND).unwrap();
+            assert!(beacon.wait(Stage::Closed, LONG).unwrap().is_empty());
+            assert_eq!(beacon.findings().2, [0, 1]);
+        });
+    }
+
+    #[test]
+    fn before_the_run_a_missing_or_failed_machine_stops_all_and_is_named() {
+        each((7_393, 3), &[2], |_, beacon| {
+            let error = beacon.reach(Stage::Built, ROUND).unwrap_err().to_string();
+            assert!(error.starts_with("not Built within") && error.ends_with('2'), "{error}");
+        });
+        each((7_394, 3), &[], |index, beacon| match index {
+            1 => beacon.go_out(true),
+            _ => {
+                let error = beacon.reach(Stage::Built, LONG).unwrap_err();
+                assert_eq!(error.to_string(), "machine 1 has failed");
+            }
+        });
     }
 }

@@ -1,30 +1,32 @@
 //! Which machine runs which replicas, and plays which clients.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::net::SocketAddr;
 
 use anyhow::{Context, ensure};
+use rand::seq::SliceRandom;
 
 use super::hosts::Host;
 use crate::cluster::replicas;
 use crate::network::{ReplicaId, Spread};
-use crate::plan::{Plan, ServerNumber, Share};
+use crate::plan::{GroupNumber, Plan, ServerNumber, Share, UserNumber, sequence};
 
 const PORTS_PER_REPLICA: usize = 3;
 /// A site keeps at least this many machines for its other servers, and as many again for clients,
 /// before it stops running both on the same ones.
 const SERVER_HOSTS_MIN: usize = 3;
 /// An idle process costs about as much as this share of all users does.
-const IDLE_LOAD: f64 = 1e-4;
+const IDLE_LOAD: f64 = 1e-3;
 
 /// Everyone's share. It depends on nothing but the plan and the list of hosts.
 pub struct Layout {
     pub hosts: Vec<Host>,
     /// By host.
     pub replicas: Vec<Vec<ReplicaId>>,
-    /// The hosts that play clients, in order.
-    players: Vec<usize>,
+    /// The hosts that play clients, each with its first user and the one after its last. They are
+    /// shuffled, since the first few get the pagers.
+    players: Vec<(usize, UserNumber, UserNumber)>,
 }
 
 impl Layout {
@@ -37,6 +39,7 @@ impl Layout {
             let name = sites.get(site).map_or("the list", |site| &site.name);
             layout.lay_out_site(plan, site).with_context(|| format!("too few hosts in {name}"))?;
         }
+        layout.players.shuffle(&mut sequence(plan.seed, "players", 0));
         Ok(layout)
     }
 
@@ -53,6 +56,7 @@ impl Layout {
         let wanted = Vec::from_iter(named.iter().flat_map(|(server, _)| replicas(plan, *server)));
         let spare = others.iter().map(|(_, server)| server.replicas()).max().unwrap_or(1);
         if free.len() >= wanted.len() + spare {
+            free[..wanted.len()].sort_unstable();
             let alone = free.drain(..wanted.len()).zip(wanted);
             alone.for_each(|(host, id)| self.replicas[host].push(id));
         } else {
@@ -66,11 +70,24 @@ impl Layout {
         } else if free.len() >= 2 * SERVER_HOSTS_MIN {
             (for_servers, for_clients) = free.split_at(free.len() / 2);
         }
-        let players = self.players.len();
-        self.players.extend(for_clients.iter().filter(|host| !self.hosts[**host].by_hand));
-        ensure!(self.players.len() > players, "none is left for clients");
+        let players = for_clients.iter().copied().filter(|host| !self.hosts[*host].by_hand);
+        self.divide_users(plan, site, Vec::from_iter(players))?;
         let mut loads = vec![0.0; self.hosts.len()];
         others.iter().try_for_each(|(server, _)| self.place(plan, *server, for_servers, &mut loads))
+    }
+
+    /// Users are numbered by home, so a machine that plays a range of them calls only a few homes.
+    fn divide_users(&mut self, plan: &Plan, site: usize, hosts: Vec<usize>) -> anyhow::Result<()> {
+        ensure!(!hosts.is_empty(), "none is left for clients");
+        let mut actors = Vec::from_iter(plan.actors().filter(|user| plan.site_of(*user) == site));
+        actors.sort_unstable();
+        let cut = |place: usize| {
+            let first = actors.get(place * actors.len() / hosts.len());
+            if place == 0 { 0 } else { first.copied().unwrap_or(UserNumber::MAX) }
+        };
+        let ranges = (0..).zip(&hosts).map(|(place, host)| (*host, cut(place), cut(place + 1)));
+        self.players.extend(ranges);
+        Ok(())
     }
 
     /// Gives each replica to the host that it leaves with the least load for each core. Servers
@@ -99,17 +116,36 @@ impl Layout {
 
     /// The clients that a host plays.
     pub fn share(&self, host: usize) -> Share {
-        let place = |players: &[usize]| {
-            Some((players.iter().position(|one| *one == host)? as u32, players.len() as u32))
-        };
-        let site = self.hosts[host].site;
-        let near = self.players.iter().copied().filter(|one| self.hosts[*one].site == site);
-        let places = place(&self.players).zip(place(&Vec::from_iter(near)));
-        places.map_or(Share::NOTHING, |((index, count), near)| Share {
-            index,
-            count,
-            site: Some((site, near.0, near.1)),
+        let mut players = (0..).zip(&self.players);
+        players.find(|one| one.1.0 == host).map_or(Share::NOTHING, |(index, (_, from, until))| {
+            let site = Some((self.hosts[host].site, *from, *until));
+            Share { index, count: self.players.len() as u32, site }
         })
+    }
+
+    pub fn plays_clients(&self, host: usize) -> bool {
+        self.players.iter().any(|player| player.0 == host)
+    }
+
+    /// The hosts that one will call. A server may call any other. Clients call their homes, and at
+    /// the end the servers of the groups that they read back.
+    pub fn neighbours(&self, plan: &Plan, host: usize) -> Vec<usize> {
+        let share = self.share(host);
+        let users = plan.actors().filter(|user| share.has_user(plan, *user));
+        let mut called = BTreeSet::from_iter(users.map(|user| plan.federation.home(user)));
+        let groups = (0..plan.groups.len() as GroupNumber).filter(|group| share.has(*group));
+        called.extend(groups.flat_map(|group| &plan.group(group).tenures));
+        let handoffs = plan.handoffs.iter().filter(|handoff| share.has(handoff.group));
+        called.extend(handoffs.flat_map(|handoff| handoff.targets));
+        let calls = |id: &ReplicaId| !self.replicas[host].is_empty() || called.contains(&id.server);
+        let others = (0..self.hosts.len()).filter(|other| *other != host);
+        others.filter(|other| self.replicas[*other].iter().any(calls)).collect()
+    }
+
+    /// The replicas that are run by hand.
+    pub fn by_hand(&self) -> Vec<ReplicaId> {
+        let hosts = self.hosts.iter().zip(&self.replicas).filter(|(host, _)| host.by_hand);
+        hosts.flat_map(|one| one.1).copied().collect()
     }
 
     /// Every replica's address. Each machine keeps `first_port` for the lab itself.
@@ -158,7 +194,7 @@ mod tests {
                 assert!(ids.windows(2).all(|pair| pair[0].server != pair[1].server));
                 if machines > 6 && ids.iter().any(|id| servers[id.server].named) {
                     assert_eq!((ids.len(), host.cores), (1, 8));
-                    assert!(!layout.players.contains(&index));
+                    assert!(!layout.plays_clients(index));
                 }
             }
             let shares = Vec::from_iter((0..machines).map(|host| layout.share(host)));
@@ -168,6 +204,17 @@ mod tests {
                 assert_eq!(sites, [servers[plan.federation.home(join.user)].site]);
             }
         }
+    }
+
+    #[test]
+    fn of_a_thousand_machines_one_with_clients_calls_few_and_pagers_are_in_both_sites() {
+        let (plan, Ok(layout)) = lay_out(1_000) else { panic!("they are too few") };
+        for (host, ..) in layout.players.iter().step_by(10) {
+            let count = layout.neighbours(&plan, *host).len();
+            assert!((3..60).contains(&count), "machine {host} calls {count}");
+        }
+        let in_east = layout.players[..200].iter().filter(|one| layout.hosts[one.0].site == 0);
+        assert!((70..130).contains(&in_east.count()));
     }
 
     #[test]

@@ -1,7 +1,6 @@
-//! Gates, budgets and the busiest processes, from the records of all machines.
+//! Gates and budgets, from the records of all machines.
 
-use std::collections::BTreeMap;
-use std::fmt::{self, Display, Formatter};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
@@ -11,16 +10,15 @@ use clap::Args;
 use rayon::prelude::*;
 use serde::Serialize;
 
+use super::beacon::name_machines;
+use super::busiest::{Busiest, MIB};
 use super::course::{Period, course, handoff_pause};
 use super::part::{Part, TICK, restore_entries};
-use crate::network::ReplicaId;
-use crate::plan::{MILLISECOND, Micros, Plan};
+use super::watch::Outage;
+use crate::plan::{MILLISECOND, Micros, Plan, SECOND};
 use crate::record::{Fault, Record, StartingStream};
 use crate::report::{self, Report};
 use crate::scenario::Scenario;
-
-const MIB: f64 = (1 << 20) as f64;
-const BUSIEST_SHOWN: usize = 12;
 
 #[derive(Args)]
 pub struct MergeArguments {
@@ -29,6 +27,9 @@ pub struct MergeArguments {
     /// The record of every machine.
     #[arg(required = true)]
     records: Vec<PathBuf>,
+    /// Judge the run without these machines, whose records were lost with them.
+    #[arg(long, value_name = "N,...", value_delimiter = ',')]
+    lost: Vec<usize>,
     /// Write the report here, as JSON.
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
@@ -37,30 +38,19 @@ pub struct MergeArguments {
     plot: Option<PathBuf>,
 }
 
-/// A run's report, with what each process used.
+/// A run's report, with what each machine and process used.
 #[derive(Serialize)]
 struct Merged {
     #[serde(flatten)]
     report: Report,
-    /// Busiest first.
-    processes: Vec<Busy>,
+    #[serde(flatten)]
+    busiest: Busiest,
     course: Vec<Period>,
-}
-
-/// A replica, or the lab with the clients that it plays.
-#[derive(Serialize)]
-struct Busy {
-    name: String,
-    machine: usize,
-    machine_cores: u32,
-    /// The mean from the start until all requests were over.
-    cores_used: f64,
-    peak_rss_mib: f64,
 }
 
 /// Checks a run and reports on it. Returns the exit status.
 pub fn merge(arguments: &MergeArguments) -> anyhow::Result<u8> {
-    let MergeArguments { scenario: path, records, report, plot } = arguments;
+    let MergeArguments { scenario: path, records, lost, report, plot } = arguments;
     let scenario = Scenario::load(path).with_context(|| path.display().to_string())?;
     let load = |path: &PathBuf| {
         let unpack = || fs::read(path).map(|bytes| Ok((Part::unpack(&bytes)?, bytes.len())))?;
@@ -70,47 +60,51 @@ pub fn merge(arguments: &MergeArguments) -> anyhow::Result<u8> {
         records.par_iter().map(load).collect::<anyhow::Result<Vec<_>>>()?.into_iter().unzip();
     parts.sort_by_key(|part| part.index);
     let plan = Plan::new(&scenario, parts[0].seed, false);
-    check_whole(&plan, &parts)?;
-    let mut processes = Vec::from_iter(parts.iter().flat_map(processes));
-    processes.sort_by(|left, right| right.cores_used.total_cmp(&left.cores_used));
+    check_whole(&plan, &parts, lost)?;
+    let busiest = Busiest::new(&parts);
     let failed = |part: &Part| Some(format!("machine {}: {}", part.index, part.void.as_ref()?));
     // The machine that failed by itself says why. The others only name it.
     let cause = parts.iter().filter_map(failed).min_by_key(|why| why.ends_with("has failed"));
     let (mut judged, svg, course) = match cause {
         Some(reason) => (Report::void(&scenario, plan.seed, reason), String::new(), Vec::new()),
-        None => judge(&plan, parts),
+        None => judge(&plan, parts, lost),
     };
     judged.add_figure("records_mib", sizes.iter().sum::<usize>() as f64 / MIB, None);
-    let merged = Merged { report: judged, processes, course };
+    let merged = Merged { report: judged, busiest, course };
     for (path, text) in [(report, serde_json::to_string_pretty(&merged)? + "\n"), (plot, svg)] {
         if let Some(path) = path {
             fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))?;
         }
     }
     // A closed pipe must not hide the exit status.
-    let _ = write!(std::io::stdout(), "{merged}");
+    let _ = write!(std::io::stdout(), "{}\n{}", merged.busiest, merged.report);
     Ok(merged.report.exit_status())
 }
 
 /// A record that is left out would take its violations with it.
-fn check_whole(plan: &Plan, parts: &[Part]) -> anyhow::Result<()> {
-    let Part { run, machines, plan_digest, .. } = parts[0];
-    ensure!(plan_digest == super::plan_digest(plan), "the records are of another scenario");
-    ensure!(parts.iter().all(|part| part.run == run), "the records are of different runs");
+fn check_whole(plan: &Plan, parts: &[Part], lost: &[usize]) -> anyhow::Result<()> {
+    let (Part { run, plan_digest, .. }, machines) = (&parts[0], parts[0].players.len());
+    ensure!(*plan_digest == super::plan_digest(plan), "the records are of another scenario");
+    ensure!(parts.iter().all(|part| part.run == *run), "the records are of different runs");
+    ensure!(lost.iter().all(|index| *index < machines), "there were only {machines} machines");
     for index in 0..machines {
         let count = parts.iter().filter(|part| part.index == index).count();
-        ensure!(count == 1, "there are {count} records of machine {index}, not one");
+        let wanted = usize::from(!lost.contains(&index));
+        ensure!(count == wanted, "there are {count} records of machine {index}, not {wanted}");
     }
     Ok(())
 }
 
-fn judge(plan: &Plan, parts: Vec<Part>) -> (Report, String, Vec<Period>) {
-    let soundings = || parts.iter().flat_map(|part| &part.soundings);
-    let skew = soundings().map(|one| one.offset.abs()).max().unwrap_or(0) + TICK;
-    let round_trip = soundings().map(|one| one.round_trip).max().unwrap_or(0);
+fn judge(plan: &Plan, parts: Vec<Part>, lost: &[usize]) -> (Report, String, Vec<Period>) {
+    // The gates compare only clients' times. Two clocks may be off in opposite directions.
+    let players = parts.iter().filter(|part| part.plays_clients(part.index));
+    let skew = 2 * players.map(|part| part.clock_error).max().unwrap_or(0) + TICK;
+    let round_trip = parts.iter().map(|part| part.longest_round_trip).max().unwrap_or(0);
     let setup = parts.iter().map(|part| part.setup).max().unwrap_or_default();
     let (machines, cores) = (parts.len(), parts.iter().map(|part| part.cores).sum::<u32>());
-    let mut record = Record { skew, ..Record::default() };
+    let outages = Vec::from_iter(parts.iter().flat_map(|part| part.outages.clone()));
+    let mut record = Record { skew, ..absences(plan, &parts, lost) };
+    record.notes.extend(outages.iter().map(describe));
     let mut starting = vec![StartingStream::default(); plan.streams.len()];
     for part in parts {
         record.merge(part.record);
@@ -134,7 +128,37 @@ fn judge(plan: &Plan, parts: Vec<Part>) -> (Report, String, Vec<Period>) {
     for (key, value) in figures {
         value.into_iter().for_each(|value| report.add_figure(key, value, None));
     }
-    (report, report::plot(plan, &record), course(plan, &record))
+    let downs = outages.iter().map(|one| (one.began, one.ended.unwrap_or(plan.duration())));
+    (report, report::plot(plan, &record, &Vec::from_iter(downs)), course(plan, &record))
+}
+
+fn describe(Outage { replica, began, ended }: &Outage) -> String {
+    let seconds = |at: Micros| format!("{:.1} s", at as f64 / SECOND as f64);
+    let until = ended.map_or("the end".into(), seconds);
+    format!("{replica}, run by hand, did not serve from {} until {until}", seconds(*began))
+}
+
+/// What follows from machines that were lost, or that others stopped waiting for.
+///
+/// The gates rest on what clients saw, so they stand without a machine that only ran servers, and
+/// its loss excuses nothing. Without one that played clients, the rest may still show a violation,
+/// but cannot show that there was none.
+fn absences(plan: &Plan, parts: &[Part], lost: &[usize]) -> Record {
+    let given_up = parts.iter().flat_map(|part| &part.given_up);
+    let absent = Vec::from_iter(BTreeSet::from_iter(given_up.chain(lost).copied()));
+    if absent.is_empty() {
+        return Record::default();
+    }
+    let plays = |machine: &usize| parts[0].plays_clients(*machine);
+    let players = Vec::from_iter(absent.iter().copied().filter(plays));
+    let faults = || parts.iter().flat_map(|part| &part.record.faults);
+    let unseen = (0..plan.scenario.faults.len()).find(|at| faults().all(|one| one.block != *at));
+    let void = match players[..] {
+        [] => unseen.map(|block| format!("no machine that is left made fault {}", block + 1)),
+        _ => Some(format!("the clients of {} did not finish in time", name_machines(&players))),
+    };
+    let notes = vec![format!("lost or left behind: {}", name_machines(&absent))];
+    Record { void, notes, is_partial: lost.iter().any(plays), ..Record::default() }
 }
 
 /// Each machine that struck a replica has recorded the fault. This leaves one record of each.
@@ -154,34 +178,4 @@ fn merge_faults(faults: &mut Vec<Fault>) -> Result<(), String> {
     }
     faults.extend(merged.into_values());
     outcome
-}
-
-fn processes(part: &Part) -> Vec<Busy> {
-    let busy = |name, cpu: Micros, peak_rss_bytes| Busy {
-        name,
-        machine: part.index,
-        machine_cores: part.cores,
-        cores_used: cpu as f64 / part.measured.as_micros() as f64,
-        peak_rss_mib: peak_rss_bytes as f64 / MIB,
-    };
-    let replicas = part.record.usage.iter().map(|used| {
-        let id = ReplicaId { server: used.server, replica: used.replica };
-        busy(id.to_string(), used.cpu, used.peak_rss_bytes)
-    });
-    let lab = busy("the lab".into(), part.lab_cpu, part.lab_peak_rss_bytes);
-    replicas.chain([lab]).filter(|_| !part.measured.is_zero()).collect()
-}
-
-impl Display for Merged {
-    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        let (labs, replicas): (Vec<_>, Vec<_>) =
-            self.processes.iter().partition(|process| process.name == "the lab");
-        writeln!(out, "{:<28}{:>12}{:>16}{:>12}", "busiest", "machine", "cores", "peak MiB")?;
-        for process in replicas.iter().take(BUSIEST_SHOWN).chain(labs.first()) {
-            let Busy { name, machine, machine_cores, cores_used, peak_rss_mib } = process;
-            let cores = format!("{cores_used:.2} of {machine_cores}");
-            writeln!(out, "{name:<28}{machine:>12}{cores:>16}{peak_rss_mib:>12.0}")?;
-        }
-        write!(out, "\n{}", self.report)
-    }
 }

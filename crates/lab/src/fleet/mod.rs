@@ -5,20 +5,26 @@
 //! |---|---|
 //! | `hosts` | Reads the list of hosts |
 //! | `layout` | Says which machine runs which replicas and plays which clients |
-//! | `beacon` | Tells the time and how far a machine has come, to any that asks |
+//! | `beacon`, `clock` | Spread the time, and how far each machine has come |
 //! | `share` | One machine's part, from setup to its record |
+//! | `watch`, `load` | What it keeps up meanwhile, and what the machine uses |
 //! | `part`, `columns` | That record, and its compact file |
-//! | `merge` | Gates, budgets and the busiest processes, from all records |
+//! | `merge` | Gates and budgets, from all records |
+//! | `busiest` | Ranks machines and processes |
 //! | `course` | How the run went, five seconds at a time |
 
 mod beacon;
+mod busiest;
+mod clock;
 mod columns;
 mod course;
 mod hosts;
 mod layout;
+mod load;
 mod merge;
 mod part;
 mod share;
+mod watch;
 
 pub use merge::{MergeArguments, merge};
 pub use share::{ShareArguments, share};

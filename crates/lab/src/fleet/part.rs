@@ -10,12 +10,13 @@ use anyhow::Context;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::beacon::Sounding;
 use super::columns::{Columns, compress, expand};
+use super::load::Load;
+use super::watch::Outage;
 use crate::plan::{Micros, StreamNumber};
 use crate::record::{Answer, Delivery, Expect, FinalSlot, Record, Run, StartingStream, Write};
 
-const MAGIC: &[u8] = b"guildhall-lab record 1\n";
+const MAGIC: &[u8] = b"guildhall-lab record 2\n";
 /// Entries are told apart within one stream's part of a run, for which this many bits are plenty.
 const ENTRY_MASK: u64 = (1 << 48) - 1;
 /// A receipt's id is a hash over its entry, so of a saved entry's own hash a byte is kept.
@@ -31,7 +32,8 @@ pub struct Part {
     /// Also covers the hosts and the day.
     pub run: u64,
     pub index: usize,
-    pub machines: usize,
+    /// For each machine of the run, whether it plays clients.
+    pub players: Vec<bool>,
     pub cores: u32,
     /// Why this machine could not play its share.
     pub void: Option<String>,
@@ -40,9 +42,14 @@ pub struct Part {
     pub measured: Duration,
     pub lab_cpu: Micros,
     pub lab_peak_rss_bytes: u64,
-    /// Of every machine before the run, and again after it.
-    pub soundings: Vec<Sounding>,
-    /// The streams that it speaks for.
+    pub load: Load,
+    /// How far its clock may have been from the shared time.
+    pub clock_error: Micros,
+    pub longest_round_trip: Micros,
+    /// The machines that it stopped waiting for.
+    pub given_up: Vec<usize>,
+    pub outages: Vec<Outage>,
+    /// The streams that it built.
     pub starting: Vec<(StreamNumber, StartingStream)>,
     pub record: Record,
 }
@@ -51,6 +58,10 @@ pub struct Part {
 type File = (Vec<u8>, [Columns; 6]);
 
 impl Part {
+    pub fn plays_clients(&self, machine: usize) -> bool {
+        self.players.get(machine) == Some(&true)
+    }
+
     pub fn pack(mut self) -> anyhow::Result<Vec<u8>> {
         let record = &mut self.record;
         record.writes.sort_by_key(|write| (write.stream, write.scheduled));

@@ -9,11 +9,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use clap::Args;
+use tokio::runtime::Runtime;
+use tokio_util::sync::CancellationToken;
 
-use super::beacon::{Beacon, Stage};
+use super::beacon::{Beacon, Place, Stage};
 use super::hosts;
 use super::layout::Layout;
 use super::part::Part;
+use super::watch::{keep_time, watch};
 use crate::cluster::cores::Cores;
 use crate::cluster::process::{self, WorkDirectory};
 use crate::cluster::{Cluster, binary, disk};
@@ -22,13 +25,19 @@ use crate::keys::Keys;
 use crate::network::{Network, ReplicaId};
 use crate::plan::{Micros, Plan, SECOND, derive};
 use crate::record::long_digest;
-use crate::run::{START_S_MIN, check_open_files, runtime, tail_runtime};
+use crate::run::{check_open_files, runtime, tail_runtime};
 use crate::scenario::{ChurnKind, FaultKind, Scenario};
 use crate::setup::{self, Setup};
 
 const VOID: u8 = 4;
 /// Tails get the rest of the drain to catch up, and at least this long after the last receipt.
 const SETTLING_MIN: Micros = 5 * SECOND;
+/// Machines may be started this far apart.
+const SETUP_LIMIT_MIN: Duration = Duration::from_secs(180);
+/// A machine is left behind once it is this much later than its requests' deadlines allow.
+const GRACE: Duration = Duration::from_secs(15);
+/// One machine reads back all that the run added to a group, while the others' servers wait.
+const READING_LIMIT: Duration = Duration::from_secs(600);
 
 #[derive(Args)]
 pub struct ShareArguments {
@@ -52,6 +61,9 @@ pub struct ShareArguments {
     /// Put the servers' files in a new directory under this one [default: the system's temporary one].
     #[arg(long, value_name = "DIR")]
     dir: Option<PathBuf>,
+    /// On a by-hand host, keep finished history under this directory, on a larger disk.
+    #[arg(long, value_name = "DIR")]
+    sealed_dir: Option<PathBuf>,
     /// Leave the servers' files and logs behind.
     #[arg(long)]
     keep: bool,
@@ -78,6 +90,7 @@ pub fn share(arguments: &ShareArguments) -> anyhow::Result<u8> {
     check_supported(&scenario)?;
     let hosts = hosts::load(list, &scenario).with_context(|| list.display().to_string())?;
     let host = hosts.get(*index).with_context(|| format!("no host has index {index}"))?.clone();
+    ensure!(host.by_hand || arguments.sealed_dir.is_none(), "--sealed-dir is for a by-hand host");
     let binary = arguments.guildhall.clone().map_or_else(binary::find, Ok)?;
     ensure!(binary.is_file(), "{} is not a file", binary.display());
     let plan = Arc::new(Plan::new(&scenario, arguments.seed.unwrap_or(scenario.seed), false));
@@ -86,19 +99,26 @@ pub fn share(arguments: &ShareArguments) -> anyhow::Result<u8> {
 
     let plan_digest = super::plan_digest(&plan);
     let run = long_digest(&derive(plan_digest, &format!("{:?}", layout.hosts), epoch.into()));
-    let attended = layout.hosts.iter().filter(|host| !host.by_hand);
-    let peers = attended.map(|host| SocketAddr::new(host.address, *port)).collect();
-    let light = || Beacon::light(SocketAddr::new(host.address, *port), peers, run);
+    let light = || Beacon::light(place(&plan, &layout, (*index, *port), run));
     let beacon = (!host.by_hand).then(light).transpose()?;
-    let (seed, machines, cores) = (plan.seed, layout.hosts.len(), host.cores);
-    let mut part =
-        Part { seed, plan_digest, run, index: *index, machines, cores, ..Part::default() };
+    let players = (0..layout.hosts.len()).map(|host| layout.plays_clients(host)).collect();
+    let (seed, index, cores) = (plan.seed, *index, host.cores);
+    let mut part = Part { seed, plan_digest, run, index, players, cores, ..Part::default() };
     let machine = Machine { arguments, plan, layout, binary, epoch, began };
     part.void = machine.run(beacon.as_ref(), &mut part).err().map(|error| format!("{error:#}"));
     let failed = part.void.as_ref().inspect(|reason| eprintln!("void: {reason}")).is_some();
-    beacon.iter().for_each(|beacon| beacon.go_out(failed));
     file.write_all(&part.pack()?)?;
+    beacon.iter().for_each(|beacon| beacon.go_out(failed));
     Ok(if failed { VOID } else { 0 })
+}
+
+/// Machines without servers have the shortest queues, so they keep time for the rest.
+fn place(plan: &Plan, layout: &Layout, (index, port): (usize, u16), run: u64) -> Place {
+    let Layout { hosts, replicas, .. } = layout;
+    let addresses = hosts.iter().map(|host| SocketAddr::new(host.address, port)).collect();
+    let mut attended = Vec::from_iter((0..hosts.len()).filter(|host| !hosts[*host].by_hand));
+    attended.sort_by_key(|host| !replicas[*host].is_empty());
+    Place { run, index, addresses, attended, neighbours: layout.neighbours(plan, index) }
 }
 
 /// Refuses what one machine could do only by telling another what to do.
@@ -127,7 +147,7 @@ impl Machine<'_> {
         eprintln!("[{:6.1} s] {step}", self.began.elapsed().as_secs_f64());
     }
 
-    fn run(&self, beacon: Option<&Beacon>, part: &mut Part) -> anyhow::Result<()> {
+    fn run(&self, beacon: Option<&Arc<Beacon>>, part: &mut Part) -> anyhow::Result<()> {
         let Self { arguments, plan, layout, .. } = self;
         let (share, ids) = (layout.share(part.index), layout.replicas[part.index].clone());
         check_open_files(plan, share)?;
@@ -136,20 +156,26 @@ impl Machine<'_> {
         self.progress(&format!("building {} replicas in {:?}", ids.len(), directory.path));
         let network = Network::spread(plan.clone(), layout.spread(part.index, arguments.port)?)?;
         let cores = Cores::new(plan, (share, &ids), 0)?;
-        let (keys, seeded) = (Keys::new(plan), directory.path.join("starting"));
-        let setup = Setup { plan, keys: &keys, addresses: &network.addresses, epoch: self.epoch };
+        let sealed = arguments.sealed_dir.as_ref().map(|parent| WorkDirectory::new(parent, true));
+        let sealed = sealed.transpose()?;
+        let (keys, roomy) = (Keys::new(plan), &sealed.as_ref().unwrap_or(&directory).path);
+        let (addresses, seeded) = (&network.addresses, roomy.join("starting"));
+        let seals_apart = sealed.is_some();
+        let setup = Setup { plan, keys: &keys, addresses, epoch: self.epoch, seals_apart };
         let starting = setup.build(&seeded)?;
-        // The machine with an authority's first replica speaks for its streams.
         let built = (0..).zip(&starting.streams).filter(|(stream, _)| {
             let authority = plan.group(plan.stream(*stream).group).tenures.last();
-            authority.is_some_and(|&server| ids.contains(&ReplicaId { server, replica: 0 }))
+            authority.is_some_and(|server| addresses.is_here(*server))
         });
         part.starting = built.map(|(stream, account)| (stream, account.clone())).collect();
         let places = (directory.path.as_path(), seeded.as_path());
         let cluster =
             Cluster::install((plan, &keys, &network), ids, cores.clone(), &self.binary, places)?;
+        sealed.iter().try_for_each(|sealed| cluster.install_sealed(&seeded, &sealed.path))?;
         disk::remove_directory(&seeded)?;
-        rustix::fs::syncfs(File::open(&directory.path)?)?;
+        for path in [&directory.path, roomy] {
+            rustix::fs::syncfs(File::open(path)?)?;
+        }
         let Some(beacon) = beacon else { return self.write_commands(&cluster) };
         let world = Arc::new(World::new(plan.clone(), share, keys, starting, network));
         cores.shortage.iter().for_each(|shortage| world.recorder.note(shortage.clone()));
@@ -167,40 +193,63 @@ impl Machine<'_> {
         Ok(())
     }
 
-    fn play(
+    /// Starts the servers and brings members online. Returns the start, in shared time.
+    fn get_ready(
         &self,
         beacon: &Beacon,
+        (world, cluster): (&Arc<World>, &Cluster),
+        clients: &Runtime,
+    ) -> anyhow::Result<Micros> {
+        let budget = Duration::from_secs_f64(self.plan.scenario.setup_budget_s.unwrap_or(0.0));
+        let limit = budget.max(SETUP_LIMIT_MIN);
+        self.progress("waiting for the other machines to build");
+        beacon.reach(Stage::Built, limit)?;
+        self.progress("starting servers");
+        cluster.ids.iter().try_for_each(|id| cluster.start(*id))?;
+        let awaited = [self.minded(), cluster.ids.clone()].concat();
+        clients.block_on(cluster.wait_until_serving(&awaited, limit))?;
+        beacon.reach(Stage::Serving, limit)?;
+        self.progress("bringing members online");
+        clients.block_on(drive::prepare(world))?;
+        clients.block_on(world.warm_writers());
+        beacon.agree_on_start(limit)
+    }
+
+    /// The replicas run by hand that this machine looks after: all, if it is the first that can.
+    fn minded(&self) -> Vec<ReplicaId> {
+        let first = self.layout.hosts.iter().position(|host| !host.by_hand);
+        if first == Some(self.arguments.index) { self.layout.by_hand() } else { Vec::new() }
+    }
+
+    fn play(
+        &self,
+        beacon: &Arc<Beacon>,
         world: &Arc<World>,
         cluster: &Arc<Cluster>,
         cores: &Cores,
         part: &mut Part,
     ) -> anyhow::Result<()> {
-        let (scenario, layout) = (&self.plan.scenario, &self.layout);
         let (clients, pagers) =
             (runtime("client", &cores.shared)?, runtime("pager", &cores.pagers)?);
         let (control, _tails) = (runtime("control", &cores.shared)?, tail_runtime(world, cores)?);
-        self.progress("waiting for the other machines to build");
-        beacon.reach(Stage::Built)?;
-        beacon.set_clock()?;
-        cluster.ids.iter().try_for_each(|id| cluster.start(*id))?;
-        let by_hand = layout.hosts.iter().zip(&layout.replicas).filter(|(host, _)| host.by_hand);
-        let awaited = Vec::from_iter(by_hand.flat_map(|one| one.1).chain(&cluster.ids).copied());
-        let limit_s = scenario.setup_budget_s.unwrap_or(0.0).max(START_S_MIN);
-        clients.block_on(cluster.wait_until_serving(&awaited, Duration::from_secs_f64(limit_s)))?;
-        beacon.reach(Stage::Serving)?;
-        self.progress("bringing members online");
-        clients.block_on(drive::prepare(world))?;
-        clients.block_on(world.warm_writers());
-        beacon.reach(Stage::Online)?;
-        part.soundings = beacon.survey()?;
-        let start = beacon.agree_on_start()?;
+        let shared_start = self.get_ready(beacon, (world, cluster), &clients)?;
+        let (start, over) = (beacon.instant(shared_start), CancellationToken::new());
         part.setup = start - self.began;
-
-        self.progress(&format!("running for {} s", scenario.duration_s));
+        let lead_s = start.saturating_duration_since(Instant::now()).as_secs_f64();
+        self.progress(&format!("running in {lead_s:.1} s"));
+        world.clock.start_at(start);
+        control.spawn(keep_time(world.clone(), beacon.clone(), shared_start));
+        let watched = (world.clone(), cluster.clone());
+        let watched = control.spawn(watch(watched, beacon.clone(), self.minded(), over.clone()));
         let cpu_before = process::cpu(std::process::id());
         let runtimes = [clients.handle(), pagers.handle(), control.handle()];
         drive::play(world, cluster, cores, runtimes, Some(start))?;
-        beacon.reach(Stage::Drained)?;
+
+        let patience = Duration::from_secs_f64(self.plan.scenario.clients.deadline_s) + GRACE;
+        let drain_left = (world.drain_end() - world.clock.now()).max(0) as u64;
+        beacon.reach(Stage::Drained, Duration::from_micros(drain_left) + patience)?;
+        over.cancel();
+        (part.load, part.outages) = control.block_on(watched)?;
         let usage = cluster.usage();
         part.lab_cpu = process::cpu(std::process::id()) - cpu_before;
         part.lab_peak_rss_bytes = process::peak_rss_bytes(std::process::id());
@@ -209,12 +258,14 @@ impl Machine<'_> {
         let settled = world.drain_end().max(world.clock.now() + SETTLING_MIN);
         clients.block_on(world.clock.sleep_until(settled));
         clients.block_on(drive::close_tails(world, cluster));
-        beacon.reach(Stage::Closed)?;
-        part.soundings.extend(beacon.survey()?);
+        beacon.reach(Stage::Closed, patience)?;
+        (part.clock_error, part.longest_round_trip, _) = beacon.findings();
         self.progress("reading the final state");
         part.record = clients.block_on(drive::conclude(world, cluster));
         part.record.usage = usage;
-        beacon.reach(Stage::Read)?;
+        beacon.reach(Stage::Read, READING_LIMIT)?;
+        self.progress("writing the record");
+        part.given_up = beacon.findings().2;
         part.record.crashes = cluster.ids.iter().filter_map(|id| cluster.crash(*id)).collect();
         cluster.kill(&cluster.ids);
         Ok(())

@@ -56,8 +56,8 @@ pub struct Arrival {
 pub struct Share {
     pub index: u32,
     pub count: u32,
-    /// Set if the machine is in a site: that site, and its index and count among the site's.
-    pub site: Option<(usize, u32, u32)>,
+    /// Set if the machine is in a site: that site, and from which of its users until which it plays.
+    pub site: Option<(usize, UserNumber, UserNumber)>,
 }
 
 impl Share {
@@ -73,8 +73,8 @@ impl Share {
 
     /// A user is played from the site of their home.
     pub fn has_user(self, plan: &Plan, user: UserNumber) -> bool {
-        let Some((site, index, count)) = self.site else { return self.has(user) };
-        user % count == index && plan.federation.servers[plan.federation.home(user)].site == site
+        let Some((site, from, until)) = self.site else { return self.has(user) };
+        (from..until).contains(&user) && plan.site_of(user) == site
     }
 }
 
@@ -160,6 +160,17 @@ impl Plan {
 
     pub fn stream(&self, stream: StreamNumber) -> &StreamPlan {
         &self.streams[stream as usize]
+    }
+
+    /// The site of a user's home.
+    pub fn site_of(&self, user: UserNumber) -> usize {
+        self.federation.servers[self.federation.home(user)].site
+    }
+
+    /// Everyone who is in a group or joins one, once for each. The others are only registered.
+    pub fn actors(&self) -> impl Iterator<Item = UserNumber> {
+        let members = (0..self.groups.len() as GroupNumber).flat_map(|group| self.members(group));
+        members.copied().chain(self.joins.iter().map(|join| join.user))
     }
 
     /// The block that a group comes from.

@@ -360,6 +360,8 @@ pub struct Record {
     pub skew: Micros,
     /// Why the lab could not do what the scenario says, if it could not.
     pub void: Option<String>,
+    /// Some clients' part was lost, so what it lacks proves nothing.
+    pub is_partial: bool,
     pub writes: Vec<Write>,
     pub visits: Vec<Visit>,
     pub snapshots: Vec<Snapshot>,

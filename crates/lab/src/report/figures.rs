@@ -74,6 +74,7 @@ impl<'a> Measured<'a> {
         };
         let figures = [
             ("join_p99_switch_ms", switch.p99_ms()),
+            ("join_max_switch_ms", switch.max_ms()),
             ("joins_in_switch", Some(switch.len() as f64).filter(|count| *count > 0.0)),
             ("join_p99_calm_ms", self.join_p99_ms(|at| timeline.is_calm(at))),
             ("join_p99_disturbed_ms", self.join_p99_ms(|at| timeline.is_disturbed(at))),

@@ -59,8 +59,8 @@ fn text(x: f64, y: f64, anchor: &str, colour: &str, words: &str) -> String {
 }
 
 /// Draws percentiles of joins by time of arrival, without slow clients and misleading locators.
-/// Unfinished joins lie on the top edge.
-pub fn plot(plan: &Plan, record: &Record) -> String {
+/// Unfinished joins lie on the top edge. `downs` are the outages of replicas that are run by hand.
+pub fn plot(plan: &Plan, record: &Record, downs: &[(Micros, Micros)]) -> String {
     let is_plain = |join: &&Visit| {
         matches!(join.purpose, Purpose::Join { misled: false, .. })
             && plan.slowness(join.user).is_none()
@@ -87,7 +87,8 @@ pub fn plot(plan: &Plan, record: &Record) -> String {
         let name = plan.scenario.faults[fault.block].kind.name();
         (fault.began, fault.ended.unwrap_or(fault.began), "#e37400", name)
     });
-    let mut marks = Vec::from_iter(faults.chain(handoffs).take(MARKS_MAX));
+    let downs = downs.iter().map(|(from, to)| (*from, *to, "#9334e6", "replica down"));
+    let mut marks = Vec::from_iter(faults.chain(downs).chain(handoffs).take(MARKS_MAX));
     marks.sort();
     for (row, (from, to, colour, label)) in marks.into_iter().enumerate() {
         svg += &axes.band(row, from, to, colour, label);

@@ -54,11 +54,18 @@ pub struct Setup<'a> {
     pub addresses: &'a Addresses,
     /// The time of the last commits.
     pub epoch: Time,
+    /// Finished history goes to [`sealed_part`] of each directory, for a disk of its own.
+    pub seals_apart: bool,
 }
 
 /// An epoch that is well in the past, and the same all day.
 pub fn epoch() -> Time {
     (SystemClock.wall().as_secs() as Time / DAY_S - 1) * DAY_S
+}
+
+/// Where the finished history of the data in `directory` is built, if it is kept apart.
+pub fn sealed_part(directory: &Path) -> PathBuf {
+    directory.with_extension("sealed")
 }
 
 /// A server's card as it stands before the run. The server's own will replace it.
@@ -150,8 +157,9 @@ impl Setup<'_> {
     ) -> anyhow::Result<Vec<(StreamNumber, Seeded)>> {
         let Self { plan, keys, .. } = *self;
         let seed = Seed::create(Arc::new(SystemDisk), &self.config(server, directory))?;
-        for user in plan.federation.users_of(server) {
-            seed.register(keys.public(user), Keys::handle(user))?;
+        let users = Vec::from_iter(plan.federation.users_of(server)).into_par_iter();
+        for (user, key) in users.map(|user| (user, keys.public(user))).collect::<Vec<_>>() {
+            seed.register(key, Keys::handle(user))?;
         }
         let mut streams = Vec::new();
         for &group in known {
@@ -186,7 +194,7 @@ impl Setup<'_> {
             web: None,
             replica: 0,
             directory: directory.into(),
-            sealed_directory: None,
+            sealed_directory: self.seals_apart.then(|| sealed_part(directory)),
             logs: Config::LOGS_DEFAULT,
             registrations: Allow::Anyone,
             groups: Allow::Anyone,

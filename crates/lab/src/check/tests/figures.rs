@@ -56,6 +56,6 @@ fn exit_statuses_rank_gates_over_voids_over_budgets() {
 fn the_plot_marks_events_and_keeps_names_as_text() {
     let mut history = History::sound();
     history.plan.scenario.name = "<script>".into();
-    let svg = crate::report::plot(&history.plan, &history.record);
+    let svg = crate::report::plot(&history.plan, &history.record, &[]);
     assert!(svg.contains(">handoff<") && svg.contains(">kill<") && !svg.contains("<script>"));
 }
