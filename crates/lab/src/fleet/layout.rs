@@ -81,8 +81,10 @@ impl Layout {
         ensure!(!hosts.is_empty(), "none is left for clients");
         let mut actors = Vec::from_iter(plan.actors().filter(|user| plan.site_of(*user) == site));
         actors.sort_unstable();
+        let cores = |some: &[usize]| some.iter().map(|at| self.hosts[*at].cores as usize).sum();
+        let all: usize = cores(&hosts);
         let cut = |place: usize| {
-            let first = actors.get(place * actors.len() / hosts.len());
+            let first = actors.get(cores(&hosts[..place]) * actors.len() / all);
             if place == 0 { 0 } else { first.copied().unwrap_or(UserNumber::MAX) }
         };
         let ranges = (0..).zip(&hosts).map(|(place, host)| (*host, cut(place), cut(place + 1)));
