@@ -54,8 +54,9 @@ impl Stage {
         let ids = Vec::from_iter(servers.flat_map(|server| replicas(&plan, server)));
         let cores = Cores::new(&plan, (Share::WHOLE, &ids), 0)?;
         let (addresses, epoch) = (&network.addresses, setup::epoch());
-        let (seeded, starting) = Setup { plan: &plan, keys: &keys, addresses, epoch }
-            .load(cache.unwrap_or(&directory.join("starting")))?;
+        let (seeded, starting) =
+            Setup { plan: &plan, keys: &keys, addresses, epoch, seals_apart: false }
+                .load(cache.unwrap_or(&directory.join("starting")))?;
         let cluster =
             Cluster::install((&plan, &keys, &network), ids, cores, binary, (directory, &seeded))?;
         let chain = &starting.chains[0];
