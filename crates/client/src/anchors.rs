@@ -91,7 +91,8 @@ impl Anchors {
     ) -> Setback {
         for old in self.all() {
             let Head { stream, position, .. } = old.head;
-            let Some(part) = parts.iter().find(|part| part.header.stream == stream) else {
+            let mut parts = statement.value.heads.iter().zip(parts);
+            let Some((head, part)) = parts.find(|(head, _)| head.stream == stream) else {
                 continue;
             };
             if let Some(evidence) = beyond_seal(chain, old, part) {
@@ -101,7 +102,7 @@ impl Anchors {
                 rewind(&mut knowledge.cursors, &evidence);
                 return Error::Forked(Box::new(evidence)).into();
             }
-            let rival = part.header.position == position && part.header.id() != old.head.id;
+            let rival = head.position == position && head.id != old.head.id;
             let evidence = rival.then(|| fork(chain, old, statement));
             if let Some(evidence) = evidence.filter(|evidence| evidence.check().is_ok()) {
                 return Error::Forked(Box::new(evidence)).into();

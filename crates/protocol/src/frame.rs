@@ -222,21 +222,28 @@ pub struct Inclusion {
     pub closing: Vec<Hash>,
 }
 
-/// One stream in a snapshot.
+/// What a head's id is the hash of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StreamSnapshot {
+pub struct HeadProof {
     /// Opens the head's id.
     pub header: Header,
     /// Open the header's tree root.
     pub peaks: Vec<Hash>,
     /// Open the header's state root.
     pub roots: Roots,
+}
+
+/// One stream in a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamSnapshot {
+    /// May be left out if the page ends with the head, because linking it gives all of this.
+    pub head: Option<HeadProof>,
     /// Open the settings root.
     pub settings: Arc<Settings>,
     /// The reader's row, with their floor.
     #[serde(deserialize_with = "bounded::key_proof")]
     pub membership: MapProof<Member>,
-    /// The seal that the settings name. Left out of a [`crate::Operation::Read`].
+    /// The seal that the settings name, where [`crate::Want::needs_seal`] and the request is an open.
     pub seal: Option<Span>,
     /// For [`crate::Want::known`], if it is readable.
     pub known: Option<Inclusion>,

@@ -128,6 +128,14 @@ pub struct Want {
     pub window: Window,
 }
 
+impl Want {
+    /// Whether an open shows a stream's seal. A circle's is no check for a reader who holds none
+    /// of its heads: an authority that began it anew could as well call it younger than the seal.
+    pub fn needs_seal(want: Option<&Self>, is_group_wide: bool) -> bool {
+        is_group_wide || want.is_some_and(|want| want.known.is_some())
+    }
+}
+
 /// Up to `count` slots, forwards from a position or backwards from one.
 #[allow(missing_docs)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -69,7 +69,7 @@ export class Linker {
     check(!next || content.server === next.server, "Seal");
   }
 
-  private span(head: Tip, span: Span): Linked[] {
+  span(head: Tip, span: Span): Linked[] {
     const { tip, commits } = this.link(openTip(head.group, head.stream, span.opening), span.slots);
     check(head.tree.descendsFrom(tip.tree, span.closing), "Head");
     return commits;
@@ -81,8 +81,8 @@ export class Linker {
     return commit;
   }
 
-  page(head: Tip, page: Page): Linked[] {
-    const commits = this.span(head, page.span);
+  /** Checks the reasons for the withheld slots among a page's `commits`, and returns those. */
+  justify(head: Tip, page: Page, commits: Linked[]): Linked[] {
     check(page.purges.length <= commits.length, "Shape");
     checkWithheld(
       commits,

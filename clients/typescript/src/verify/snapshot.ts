@@ -2,9 +2,9 @@ import { check } from "../lie.js";
 import { hash } from "../rules/hashes.js";
 import { LIMITS } from "../rules/limits.js";
 import { provenRows } from "../rules/map.js";
-import { headNamedBy, headOf, nextTenure, sameHead, type Tip, tipAfter } from "../rules/tip.js";
+import { headNamedBy, headOf, nextTenure, openTip, sameHead, type Tip, tipAfter } from "../rules/tip.js";
 import { Tree } from "../rules/tree.js";
-import type { Head } from "../wire/entries.js";
+import type { Head, Header } from "../wire/entries.js";
 import type { Frame, Page, Refusal, StreamSnapshot } from "../wire/frames.js";
 import type { Ask, Window } from "../wire/requests.js";
 import { type Hash, type Key, Member, type Settings } from "../wire/state.js";
@@ -26,7 +26,7 @@ export type StreamView = Verified<{
   readonly state: StreamState;
   /** The reader's own row, with their role and floor. */
   readonly member: Member;
-  /** The commit that ended the previous tenure. */
+  /** The commit that ended the previous tenure. A circle's comes only to a reader who held one of its heads. */
   readonly seal: Commit | null;
   readonly page: readonly Commit[];
 }>;
@@ -50,7 +50,7 @@ export function verifySnapshot(chain: Chain, ask: Ask, held: ReadonlyMap<Hash, H
   const statement = verifyAnswers(chain, hash.ask(ask), frame.statement);
   const { heads, verdicts } = statement.value;
   const isOpen = operation.kind === "Open";
-  const wants = new Map((isOpen ? operation.wants : [operation.value]).map((want) => [want.stream, want.window]));
+  const wants = new Map((isOpen ? operation.wants : [operation.value]).map((want) => [want.stream, want]));
 
   check(verdicts.length === (isOpen ? operation.joins.length : 0), "Shape");
   const refusals = verdicts.map((verdict) => {
@@ -67,13 +67,15 @@ export function verifySnapshot(chain: Chain, ask: Ask, held: ReadonlyMap<Hash, H
   const linker = new Linker(chain);
   let weight = 0;
   const checked = frame.streams.map((claimed, index) => {
-    const tip = checkHead(chain, claimed, heads[index]);
-    const member = checkMembership(ask.user, claimed);
-    const seal = isOpen ? checkSeal(chain, linker, tip, claimed) : null;
+    const { tip, commits } = checkHead(chain, linker, claimed, heads[index]);
+    const want = wants.get(tip.stream);
+    check(hash.settings(claimed.settings) === tip.roots.settings, "Settings");
+    const member = checkMembership(ask.user, tip, claimed);
+    const needsSeal = isOpen && (tip.stream === chain.group || (want?.known ?? null) !== null);
+    const seal = needsSeal ? checkSeal(chain, linker, tip, claimed) : null;
     checkDescent(tip, member, claimed, held.get(tip.stream));
-    const page = claimed.page ? linker.page(tip, claimed.page) : [];
-    if (claimed.page || weight < LIMITS.pagesWeight)
-      checkWindow(page, wants.get(tip.stream), member.floor, tip.tree.size);
+    const page = claimed.page ? linker.justify(tip, claimed.page, commits ?? linker.span(tip, claimed.page.span)) : [];
+    if (claimed.page || weight < LIMITS.pagesWeight) checkWindow(page, want?.window, member.floor, tip.tree.size);
     if (claimed.page) weight += weightOf(claimed.page);
     return { tip, settings: claimed.settings, member, seal, page };
   });
@@ -88,18 +90,33 @@ function weightOf({ span, purges }: Page): number {
   return [span, ...purges].reduce((sum, { slots }) => sum + slots.length + 1536, 0);
 }
 
-function checkHead(chain: Chain, { header, peaks, roots, settings }: StreamSnapshot, head: Head | undefined): Tip {
-  check(sameHead(headNamedBy(header), head), "Head");
-  check(nextTenure(header) === chain.current.number, "Tenure");
-  const tip = tipAfter(chain.group, header, Tree.EMPTY.fill(header.position, peaks), roots);
-  check(hash.settings(settings) === roots.settings, "Settings");
-  return tip;
+/** The tip after the head. If it comes from the page, also that page's commits. */
+function checkHead(
+  chain: Chain,
+  linker: Linker,
+  claimed: StreamSnapshot,
+  head: Head | undefined,
+): { tip: Tip; commits?: Linked[] } {
+  const checkHeader = (header: Header | undefined) => {
+    check(header && sameHead(headNamedBy(header), head), "Head");
+    check(nextTenure(header) === chain.current.number, "Tenure");
+  };
+  if (claimed.head) {
+    const { header, peaks, roots } = claimed.head;
+    checkHeader(header);
+    return { tip: tipAfter(chain.group, header, Tree.EMPTY.fill(header.position, peaks), roots) };
+  }
+  const span = claimed.page?.span;
+  check(head && span?.closing.length === 0, "Head");
+  const linked = linker.link(openTip(chain.group, head.stream, span.opening), span.slots);
+  checkHeader(linked.commits.at(-1)?.header);
+  return linked;
 }
 
-function checkMembership(user: Key, { header, roots, settings, membership }: StreamSnapshot): Member {
+function checkMembership(user: Key, { roots, tree }: Tip, { settings, membership }: StreamSnapshot): Member {
   const path = hash.mapPath(user);
   const member = provenRows(Member, membership, roots.roster, { first: path, last: path })?.[0]?.[1];
-  check(member && member.floor <= member.joined && member.joined <= header.position, "Membership");
+  check(member && member.floor <= member.joined && member.joined < tree.size, "Membership");
   const fullSince = settings.full_since;
   check(fullSince === null || fullSince > member.joined || member.floor === fullSince, "Membership");
   return member;

@@ -49,9 +49,7 @@ export const Page = struct({ span: Span, purges: list(Span) });
 export type Page = Infer<typeof Page>;
 
 export const StreamSnapshot = struct({
-  header: Header,
-  peaks: list(Hash),
-  roots: Roots,
+  head: option(struct({ header: Header, peaks: list(Hash), roots: Roots })),
   settings: Settings,
   membership: list(token(Member), 513),
   seal: option(Span),

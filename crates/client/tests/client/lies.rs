@@ -153,7 +153,7 @@ fn an_altered_value_role_or_floor_is_caught() {
             assert_eq!(caught(&world, &world.first, row).await, Lie::Membership);
         }
         let no_page = in_snapshot(|part| part.page = None);
-        assert_eq!(caught(&world, &world.first, no_page).await, Lie::Range);
+        assert_eq!(caught(&world, &world.first, no_page).await, Lie::Head);
     });
 }
 

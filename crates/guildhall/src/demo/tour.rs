@@ -178,7 +178,10 @@ async fn join(
     let chain = chain.ok_or_else(|| broken("the chain leads to frost"))?;
     let [whole, plans] = snapshot.streams() else { return Err(broken("two streams are visible")) };
     require(plans.id() == owner.plans, "the invite admits to its circle")?;
-    require(whole.seal().is_some() && plans.seal().is_some(), "ember sealed both streams")?;
+    // A circle's seal comes with the next snapshot, once the reader holds one of its heads.
+    let next = session.group().snapshot().await?;
+    let circle_seal = next.stream(plans.id()).and_then(|plans| plans.seal());
+    require(whole.seal().is_some() && circle_seal.is_some(), "ember sealed both streams")?;
     let withheld = screen.iter().filter(|commit: &&Commit| commit.entry().is_none()).count();
     require(withheld == 1, "the retracted message is a withheld slot")?;
     let details = [

@@ -6,7 +6,7 @@ use std::time::Instant;
 use anyhow::{bail, ensure};
 use guildhall_client::{Client, Environment, Options, View};
 use guildhall_host::{SystemClock, SystemRandom};
-use guildhall_protocol::{Frame, Hint, Span, StreamSnapshot, decode, encode};
+use guildhall_protocol::{Frame, Hint, StreamSnapshot, decode, encode};
 use indexmap::IndexMap;
 
 use super::library::catch_up;
@@ -76,7 +76,7 @@ fn sizes(readings: &Readings, snapshot: &[u8]) -> anyhow::Result<Vec<(&'static s
     let frames: usize = readings.calls.iter().map(|call| call.reply.len()).sum();
     let settings = sum(|part| encode(&part.settings).len());
     let membership = sum(|part| encode(&part.membership).len());
-    let seals = sum(|part| encode::<Option<Span>>(&part.seal).len());
+    let seals = sum(|part| encode(&part.seal).len());
     let statement = encode(&statement).len();
     let rest = snapshot.len() - slots - settings - membership - seals - statement;
     Ok(vec![

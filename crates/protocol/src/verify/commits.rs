@@ -4,7 +4,8 @@ use super::{Lie, Verifier, ensure};
 use crate::fold::ascending;
 use crate::limits::PAGE_SLOTS_MAX;
 use crate::{
-    Claim, CommitId, Content, Entry, Header, Page, Slot, Slots, Span, Tenure, Tip, VERSION,
+    Claim, CommitId, Content, Entry, Header, Page, Slot, Slots, Span, StreamId, Tenure, Tip,
+    VERSION,
 };
 
 /// Checks the signatures of entries' authors.
@@ -151,12 +152,23 @@ impl Verifier<'_> {
         span: &Span,
         claims: &mut Vec<Claim>,
     ) -> Result<Vec<Commit>, Lie> {
-        let mut tip = Tip::open(head.group(), head.stream(), &span.opening)?;
+        let (tip, commits) = self.walk(head.stream(), span, claims)?;
+        ensure(head.tree().descends_from(tip.tree().clone(), &span.closing), Lie::Head)?;
+        Ok(commits)
+    }
+
+    /// The tip after `span` and its commits, which nothing vouches for yet.
+    pub(super) fn walk(
+        &self,
+        stream: StreamId,
+        span: &Span,
+        claims: &mut Vec<Claim>,
+    ) -> Result<(Tip, Vec<Commit>), Lie> {
+        let mut tip = Tip::open(self.chain.group(), stream, &span.opening)?;
         let mut linked = Linked::default();
         self.link(&mut tip, &span.slots, &mut linked)?;
-        ensure(head.tree().descends_from(tip.tree().clone(), &span.closing), Lie::Head)?;
         claims.append(&mut linked.claims);
-        Ok(linked.commits)
+        Ok((tip, linked.commits))
     }
 
     /// As [`Self::span`], for a span of one slot.
@@ -170,19 +182,17 @@ impl Verifier<'_> {
         Ok(commit)
     }
 
-    /// As [`Self::span`], with the reasons for withheld slots.
-    pub(super) fn page(
+    /// Checks the reasons for the withheld slots among a page's `commits`.
+    pub(super) fn justify(
         &self,
         head: &Tip,
-        page: &Page,
+        (page, commits): (&Page, &[Commit]),
         claims: &mut Vec<Claim>,
-    ) -> Result<Vec<Commit>, Lie> {
-        let commits = self.span(head, &page.span, claims)?;
+    ) -> Result<(), Lie> {
         ensure(page.purges.len() <= commits.len(), Lie::Shape)?;
         let purges = page.purges.iter().map(|span| self.single(head, span, claims));
         let mut purges = purges.collect::<Result<Vec<_>, _>>()?;
         purges.sort_unstable_by_key(Commit::position);
-        check_withheld(&commits, &purges)?;
-        Ok(commits)
+        check_withheld(commits, &purges)
     }
 }

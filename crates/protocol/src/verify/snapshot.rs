@@ -7,9 +7,9 @@ use super::{Commit, Lie, Verifier, ensure};
 use crate::limits::{SNAPSHOT_PAGES_WEIGHT, SNAPSHOT_STREAMS_MAX};
 use crate::tree::Frontier;
 use crate::{
-    Ask, Claim, Class, Head, Header, Inclusion, LinkFault, Member, Operation, Positions, Refusal,
-    Settings, Signed, Statement, StreamId, StreamSnapshot, Tagged, Time, Tip, Verdict, Want,
-    Window,
+    Ask, Claim, Class, Head, HeadProof, Header, Inclusion, LinkFault, Member, Operation, Positions,
+    Refusal, Settings, Signed, Statement, StreamId, StreamSnapshot, Tagged, Time, Tip, Verdict,
+    Want, Window,
 };
 
 /// One stream's state at a signed head, as one member may see it.
@@ -59,7 +59,8 @@ impl VerifiedStream {
         self.member.floor..self.tip.size()
     }
 
-    /// The latest seal, if the stream has been handed off and the request was an open.
+    /// The latest seal, if the stream has been handed off and the request was an open. A circle's
+    /// comes only to a reader who held one of its heads.
     pub fn seal(&self) -> Option<&Commit> {
         self.seal.as_ref()
     }
@@ -146,26 +147,30 @@ impl Verifier<'_> {
             && heads.first().is_none_or(|head| head.stream == first);
         ensure(shaped, Lie::Shape)?;
 
-        let windows: BTreeMap<_, _> =
-            wants.iter().map(|Want { stream, window, .. }| (stream, *window)).collect();
+        let wants: BTreeMap<_, _> = wants.iter().map(|want| (want.stream, want)).collect();
         let known: BTreeMap<_, _> = known.iter().map(|head| (head.stream, head)).collect();
         let (mut claims, mut weight) = (Vec::new(), 0);
         let mut streams = Vec::with_capacity(parts.len());
         for (head, part) in heads.iter().zip(parts) {
-            let mut stream = self.state(ask, head, part)?;
-            if matches!(ask.operation, Operation::Open(_)) {
+            let want = wants.get(&head.stream).copied();
+            let mut stream = self.state(ask, head, part, &mut claims)?;
+            if matches!(ask.operation, Operation::Open(_))
+                && Want::needs_seal(want, stream.tip.is_group_wide())
+            {
                 stream.seal = self.seal(&stream, part, &mut claims)?;
             }
             if let Some(known) = known.get(&head.stream) {
                 check_descent(&stream, known, part.known.as_ref())?;
             }
-            let window = windows.get(&head.stream).copied().unwrap_or(Window::NONE);
             if let Some(page) = &part.page {
-                stream.page = self.page(&stream.tip, page, &mut claims)?;
+                if part.head.is_some() {
+                    stream.page = self.span(&stream.tip, &page.span, &mut claims)?;
+                }
+                self.justify(&stream.tip, (page, &stream.page), &mut claims)?;
                 weight += page.weight();
             }
             if part.page.is_some() || weight < SNAPSHOT_PAGES_WEIGHT {
-                check_range(&stream, window)?;
+                check_range(&stream, want.map_or(Window::NONE, |want| want.window))?;
             }
             streams.push(stream);
         }
@@ -173,14 +178,39 @@ impl Verifier<'_> {
         Ok(VerifiedSnapshot { statement, streams })
     }
 
-    fn state(&self, ask: &Ask, head: &Head, part: &StreamSnapshot) -> Result<VerifiedStream, Lie> {
-        let header = part.header;
-        ensure(header.head() == *head, Lie::Head)?;
-        ensure(header.next_tenure() == self.chain.current().number, Lie::Tenure)?;
-        let tree = Frontier::from_peaks(header.position, &part.peaks).ok_or(LinkFault::Peaks)?;
-        let tip = Tip::after(ask.group, &header, tree, part.roots)?;
-        ensure(part.settings.digest() == part.roots.settings, Lie::Settings)?;
-        let member = part.membership.value(part.roots.roster, &ask.user).ok().flatten();
+    /// The head's header and the tip after it. If they come from the page, also its commits.
+    fn head(
+        &self,
+        head: &Head,
+        part: &StreamSnapshot,
+        claims: &mut Vec<Claim>,
+    ) -> Result<(Header, Tip, Vec<Commit>), Lie> {
+        let check = |header: &Header| {
+            ensure(header.head() == *head, Lie::Head)?;
+            ensure(header.next_tenure() == self.chain.current().number, Lie::Tenure)
+        };
+        if let Some(HeadProof { header, peaks, roots }) = &part.head {
+            check(header)?;
+            let tree = Frontier::from_peaks(header.position, peaks).ok_or(LinkFault::Peaks)?;
+            let tip = Tip::after(self.chain.group(), header, tree, *roots)?;
+            return Ok((*header, tip, Vec::new()));
+        }
+        let span = part.page.as_ref().map(|page| &page.span).filter(|span| span.closing.is_empty());
+        let (tip, commits) = self.walk(head.stream, span.ok_or(Lie::Head)?, claims)?;
+        let header = *commits.last().ok_or(Lie::Head)?.header();
+        check(&header).map(|()| (header, tip, commits))
+    }
+
+    fn state(
+        &self,
+        ask: &Ask,
+        head: &Head,
+        part: &StreamSnapshot,
+        claims: &mut Vec<Claim>,
+    ) -> Result<VerifiedStream, Lie> {
+        let (header, tip, page) = self.head(head, part, claims)?;
+        ensure(part.settings.digest() == tip.roots().settings, Lie::Settings)?;
+        let member = part.membership.value(tip.roots().roster, &ask.user).ok().flatten();
         let placed = |&Member { floor, joined, .. }: &Member| {
             // Whoever joined during the present run of full history reads from its start.
             let run = part.settings.full_since.filter(|&start| start <= joined);
@@ -188,7 +218,7 @@ impl Verifier<'_> {
         };
         let member = member.filter(placed).ok_or(Lie::Membership)?;
         let settings = part.settings.clone();
-        Ok(VerifiedStream { header, tip, settings, member, seal: None, page: Vec::new() })
+        Ok(VerifiedStream { header, tip, settings, member, seal: None, page })
     }
 
     /// A stream that has a seal must continue from the previous tenure's. The group-wide stream

@@ -100,15 +100,20 @@ impl Stream {
         Inclusion { peaks: opening.peaks, closing }
     }
 
-    pub fn part(&self, user: &PublicKey, want: Option<&Want>, with_seal: bool) -> StreamSnapshot {
+    pub fn part(&self, user: &PublicKey, want: Option<&Want>, is_open: bool) -> StreamSnapshot {
         let state = self.state();
         let readable = state.roster.get(user).map_or(0, |member| member.floor)..self.size();
         let window = want.map_or(Window::NONE, |want| want.window).within(readable.clone());
         let known = want.and_then(|want| want.known).filter(|known| readable.contains(known));
+        let peaks = self.tips[self.slots.len() - 1].tree().peaks();
+        let in_page = is_open && !window.is_empty() && window.end == self.size();
+        let with_seal = is_open && Want::needs_seal(want, self.tip().is_group_wide());
         StreamSnapshot {
-            header: self.header(),
-            peaks: self.tips[self.slots.len() - 1].tree().peaks(),
-            roots: state.roots(),
+            head: (!in_page).then(|| HeadProof {
+                header: self.header(),
+                peaks,
+                roots: state.roots(),
+            }),
             settings: state.settings.clone(),
             membership: state.roster.prove(user),
             seal: state.settings.seal.filter(|_| with_seal).map(|at| self.span(at..at + 1)),
@@ -269,19 +274,21 @@ impl Authority {
     /// The answer to an ask whose joins have been committed.
     pub fn answer(&self, ask: &Ask) -> Frame {
         let sign = |heads, verdicts| self.statement(Some(ask.digest()), heads, verdicts);
-        let (streams, joins): (Vec<_>, _) = match &ask.operation {
+        let (parts, joins): (Vec<_>, _) = match &ask.operation {
             Operation::Open(Open { wants, joins, .. }) => {
                 let mut streams: Vec<_> = self.streams.iter().collect();
                 streams.retain(|(_, stream)| stream.state().roster.get(&ask.user).is_some());
                 streams.sort_by_key(|(id, _)| **id != self.main());
                 let want = |id| wants.iter().find(|want| want.stream == id);
-                let parts =
-                    streams.iter().map(|(id, stream)| stream.part(&ask.user, want(**id), true));
+                let parts = streams
+                    .iter()
+                    .map(|(id, stream)| (**id, stream.part(&ask.user, want(**id), true)));
                 (parts.collect(), joins.len())
             }
-            Operation::Read(want) => {
-                (vec![self.streams[&want.stream].part(&ask.user, Some(want), false)], 0)
-            }
+            Operation::Read(want) => (
+                vec![(want.stream, self.streams[&want.stream].part(&ask.user, Some(want), false))],
+                0,
+            ),
             &Operation::List { stream, map, from, rows } => {
                 let (header, state) =
                     (self.streams[&stream].header(), self.streams[&stream].state());
@@ -294,7 +301,8 @@ impl Authority {
                 return Frame::Verdicts(sign(vec![], vec![verdict]));
             }
         };
-        let heads = streams.iter().map(|part| part.header.head()).collect();
+        let head = |(id, part)| (self.streams[&id].header().head(), part);
+        let (heads, streams) = parts.into_iter().map(head).unzip();
         Frame::Snapshot { statement: sign(heads, vec![Verdict::Joined; joins]), streams }
     }
 

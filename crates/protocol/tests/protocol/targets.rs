@@ -59,7 +59,12 @@ pub fn relayed(mut reader: Reader, bytes: &[u8]) {
 pub fn signed(mut reader: Reader, bytes: &[u8], tenures: &[SecretKey]) {
     let Ok(mut frame) = decode::<Frame>(bytes) else { return };
     let heads = match &frame {
-        Frame::Snapshot { streams, .. } => streams.iter().map(|part| part.header.head()).collect(),
+        Frame::Snapshot { statement, streams } => {
+            let head = |(part, signed): (&StreamSnapshot, Head)| {
+                part.head.as_ref().map_or(signed, |proof| proof.header.head())
+            };
+            streams.iter().zip(statement.value.heads.clone()).map(head).collect()
+        }
         Frame::Listing { header, .. } => vec![header.head()],
         Frame::Tail(tail) => match tail.steps.last() {
             Some(Step::Skip { header, .. }) => vec![header.head()],

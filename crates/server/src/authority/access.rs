@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use guildhall_protocol::limits::SNAPSHOT_STREAMS_MAX;
 use guildhall_protocol::{
-    Frame, Hash, Head, Listing, MapName, PublicKey, Refusal, Settings, Signed, Statement, StreamId,
-    StreamSnapshot, Time, Verdict, Want,
+    Frame, Hash, Head, HeadProof, Listing, MapName, PublicKey, Refusal, Settings, Signed,
+    Statement, StreamId, StreamSnapshot, Time, Verdict, Want,
 };
 
 use crate::answer::Early;
@@ -154,7 +154,7 @@ impl Grant {
         archive: &Archive,
         reach: Reach,
         want: Option<&Want>,
-        with_seal: bool,
+        is_open: bool,
         page_bytes: usize,
     ) -> Result<StreamSnapshot, ReadError> {
         let (stream, state) = (&self.stream, self.stream.state());
@@ -163,10 +163,14 @@ impl Grant {
             .and_then(|want| want.known)
             .filter(|known| (self.floor..stream.size()).contains(known));
         let page = want.map(|want| reader.page(want.window, self.floor, page_bytes));
+        let page = page.transpose()?.flatten();
+        let end = page.as_ref().map(|page| page.span.opening.position + page.span.slots.count());
+        let (header, roots) = (*stream.head(), *stream.tip().roots());
+        // A home names the pages in its cache by their headers, so a read always has one.
+        let peaks = (!is_open || end != Some(stream.size())).then(|| reader.head_peaks());
+        let with_seal = is_open && Want::needs_seal(want, stream.tip().is_group_wide());
         Ok(StreamSnapshot {
-            header: *stream.head(),
-            peaks: reader.head_peaks()?,
-            roots: *stream.tip().roots(),
+            head: peaks.transpose()?.map(|peaks| HeadProof { header, peaks, roots }),
             settings: state.settings.clone(),
             membership: state.roster.prove(&self.user),
             seal: state
@@ -176,7 +180,7 @@ impl Grant {
                 .map(|seal| reader.landmark(seal))
                 .transpose()?,
             known: known.map(|known| reader.inclusion(known)).transpose()?,
-            page: page.transpose()?.flatten(),
+            page,
         })
     }
 

@@ -100,7 +100,9 @@ impl Cache {
 }
 
 fn spans(streams: &mut [StreamSnapshot]) -> impl Iterator<Item = (StreamId, &mut Span)> {
-    streams.iter_mut().filter_map(|part| Some((part.header.stream, &mut part.page.as_mut()?.span)))
+    streams
+        .iter_mut()
+        .filter_map(|part| Some((part.head.as_ref()?.header.stream, &mut part.page.as_mut()?.span)))
 }
 
 /// At the authority: takes out of the pages what `held` covers, unless it is now withheld.

@@ -202,6 +202,10 @@ impl Exchange {
         streams
     }
 
+    fn head(&mut self) -> &mut HeadProof {
+        self.part().head.as_mut().unwrap()
+    }
+
     fn part(&mut self) -> &mut StreamSnapshot {
         &mut self.parts()[0]
     }

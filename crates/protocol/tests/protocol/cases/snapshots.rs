@@ -8,6 +8,7 @@ use crate::story::*;
 pub(super) fn add(cases: &mut Cases) {
     shapes(cases);
     values(cases);
+    heads_from_pages(cases);
     floors(cases);
     seals(cases);
     descent(cases);
@@ -23,7 +24,7 @@ fn shapes(cases: &mut Cases) {
     });
     cases.authority("Shape", "snapshot: a stream twice", &base, |it| {
         it.parts()[1] = it.part().clone();
-        it.statement().heads[1] = it.part().header.head();
+        it.statement().heads[1] = it.head().header.head();
     });
     cases.authority("Shape", "snapshot: a verdict with no join", &base, |it| {
         it.statement().verdicts.push(Verdict::Joined)
@@ -42,23 +43,42 @@ fn values(cases: &mut Cases) {
         settings.keys.insert("motd".into(), "hi".into());
     });
     cases.relay("Link.Roots", "roots: made to fit false settings", &base, |it| {
-        let part = it.part();
-        Arc::make_mut(&mut part.settings).keys_open = true;
-        part.roots.settings = part.settings.digest();
+        Arc::make_mut(&mut it.part().settings).keys_open = true;
+        it.head().roots.settings = it.part().settings.digest();
     });
-    cases.relay("Link.Roots", "roots: another count", &base, |it| it.part().roots.members += 1);
+    cases.relay("Link.Roots", "roots: another count", &base, |it| it.head().roots.members += 1);
     cases.relay("Head", "header: made to fit false roots", &base, |it| {
-        let part = it.part();
-        part.roots.members += 1;
-        part.header.state = part.roots.digest();
+        let head = it.head();
+        head.roots.members += 1;
+        head.header.state = head.roots.digest();
     });
-    cases.relay("Link.Peaks", "peaks: altered", &base, |it| it.part().peaks[0] = JUNK);
-    cases.relay("Link.Peaks", "peaks: one too many", &base, |it| it.part().peaks.push(JUNK));
+    cases.relay("Link.Peaks", "peaks: altered", &base, |it| it.head().peaks[0] = JUNK);
+    cases.relay("Link.Peaks", "peaks: one too many", &base, |it| it.head().peaks.push(JUNK));
     cases.authority("Link.Peaks", "header: at the last position there is", &base, |it| {
-        it.part().header.position = u64::MAX;
-        it.part().peaks = vec![JUNK; 64];
-        it.statement().heads[0] = it.part().header.head();
+        it.head().header.position = u64::MAX;
+        it.head().peaks = vec![JUNK; 64];
+        it.statement().heads[0] = it.head().header.head();
     });
+}
+
+fn heads_from_pages(cases: &mut Cases) {
+    let screen = |group: &Authority| {
+        let wants = vec![Want { stream: group.main(), known: None, window: Window::newest(2) }];
+        group.exchange("ada", Operation::Open(Open { wants, ..Open::default() }))
+    };
+    let group = early();
+    let mut lie = |lie, name: &str, change: &dyn Fn(&mut Exchange)| {
+        cases.relay(lie, &format!("head from the page: {name}"), &screen(&group), change)
+    };
+    lie("Head", "no page", &|it| it.part().page = None);
+    lie("Head", "a page that ends early", &|it| *it.page() = group.wide().page(12..14));
+    lie("Head", "a closing", &|it| it.page().span.closing.push(JUNK));
+    lie("Head", "altered peaks", &|it| it.page().span.opening.peaks[0] = JUNK);
+    lie("Head", "another count", &|it| it.page().span.opening.roots.members += 1);
+    lie("Settings", "other settings", &|it| Arc::make_mut(&mut it.part().settings).keys.clear());
+    let mut unsealed = early();
+    unsealed.release("olga");
+    cases.signed("Tenure", "head from the page: from before the seal", screen(&unsealed));
 }
 
 fn floors(cases: &mut Cases) {
@@ -96,7 +116,13 @@ fn seals(cases: &mut Cases) {
     let group = handed_off();
     let (base, main) = (group.open(None), group.main());
     cases.relay("Seal", "seal: left out", &base, |it| it.part().seal = None);
-    cases.relay("Seal", "seal: left out of a circle", &base, |it| it.parts()[1].seal = None);
+    let known = early().streams[&group.circle()].header().head();
+    let wants =
+        vec![Want { stream: known.stream, known: Some(known.position), window: Window::NONE }];
+    let resume = group.exchange("ada", Operation::Open(Open { wants, ..Open::default() }));
+    let resume = Exchange { known: vec![known], ..resume };
+    cases.honest("resume: a circle's seal", resume.clone());
+    cases.relay("Seal", "seal: left out of a circle", &resume, |it| it.parts()[1].seal = None);
     cases.relay("Seal", "seal: another commit", &base, |it| {
         it.part().seal = Some(group.wide().span(16..17))
     });
