@@ -16,7 +16,7 @@ const RUN_BYTES: usize = 64;
 const OPENING_BYTES: usize = 2 << 10;
 /// A run waits at the target until the one before it is applied. This many streams take turns,
 /// which keeps the target busy, and bounds what its other groups' writes can find ahead of them.
-const STREAMS_AT_ONCE: usize = 4;
+const STREAMS_AT_ONCE: usize = 8;
 
 /// How much of each stream the target has been sent.
 pub type Sizes = BTreeMap<StreamId, u64>;

@@ -12,9 +12,9 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::Server;
 use crate::answer::{Answer, bad_request};
 use crate::authority::{Load, Seat};
-use crate::history::{Links, Reader, Stream};
+use crate::history::{Reader, Stream};
 use crate::machine::{
-    Checked, Command, Group, Incoming, Known, Outcome, Run, TargetStep, TenureId, Then, View,
+    Command, Group, Hashed, Incoming, Known, Outcome, Run, TargetStep, TenureId, Then, View,
 };
 use crate::peer::{Heard, Part, PeerFrame, PeerRequest, ReplicaRequest, all_replicas_say};
 
@@ -89,15 +89,15 @@ async fn await_turn(
     seat: &Seat,
     source: PublicKey,
     attempt: u64,
-    runs: &[(Run, Links)],
+    runs: &[Hashed],
 ) -> Answer<Option<Arc<Group>>> {
     let mut views = seat.shard().holdings.views();
     let is_turn = |group: &Arc<Group>| {
-        let reaches = |(run, _): &(Run, _)| {
+        let reaches = |run: &Run| {
             run.start <= group.streams.get(&run.stream).map_or(0, |stream| stream.size())
         };
         let unsaved: usize = group.streams.values().map(|stream| stream.unsaved_blocks()).sum();
-        runs.iter().all(reaches) && unsaved < UNSAVED_BLOCKS_MAX
+        runs.iter().map(Hashed::run).all(reaches) && unsaved < UNSAVED_BLOCKS_MAX
     };
     let copy =
         |view: &View| incoming(view, seat.id, attempt, source).map(|(group, _)| group.clone());
@@ -108,12 +108,9 @@ async fn await_turn(
 }
 
 /// Hashes the whole blocks of `parts`, while earlier requests are still on their way to the log.
-async fn link(seat: &Seat, parts: Vec<Part>) -> Vec<(Run, Links)> {
+async fn link(seat: &Seat, parts: Vec<Part>) -> Vec<Hashed> {
     let (group, has_blocks) = (seat.id.group, parts.iter().any(|(_, opening)| opening.is_some()));
-    let link = move |(run, opening): Part| {
-        let links = Links::check((group, run.stream), run.start, &run.slots, opening.as_ref());
-        (run, links)
-    };
+    let link = move |(run, opening)| Hashed::new(group, run, opening);
     let all = move || parts.into_iter().map(link).collect();
     if has_blocks { seat.server.host.threads.bulk(all).await } else { all() }
 }
@@ -137,12 +134,12 @@ pub async fn copy(
     let (runs, mut outcome) = (link(seat, parts).await, Outcome::NotNow);
     if let Some(group) = await_turn(seat, caller, attempt, &runs).await? {
         let with_facts = move |archive: &_, reach| {
-            let cite = |(run, links): &(Run, Links)| {
+            let cite = |hashed: &Hashed| {
+                let run = hashed.run();
                 let empty =
                     || Arc::new(Stream::new(Default::default(), id.group, run.stream, run.born));
                 let stream = group.streams.get(&run.stream).cloned().unwrap_or_else(empty);
-                let cited = Reader::new(&stream, archive, reach).cited_by(run.start, &run.slots)?;
-                Ok(Checked { run: run.clone(), links: links.clone(), cited })
+                hashed.finish(&Reader::new(&stream, archive, reach))
             };
             runs.iter().map(cite).collect()
         };

@@ -44,16 +44,15 @@ impl Links {
         else {
             return links;
         };
-        let encoded: Vec<_> = slots.encoded().skip((tip.size() - start) as usize).collect();
-        for block in encoded.as_chunks().0 {
+        let mut encoded = slots.encoded().skip((tip.size() - start) as usize);
+        loop {
             let (position, tenure) = (tip.size(), tip.tenure());
-            let Some(link) = Link::over(&mut tip, block) else { break };
+            let Some(link) = Link::over(&mut tip, &mut encoded) else { return links };
             // The fold judges a seal by the id before it, which a link does not keep.
             if tip.tenure() == tenure {
                 links.0.insert(position, link);
             }
         }
-        links
     }
 
     /// The link of the block that begins with `opening`.
@@ -63,14 +62,14 @@ impl Links {
 }
 
 impl Link {
-    fn over(tip: &mut Tip, [slots @ .., last]: &[&[u8]; BLOCK_SLOTS as usize]) -> Option<Self> {
+    fn over<'a>(tip: &mut Tip, slots: &mut impl Iterator<Item = &'a [u8]>) -> Option<Self> {
         let from = digest(&tip.opening());
-        for slot in slots {
-            tip.link(&decode(slot).ok()?).ok()?;
+        for _ in 1..BLOCK_SLOTS {
+            tip.link(&decode(slots.next()?).ok()?).ok()?;
         }
         // The lowest peaks are now the left siblings of the block's last id.
         let siblings = tip.tree().peaks().into_iter().rev().take(BLOCK_LEVEL as usize);
-        let head = tip.link(&decode(last).ok()?).ok()?;
+        let head = tip.link(&decode(slots.next()?).ok()?).ok()?;
         let root = siblings.fold(tip.previous().into(), |right, left| tree::parent(&left, &right));
         Some(Self { from, root, head, to: tip.opening() })
     }

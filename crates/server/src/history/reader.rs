@@ -8,7 +8,7 @@ use std::sync::Arc;
 use guildhall_protocol::tree::{self, Node};
 use guildhall_protocol::{
     CommitId, Facts, GroupId, Hash, Header, Inclusion, Opening, Positions, Slot, Slots, Span,
-    StreamId, decode,
+    StreamId,
 };
 use guildhall_store::Key;
 
@@ -177,25 +177,6 @@ impl<'a> Reader<'a> {
     /// What a purge that cites `position` is judged by, if the stream reaches that far.
     pub fn facts(&self, position: u64) -> Result<Option<Facts>, ReadError> {
         (position < self.stream.size()).then(|| Ok(self.slot(position)?.facts())).transpose()
-    }
-
-    /// The facts that importing `slots` at `start`, within this stream or at its end, needs.
-    pub fn cited_by(&self, start: u64, slots: &Slots) -> Result<BTreeMap<u64, Facts>, ReadError> {
-        let slots: Vec<&[u8]> = slots.encoded().collect();
-        let others = slots.iter().filter(|slot| Slot::message_time(slot).is_none());
-        let mut cited = BTreeMap::new();
-        for position in
-            others.filter_map(|slot| decode::<Slot>(slot).ok()?.entry()?.content.cites())
-        {
-            let facts = match position.checked_sub(start) {
-                Some(index) => slots
-                    .get(index as usize)
-                    .and_then(|slot| Some(decode::<Slot>(slot).ok()?.facts())),
-                None => self.facts(position)?,
-            };
-            cited.extend(facts.map(|facts| (position, facts)));
-        }
-        Ok(cited)
     }
 
     /// The tenure in which the stream began, for a copy that starts at `start` and so may need it.

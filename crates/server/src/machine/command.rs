@@ -8,8 +8,7 @@ use guildhall_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Halt, Incoming, Known, TenureId};
-use crate::history::Links;
+use super::{Checked, Halt, Incoming, Known, TenureId};
 
 /// Signatures, chains and links in a command were checked by the replica that proposed it. Any
 /// command may be applied twice. A `salt` seeds the entries that the tenure key signs.
@@ -66,14 +65,6 @@ pub enum TargetStep {
         runs: Vec<Checked>,
         then: Then,
     },
-}
-
-/// A run with what its proposer worked out, so that applying it needs no disk and little hashing.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Checked {
-    pub run: Run,
-    pub links: Links,
-    pub cited: BTreeMap<u64, Facts>,
 }
 
 /// Consecutive slots of one stream.

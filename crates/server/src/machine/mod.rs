@@ -1,6 +1,7 @@
 //! The replicated state machine of one log. Applying a command does no I/O and reads no clock,
 //! so every replica makes the same decision.
 
+mod checked;
 mod checkpoint;
 mod command;
 mod directory;
@@ -21,8 +22,9 @@ use futures::future::BoxFuture;
 use guildhall_protocol::{Time, decode, encode};
 use tokio::time::Instant;
 
+pub use checked::{Checked, Hashed};
 pub use checkpoint::{Manifest, load, remove_unused, save, unused};
-pub use command::{Checked, Command, Outcome, Run, SourceStep, TargetStep, Then, Write, Written};
+pub use command::{Command, Outcome, Run, SourceStep, TargetStep, Then, Write, Written};
 pub use directory::{Accounts, Known};
 pub use group::{Attempt, Charge, Group, Halt, Incoming, Phase, TenureId};
 pub use view::{Changes, Notice, View};

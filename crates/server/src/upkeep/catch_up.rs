@@ -8,10 +8,10 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use futures::future::join;
 use futures::{StreamExt, TryStreamExt, stream};
-use guildhall_protocol::{Head, Positions, Slots, StreamId, Time, decode};
+use guildhall_protocol::{Head, Positions, StreamId, Time, decode};
 
-use crate::history::{Links, Reach, Reader, Stream};
-use crate::machine::{Charge, Manifest, TenureId, View};
+use crate::history::{Reach, Reader, Stream};
+use crate::machine::{Charge, Checked, Hashed, Manifest, TenureId, View};
 use crate::peer::{Part, PeerFrame, ReplicaRequest, ask_replica};
 use crate::shard::Holdings;
 
@@ -92,23 +92,19 @@ impl CatchUp {
         let (threads, end) = (&self.holdings.host.threads, head.position + 1);
         let mut stream = self.base(&charge, &head, now);
         let start = stream.as_ref().map_or(0, Stream::size);
-        let names = (charge.id.group, head.stream);
-        let link = |(run, opening): Part| {
-            threads.bulk(move || {
-                let links = Links::check(names, run.start, &run.slots, opening.as_ref());
-                Ok((run, links))
-            })
-        };
+        let group = charge.id.group;
+        let link = |(run, opening)| threads.bulk(move || Ok(Hashed::new(group, run, opening)));
         let parts =
             stream::try_unfold(start, |start| self.fetch(charge.id, head.stream, start..end));
         let mut parts = parts.map_ok(link).try_buffered(PARTS_AHEAD).boxed();
         let mut next = parts.try_next().await?;
-        while let Some((run, links)) = next {
+        while let Some(hashed) = next {
+            let born = hashed.run().born;
             let base = stream.unwrap_or_else(|| {
-                Stream::new(charge.space(head.stream), charge.id.group, head.stream, run.born)
+                Stream::new(charge.space(head.stream), group, head.stream, born)
             });
             let (catch_up, charge) = (self.clone(), charge.clone());
-            let import = move || catch_up.import(&charge, base, (&run.slots, &links), end, now);
+            let import = move || catch_up.import(&charge, base, &hashed, end, now);
             let (imported, fetched) = join(threads.bulk(import), parts.try_next()).await;
             (stream, next) = (Some(imported?), fetched?);
         }
@@ -141,17 +137,15 @@ impl CatchUp {
         &self,
         charge: &Charge,
         mut stream: Stream,
-        (slots, links): (&Slots, &Links),
+        hashed: &Hashed,
         end: u64,
         now: Time,
     ) -> io::Result<Stream> {
         let archive = &self.holdings.archive;
-        let cited = Reader::new(&stream, archive, Reach::Bulk)
-            .cited_by(stream.size(), slots)
-            .map_err(io::Error::other)?;
-        stream
-            .import(&charge.chain, (slots, links), &cited, now, |_| {})
-            .map_err(io::Error::other)?;
+        let checked = hashed.finish(&Reader::new(&stream, archive, Reach::Bulk));
+        let Checked { run, links, cited } = checked.map_err(io::Error::other)?;
+        let imported = stream.import(&charge.chain, (&run.slots, &links), &cited, now, |_| {});
+        imported.map_err(io::Error::other)?;
         if stream.unsaved_blocks()
             >= if stream.size() == end { FLUSH_BLOCKS_LAST } else { FLUSH_BLOCKS }
         {

@@ -19,7 +19,7 @@ use crate::{Server, handoff};
 /// Files are rewritten for purges at most this often.
 const ERASE_PAUSE: Duration = Duration::from_secs(20);
 /// The slots in one answer to a replica that is catching up.
-const SLOTS_BYTES: usize = 2 << 20;
+const SLOTS_BYTES: usize = 1 << 20;
 
 pub fn start(server: &Arc<Server>, shard: &Shard) {
     server.spawn(erase(shard.holdings.clone()));
