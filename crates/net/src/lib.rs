@@ -16,6 +16,7 @@ mod identity;
 mod link;
 mod listen;
 mod server;
+mod spare;
 mod threads;
 mod web;
 

@@ -2,12 +2,14 @@
 
 use std::cell::Cell;
 use std::num::NonZero;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use futures::future::BoxFuture;
 use guildhall_host::Threads;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinHandle;
+
+use crate::spare::Spare;
 
 const HISTORY_THREADS_MAX: usize = 8;
 const BULK_THREADS_MAX: usize = 8;
@@ -23,6 +25,8 @@ pub struct SystemThreads {
     live: Handle,
     cores: usize,
     history: OnceLock<Runtime>,
+    /// Threads that history tasks are lent to, if this is a server.
+    idle: Option<OnceLock<(Runtime, Arc<Spare>)>>,
     /// Of these two, only the pools for blocking jobs are used.
     bulk: OnceLock<Runtime>,
     background: OnceLock<Runtime>,
@@ -41,10 +45,17 @@ impl SystemThreads {
     /// Like [`SystemThreads::new`], for a process that should use only `cores` cores.
     pub fn with_cores(cores: usize) -> Self {
         let (history, bulk, background) = Default::default();
-        Self { live: Handle::current(), cores, history, bulk, background }
+        Self { live: Handle::current(), cores, history, idle: None, bulk, background }
     }
 
-    fn spawn_at_live_priority(&self, pool: &Handle, job: Box<dyn FnOnce() + Send>) {
+    /// For a server, whose pages must not slow its joins: on Linux, history tasks give way to any
+    /// other thread at once, unless that starves them.
+    pub fn serving(mut self) -> Self {
+        self.idle = cfg!(target_os = "linux").then(OnceLock::new);
+        self
+    }
+
+    fn spawn_from_live(&self, pool: &Handle, job: Box<dyn FnOnce() + Send>) {
         // A new thread inherits its creator's priority for good, so a live thread must create it.
         if IS_LOW_PRIORITY.get() {
             let pool = pool.clone();
@@ -57,7 +68,7 @@ impl SystemThreads {
 
 impl Threads for SystemThreads {
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
-        self.spawn_at_live_priority(&self.live, job);
+        self.spawn_from_live(&self.live, job);
     }
 
     fn spawn_bulk(&self, job: Box<dyn FnOnce() + Send>) {
@@ -66,7 +77,7 @@ impl Threads for SystemThreads {
             let count = (self.cores + 1).min(BULK_THREADS_MAX);
             start(Builder::new_current_thread().max_blocking_threads(count), "bulk")
         });
-        self.spawn_at_live_priority(pool.handle(), job);
+        self.spawn_from_live(pool.handle(), job);
     }
 
     fn spawn_background(&self, job: Box<dyn FnOnce() + Send>) {
@@ -74,23 +85,31 @@ impl Threads for SystemThreads {
             let count = self.cores.clamp(2, BACKGROUND_THREADS_MAX);
             start_low(Builder::new_current_thread().max_blocking_threads(count), "background")
         });
-        pool.spawn_blocking(job);
+        self.spawn_from_live(pool.handle(), job);
     }
 
     fn spawn_history(&self, task: BoxFuture<'static, ()>) -> JoinHandle<()> {
+        // Two at least, because one may be waiting for the disk.
+        let count = self.cores.clamp(2, HISTORY_THREADS_MAX);
         let pool = self.history.get_or_init(|| {
-            // Two at least, because one may be waiting for the disk.
-            let count = self.cores.clamp(2, HISTORY_THREADS_MAX);
             start_low(Builder::new_multi_thread().worker_threads(count).enable_all(), "history")
         });
-        pool.spawn(task)
+        let Some(idle) = &self.idle else { return pool.spawn(task) };
+        let (_, spare) = idle.get_or_init(|| {
+            let mut builder = Builder::new_multi_thread();
+            let idle = start(builder.worker_threads(count).on_thread_start(become_idle), "idle");
+            let spare = Spare::start(pool.handle(), idle.handle().clone());
+            (idle, spare)
+        });
+        pool.spawn(spare.clone().run(task))
     }
 }
 
 impl Drop for SystemThreads {
     fn drop(&mut self) {
         // The last owner may be a task, which must not wait for threads to end.
-        let pools = [self.history.take(), self.bulk.take(), self.background.take()];
+        let idle = self.idle.take().and_then(OnceLock::into_inner).map(|(idle, _)| idle);
+        let pools = [self.history.take(), idle, self.bulk.take(), self.background.take()];
         pools.into_iter().flatten().for_each(Runtime::shutdown_background);
     }
 }
@@ -101,6 +120,22 @@ fn start(builder: &mut Builder, name: &str) -> Runtime {
 
 fn start_low(builder: &mut Builder, name: &str) -> Runtime {
     start(builder.on_thread_start(lower_priority), name)
+}
+
+fn become_idle() {
+    IS_LOW_PRIORITY.set(true);
+    #[cfg(target_os = "linux")]
+    {
+        use thread_priority::{NormalThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy};
+        let idle = ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Idle);
+        let thread = thread_priority::thread_native_id();
+        // It goes on to set a niceness, which may be refused, and means nothing in this class.
+        let _ = thread_priority::set_thread_priority_and_policy(thread, ThreadPriority::Min, idle);
+        if thread_priority::thread_schedule_policy() != Ok(idle) {
+            tracing::warn!("cannot put a thread in the idle class");
+            lower_priority();
+        }
+    }
 }
 
 fn lower_priority() {

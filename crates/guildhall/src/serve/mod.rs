@@ -145,7 +145,7 @@ fn host(config: &Config, replica: usize, identity: Identity) -> Outcome<Host> {
         allow_private_addresses: config.allow_private_addresses == Some(true),
         allow_loopback: config.allow_private_addresses.is_none() && config.is_on_loopback(),
         source_ip: config.replicas[replica].source_ip.as_ref().map(|ip| ip.0),
-        threads: Some(Arc::new(SystemThreads::with_cores(process::cores()?))),
+        threads: Some(Arc::new(SystemThreads::with_cores(process::cores()?).serving())),
         ..NetOptions::server(identity)
     };
     let inside =
