@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use guildhall_host::Host;
 use guildhall_log::{Log, Unavailable};
@@ -10,11 +11,14 @@ use guildhall_protocol::{Time, encode};
 use guildhall_store::{Space, StoreError};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep_until};
 
 use crate::Config;
 use crate::history::{Archive, Reach, ReadError, Stream};
 use crate::machine::{self, Changes, Command, Machine, Outcome, TenureId, View};
 use crate::tail::Hubs;
+
+const PAGE_BEAT: Duration = Duration::from_millis(10);
 
 /// Starts of streams, each with the time as of which it remembers retries.
 type Fetched = BTreeMap<Space, (Time, Stream)>;
@@ -44,6 +48,7 @@ pub struct Holdings {
     /// The store's files hold replaced values that must not stay.
     pub erasure_due: AtomicBool,
     pub checkpoints: Notify,
+    next_page_beat: Mutex<Instant>,
 }
 
 impl Holdings {
@@ -66,6 +71,7 @@ impl Holdings {
             // The last run may have stopped between a checkpoint and its erasure.
             erasure_due: AtomicBool::new(true),
             checkpoints: Notify::new(),
+            next_page_beat: Mutex::new(Instant::now()),
         }
     }
 
@@ -115,6 +121,19 @@ impl Holdings {
             self.erasure_due.store(true, Ordering::Relaxed);
         }
         self.checkpoints.notify_one();
+    }
+
+    /// Gathers a crowd's pages, so that they share few quorum rounds. Those are the one part of a
+    /// page that live threads pay for.
+    pub async fn page_beat(&self) {
+        let beat = {
+            let (mut next, now) = (self.next_page_beat.lock(), Instant::now());
+            if *next <= now {
+                *next = now + PAGE_BEAT;
+            }
+            *next
+        };
+        sleep_until(beat).await;
     }
 
     /// Runs `read` here if memory is enough for it, and otherwise on a thread that may block.

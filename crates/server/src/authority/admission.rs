@@ -84,6 +84,10 @@ impl Admission {
         (0..loads.len()).filter(|&index| is_full(&loads[index])).collect()
     }
 
+    pub fn in_flight(&self, load: Load) -> usize {
+        self.0.lock().in_flight.get(&load).copied().unwrap_or(0)
+    }
+
     pub fn force(&self, loads: Vec<Load>) -> Ticket {
         let mut counts = self.0.lock();
         loads.iter().for_each(|load| *counts.in_flight.entry(*load).or_default() += 1);

@@ -19,6 +19,9 @@ use crate::machine::Written;
 use crate::peer::PeerFrame;
 use crate::tail::Tail;
 
+/// From this many pages in progress, which is more than one reader may have, they wait for a beat.
+const CROWD_PAGES: usize = 24;
+
 fn parts(
     grants: &[Grant],
     wants: &BTreeMap<StreamId, Want>,
@@ -104,6 +107,9 @@ impl Seat {
         self.check_ask(&recent, &ask, claim.digest, claim.holds()).await?;
         let share = admission.admit(vec![Load::Pages(user)])?;
 
+        if admission.in_flight(Load::History) >= CROWD_PAGES {
+            self.shard().holdings.page_beat().await;
+        }
         let cut = self.current().await?;
         let grant = |stream| {
             let grant = cut
