@@ -1,9 +1,9 @@
 //! Canonical encoding (BCS) and domain-tagged hashing.
 
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 
 use crate::Hash;
+use crate::sha256::Sha256;
 
 /// The format version of everything in this crate.
 pub const VERSION: u8 = 1;
@@ -91,56 +91,21 @@ pub enum Tag {
     Server = 31,
 }
 
-/// Gathers a value's many small writes, so that most values are hashed in one call.
-struct Sink {
-    hasher: Sha256,
-    buffer: [u8; 320],
-    used: usize,
-}
-
-impl Sink {
-    #[cold]
-    fn spill(&mut self, bytes: &[u8]) {
-        self.hasher.update(&self.buffer[..std::mem::take(&mut self.used)]);
-        self.hasher.update(bytes);
-    }
-}
-
-impl std::io::Write for Sink {
-    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
-        self.write_all(bytes).map(|()| bytes.len())
-    }
-
-    #[inline(always)]
-    fn write_all(&mut self, bytes: &[u8]) -> std::io::Result<()> {
-        match self.buffer.get_mut(self.used..self.used + bytes.len()) {
-            Some(room) => {
-                room.copy_from_slice(bytes);
-                self.used += bytes.len();
-            }
-            None => self.spill(bytes),
-        }
-        Ok(())
-    }
-
-    fn flush(&mut self) -> std::io::Result<()> {
-        Ok(())
-    }
-}
-
 /// SHA-256 of `tag` followed by the encoding of `value`.
 pub fn hash<T: Serialize + ?Sized>(tag: Tag, value: &T) -> Hash {
-    let mut sink = Sink { hasher: Sha256::new(), buffer: [tag as u8; _], used: 1 };
-    bcs::serialize_into(&mut sink, value).expect("protocol types hold nothing that BCS refuses");
-    Hash(sink.hasher.chain_update(&sink.buffer[..sink.used]).finalize().into())
+    let mut hasher = Sha256::new();
+    hasher.add(&[tag as u8]);
+    bcs::serialize_into(&mut hasher, value).expect("protocol types hold nothing that BCS refuses");
+    hasher.finish()
 }
 
 /// The same as hashing the tuple `(left, right)`, for the inner nodes of trees.
 pub(crate) fn hash_pair(tag: Tag, left: &Hash, right: &Hash) -> Hash {
-    let mut input = [tag as u8; 65];
-    input[1..33].copy_from_slice(&left.0);
-    input[33..].copy_from_slice(&right.0);
-    Hash(Sha256::digest(input).into())
+    let mut hasher = Sha256::new();
+    hasher.add(&[tag as u8]);
+    hasher.add(&left.0);
+    hasher.add(&right.0);
+    hasher.finish()
 }
 
 /// A type with a domain tag of its own, so that it can be signed.

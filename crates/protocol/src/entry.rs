@@ -204,6 +204,7 @@ impl Entry {
             matches!(self.content, Content::Create { .. }) && stream != group.stream();
         let stream = if creates_circle { StreamId::ZERO } else { stream };
         let Self { version, author, salt, deadline, content, .. } = self;
+        let salt = u128::from_le_bytes(*salt);
         hash(Tag::Entry, &(group, stream, version, author, salt, deadline, content))
     }
 
@@ -216,7 +217,7 @@ impl Entry {
 
     /// What a [`Content::Retract`] of this entry reveals.
     pub fn salt_hash(&self) -> Hash {
-        hash(Tag::Salt, &self.salt)
+        hash(Tag::Salt, &u128::from_le_bytes(self.salt))
     }
 
     /// The author hash that `salt_hash` opens.

@@ -116,7 +116,7 @@ impl Claim {
 
     /// Whether every signature is valid. Checking many at once is two to three times faster.
     pub fn all_hold(claims: &[Self]) -> bool {
-        if claims.len() < 4 {
+        if claims.len() < 2 {
             return claims.iter().all(Self::holds);
         }
         if claims.iter().any(|claim| has_small_order(&claim.key)) {

@@ -21,6 +21,7 @@ mod map;
 mod owed;
 mod refusal;
 mod request;
+mod sha256;
 mod slot;
 mod state;
 mod tip;
