@@ -43,8 +43,7 @@ pub(crate) async fn answer(
     });
     match admitted.await {
         Ok(mut admitted) => {
-            let Ok(mut stream) = respond.send_response(head(StatusCode::OK), false) else { return };
-            let _ = relay(&mut admitted.response, &mut stream, gate.limits.stall_timeout).await;
+            let _ = relay(&mut admitted.response, respond, gate.limits.stall_timeout).await;
         }
         Err(status) => drop(respond.send_response(head(status), true)),
     }
@@ -58,22 +57,33 @@ fn head(status: StatusCode) -> http::Response<()> {
 
 async fn relay(
     response: &mut Response,
-    stream: &mut SendStream<Bytes>,
+    mut respond: SendResponse<Bytes>,
     stall_timeout: Duration,
 ) -> Result<(), Gone> {
+    // The head waits for the first chunk. Sent alone, it would cost both ends a wake of its own.
+    let mut batch = next_batch(response, |context| respond.poll_reset(context).map(drop)).await?;
+    let stream = &mut respond.send_response(head(StatusCode::OK), false).or(Err(Gone))?;
     loop {
-        let Batch { joined, last, ends } = poll_fn(|context| match stream.poll_reset(context) {
-            Poll::Ready(_) => Poll::Ready(Err(Gone)),
-            Poll::Pending => poll_batch(response, context).map(Ok),
-        })
-        .await?;
+        let Batch { joined, last, ends } = batch;
         send(stream, joined, false, stall_timeout).await?;
         send(stream, last, ends, stall_timeout).await?;
         if ends {
             return Ok(());
         }
         consume_budget().await;
+        batch = next_batch(response, |context| stream.poll_reset(context).map(drop)).await?;
     }
+}
+
+async fn next_batch(
+    response: &mut Response,
+    mut poll_reset: impl FnMut(&mut Context) -> Poll<()>,
+) -> Result<Batch, Gone> {
+    poll_fn(|context| match poll_reset(context) {
+        Poll::Ready(()) => Poll::Ready(Err(Gone)),
+        Poll::Pending => poll_batch(response, context).map(Ok),
+    })
+    .await
 }
 
 /// The chunks that were ready together.

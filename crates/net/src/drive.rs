@@ -1,6 +1,6 @@
 //! Runs either end of an HTTP/2 connection, and ends it when it is dead or idle.
 
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::task::{Context, Poll, Wake, Waker};
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::task::AtomicWaker;
 use h2::{Ping, PingPong};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, Sleep, sleep};
 
 use crate::link::Link;
 
@@ -16,6 +16,8 @@ use crate::link::Link;
 const SILENT_CHECKS_MAX: u32 = 6;
 /// A connection that keeps finding work lets other tasks run after this many rounds.
 const ROUNDS_MAX: usize = 4;
+const SENDS_PER_WINDOW: u32 = 2;
+const SEND_WINDOW: Duration = Duration::from_millis(2);
 
 /// Data frames this large make bulk transfers cheaper.
 pub(crate) const FRAME_BYTES_MAX: u32 = 64 << 10;
@@ -31,6 +33,11 @@ pub(crate) trait Endpoint {
     /// Does what can be done now. Ready when the connection has ended.
     fn poll_work(&mut self, context: &mut Context) -> Poll<()>;
     fn has_calls(&self) -> bool;
+
+    /// Whether many tasks write to it, and a millisecond matters less than their system calls.
+    fn is_shared(&self) -> bool {
+        false
+    }
 }
 
 /// How long a connection may go without a sign of life from its peer.
@@ -52,6 +59,7 @@ pub(crate) async fn drive(
     let period = patience.dead_after / SILENT_CHECKS_MAX;
     let mut watch = Watch { pings, ping_is_out: false, silent_checks: 0, idle: Duration::ZERO };
     let mut timer = pin!(sleep(period));
+    let mut pace = endpoint.is_shared().then(Pace::new);
     let wakes = Arc::new(Wakes::default());
     let waker = Waker::from(wakes.clone());
     std::future::poll_fn(|task| {
@@ -66,7 +74,8 @@ pub(crate) async fn drive(
                 break;
             }
         }
-        if let Poll::Ready(Err(_)) = link.poll_send(context) {
+        let waits = pace.as_mut().is_some_and(|pace| link.has_unsent() && pace.waits(context));
+        if !waits && let Poll::Ready(Err(_)) = link.poll_send(context) {
             return Poll::Ready(());
         }
         while timer.as_mut().poll(context).is_ready() {
@@ -82,6 +91,30 @@ pub(crate) async fn drive(
         Poll::Pending
     })
     .await;
+}
+
+/// Holds a shared connection to [`SENDS_PER_WINDOW`], so that a burst of small answers leaves in
+/// a few large writes.
+struct Pace {
+    window_end: Pin<Box<Sleep>>,
+    sends: u32,
+}
+
+impl Pace {
+    fn new() -> Self {
+        Self { window_end: Box::pin(sleep(Duration::ZERO)), sends: 0 }
+    }
+
+    /// Whether a send must wait. If so, `context` is woken when it may go.
+    fn waits(&mut self, context: &mut Context) -> bool {
+        let now = Instant::now();
+        if now >= self.window_end.deadline() {
+            self.window_end.as_mut().reset(now + SEND_WINDOW);
+            self.sends = 0;
+        }
+        self.sends += 1;
+        self.sends > SENDS_PER_WINDOW && self.window_end.as_mut().poll(context).is_pending()
+    }
 }
 
 struct Watch {

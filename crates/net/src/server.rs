@@ -105,7 +105,8 @@ async fn converse(gate: Arc<Gate>, caller: Option<ServerKey>, link: Link) {
     let mut answering = {
         let start = settings(caller, &limits).handshake(link.clone());
         let Ok(Ok(http)) = Box::pin(timeout(limits.handshake_timeout, start)).await else { return };
-        Box::new(Answering { http, gate, caller, calls: FuturesUnordered::new() })
+        let is_shared = caller.is_some() && link.is_live();
+        Box::new(Answering { http, gate, caller, is_shared, calls: FuturesUnordered::new() })
     };
     let factor = if caller.is_some() { SERVER_IDLE_FACTOR } else { 1 };
     let silence = limits.silence_timeout;
@@ -139,6 +140,7 @@ struct Answering {
     http: h2::server::Connection<Link, Bytes>,
     gate: Arc<Gate>,
     caller: Option<ServerKey>,
+    is_shared: bool,
     /// A user's few calls run inside the connection's task, so their frames cross no threads.
     /// A server's many calls get a task each, and use every core.
     calls: FuturesUnordered<BoxFuture<'static, ()>>,
@@ -167,5 +169,9 @@ impl Endpoint for Answering {
 
     fn has_calls(&self) -> bool {
         self.http.has_streams()
+    }
+
+    fn is_shared(&self) -> bool {
+        self.is_shared
     }
 }
