@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use guildhall_protocol::{Problem, PublicKey, StreamId};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
+use super::line::Line;
 use crate::answer::{Answer, Early};
 
 /// What a limit counts.
@@ -33,7 +35,8 @@ impl Load {
     /// The name that an operator sees, the limit, and how long a refused caller should wait.
     fn limit(self) -> (&'static str, usize, u32) {
         match self {
-            Self::Opens(_) => ("opens_per_group", 2048, 500),
+            // Small enough that those who are taken are answered before they ask a second replica.
+            Self::Opens(_) => ("opens_per_group", 512, 0),
             Self::Entries(_) => ("entries_per_stream", 4096, 200),
             Self::Pages(_) => ("pages_per_reader", 16, 20),
             Self::History => ("history_queue", 1024, 100),
@@ -46,7 +49,27 @@ impl Load {
 #[derive(Default)]
 struct Counts {
     in_flight: HashMap<Load, usize>,
+    lines: BTreeMap<StreamId, Line>,
     fired: BTreeMap<&'static str, u64>,
+}
+
+impl Counts {
+    /// How many milliseconds `user` must wait to open `group`, unless they may now.
+    fn wait_to_open(&mut self, group: StreamId, user: PublicKey) -> Option<u32> {
+        let (now, load) = (Instant::now(), Load::Opens(group));
+        let (taken, limit) = (self.in_flight.get(&load).copied().unwrap_or(0), load.limit().1);
+        self.lines.retain(|_, line| line.has_anyone(now));
+        if taken < limit && !self.lines.contains_key(&group) {
+            return None;
+        }
+        let line = self.lines.entry(group).or_insert_with(|| Line::new(now));
+        // Half is kept for those whose time has come. The other half never stands idle for them.
+        if taken < limit / 2 || taken < limit && line.is_due(&user, now) {
+            line.served(&user, now);
+            return None;
+        }
+        Some(line.wait(user, now).as_micros().div_ceil(1000) as u32)
+    }
 }
 
 #[derive(Default)]
@@ -76,6 +99,18 @@ impl Admission {
         }
     }
 
+    /// Admits a join or a snapshot of `group`, or gives `user` a place in its [`Line`].
+    pub fn admit_open(&self, group: StreamId, user: PublicKey) -> Answer<Ticket> {
+        let wait_ms = self.0.lock().wait_to_open(group, user);
+        if let Some(wait_ms) = wait_ms {
+            return Err(self.refuse_for(Load::Opens(group), wait_ms));
+        }
+        match self.full(&[Load::Replica]).is_empty() {
+            true => Ok(self.force(vec![Load::Opens(group), Load::Replica])),
+            false => Err(self.refuse(Load::Replica)),
+        }
+    }
+
     /// The indices of those of `loads` that are at their limits.
     pub fn full(&self, loads: &[Load]) -> Vec<usize> {
         let counts = self.0.lock();
@@ -96,8 +131,11 @@ impl Admission {
 
     /// Tells the caller when to come back, and the operator which limit fired.
     pub fn refuse(&self, load: Load) -> Early {
-        let (limit, _, retry_after_ms) = load.limit();
-        *self.0.lock().fired.entry(limit).or_default() += 1;
+        self.refuse_for(load, load.limit().2)
+    }
+
+    fn refuse_for(&self, load: Load, retry_after_ms: u32) -> Early {
+        *self.0.lock().fired.entry(load.limit().0).or_default() += 1;
         load.refusals().increment(1);
         Problem::Busy { retry_after_ms }.into()
     }

@@ -7,6 +7,7 @@ mod access;
 mod admission;
 mod follow;
 mod founding;
+mod line;
 mod publish;
 mod seat;
 mod signatures;

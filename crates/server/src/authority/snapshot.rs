@@ -59,10 +59,7 @@ impl Seat {
             return Err(bad_request("not an open"));
         };
         let (user, recent) = (ask.value.user, self.recent().await?);
-        let _ticket = self
-            .server
-            .admission
-            .admit(vec![Load::Opens(self.id.group.stream()), Load::Replica])?;
+        let _ticket = self.server.admission.admit_open(self.id.group.stream(), user)?;
         let claim = ask.claim(user);
         let (joins, authentic) = self.check_signatures(open.joins.clone(), Some(claim)).await;
         self.check_ask(&recent, &ask, claim.digest, authentic).await?;

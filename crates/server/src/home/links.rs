@@ -26,6 +26,8 @@ const QUIET_CALLS: usize = 16;
 /// One link for each of a server's replicas, used in turn once there are many calls.
 struct Spread {
     links: Vec<Link>,
+    /// The replica that the first of them starts at.
+    first: usize,
     turn: AtomicUsize,
     made: Instant,
 }
@@ -66,7 +68,8 @@ impl Server {
         let first = u64::from(self.config.key.public().0[0]) + self.config.replica as u64;
         let link = |turn| Link::new(hint, self.host.net.clone(), &Fixed((first + turn) % count));
         let links = (0..count).map(link).collect();
-        let spread = Arc::new(Spread { links, turn: AtomicUsize::new(0), made: Instant::now() });
+        let (first, turn) = ((first % count) as usize, AtomicUsize::new(0));
+        let spread = Arc::new(Spread { links, first, turn, made: Instant::now() });
         spreads.insert(hint.server, spread.clone());
         spread
     }
@@ -80,8 +83,26 @@ impl Server {
         body: Bytes,
         limit: Duration,
     ) -> Result<(Bytes, Frames), Problem> {
+        self.call_for(None, hint, route, lane, body, limit).await
+    }
+
+    /// As [`Self::call`]. When there are many, those of one `opener` go to one replica, which is
+    /// where they have their place in line if it is busy.
+    pub(super) async fn call_for(
+        &self,
+        opener: Option<PublicKey>,
+        hint: &Hint,
+        route: Route,
+        lane: Lane,
+        body: Bytes,
+        limit: Duration,
+    ) -> Result<(Bytes, Frames), Problem> {
         let spread = self.spread(hint);
         let turn = spread.turn.fetch_add(1, Ordering::Relaxed).saturating_sub(QUIET_CALLS);
+        let turn = match opener.filter(|_| turn > 0) {
+            Some(user) => usize::from(user.0[0]) + spread.links.len() - spread.first,
+            None => turn,
+        };
         let link = &spread.links[turn % spread.links.len()];
         let answer = tokio::time::timeout(limit, link.call(route, lane, body))
             .await

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use guildhall_host::{Lane, Route};
-use guildhall_protocol::{Ask, Frame, GroupId, Operation, Problem, Submit, Want};
+use guildhall_protocol::{Ask, Frame, GroupId, Operation, Problem, PublicKey, Submit, Want};
 
 use super::cache;
 use crate::Server;
@@ -23,7 +23,9 @@ impl Server {
     pub(crate) async fn forward_submit(self: &Arc<Self>, submit: &Submit, body: Bytes) -> Answer {
         self.check_registered(submit.entries.iter().map(|addressed| addressed.entry.author))
             .await?;
-        Ok(one(self.forward(submit.group, Route::Client, Lane::Live, body, LIVE_WAIT).await?))
+        Ok(one(self
+            .forward((submit.group, None), Route::Client, Lane::Live, body, LIVE_WAIT)
+            .await?))
     }
 
     pub(crate) async fn forward_ask(self: &Arc<Self>, ask: &Ask, body: Bytes) -> Answer {
@@ -38,7 +40,8 @@ impl Server {
         };
         let tail =
             mode.map(|mode| (Tail::new(self.relay(ask.group), ask.user, &self.open_tails), mode));
-        let answer = self.forward(ask.group, Route::Client, lane, body, limit).await?;
+        let opener = matches!(ask.operation, Operation::Open(_)).then_some(ask.user);
+        let answer = self.forward((ask.group, opener), Route::Client, lane, body, limit).await?;
         // The authority has checked the user's signature, and its snapshot says where each of
         // their streams starts. The user gets nothing from before that.
         Ok(match tail.and_then(|tail| Some((tail, Frame::snapshot_heads(&answer)?))) {
@@ -60,7 +63,7 @@ impl Server {
         let request =
             PeerRequest::Pass { body, held: pieces.iter().map(|piece| piece.held()).collect() };
         let answer = self
-            .forward(group, Route::Server, Lane::History, request.to_bytes(), HISTORY_WAIT)
+            .forward((group, None), Route::Server, Lane::History, request.to_bytes(), HISTORY_WAIT)
             .await?;
         match Heard::from_prefixed(&answer) {
             Some(Heard::Peer(PeerFrame::Thin { statement, mut streams, gaps })) => {
@@ -80,7 +83,7 @@ impl Server {
 
     async fn forward(
         self: &Arc<Self>,
-        group: GroupId,
+        (group, opener): (GroupId, Option<PublicKey>),
         route: Route,
         lane: Lane,
         body: Bytes,
@@ -89,7 +92,7 @@ impl Server {
         let known = self.known(group).ok_or(Problem::UnknownGroup)?;
         self.freshen(&known);
         let hint = known.hint().ok_or(Problem::UnknownGroup)?;
-        let (answer, _) = self.call(hint, route, lane, body, limit).await?;
+        let (answer, _) = self.call_for(opener, hint, route, lane, body, limit).await?;
         if Frame::is_chain(&answer)
             && let Some(Heard::Client(Frame::Chain(part))) = Heard::from_prefixed(&answer)
         {

@@ -10,45 +10,52 @@ use guildhall_protocol::{
 
 use crate::harness::*;
 
-const OPENS_PER_GROUP: usize = 2048;
+const OPENS_PER_GROUP: usize = 512;
 
 #[test]
-fn ten_times_the_limit_of_joins_all_get_in_by_obeying_the_refusals() {
+fn forty_times_the_limit_of_joins_all_get_in_by_obeying_the_refusals() {
     run(async {
         let scene = Scene::new(Policy::SinceJoin).await;
         let (wire, stream, at) = (&scene.wire(None), scene.stream, (&scene.first, 1));
         scene.first.each(|node| node.set_disk_delay(ms(100), ms(100)));
-        let join = |number| {
+        let (members, refusals) = (Cell::new(1), Cell::new(0));
+        let roster =
+            async || scene.owner.snapshot().await.unwrap().streams()[0].tip().roots().members;
+        let request = |number| {
             let (key, invite) = (key_of(&format!("rush-{number}")), &scene.link.invites[0].1);
             let content =
                 Content::join(wire.group, stream, invite, key.public(), Profile::default());
             let joins = vec![wire.entry(&key, stream, content)];
             wire.ask(&key, Operation::Open(Open { joins, ..Open::default() }))
         };
-        let mut waiting: Vec<Request> = (0..10 * OPENS_PER_GROUP).map(join).collect();
-        let (mut members, mut refusals) = (1, 0);
-        while !waiting.is_empty() {
-            let answers = join_all(waiting.iter().map(|request| wire.call(at, request))).await;
-            let (mut answers, mut pause_ms) = (answers.into_iter(), 0);
-            waiting.retain(|_| match answers.next().unwrap() {
-                Frame::Problem(Problem::Busy { retry_after_ms }) => {
-                    (pause_ms, refusals) = (retry_after_ms, refusals + 1);
-                    true
-                }
-                frame => {
-                    assert_eq!(verdicts(&frame), [Verdict::Joined]);
-                    members += 1;
-                    false
-                }
-            });
-            // Exactly those who were told that they are in, are in.
-            let snapshot = scene.owner.snapshot().await.unwrap();
-            assert_eq!(snapshot.streams()[0].tip().roots().members, members);
-            assert!(waiting.is_empty() || pause_ms > 0);
-            sleep(ms(pause_ms.into())).await;
-        }
-        assert!(refusals >= 5 * OPENS_PER_GROUP as u64);
-        assert_eq!(scene.first.fired("opens_per_group"), refusals);
+        let requests: Vec<Request> = (0..40 * OPENS_PER_GROUP).map(request).collect();
+        let try_once = async |request: &Request| match wire.call(at, request).await {
+            Frame::Problem(Problem::Busy { retry_after_ms }) => {
+                assert!(retry_after_ms > 0);
+                refusals.set(refusals.get() + 1);
+                Some(Instant::now() + ms(retry_after_ms.into()))
+            }
+            frame => {
+                assert_eq!(verdicts(&frame), [Verdict::Joined]);
+                members.set(members.get() + 1);
+                None
+            }
+        };
+        let times = join_all(requests.iter().map(&try_once)).await;
+        // Exactly those who were told that they are in, are in.
+        assert_eq!(roster().await, members.get());
+        assert!(refusals.get() >= 30 * OPENS_PER_GROUP as u64);
+        let come_back = async |(request, mut time): (&Request, Option<Instant>)| {
+            while let Some(due) = time {
+                tokio::time::sleep_until(due).await;
+                time = try_once(request).await;
+            }
+        };
+        join_all(requests.iter().zip(times).map(come_back)).await;
+        assert_eq!([roster().await, members.get()], [1 + requests.len() as u64; 2]);
+        assert_eq!(scene.first.fired("opens_per_group"), refusals.get());
+        // With one wait for all, each would be refused about twenty times.
+        assert!(refusals.get() < 3 * requests.len() as u64, "{} refusals", refusals.get());
     });
 }
 
