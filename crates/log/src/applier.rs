@@ -22,6 +22,7 @@ const TICK: Duration = Duration::from_secs(1);
 /// The applier gives way to other tasks after this much time, or this many commands.
 const TURN: Duration = Duration::from_millis(2);
 const TURN_COMMANDS: usize = 8192;
+const PREPARED_COMMANDS: usize = 16;
 /// A checkpoint is due after this much log, even if the machine does not ask.
 const CHECKPOINT_WEIGHT: usize = 128 << 20;
 /// After this much, it is no longer put off for a follower's refill.
@@ -98,25 +99,25 @@ impl<M: Machine> Applier<M> {
         loop {
             let next_index = count_through(self.applied.position);
             tokio::select! {
-                           biased;
-                           Some(order) = orders.recv() => {
-                               if let Some(stopped) = self.obey(order).await {
-                                   drop(self);
-                                   let _ = stopped.send(());
-            return;
-                               }
-                           }
-                           Some(result) = outcome(&mut self.saving) => self.end_checkpoint(result),
-                           _ = ticks.tick() => self.consider_checkpoint(false),
-                           end_index = applicable(&replica, next_index) => {
-                               match replica.wal.read(next_index..end_index, READ_WEIGHT).await {
-                                   Ok(entries) if !entries.is_empty() => self.apply(entries).await,
-                                   // The start rule replaces what could not be read.
-                                   _ => sleep(timing::HEARTBEAT).await,
-                               }
-                               self.consider_checkpoint(false);
-                           }
-                       }
+                biased;
+                Some(order) = orders.recv() => {
+                    if let Some(stopped) = self.obey(order).await {
+                        drop(self);
+                        let _ = stopped.send(());
+                        return;
+                    }
+                }
+                Some(result) = outcome(&mut self.saving) => self.end_checkpoint(result),
+                _ = ticks.tick() => self.consider_checkpoint(false),
+                end_index = applicable(&replica, next_index) => {
+                    match replica.wal.read(next_index..end_index, READ_WEIGHT).await {
+                        Ok(entries) if !entries.is_empty() => self.apply(entries).await,
+                        // The start rule replaces what could not be read.
+                        _ => sleep(timing::HEARTBEAT).await,
+                    }
+                    self.consider_checkpoint(false);
+                }
+            }
         }
     }
 
@@ -132,12 +133,12 @@ impl<M: Machine> Applier<M> {
                 self.replica.clocks.lock().reach(self.applied.time);
                 let callers = self.proposals.claim(&content.batch);
                 let mut outcomes = Vec::new();
-                for command in &content.batch.commands {
-                    let outcome = self.machine.apply(self.applied.time, command.clone());
-                    if callers.is_some() {
-                        outcomes.push(outcome);
+                for commands in content.batch.commands.chunks(PREPARED_COMMANDS) {
+                    for command in self.machine.prepare(commands) {
+                        let outcome = self.machine.apply(self.applied.time, command);
+                        outcomes.extend(callers.is_some().then_some(outcome));
+                        gave_way |= self.give_way().await;
                     }
-                    gave_way |= self.give_way().await;
                 }
                 answers.extend(callers.map(|callers| (callers, outcomes)));
             }

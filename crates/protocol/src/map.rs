@@ -201,18 +201,47 @@ impl<V: Clone + Serialize> MerkleMap<V> {
         }
     }
 
-    /// Whether every key has a value. The searches go down together, a level at a time, so that
-    /// their waits for memory overlap.
+    /// Whether every key has a value.
     pub fn contains_all(&self, keys: &[PublicKey]) -> bool {
-        let mut searches: Vec<_> = keys.iter().map(|key| (&self.root, path_of(key), key)).collect();
-        let (mut depth, mut all) = (0, true);
+        Self::search_together(keys.iter().map(|key| (self, key)), |_| {}) == keys.len()
+    }
+
+    /// Brings into the processor's cache all that changing each key in its map will touch.
+    pub fn warm<'a>(searches: impl Iterator<Item = (&'a Self, &'a PublicKey)>)
+    where
+        V: 'a,
+    {
+        let touch = |sibling: &Link<V>| match sibling {
+            Link::Empty => 0,
+            Link::Leaf(leaf) => Arc::strong_count(leaf),
+            Link::Branch(branch) => Arc::strong_count(branch),
+        };
+        let mut sum = 0;
+        let found = Self::search_together(searches, |sibling| sum += touch(sibling));
+        std::hint::black_box((sum, found));
+    }
+
+    /// How many of the keys have a value. The searches go down together, a level at a time, so
+    /// that their waits for memory overlap.
+    fn search_together<'a>(
+        searches: impl Iterator<Item = (&'a Self, &'a PublicKey)>,
+        mut passed: impl FnMut(&Link<V>),
+    ) -> usize
+    where
+        V: 'a,
+    {
+        let mut searches: Vec<_> =
+            searches.map(|(map, key)| (&map.root, path_of(key), key)).collect();
+        let (mut depth, mut found) = (0, 0);
         while !searches.is_empty() {
             searches.retain_mut(|(link, path, key)| {
                 match link {
-                    Link::Empty => all = false,
-                    Link::Leaf(leaf) => all &= leaf.key == **key,
+                    Link::Empty => {}
+                    Link::Leaf(leaf) => found += usize::from(leaf.key == **key),
                     Link::Branch(branch) => {
-                        *link = &branch.children[bit(path, depth)];
+                        let side = bit(path, depth);
+                        passed(&branch.children[1 - side]);
+                        *link = &branch.children[side];
                         return true;
                     }
                 }
@@ -220,7 +249,7 @@ impl<V: Clone + Serialize> MerkleMap<V> {
             });
             depth += 1;
         }
-        all
+        found
     }
 
     /// Sets the value of `key`.

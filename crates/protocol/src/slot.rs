@@ -76,24 +76,20 @@ impl Slot {
     /// The time of a well-formed encoded slot, if it holds a message or is withheld. Cheaper than
     /// decoding it.
     pub fn message_time(encoded: &[u8]) -> Option<Time> {
-        let is_message =
-            Self::purge_of(encoded).is_some() || Self::message_author(encoded).is_some();
-        encoded
-            .get(1..)?
-            .first_chunk()
-            .filter(|_| is_message)
-            .map(|time| Time::from_le_bytes(*time))
+        let is_message = Self::purge_of(encoded).is_some() || holds(encoded, MESSAGE);
+        time_of(encoded).filter(|_| is_message)
+    }
+
+    /// As [`Self::message_time`], and for a join too. Neither removes or changes any member.
+    pub fn plain_time(encoded: &[u8]) -> Option<Time> {
+        Self::message_time(encoded).or(time_of(encoded).filter(|_| holds(encoded, JOIN)))
     }
 
     /// The author of a well-formed encoded slot, if it holds a message that is not withheld.
     #[inline]
     pub fn message_author(encoded: &[u8]) -> Option<PublicKey> {
-        /// After the slot's variant and time, and the entry's version.
-        const AUTHOR_OFFSET: usize = 1 + 4 + 1;
-        /// After the author, the salt and the deadline.
-        const CONTENT_OFFSET: usize = AUTHOR_OFFSET + 32 + 16 + 4;
-        let is_message = *encoded.get(CONTENT_OFFSET)? == 0 && encoded[0] == 0;
-        encoded[AUTHOR_OFFSET..].first_chunk().filter(|_| is_message).map(|key| PublicKey(*key))
+        let author = encoded.get(AUTHOR_OFFSET..)?.first_chunk();
+        author.filter(|_| holds(encoded, MESSAGE)).map(|key| PublicKey(*key))
     }
 
     /// The purge that an encoded slot names, if it is withheld. Cheaper than decoding it.
@@ -102,6 +98,24 @@ impl Slot {
         let purge = encoded.last_chunk().filter(|_| encoded[0] == WITHHELD)?;
         Some(u64::from_le_bytes(*purge))
     }
+}
+
+/// After the slot's variant and time, and the entry's version.
+const AUTHOR_OFFSET: usize = 1 + 4 + 1;
+/// After the author, the salt and the deadline.
+const CONTENT_OFFSET: usize = AUTHOR_OFFSET + 32 + 16 + 4;
+/// Variants of [`crate::Content`].
+const MESSAGE: u8 = 0;
+const JOIN: u8 = 2;
+
+#[inline]
+fn holds(encoded: &[u8], content: u8) -> bool {
+    encoded.get(CONTENT_OFFSET) == Some(&content) && encoded[0] == 0
+}
+
+#[inline]
+fn time_of(encoded: &[u8]) -> Option<Time> {
+    encoded.get(1..)?.first_chunk().map(|time| Time::from_le_bytes(*time))
 }
 
 /// Consecutive slots, each preceded by its length as two little-endian bytes. Servers store,

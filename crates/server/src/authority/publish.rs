@@ -45,11 +45,11 @@ pub fn wake_tails(hubs: &Hubs<TenureId>, view: &View, changes: &Changes) {
 }
 
 /// The batch that starts at `from`, which is before the head. `None` if it would hold a withheld
-/// slot without its purge: only a page can carry that proof.
+/// slot without its purge: only a page can carry that proof. A `tip` at `from` saves finding it.
 fn build(
     cut: &Cut,
     stream: &Stream,
-    from: u64,
+    (from, tip): (u64, Option<Tip>),
     archive: &Archive,
     reach: Reach,
 ) -> Result<Option<Arc<Batch>>, ReadError> {
@@ -59,7 +59,7 @@ fn build(
     let (mut end, mut removed, mut purge, mut time) = (from, None, None, 0);
     for slot in slots.encoded() {
         (end, purge) = (end + 1, purge.max(Slot::purge_of(slot)));
-        time = Slot::message_time(slot).unwrap_or_else(|| {
+        time = Slot::plain_time(slot).unwrap_or_else(|| {
             let slot = stored_slot(slot);
             removed = slot.entry().and_then(Entry::removes);
             slot.time()
@@ -71,7 +71,10 @@ fn build(
     if purge >= Some(end) {
         return Ok(None);
     }
-    let tip = Tip::open(stream.tip().group(), stream.tip().stream(), &reader.opening(from)?).ok();
+    let tip = match tip.filter(|tip| tip.size() == from) {
+        None => Tip::open(stream.tip().group(), stream.tip().stream(), &reader.opening(from)?).ok(),
+        tip => tip,
+    };
     let head = Head { stream: stream.tip().stream(), position: end - 1, id: reader.id(end - 1)? };
     // The time is the commit's own: no quorum has said that this head is the latest.
     let statement = Cut { time, group: cut.group.clone() }.sign(None, vec![head], Vec::new());
@@ -85,13 +88,22 @@ impl Seat {
 
     /// See [`build`]. Also `None` if `from` is not before the head, or is too far behind it.
     pub async fn batch(&self, cut: &Cut, stream: Arc<Stream>, from: u64) -> Option<Arc<Batch>> {
+        self.batch_after(cut, stream, (from, None)).await
+    }
+
+    async fn batch_after(
+        &self,
+        cut: &Cut,
+        stream: Arc<Stream>,
+        (from, tip): (u64, Option<Tip>),
+    ) -> Option<Arc<Batch>> {
         if !(1..=BACKFILL_SLOTS_MAX).contains(&stream.size().saturating_sub(from)) {
             return None;
         }
         let cut = cut.clone();
         self.shard()
             .holdings
-            .read(move |archive, reach| build(&cut, &stream, from, archive, reach))
+            .read(move |archive, reach| build(&cut, &stream, (from, tip.clone()), archive, reach))
             .await
             .ok()?
     }
@@ -106,6 +118,7 @@ impl Seat {
     /// Fills `feed` until nobody reads it, or returns how it ends.
     async fn publish(&self, hub: &Hub, feed: &Feed) -> Option<Close> {
         let (mut beat_due, mut busy_until) = (Instant::now() + HEARTBEAT, Instant::now());
+        let mut tip = None;
         while !hub.retire(feed) {
             let beating = Instant::now() >= beat_due;
             if beating && self.shard().log.confirm().await.is_err() {
@@ -122,11 +135,12 @@ impl Seat {
             let Some(stream) = cut.group.streams.get(&feed.stream) else { return ended() };
             let is_behind = feed.end() < stream.size();
             while feed.end() < stream.size() {
-                match self.batch(&cut, stream.clone(), feed.end()).await {
+                match self.batch_after(&cut, stream.clone(), (feed.end(), tip.take())).await {
                     Some(batch) => feed.push(batch),
                     None => feed.skip_to(stream.size()),
                 }
             }
+            tip = Some(stream.tip().clone());
             if !cut.group.charge.governs() {
                 let is_sealed = matches!(cut.group.charge.phase, Phase::Released { .. });
                 return if is_sealed { ended() } else { Some(Close::Renew) };

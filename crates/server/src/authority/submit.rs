@@ -94,8 +94,8 @@ impl Seat {
             checked.iter().map(outcome).collect::<Option<Vec<_>>>()
         };
         // Keys cost nothing, so a request from strangers alone must not cost a write to disk.
-        if checked.iter().any(|(write, _)| judge_stranger(recent, write).is_some())
-            && unheard(recent).is_some()
+        if unheard(recent).is_some()
+            && checked.iter().any(|(write, _)| judge_stranger(recent, write).is_some())
         {
             let cut = self.current().await?;
             if let Some(outcomes) = unheard(&cut) {

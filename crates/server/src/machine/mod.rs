@@ -31,7 +31,7 @@ pub use view::{Changes, Notice, View};
 
 use crate::shard::Holdings;
 
-/// A checkpoint is due after this much log, or as much as the last one's states, if more.
+/// A checkpoint is due after this much log, or four times the last one's states, if more.
 const CHECKPOINT_BYTES: usize = 32 << 20;
 /// Or this long after the last, when there is something to erase.
 const CHECKPOINT_PAUSE: Duration = Duration::from_secs(10);
@@ -65,6 +65,7 @@ impl Machine {
 }
 
 impl guildhall_log::Machine for Machine {
+    type Command = Command;
     type Outcome = Outcome;
     /// With the catch-up's hold on the blocks that it stored.
     type Staged = (View, Arc<()>);
@@ -73,10 +74,16 @@ impl guildhall_log::Machine for Machine {
         self.opened_mark.clone()
     }
 
-    fn apply(&mut self, time: Time, command: Bytes) -> Outcome {
+    fn prepare(&mut self, commands: &[Bytes]) -> Vec<Command> {
+        self.bytes_since += commands.iter().map(Bytes::len).sum::<usize>();
+        let read = |bytes: &Bytes| decode(bytes).expect("a replica of this release proposed it");
+        let commands: Vec<Command> = commands.iter().map(read).collect();
+        self.view.warm(&commands);
+        commands
+    }
+
+    fn apply(&mut self, time: Time, command: Command) -> Outcome {
         self.holdings.applied.fetch_add(1, Ordering::SeqCst);
-        self.bytes_since += command.len();
-        let command = decode(&command).expect("a replica of this release proposed the command");
         self.view.apply(time, command, &mut self.changes)
     }
 
@@ -88,7 +95,7 @@ impl guildhall_log::Machine for Machine {
         let state_bytes = self.holdings.state_bytes.load(Ordering::Relaxed);
         let erasing = self.view.erasures != self.saved.erasures || self.holdings.has_strays();
         let rewriting = self.holdings.rewrite.load(Ordering::Relaxed);
-        self.bytes_since >= CHECKPOINT_BYTES.max(state_bytes)
+        self.bytes_since >= CHECKPOINT_BYTES.max(4 * state_bytes)
             || (erasing || rewriting) && self.saved_at.elapsed() >= CHECKPOINT_PAUSE
     }
 

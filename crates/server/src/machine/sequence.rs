@@ -5,13 +5,16 @@ use std::sync::Arc;
 
 use guildhall_protocol::limits::CIRCLES_MAX;
 use guildhall_protocol::{
-    Addressed, Class, Content, Entry, Facts, Header, PublicKey, Record, Refusal, Salt, StreamId,
-    Tag, Time, hash,
+    Addressed, Class, Content, Entry, Facts, Header, MerkleMap, PublicKey, Record, Refusal, Salt,
+    StreamId, Tag, Time, hash,
 };
 
 use super::group::RosterChange;
-use super::{Changes, Group, Known, Notice, Outcome, TenureId, View, Write, Written};
+use super::{Changes, Command, Group, Known, Notice, Outcome, TenureId, View, Write, Written};
 use crate::history::Stream;
+
+/// Of one command's writes. More would push each other out of the cache.
+const WARM_MAX: usize = 16;
 
 /// One command's work on one group.
 pub(super) struct Sequencer<'a> {
@@ -34,6 +37,22 @@ impl View {
         let group = Arc::make_mut(self.groups.get_mut(&id)?);
         let time = group.time(self.time);
         Some(Sequencer { group, time, salt, changes, erasures: &mut self.erasures, newcomer: None })
+    }
+
+    /// Most of the time that a write takes is spent waiting for its author's way through a roster
+    /// to come from memory. Here many writes wait together.
+    pub(super) fn warm(&self, commands: &[Command]) {
+        let mut searches = Vec::new();
+        for command in commands {
+            let Command::Write { tenure, writes, .. } = command else { continue };
+            let Some(group) = self.groups.get(tenure) else { continue };
+            for Write { addressed: Addressed { stream, entry }, .. } in writes.iter().take(WARM_MAX)
+            {
+                let roster = group.streams.get(stream).map(|stream| &stream.state().roster);
+                searches.extend(roster.map(|roster| (roster, &entry.author)));
+            }
+        }
+        MerkleMap::warm(searches.into_iter());
     }
 
     pub(super) fn write(

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::{
     Content, Entry, Frame, Hash, Header, PublicKey, RootChange, Roots, Signed, Slot, Slots,
-    Statement, Step, TailFrame, TailMode, Tip, tree,
+    Statement, Step, TailFrame, TailMode, Tip, decode, tree,
 };
 
 use crate::history::subtree;
@@ -100,7 +100,9 @@ impl Batch {
             }
             _ => None,
         };
-        let find = || self.slots.iter().map_while(Result::ok).filter_map(named).collect();
+        let may_name = |slot: &&[u8]| Slot::plain_time(slot).is_none();
+        let others = self.slots.encoded().filter(may_name);
+        let find = || others.map_while(|slot| decode(slot).ok()).filter_map(named).collect();
         self.homes_named
             .get_or_init(find)
             .iter()
