@@ -1,12 +1,15 @@
 //! One open tail: its frames, its followers, and the watch for a stall.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_protocol::verify::{Commit, Follower, Lie, VerifiedSnapshot, Verifier};
-use guildhall_protocol::{Frame, Head, StreamId, TailFrame, TailMode, Time};
+use bytes::Bytes;
+use futures::FutureExt;
+use guildhall_host::NetError;
+use guildhall_protocol::verify::{Commit, Follower, Lie, SignedFrame, VerifiedSnapshot, Verifier};
+use guildhall_protocol::{Frame, Head, StreamId, TailMode, Time};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::heads::SignedHead;
@@ -16,6 +19,16 @@ use crate::{CallError, Error, Fault, Group};
 
 /// A stream whose signed time stands still this long has missed three heartbeats.
 const STALL: Duration = Duration::from_secs(10);
+/// The most frames whose signatures are checked together, and the size at which no more are added.
+const TOGETHER_MAX: usize = 32;
+const TOGETHER_BYTES_MAX: usize = 256 << 10;
+
+type Received = Result<Option<Bytes>, NetError>;
+
+fn decode_received(received: Received) -> Result<Frame, End> {
+    let frame = received.map_err(|error| End::Fault(CallError::from(error).into()))?;
+    Ok(decode_frame(&frame.ok_or(End::Renew)?).map_err(Lie::from)?)
+}
 
 struct Followed {
     follower: Follower,
@@ -27,6 +40,9 @@ struct Followed {
 pub(crate) struct Tail {
     pub connection: Connection,
     streams: BTreeMap<StreamId, Followed>,
+    /// Frames that have been taken in, and what came after them if it was no tail frame.
+    signed: VecDeque<Result<SignedFrame, Lie>>,
+    after: Option<Result<Frame, End>>,
     /// No stream can have stalled before this fires.
     watch: Pin<Box<Sleep>>,
     /// Time in which the application was not reading, and which is not the server's fault.
@@ -60,7 +76,8 @@ impl Tail {
             (stream.id(), Followed { follower: Follower::new(stream, mode), time, advanced })
         });
         let watch = Box::pin(sleep_until(advanced + STALL));
-        Self { connection, streams: streams.collect(), watch, away: Duration::ZERO }
+        let (signed, after) = (VecDeque::new(), None);
+        Self { connection, streams: streams.collect(), signed, after, watch, away: Duration::ZERO }
     }
 
     pub fn follower(&self, stream: StreamId) -> Option<&Follower> {
@@ -78,33 +95,48 @@ impl Tail {
     /// Waits for a frame that is more than a heartbeat. Safe to cancel.
     pub async fn next(&mut self, group: &Group) -> Result<News, End> {
         loop {
-            // The watch goes first, so that a busy stream cannot cover for a stalled one.
-            let frame = tokio::select! {
-                biased;
-                () = &mut self.watch => {
-                    self.check_stall()?;
-                    continue;
+            if let Some(frame) = self.signed.pop_front() {
+                match self.advance(group, frame?)? {
+                    Some(news) => return Ok(news),
+                    None => continue,
                 }
-                frame = self.connection.frames.next_prefixed() => frame,
-            };
-            let frame = frame.map_err(|error| End::Fault(CallError::from(error).into()))?;
-            let frame = frame.ok_or(End::Renew)?;
-            group.knowledge().counts.received_bytes += frame.len() as u64;
-            match decode_frame(&frame).map_err(Lie::from)? {
-                Frame::Tail(frame) => {
-                    if let Some(news) = self.advance(group, frame)? {
-                        return Ok(news);
-                    }
-                }
-                Frame::Chain(part) => {
+            }
+            match self.after.take().transpose()? {
+                Some(Frame::Chain(part)) => {
                     group.learn(&part, &self.connection.link)?;
                     return Ok(News::Chain);
                 }
-                Frame::Renew => return Err(End::Renew),
-                Frame::Problem(problem) => return Err(End::Fault(problem.into())),
-                _ => return Err(Lie::Shape.into()),
+                Some(Frame::Renew) => return Err(End::Renew),
+                Some(Frame::Problem(problem)) => return Err(End::Fault(problem.into())),
+                Some(_) => return Err(Lie::Shape.into()),
+                None => {}
+            }
+            // The watch goes first, so that a busy stream cannot cover for a stalled one.
+            tokio::select! {
+                biased;
+                () = &mut self.watch => self.check_stall()?,
+                first = self.connection.frames.next_prefixed() => self.take_in(group, first)?,
             }
         }
+    }
+
+    /// Checks the signatures of `first` and of the tail frames that have arrived behind it.
+    fn take_in(&mut self, group: &Group, first: Received) -> Result<(), End> {
+        let (mut next, mut frames, mut bytes) = (Some(first), Vec::new(), 0);
+        while let Some(received) = next.take() {
+            bytes += received.iter().flatten().map(Bytes::len).sum::<usize>();
+            match decode_received(received) {
+                Ok(Frame::Tail(frame)) => frames.push(frame),
+                other => self.after = Some(other),
+            }
+            if self.after.is_none() && frames.len() < TOGETHER_MAX && bytes < TOGETHER_BYTES_MAX {
+                next = self.connection.frames.next_prefixed().now_or_never();
+            }
+        }
+        group.knowledge().counts.received_bytes += bytes as u64;
+        let chain = group.chain().ok_or(End::Renew)?;
+        self.signed = SignedFrame::check_all(&chain, frames).into();
+        Ok(())
     }
 
     fn check_stall(&mut self) -> Result<(), End> {
@@ -118,7 +150,8 @@ impl Tail {
         if now < oldest + STALL { Ok(()) } else { Err(End::Fault(Fault::Silent)) }
     }
 
-    fn advance(&mut self, group: &Group, frame: TailFrame) -> Result<Option<News>, End> {
+    fn advance(&mut self, group: &Group, checked: SignedFrame) -> Result<Option<News>, End> {
+        let frame = checked.frame();
         let &[head] = &frame.statement.value.heads[..] else { return Err(Lie::Shape.into()) };
         // Frames of a stream that the user has just left may still be on their way.
         let Some(followed) = self.streams.get_mut(&head.stream) else { return Ok(None) };
@@ -128,7 +161,7 @@ impl Tail {
             return Err(End::Renew);
         }
         let verifier = Verifier { chain: &chain, authors: &*group.client().options().authors };
-        let update = followed.follower.advance(verifier, &frame)?;
+        let update = followed.follower.advance_signed(verifier, &checked)?;
         let knowledge = &mut *group.knowledge();
         if update.tenure() == chain.current().number && update.time() > followed.time {
             (followed.time, followed.advanced) = (update.time(), Instant::now());
@@ -138,7 +171,7 @@ impl Tail {
             return Ok(None);
         }
         let contradicted = knowledge.heads.contradict(head.stream, update.commits());
-        let signed = SignedHead { head, statement: Arc::new(frame.statement) };
+        let signed = SignedHead { head, statement: Arc::new(checked.into_frame().statement) };
         if contradicted {
             knowledge.heads.agree(&chain, &signed).map_err(End::Final)?;
             return Err(Lie::Fork.into());

@@ -34,6 +34,11 @@ pub trait Dial: Send + Sync + 'static {
         address: SocketAddr,
         lane: Lane,
     ) -> BoxFuture<'static, io::Result<Box<dyn ByteStream>>>;
+
+    /// The task that runs a connection, which may be wrapped to run it elsewhere.
+    fn wrap(&self, connection: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
+        connection
+    }
 }
 
 /// The connection that is made when there is no [`Dial`].

@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use guildhall_client::{Client, Environment, Error, Fault, Group, GroupState, Options};
 use guildhall_host::{Net, SystemClock, SystemRandom};
+use guildhall_net::{HttpNet, NetOptions};
 use guildhall_protocol::verify::{AuthorCheck, CheckAll, Commit};
 
 use super::World;
 use super::authors::SampledCheck;
+use super::settling::Settling;
 use super::tap::{Seen, Tap};
 use crate::keys::Keys;
 use crate::plan::{GroupNumber, StreamNumber, UserNumber};
@@ -110,8 +112,10 @@ impl Member {
         open: impl FnOnce(&Client) -> Group,
     ) -> Self {
         let seen = Arc::<Seen>::default();
-        let net =
-            world.net(world.plan.federation.home(user), (style != Style::Operator).then_some(user));
+        let home = world.plan.federation.home(user);
+        let dial = world.network.dialer(home, (style != Style::Operator).then_some(user));
+        let dial = Arc::new(Settling { dial, settled: seen.settled.clone() });
+        let net = HttpNet::new(NetOptions { dial: Some(dial), ..NetOptions::user() });
         let tap = Tap { world: world.clone(), net, seen: seen.clone() };
         let group = open(&world.client(user, style, Arc::new(tap)));
         let tenure_known = group.chain().map_or(0, |chain| chain.current().number);

@@ -20,6 +20,7 @@ mod raw;
 mod recorder;
 mod scan;
 mod schedule;
+mod settling;
 mod tap;
 mod visit;
 mod watcher;

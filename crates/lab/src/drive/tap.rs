@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 
 use super::World;
 use super::scan::Scanner;
+use super::settling::Settled;
 use crate::plan::{Micros, StreamNumber};
 
 /// What has passed a [`Tap`].
@@ -27,6 +28,7 @@ pub struct Seen {
     pub opened: Notify,
     /// Told when a server says that it is busy.
     pub turned_away: Notify,
+    pub settled: Settled,
 }
 
 /// A client's own connections.

@@ -178,6 +178,7 @@ impl Watcher {
         drop(crowd);
         let runtime =
             world.tail_runtime.get().cloned().unwrap_or_else(tokio::runtime::Handle::current);
+        let _ = self.member.seen.settled.set(runtime.clone());
         runtime.spawn(world.tails.clone().track_future(async move {
             self.hold(until, orders).await;
             let online = &mut world.crowds.of(group).online;

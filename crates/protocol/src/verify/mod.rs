@@ -13,7 +13,7 @@ pub use lie::Lie;
 pub use listing::{Rows, VerifiedListing};
 pub use snapshot::{VerifiedSnapshot, VerifiedStream};
 pub use statement::{Receipt, VerifiedVerdicts, check_statement};
-pub use tail::{Follower, TailUpdate};
+pub use tail::{Follower, SignedFrame, TailUpdate};
 
 use crate::Chain;
 

@@ -2,8 +2,8 @@
 
 use super::{Lie, Verifier, ensure};
 use crate::{
-    Addressed, Ask, Chain, CommitId, Hash, Header, Refusal, Signed, Statement, Submit, Tagged,
-    Time, Verdict,
+    Addressed, Ask, Chain, Claim, CommitId, Hash, Header, Refusal, Signed, Statement, Submit,
+    Tagged, Time, Verdict,
 };
 
 /// The statement, if the tenure that it names signed it.
@@ -11,12 +11,14 @@ pub fn check_statement<'a>(
     chain: &Chain,
     signed: &'a Signed<Statement>,
 ) -> Result<&'a Statement, Lie> {
-    let tenure = chain.tenure(signed.value.tenure).ok_or(Lie::Tenure)?;
-    ensure(
-        signed.value.group == chain.group() && signed.claim(tenure.key).holds(),
-        Lie::Signature,
-    )?;
+    ensure(statement_claim(chain, signed)?.holds(), Lie::Signature)?;
     Ok(&signed.value)
+}
+
+pub(super) fn statement_claim(chain: &Chain, signed: &Signed<Statement>) -> Result<Claim, Lie> {
+    let tenure = chain.tenure(signed.value.tenure).ok_or(Lie::Tenure)?;
+    ensure(signed.value.group == chain.group(), Lie::Signature)?;
+    Ok(signed.claim(tenure.key))
 }
 
 /// Proof that an entry is saved.

@@ -3,8 +3,12 @@
 use std::sync::Arc;
 
 use super::commits::{Linked, check_withheld};
+use super::statement::statement_claim;
 use super::{Commit, Lie, VerifiedStream, Verifier, check_statement, ensure};
-use crate::{Head, LinkFault, Settings, Step, Tagged, TailFrame, TailMode, Time, Tip};
+use crate::{
+    Chain, Claim, Head, LinkFault, Settings, Statement, Step, Tagged, TailFrame, TailMode, Time,
+    Tip,
+};
 
 /// A reader's place in one stream's tail.
 #[derive(Clone, Debug)]
@@ -12,6 +16,35 @@ pub struct Follower {
     mode: TailMode,
     tip: Tip,
     settings: Arc<Settings>,
+}
+
+/// A tail frame whose statement the tenure that it names has signed.
+#[derive(Clone, Debug)]
+pub struct SignedFrame(TailFrame);
+
+impl SignedFrame {
+    /// Checks each of `frames`. Together they cost a third to a half of what they do one by one.
+    pub fn check_all(chain: &Chain, frames: Vec<TailFrame>) -> Vec<Result<Self, Lie>> {
+        let claims = frames.iter().map(|frame| statement_claim(chain, &frame.statement));
+        let all = claims.collect::<Result<Vec<_>, _>>().is_ok_and(|all| Claim::all_hold(&all));
+        let check = |frame: TailFrame| {
+            if !all {
+                check_statement(chain, &frame.statement)?;
+            }
+            Ok(Self(frame))
+        };
+        frames.into_iter().map(check).collect()
+    }
+
+    /// The frame.
+    pub fn frame(&self) -> &TailFrame {
+        &self.0
+    }
+
+    /// Takes the frame.
+    pub fn into_frame(self) -> TailFrame {
+        self.0
+    }
 }
 
 /// What one tail frame brought.
@@ -71,12 +104,30 @@ impl Follower {
         verifier: Verifier<'_>,
         frame: &TailFrame,
     ) -> Result<TailUpdate, Lie> {
-        let statement = check_statement(verifier.chain, &frame.statement)?;
+        self.follow(verifier, check_statement(verifier.chain, &frame.statement)?, &frame.steps)
+    }
+
+    /// As [`Self::advance`], for a frame that was checked against this chain or the start of it.
+    pub fn advance_signed(
+        &mut self,
+        verifier: Verifier<'_>,
+        SignedFrame(frame): &SignedFrame,
+    ) -> Result<TailUpdate, Lie> {
+        ensure(frame.statement.value.group == verifier.chain.group(), Lie::Signature)?;
+        self.follow(verifier, &frame.statement.value, &frame.steps)
+    }
+
+    fn follow(
+        &mut self,
+        verifier: Verifier<'_>,
+        statement: &Statement,
+        steps: &[Step],
+    ) -> Result<TailUpdate, Lie> {
         ensure(statement.request.is_none(), Lie::OtherRequest)?;
         let mut next = self.clone();
         let mut linked = Linked::default();
         let mut last_tenure = self.tip.tenure();
-        for step in &frame.steps {
+        for step in steps {
             last_tenure = next.step(verifier, step, &mut linked)?;
         }
         ensure(statement.heads == [next.head()], Lie::Head)?;

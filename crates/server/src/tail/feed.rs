@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use super::Batch;
 use super::hub::Listener;
+use super::wakes::Wakes;
 
 /// A reader further behind than this is served by a backfill.
 const RING_AGE: Duration = Duration::from_secs(8);
@@ -49,6 +50,7 @@ pub struct Feed {
     /// Rises with every change, so that an idle cursor need not take the lock.
     version: AtomicU64,
     state: RwLock<State>,
+    wakes: Wakes,
 }
 
 struct State {
@@ -65,12 +67,14 @@ struct State {
 struct Subscriber {
     listener: Arc<Listener>,
     start: u64,
+    /// It reads no other stream, so it has no other batches to wait for.
+    alone: bool,
     /// No longer of use as a witness.
     spent: bool,
 }
 
 impl Feed {
-    pub(super) fn new(stream: StreamId, end: u64) -> Self {
+    pub(super) fn new(stream: StreamId, end: u64, wakes: Wakes) -> Self {
         let state = State {
             ring: VecDeque::new(),
             ring_bytes: 0,
@@ -85,6 +89,7 @@ impl Feed {
             stirred: Notify::new(),
             version: AtomicU64::new(1),
             state: RwLock::new(state),
+            wakes,
         }
     }
 
@@ -108,7 +113,10 @@ impl Feed {
     }
 
     pub fn wake(&self) {
-        self.state.read().readers.values().for_each(|reader| reader.listener.wake());
+        let readers = &self.state.read().readers;
+        let those = |alone| readers.values().filter(move |reader| reader.alone == alone);
+        those(true).for_each(|reader| reader.listener.wake());
+        self.wakes.soon(those(false).map(|reader| &reader.listener));
     }
 
     /// Adds a batch or a heartbeat. If it does not start at the end, the older ones are dropped.
@@ -167,8 +175,8 @@ impl Feed {
         }
     }
 
-    pub(super) fn subscribe(&self, listener: &Arc<Listener>, start: u64) {
-        let reader = Subscriber { listener: listener.clone(), start, spent: false };
+    pub(super) fn subscribe(&self, listener: &Arc<Listener>, start: u64, alone: bool) {
+        let reader = Subscriber { listener: listener.clone(), start, alone, spent: false };
         self.state.write().readers.insert(listener.number, reader);
     }
 

@@ -9,6 +9,7 @@ use guildhall_protocol::{ChainPart, PublicKey, StreamId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
+use super::wakes::Wakes;
 use super::{Batch, Close, Feed};
 use crate::machine::Notice;
 
@@ -63,6 +64,7 @@ impl Listener {
 pub struct Hub {
     pub(super) source: Box<dyn Source>,
     state: Mutex<State>,
+    wakes: Wakes,
 }
 
 #[derive(Default)]
@@ -97,12 +99,16 @@ impl Hub {
         listener: &Arc<Listener>,
         stream: StreamId,
         start: u64,
+        alone: bool,
     ) -> Arc<Feed> {
         let mut state = self.state.lock();
         let is_new = !state.feeds.contains_key(&stream);
-        let feed =
-            state.feeds.entry(stream).or_insert_with(|| Arc::new(Feed::new(stream, start))).clone();
-        feed.subscribe(listener, start);
+        let feed = state
+            .feeds
+            .entry(stream)
+            .or_insert_with(|| Arc::new(Feed::new(stream, start, self.wakes.clone())))
+            .clone();
+        feed.subscribe(listener, start, alone);
         drop(state);
         if is_new {
             self.source.fill(self.clone(), feed.clone());
@@ -195,7 +201,11 @@ impl<K: Ord> Hubs<K> {
         if hubs.len().is_multiple_of(256) {
             hubs.retain(|_, hub| hub.strong_count() > 0);
         }
-        let hub = Arc::new(Hub { source: Box::new(source()), state: Mutex::default() });
+        let hub = Arc::new(Hub {
+            source: Box::new(source()),
+            state: Mutex::default(),
+            wakes: Wakes::default(),
+        });
         hubs.insert(key, Arc::downgrade(&hub));
         (hub, true)
     }

@@ -7,6 +7,7 @@ mod feed;
 mod gather;
 mod hub;
 mod reader;
+mod wakes;
 
 pub use batch::{BATCH_BYTES_MAX, Batch};
 pub use feed::{Close, Feed};

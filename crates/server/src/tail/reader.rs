@@ -19,10 +19,6 @@ pub const BACKFILL_SLOTS_MAX: u64 = 1 << 16;
 /// A client's tail touches no feed for this long, so one that is closed at once costs nothing.
 const SETTLING: Duration = Duration::from_millis(15);
 
-/// The batches of one tick come from different tasks and replicas. A reader waits this long for
-/// the rest, and gets them in one write.
-const STRAGGLERS: Duration = Duration::from_millis(2);
-
 /// Delivers each stream from a position, in order, up to the commit that removes the reader.
 pub struct Tail {
     hub: Arc<Hub>,
@@ -53,8 +49,8 @@ impl Tail {
         Self { hub, listener, cursors: Vec::new(), turn: 0, began: None, redirect: None, count }
     }
 
-    fn attach(&mut self, stream: StreamId, position: u64) {
-        let feed = self.hub.subscribe(&self.listener, stream, position);
+    fn attach(&mut self, stream: StreamId, position: u64, alone: bool) {
+        let feed = self.hub.subscribe(&self.listener, stream, position, alone);
         self.cursors.push(Cursor { attached_at: feed.version(), feed, position, idle_at: 0 });
     }
 
@@ -83,7 +79,9 @@ impl Tail {
         let begin = async move {
             tokio::time::sleep(SETTLING).await;
             let mut tail = self;
-            heads.iter().for_each(|head| tail.attach(head.stream, head.position + 1));
+            heads
+                .iter()
+                .for_each(|head| tail.attach(head.stream, head.position + 1, heads.len() == 1));
             tail.began = Some(heads.iter().map(|head| (head.stream, head.position)).collect());
             stream::unfold(
                 Some((tail, tenure)),
@@ -100,7 +98,7 @@ impl Tail {
         from: u64,
         allowed: impl FnMut() -> bool + Send + 'static,
     ) -> Response {
-        self.attach(stream, from);
+        self.attach(stream, from, true);
         let frames = stream::unfold(Some((self, allowed)), |state| async move {
             let (mut tail, mut allowed) = state?;
             match tail.next().await {
@@ -123,9 +121,6 @@ impl Tail {
                     return Err(self.redirect.take());
                 }
                 self.listener.woken.notified().await;
-                if self.cursors.len() > 1 {
-                    tokio::time::sleep(STRAGGLERS).await;
-                }
                 continue;
             };
             let (stream, position) =
