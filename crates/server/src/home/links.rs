@@ -1,12 +1,12 @@
 //! Calls to other servers, spread over their replicas.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use guildhall_client::Link;
+use guildhall_client::{Link, problem};
 use guildhall_host::{Frames, Lane, Random, Route};
 use guildhall_protocol::{Hint, Problem, PublicKey};
 use parking_lot::Mutex;
@@ -23,13 +23,26 @@ const FAILURE_AGE: Duration = Duration::from_secs(5);
 /// costs two round trips to open, which only a busy caller earns back.
 const QUIET_CALLS: usize = 16;
 
-/// One link for each of a server's replicas, used in turn once there are many calls.
+/// Users who were refused and have not come back. With more, all are forgotten.
+const REFUSED_MAX: usize = 1 << 16;
+
+/// One link for each of a server's replicas. Once there are many calls, each goes to the link
+/// with the fewest under way, so that a leader, which has more to do, gets less.
 struct Spread {
-    links: Vec<Link>,
-    /// The replica that the first of them starts at.
-    first: usize,
+    /// Each is cloned for the length of a call.
+    links: Vec<Arc<Link>>,
     turn: AtomicUsize,
     made: Instant,
+}
+
+impl Spread {
+    fn choose(&self, replica: Option<usize>) -> Option<Arc<Link>> {
+        let turn = self.turn.fetch_add(1, Ordering::Relaxed).checked_sub(QUIET_CALLS);
+        let wanted = self.links.iter().find(|link| Some(link.replica()) == replica);
+        let choices = turn.map_or(1, |_| self.links.len());
+        let links = self.links.iter().cycle().skip(turn.unwrap_or(0) % choices).take(choices);
+        wanted.or(links.min_by_key(|link| Arc::strong_count(link))).cloned()
+    }
 }
 
 /// Makes a link start at a chosen replica.
@@ -45,6 +58,8 @@ impl Random for Fixed {
 pub struct Links {
     spreads: Mutex<BTreeMap<PublicKey, Arc<Spread>>>,
     failures: Mutex<BTreeMap<PublicKey, Instant>>,
+    /// By server and user, the replica at which they have a place in line.
+    refused: Mutex<HashMap<(PublicKey, PublicKey), usize>>,
 }
 
 impl Links {
@@ -67,9 +82,8 @@ impl Server {
         let count = hint.addresses.len().max(1) as u64;
         let first = u64::from(self.config.key.public().0[0]) + self.config.replica as u64;
         let link = |turn| Link::new(hint, self.host.net.clone(), &Fixed((first + turn) % count));
-        let links = (0..count).map(link).collect();
-        let (first, turn) = ((first % count) as usize, AtomicUsize::new(0));
-        let spread = Arc::new(Spread { links, first, turn, made: Instant::now() });
+        let links = (0..count).map(link).map(Arc::new).collect();
+        let spread = Arc::new(Spread { links, turn: AtomicUsize::new(0), made: Instant::now() });
         spreads.insert(hint.server, spread.clone());
         spread
     }
@@ -86,8 +100,7 @@ impl Server {
         self.call_for(None, hint, route, lane, body, limit).await
     }
 
-    /// As [`Self::call`]. When there are many, those of one `opener` go to one replica, which is
-    /// where they have their place in line if it is busy.
+    /// As [`Self::call`]. An `opener` who was told to wait goes back to the replica that said so.
     pub(super) async fn call_for(
         &self,
         opener: Option<PublicKey>,
@@ -97,17 +110,22 @@ impl Server {
         body: Bytes,
         limit: Duration,
     ) -> Result<(Bytes, Frames), Problem> {
-        let spread = self.spread(hint);
-        let turn = spread.turn.fetch_add(1, Ordering::Relaxed).saturating_sub(QUIET_CALLS);
-        let turn = match opener.filter(|_| turn > 0) {
-            Some(user) => usize::from(user.0[0]) + spread.links.len() - spread.first,
-            None => turn,
-        };
-        let link = &spread.links[turn % spread.links.len()];
+        let (refused, opener) = (&self.home.links.refused, opener.map(|user| (hint.server, user)));
+        let replica = opener.and_then(|opener| refused.lock().remove(&opener));
+        let link = self.spread(hint).choose(replica).ok_or(Problem::Unavailable)?;
         let answer = tokio::time::timeout(limit, link.call(route, lane, body))
             .await
             .ok()
             .and_then(Result::ok);
+        if let (Some(opener), Some((frame, _))) = (opener, &answer)
+            && matches!(problem(frame), Some(Problem::Busy { .. }))
+        {
+            let mut refused = refused.lock();
+            if refused.len() >= REFUSED_MAX {
+                refused.clear();
+            }
+            refused.insert(opener, link.replica());
+        }
         let mut failures = self.home.links.failures.lock();
         if answer.is_some() {
             failures.remove(&hint.server);
