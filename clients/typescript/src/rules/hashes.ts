@@ -6,13 +6,17 @@ import { Statement } from "../wire/frames.js";
 import { Card, ChainRecord, Charter, Order, OwnerChange, Succession } from "../wire/records.js";
 import { Ask, Lookup, Registration, Submit } from "../wire/requests.js";
 import { Hash, Key, Roots, Salt, Settings, Signature, signed } from "../wire/state.js";
+import { native } from "./native.js";
+
+/** Shared, because making a buffer costs more than hashing it. No codec hashes while it writes. */
+const writer = new Writer();
 
 function tagged<T>(tag: number, input: Codec<T>): (value: T) => Hash {
   return (value) => {
-    const writer = new Writer();
+    writer.clear();
     writer.number(1, tag);
     input.write(writer, value);
-    return bytesToHex(sha256(writer.finish()));
+    return native?.hash?.("sha256", writer.finish()) ?? bytesToHex(sha256(writer.finish()));
   };
 }
 

@@ -1,9 +1,18 @@
-import { ed25519 } from "@noble/curves/ed25519.js";
+import { ED25519_TORSION_SUBGROUP, ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, concatBytes, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import { type Hex, utf8 } from "../wire/bcs.js";
 import type { Hash, Key, Signed } from "../wire/state.js";
+import { native } from "./native.js";
 
 const CONTEXT = utf8("guildhall\0");
+
+/** A point's encoding without the sign of its x. */
+function yOf(key: Key): string {
+  return `${key.slice(0, 62)}${Number.parseInt(key.slice(62), 16) & 0x7f}`.toLowerCase();
+}
+
+/** Those of the eight torsion points, and p and p + 1, which also spell 0 and 1. */
+const SMALL_ORDER = new Set([...ED25519_TORSION_SUBGROUP, `ed${"ff".repeat(31)}`, `ee${"ff".repeat(31)}`].map(yOf));
 
 function message(digest: Hash): Uint8Array {
   return concatBytes(CONTEXT, hexToBytes(digest));
@@ -40,10 +49,13 @@ export class SecretKey {
 
 /** ZIP-215, and no key of small order. */
 export function signatureHolds(key: Key, digest: Hash, signature: Hex): boolean {
-  const keyBytes = hexToBytes(key);
+  if (SMALL_ORDER.has(yOf(key))) return false;
+  const [keyBytes, signed, signatureBytes] = [hexToBytes(key), message(digest), hexToBytes(signature)];
   try {
-    if (ed25519.Point.fromBytes(keyBytes, true).isSmallOrder()) return false;
-    return ed25519.verify(hexToBytes(signature), message(digest), keyBytes, { zip215: true });
+    // Node accepts a subset of what ZIP-215 does, so only its yes counts.
+    const jwk = () => ({ kty: "OKP", crv: "Ed25519", x: Buffer.from(keyBytes).toString("base64url") });
+    if (native?.verify(null, signed, { key: jwk(), format: "jwk" }, signatureBytes)) return true;
+    return ed25519.verify(signatureBytes, signed, keyBytes, { zip215: true });
   } catch {
     return false;
   }

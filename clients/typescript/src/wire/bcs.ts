@@ -75,6 +75,10 @@ export class Writer {
     this.put([rest]);
   }
 
+  clear(): void {
+    this.size = 0;
+  }
+
   finish(): Uint8Array<ArrayBuffer> {
     return this.buffer.subarray(0, this.size);
   }
