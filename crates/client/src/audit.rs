@@ -7,15 +7,14 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 
-use futures::{Stream, StreamExt, stream};
-use guildhall_host::Task;
+use futures::{StreamExt, stream};
 use guildhall_protocol::verify::{AuthorCheck, Commit, Lie};
 use guildhall_protocol::{
     Chain, Claim, Class, Facts, Head, Ledger, Owed, Positions, ReplayError, State, StreamId, Tip,
     Window,
 };
-use tokio::sync::oneshot;
 
+use crate::parallel::{READS_MAX, in_parallel};
 use crate::{Error, Group};
 
 /// Commits in one task's part.
@@ -100,7 +99,7 @@ impl Group {
             let fetches = starts.map(|start| {
                 fetch(self.clone(), stream, start..readable.end.min(start + PART_SLOTS))
             });
-            let parts = in_parallel(stream::iter(fetches), tasks.div_ceil(2));
+            let parts = in_parallel(stream::iter(fetches), tasks.div_ceil(2).min(READS_MAX));
             let replays = parts.map(|part| self.prepare(stream, part, &mut ledger, &mut owed));
             {
                 let mut results = pin!(in_parallel(replays, tasks));
@@ -150,22 +149,6 @@ impl Group {
             part.error.map_or(Ok(progress.unwrap_or_default()), Err)
         }
     }
-}
-
-/// Runs each job on a task of its own, and yields the results in order.
-fn in_parallel<T: Send + 'static>(
-    jobs: impl Stream<Item = impl Future<Output = T> + Send + 'static>,
-    tasks: usize,
-) -> impl Stream<Item = T> {
-    let spawn = |job| {
-        let (sender, result) = oneshot::channel();
-        let task = Task::spawn(async { drop(sender.send(job.await)) });
-        async move {
-            let _task = task;
-            result.await.expect("an audit task panicked")
-        }
-    };
-    jobs.map(spawn).buffered(tasks)
 }
 
 async fn fetch(group: Group, stream: StreamId, positions: Positions) -> Part {

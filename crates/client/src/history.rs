@@ -1,14 +1,21 @@
 //! Pages of history.
 
 use bytes::Bytes;
+use futures::{Stream, TryFutureExt};
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::verify::{AuthorCheck, Commit, Lie, VerifiedStream, Verifier};
-use guildhall_protocol::{Ask, Frame, Operation, Positions, PublicKey, StreamId, Want, Window};
+use guildhall_protocol::{
+    Ask, Frame, Operation, Positions, PublicKey, Refusal, StreamId, Want, Window,
+};
 
 use crate::anchors::Anchors;
 use crate::ask::Asker;
+use crate::parallel::{READS_MAX, in_parallel};
 use crate::question::{Manner, Question, Setback};
 use crate::{Error, Group};
+
+/// Commits in one task's part of an export.
+const PART_SLOTS: u32 = 1024;
 
 /// The order in which pages come. Within a page, commits always ascend.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +70,16 @@ impl Pages {
             Direction::Backwards => self.left.end = first.position(),
         }
         Ok(Some(page))
+    }
+
+    async fn all(mut self) -> Result<Vec<Commit>, Error> {
+        let count = self.left.end - self.left.start;
+        let mut commits = self.next().await?.unwrap_or_default();
+        while let Some(page) = self.next().await? {
+            commits.extend(page);
+        }
+        // Only leaving and rejoining meanwhile can shorten a part, and an export must have no hole.
+        (commits.len() as u64 == count).then_some(commits).ok_or(Refusal::NoAccess.into())
     }
 
     /// The positions still to come. From the first page on, only readable ones.
@@ -143,5 +160,30 @@ impl Group {
     ) -> Pages {
         let page_slots = page_slots.clamp(1, PAGE_SLOTS_MAX);
         Pages { group: self.clone(), stream, left: positions, direction, page_slots }
+    }
+
+    /// What [`Group::pages`] gives going forwards, for long ranges. Signatures take most of the
+    /// time, so up to 16 `tasks` each fetch and check 1,024 commits, and pass them to `convert`.
+    /// The results come in order.
+    pub async fn export<T, F>(
+        &self,
+        stream: StreamId,
+        positions: Positions,
+        tasks: usize,
+        convert: F,
+    ) -> Result<impl Stream<Item = Result<T, Error>> + use<T, F>, Error>
+    where
+        T: Send + 'static,
+        F: Fn(Vec<Commit>) -> T + Clone + Send + 'static,
+    {
+        let readable = self.read(stream, Window::NONE).await?.stream.readable();
+        let (start, end) = (positions.start.max(readable.start), positions.end.min(readable.end));
+        let group = self.clone();
+        let parts = (start..end).step_by(PART_SLOTS as usize).map(move |first| {
+            let positions = first..end.min(first + u64::from(PART_SLOTS));
+            let pages = group.pages(stream, positions, Direction::Forwards, PART_SLOTS);
+            pages.all().map_ok(convert.clone())
+        });
+        Ok(in_parallel(futures::stream::iter(parts), tasks.clamp(1, READS_MAX)))
     }
 }

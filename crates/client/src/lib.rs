@@ -41,6 +41,7 @@ mod history;
 mod link;
 mod listing;
 mod open;
+mod parallel;
 mod question;
 mod search;
 mod session;

@@ -1,6 +1,9 @@
 //! Rosters, bans and invites.
 
+use std::pin::pin;
+
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use guildhall_protocol::limits::{LISTING_ROWS_MAX, PAGE_SLOTS_MAX};
 use guildhall_protocol::verify::{Commit, Lie, Rows, VerifiedListing, Verifier};
 use guildhall_protocol::{
@@ -9,8 +12,16 @@ use guildhall_protocol::{
 };
 
 use crate::ask::Asker;
+use crate::parallel::{READS_MAX, in_parallel};
 use crate::question::{Manner, Question, Setback};
 use crate::{Direction, Error, Group};
+
+/// A whole roster is read in parts of about this many rows, side by side.
+const PART_ROWS: u64 = 3800;
+/// Hashed keys are spread evenly, so a page with this many more nearly always holds its part.
+const PART_ROWS_SPARE: u64 = 200;
+/// The count of members is only the authority's word. Past this, parts take several pages.
+const PARTS_MAX: u64 = 4096;
 
 /// A walk through one of a stream's maps. Each page is proven at the head of its own moment.
 pub struct Listings {
@@ -97,17 +108,21 @@ impl Group {
     /// A stream's whole roster at one head, even while people come and go.
     ///
     /// The pages belong to different heads. Replaying the commits made meanwhile brings them all
-    /// to the last page's, whose root the result must then have.
+    /// to the latest of those, whose root the result must then have.
     pub async fn roster(&self, stream: StreamId) -> Result<Roster, Error> {
         let start = self.read(stream, Window::NONE).await?.stream;
         let (mut head, mut root) = (start.head(), start.tip().roots().roster);
         let mut members = MerkleMap::default();
-        let mut listings = self.list(stream, MapName::Roster, LISTING_ROWS_MAX);
-        while let Some(listing) = listings.next().await? {
-            if let Rows::Roster(rows) = listing.rows() {
-                rows.iter().for_each(|(user, member)| members.insert(*user, member.clone()));
+        let count = start.tip().roots().members;
+        let parts = count.div_ceil(PART_ROWS).clamp(1, PARTS_MAX);
+        let reads = (0..parts).map(|index| self.clone().roster_part(stream, (index, parts), count));
+        let mut reads = pin!(in_parallel(stream::iter(reads), READS_MAX));
+        while let Some(part) = reads.next().await {
+            let (rows, (part_head, part_root)) = part?;
+            members.merge(rows);
+            if part_head.position >= head.position {
+                (head, root) = (part_head, part_root);
             }
-            (head, root) = (listing.head(), listing.roots().roster);
         }
         let mut settings = Settings::clone(start.settings());
         let meanwhile = start.readable().end..head.position + 1;
@@ -119,6 +134,38 @@ impl Group {
             return Err(self.authority_lied(Lie::Rows));
         }
         Ok(Roster { head, members })
+    }
+
+    /// The rows in one of `parts` equal ranges of hashed keys, and a few after it. Also the latest
+    /// head that they came under, with its root.
+    async fn roster_part(
+        self,
+        stream: StreamId,
+        (index, parts): (u64, u64),
+        members: u64,
+    ) -> Result<(MerkleMap<Member>, (Head, Hash)), Error> {
+        let start = |index: u64| {
+            let mut path = Hash::ZERO;
+            path.0[..8].copy_from_slice(&(u64::MAX / parts * index).to_be_bytes());
+            path
+        };
+        let end = (index + 1 < parts).then(|| start(index + 1));
+        let rows = (members / parts).saturating_add(PART_ROWS_SPARE).min(LISTING_ROWS_MAX.into());
+        let first = self.list(stream, MapName::Roster, rows as u32);
+        let mut listings = Listings { from: Some(start(index)), ..first };
+        let (mut members, mut latest) = (MerkleMap::default(), None::<(Head, Hash)>);
+        while let Some(listing) = listings.next().await? {
+            if let Rows::Roster(rows) = listing.rows() {
+                members.merge(rows.iter().cloned().collect());
+            }
+            if latest.is_none_or(|(head, _)| head.position <= listing.head().position) {
+                latest = Some((listing.head(), listing.roots().roster));
+            }
+            if end.is_some_and(|end| listing.next() >= Some(end)) {
+                break;
+            }
+        }
+        Ok((members, latest.expect("a walk has a first page")))
     }
 
     pub(crate) fn authority_lied(&self, lie: Lie) -> Error {

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use futures::FutureExt;
 use guildhall_client::{Client, Environment, Fault, Group, Options};
-use guildhall_net::NetOptions;
+use guildhall_host::{SystemClock, SystemRandom};
+use guildhall_net::{HttpNet, NetOptions};
 use guildhall_protocol::limits::LISTING_ROWS_MAX;
 use guildhall_protocol::verify::{Rows, VerifiedSnapshot, VerifiedStream};
 use guildhall_protocol::{GroupId, Hint, MapName, PublicKey, SecretKey, StreamId, encode};
@@ -215,9 +217,11 @@ impl Opened {
     }
 }
 
-/// This machine's network, clock and randomness.
+/// This machine's network, clock and randomness. A command has no live work to keep pages away
+/// from, so it needs no threads for them.
 pub fn environment() -> Environment {
-    Environment::from(&guildhall_net::system_host(NetOptions::user()))
+    let net = Arc::new(HttpNet::new(NetOptions::user()));
+    Environment { net, clock: Arc::new(SystemClock), random: Arc::new(SystemRandom) }
 }
 
 /// A group with a current snapshot, and the stream that a command is about.

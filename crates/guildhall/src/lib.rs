@@ -37,7 +37,11 @@ pub fn main() -> ExitCode {
     guildhall_net::raise_open_file_limit();
     let arguments = Arguments::parse();
     let output = Output { json: arguments.json };
-    let outcome = process::cores().and_then(process::runtime).and_then(|runtime| {
+    let runtime = process::cores().and_then(|cores| match arguments.uses_all_cores() {
+        true => process::runtime(cores),
+        false => process::single_thread(),
+    });
+    let outcome = runtime.and_then(|runtime| {
         let outcome = runtime.block_on(arguments.run(output));
         // Waiting for tasks would mean waiting for a silent server or a slow name lookup.
         std::mem::forget(runtime);

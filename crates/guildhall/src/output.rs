@@ -36,6 +36,16 @@ impl Output {
         print(text.as_bytes())
     }
 
+    /// Prints results that take one line each, in one write.
+    pub fn emit_each(self, results: impl Iterator<Item: Serialize + Display>) -> Outcome {
+        let mut text = String::new();
+        results.for_each(|result| match self.json {
+            true => push_json(&mut text, &result),
+            false => push_line(&mut text, result),
+        });
+        print(text.as_bytes())
+    }
+
     /// Tells a person something on standard error, where it stays out of a pipe.
     pub fn note(self, line: impl Display) {
         if !self.json {
@@ -89,7 +99,8 @@ fn is_active(character: char) -> bool {
 
 fn push_escaped(text: &mut String, line: &str) {
     // The common line is plain ASCII, and an export has millions of them.
-    if line.bytes().all(|byte| (b' '..=b'~').contains(&byte)) {
+    // With no early exit, the compiler checks many bytes at a time.
+    if line.bytes().fold(true, |plain, byte| plain & (b' '..=b'~').contains(&byte)) {
         text.push_str(line);
     } else {
         for character in line.chars() {

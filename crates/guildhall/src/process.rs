@@ -39,6 +39,11 @@ pub fn runtime(threads: usize) -> Outcome<Runtime> {
     builder.worker_threads(threads).thread_name("live").enable_all().build().cannot("start threads")
 }
 
+/// For a command that makes a few requests, which would take less time than starting threads.
+pub fn single_thread() -> Outcome<Runtime> {
+    Builder::new_current_thread().enable_all().build().cannot("start the runtime")
+}
+
 /// Sends logs to standard error, filtered by `GUILDHALL_LOG` or else by `default`.
 pub fn start_logging(default: &str) -> Outcome {
     let wanted = std::env::var(LOG_VARIABLE).unwrap_or_else(|_| default.into());

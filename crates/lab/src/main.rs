@@ -34,6 +34,9 @@ enum Command {
     Merge(fleet::MergeArguments),
     /// Times each thing that a user calls, on idle servers, and checks every answer.
     Calls(guildhall_lab::calls::Arguments),
+    /// Makes one of the joins that `calls` times.
+    #[command(hide = true)]
+    JoinOnce { task: String },
     /// Becomes a program that dies with the lab.
     #[command(hide = true)]
     Tether {
@@ -81,6 +84,7 @@ fn main() -> ExitCode {
         Command::Share(arguments) => fleet::share(&arguments),
         Command::Merge(arguments) => fleet::merge(&arguments),
         Command::Calls(arguments) => guildhall_lab::calls::run(&arguments),
+        Command::JoinOnce { task } => guildhall_lab::calls::join_once(&task),
         Command::Tether { parent, cores, command } => {
             process::tether(parent, &cores, &command).map(|_| 0)
         }

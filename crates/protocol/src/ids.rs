@@ -26,7 +26,9 @@ macro_rules! fixed_bytes {
 
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                formatter.pad(&hex::encode(self.0))
+                let mut digits = [0; 2 * $size];
+                hex::encode_to_slice(self.0, &mut digits).or(Err(fmt::Error))?;
+                formatter.pad(str::from_utf8(&digits).or(Err(fmt::Error))?)
             }
         }
 

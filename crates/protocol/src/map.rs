@@ -127,6 +127,36 @@ impl<V: Clone + Serialize> Link<V> {
         }
     }
 
+    /// Adds the leaves of `other`, and hashes each branch that changes once. Returns how many of
+    /// them took the place of a leaf.
+    fn merge(&mut self, other: Self, depth: usize) -> u64 {
+        match (&mut *self, other) {
+            (_, Self::Empty) => 0,
+            (Self::Empty, other) => {
+                *self = other;
+                0
+            }
+            (_, Self::Leaf(leaf)) => {
+                let key = leaf.key;
+                self.replace(&key, &path_of(&key), depth, Self::Leaf(leaf)).into()
+            }
+            (Self::Leaf(leaf), other) => {
+                let mut children = [Self::Empty, Self::Empty];
+                let side = bit(&path_of(&leaf.key), depth);
+                children[side] = std::mem::replace(self, Self::Empty);
+                *self = Self::Branch(Arc::new(Branch { hash: Hash::ZERO, children }));
+                self.merge(other, depth)
+            }
+            (Self::Branch(branch), Self::Branch(other)) => {
+                let Branch { hash, children } = Arc::make_mut(branch);
+                let halves = children.iter_mut().zip(Arc::unwrap_or_clone(other).children);
+                let replaced = halves.map(|(half, other)| half.merge(other, depth + 1)).sum();
+                *hash = hash_pair(Tag::MapBranch, &children[0].hash(), &children[1].hash());
+                replaced
+            }
+        }
+    }
+
     /// Reveals the paths from `paths.start()`, and lowers `paths.end()` once `rows` run out.
     fn prove(
         &self,
@@ -257,6 +287,11 @@ impl<V: Clone + Serialize> MerkleMap<V> {
         self.len += u64::from(!self.root.replace(&key, &path_of(&key), 0, Link::leaf(key, value)));
     }
 
+    /// Sets every row of `other`. Maps of different ranges of hashed keys merge at once.
+    pub fn merge(&mut self, other: Self) {
+        self.len += other.len - self.root.merge(other.root, 0);
+    }
+
     /// Changes the value of `key`, if it has one.
     pub fn update(&mut self, key: &PublicKey, change: impl FnOnce(&mut V)) {
         if let Some(mut value) = self.get(key).cloned() {
@@ -300,6 +335,18 @@ impl<V: Clone + Serialize> MerkleMap<V> {
         let mut tokens = Vec::with_capacity(48);
         self.root.prove(Region::ALL, &mut paths, &mut rows, &mut tokens);
         (MapProof(tokens), *paths.end())
+    }
+}
+
+/// Hashes each node once, where inserting would hash a whole path for each row. Of rows with one
+/// key, the first is kept.
+impl<V: Clone + Serialize> FromIterator<(PublicKey, V)> for MerkleMap<V> {
+    fn from_iter<I: IntoIterator<Item = (PublicKey, V)>>(rows: I) -> Self {
+        let leaf = |(key, value)| (path_of(&key), Link::leaf(key, value));
+        let mut leaves: Vec<_> = rows.into_iter().map(leaf).collect();
+        leaves.sort_by_key(|(path, _)| *path);
+        leaves.dedup_by_key(|(path, _)| *path);
+        Self { root: Link::build(&leaves, 0), len: leaves.len() as u64 }
     }
 }
 

@@ -1,8 +1,10 @@
 //! Who is in a stream, and putting people in or out.
 
+use std::fmt;
+
 use guildhall_protocol::limits::LISTING_ROWS_MAX;
 use guildhall_protocol::verify::Rows;
-use guildhall_protocol::{Content, MapName, PublicKey, Role};
+use guildhall_protocol::{Content, MapName, PublicKey, Role, Time};
 use serde_json::json;
 
 use super::saved;
@@ -10,6 +12,8 @@ use crate::account::{self, Account, Place};
 use crate::commits::role_name;
 use crate::failure::{Failure, Outcome};
 use crate::output::{quoted, timestamp};
+
+const ROWS_PER_WRITE: usize = 1024;
 
 #[derive(clap::Subcommand)]
 pub enum MemberCommand {
@@ -121,22 +125,39 @@ async fn roster(account: &mut Account, place: &Place) -> Outcome {
         None => Default::default(),
     };
     let mut members: Vec<_> = roster.members.iter().collect();
-    members.sort_by_key(|(_, member)| member.joined);
-    members.into_iter().try_for_each(|(user, member)| {
-        let (name, role) =
-            (names.get(user).unwrap_or(&member.profile.name), role_name(member.role));
-        account.output.emit(
-            json!({
-                "user": user,
-                "name": name,
-                "role": role,
-                "joined": member.joined,
-                "floor": member.floor,
-                "home": member.profile.home,
-            }),
-            format_args!("{user} {role:<9} since {} {}", timestamp(member.joined_at), quoted(name)),
-        )
-    })
+    members.sort_by_cached_key(|(_, member)| member.joined);
+    for some in members.chunks(ROWS_PER_WRITE) {
+        account.output.emit_each(some.iter().map(|&(user, member)| Row {
+            user,
+            name: names.get(user).unwrap_or(&member.profile.name),
+            role: role_name(member.role),
+            joined: member.joined,
+            floor: member.floor,
+            home: member.profile.home,
+            since: member.joined_at,
+        }))?;
+    }
+    Ok(())
+}
+
+/// A member, as `roster` prints them.
+#[derive(serde::Serialize)]
+struct Row<'a> {
+    user: &'a PublicKey,
+    name: &'a str,
+    role: &'static str,
+    joined: u64,
+    floor: u64,
+    home: Option<PublicKey>,
+    #[serde(skip)]
+    since: Time,
+}
+
+impl fmt::Display for Row<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { user, role, name, since, .. } = *self;
+        write!(formatter, "{user} {role:<9} since {} {}", timestamp(since), quoted(name))
+    }
 }
 
 async fn bans(account: &mut Account, place: &Place) -> Outcome {

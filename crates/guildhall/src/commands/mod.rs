@@ -116,6 +116,18 @@ enum UserCommand {
 }
 
 impl Arguments {
+    pub fn uses_all_cores(&self) -> bool {
+        use UserCommand::{Audit, History, Members};
+        matches!(
+            self.command,
+            Command::Demo(_)
+                | Command::Serve(_)
+                | Command::User(
+                    History(_) | Audit(_) | Members(members::MemberCommand::Roster { .. })
+                )
+        )
+    }
+
     pub async fn run(self, output: Output) -> Outcome {
         process::start_logging(if matches!(self.command, Command::Serve(_)) {
             "info"

@@ -1,12 +1,14 @@
 //! `tail` and `history`.
 
 use std::collections::BTreeMap;
+use std::convert::identity;
+use std::pin::pin;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
-use guildhall_client::{Direction, Error, Event, Group, Session, View};
+use futures::TryStreamExt;
+use guildhall_client::{Event, Group, Session, View};
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{Positions, StreamId, TailMode};
+use guildhall_protocol::{StreamId, TailMode};
 use serde_json::json;
 
 use crate::account::{self, Account, Place};
@@ -18,9 +20,6 @@ use crate::process::{self, Stop};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
 const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
-/// An export holds at most this many parts of this many commits, whatever its length.
-const PARTS_MAX: usize = 8;
-const PART_SLOTS: u32 = 1024;
 
 /// Prints a session's events.
 pub struct Screen {
@@ -218,36 +217,20 @@ impl History {
         }
         let start = self.from.unwrap_or(0).max(readable.start);
         let end = self.to.map_or(u64::MAX, |to| to.saturating_add(1)).min(readable.end);
-        let output = Output { json: account.output.json || !self.text };
-        let mut screen = Screen::new(output, &visit.group).await?;
-        // Signatures take most of the time, so parts are fetched and checked side by side.
-        let parts = (start..end).step_by(PART_SLOTS as usize).map(|first| {
-            let positions = first..end.min(first + u64::from(PART_SLOTS));
-            tokio::spawn(read_part(visit.group.clone(), visit.stream, positions))
-        });
-        let mut parts = stream::iter(parts).buffered(process::cores()?.clamp(2, PARTS_MAX));
-        while let Some(part) = parts.next().await {
-            screen.print(&part.expect("a panic ends the process")?)?;
+        let (group, tasks) = (&visit.group, process::cores()?.max(2));
+        if account.output.json || !self.text {
+            let convert = |commits: Vec<Commit>| json_lines(&commits);
+            let mut parts = pin!(group.export(visit.stream, start..end, tasks, convert).await?);
+            while let Some(lines) = parts.try_next().await? {
+                output::print(lines.as_bytes())?;
+            }
+            return Ok(());
+        }
+        let mut screen = Screen::new(account.output, group).await?;
+        let mut parts = pin!(group.export(visit.stream, start..end, tasks, identity).await?);
+        while let Some(commits) = parts.try_next().await? {
+            screen.print(&commits)?;
         }
         Ok(())
-    }
-}
-
-async fn read_part(
-    group: Group,
-    stream: StreamId,
-    positions: Positions,
-) -> Result<Vec<Commit>, Error> {
-    let count = (positions.end - positions.start) as usize;
-    let mut pages = group.pages(stream, positions, Direction::Forwards, PART_SLOTS);
-    let mut commits = Vec::with_capacity(count);
-    while let Some(page) = pages.next().await? {
-        commits.extend(page);
-    }
-    // Only leaving and rejoining meanwhile can shorten a part, and an export must have no hole.
-    if commits.len() == count {
-        Ok(commits)
-    } else {
-        Err(guildhall_protocol::Refusal::NoAccess.into())
     }
 }

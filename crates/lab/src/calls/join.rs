@@ -1,14 +1,19 @@
 //! One join on an idle server, by a client that shares no work: its time and its bytes, in parts.
 
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use guildhall_client::{Client, Environment, Options, View};
 use guildhall_host::{SystemClock, SystemRandom};
-use guildhall_protocol::{Frame, Hint, StreamSnapshot, decode, encode};
+use guildhall_protocol::{
+    CommitId, Frame, Hint, InviteLink, SecretKey, StreamSnapshot, decode, encode,
+};
 use indexmap::IndexMap;
+use serde::{Deserialize, Serialize};
 
+use super::command_line::{printed, run_to_file};
 use super::library::catch_up;
 use super::meter::{Meter, Readings};
 use super::stage::{Stage, new_client};
@@ -16,41 +21,66 @@ use super::table::{GAP, milliseconds, print_row};
 
 const JOINS: usize = 41;
 
-/// Each figure's name and unit, and its value.
-type Figures = Vec<((&'static str, &'static str), f64)>;
+/// What the process that joins is told.
+#[derive(Serialize, Deserialize)]
+struct Task {
+    key: SecretKey,
+    link: String,
+    home: Option<Hint>,
+}
+
+/// What it reports.
+#[derive(Serialize, Deserialize)]
+struct Joined {
+    screen: Vec<(u64, CommitId)>,
+    /// Each one's name, unit and value.
+    figures: Vec<(String, String, f64)>,
+}
 
 pub async fn measure(stage: &mut Stage) -> anyhow::Result<()> {
     for (route, home) in [("direct", None), ("via home", Some(stage.hint(0)))] {
         let mut rows = IndexMap::<_, Vec<f64>>::new();
         for _ in 0..JOINS {
-            for (label, value) in join(stage, home.clone()).await? {
-                rows.entry(label).or_default().push(value);
+            let key = stage.newcomer();
+            if home.is_some() {
+                new_client(&key, home.clone()).register(&format!("{:.16}", key.public())).await?;
+            }
+            tokio::time::sleep(GAP).await;
+            let task = Task { key, link: stage.link.to_string(), home: home.clone() };
+            let mut child = Command::new("/proc/self/exe");
+            run_to_file(stage, child.arg("join-once").arg(serde_json::to_string(&task)?))?;
+            let Joined { screen, figures } = printed(stage)?.pop().context("there is no result")?;
+            stage.check_screen(&screen)?;
+            for (name, unit, value) in figures {
+                rows.entry((name, unit)).or_default().push(value);
             }
         }
         for ((name, unit), values) in rows {
-            print_row(&format!("join {route}{name}"), unit, values);
+            print_row(&format!("join {route}{name}"), &unit, values);
         }
     }
     Ok(())
 }
 
-async fn join(stage: &mut Stage, home: Option<Hint>) -> anyhow::Result<Figures> {
-    let (key, via_home) = (stage.newcomer(), home.is_some());
-    if via_home {
-        new_client(&key, home.clone()).register(&format!("{:.16}", key.public())).await?;
-    }
-    tokio::time::sleep(GAP).await;
+/// The child's side. In a new process, nothing is warm and no library has been set up.
+pub fn join_once(task: &str) -> anyhow::Result<u8> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    println!("{}", serde_json::to_string(&runtime.block_on(join(serde_json::from_str(task)?))?)?);
+    Ok(0)
+}
+
+async fn join(Task { key, link, home }: Task) -> anyhow::Result<Joined> {
+    let (link, via_home) = (link.parse::<InviteLink>()?, home.is_some());
     let (began, net) = (Instant::now(), Arc::new(Meter::new()));
     let (readings, clock, random) =
         (net.readings.clone(), Arc::new(SystemClock), Arc::new(SystemRandom));
     let options = Options { home, name: "newcomer".into(), ..Options::default() };
     let client = Client::new(key, Environment { net, clock, random }, options);
-    let mut session = client.join(&stage.link, &View::default()).await?;
+    let mut session = client.join(&link, &View::default()).await?;
     let screen = catch_up(&mut session).await?;
     let (ended, readings) = (Instant::now(), readings.lock());
 
-    stage.check_screen(&screen)?;
-    ensure!(session.snapshot().streams().len() == stage.link.invites.len(), "a circle is missing");
+    ensure!(session.snapshot().streams().len() == link.invites.len(), "a circle is missing");
     ensure!(session.is_connected() && session.is_via_home() == via_home, "it took another way");
     let (Some(chain), Some(open)) = (readings.calls.first(), readings.calls.last()) else {
         bail!("it made no call");
@@ -62,9 +92,10 @@ async fn join(stage: &mut Stage, home: Option<Hint>) -> anyhow::Result<Figures> 
         (": wait for snapshot", open.answered - open.began),
         (": check snapshot", ended - open.answered),
     ];
-    let times = times.map(|(name, time)| ((name, "ms"), milliseconds(time)));
-    let sizes = sizes(&readings, &open.reply)?.into_iter();
-    Ok(times.into_iter().chain(sizes.map(|(name, bytes)| ((name, "B"), bytes as f64))).collect())
+    let times = times.map(|(name, time)| (name.into(), "ms".into(), milliseconds(time)));
+    let size = |(name, bytes): (&str, usize)| (name.into(), "B".into(), bytes as f64);
+    let sizes = sizes(&readings, &open.reply)?.into_iter().map(size);
+    Ok(Joined { screen, figures: times.into_iter().chain(sizes).collect() })
 }
 
 fn sizes(readings: &Readings, snapshot: &[u8]) -> anyhow::Result<Vec<(&'static str, usize)>> {

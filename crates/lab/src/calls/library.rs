@@ -1,6 +1,7 @@
 //! The calls of the Rust library. Each is made by a new client, unless it says otherwise.
 
 use anyhow::ensure;
+use futures::TryStreamExt;
 use guildhall_client::{Direction, Event, Session, View};
 use guildhall_protocol::CommitId;
 use guildhall_protocol::verify::Commit;
@@ -57,8 +58,17 @@ pub async fn measure(stage: &mut Stage) -> anyhow::Result<()> {
         stage.check_commits(0, &commits).map(|()| time)
     })
     .await?;
+    let tasks = std::thread::available_parallelism()?.get();
+    repeat("library export", async || {
+        let convert = |commits: Vec<Commit>| Vec::from_iter(commits.iter().map(place));
+        let owner = stage.owner();
+        let export =
+            async { owner.export(stream, 0..u64::MAX, tasks, convert).await?.try_concat().await };
+        let (commits, time) = timed(export).await?;
+        stage.check_commits(0, &commits).map(|()| time)
+    })
+    .await?;
     repeat("library audit", async || {
-        let tasks = std::thread::available_parallelism()?.get();
         let (audit, time) = timed(stage.owner().audit(stream, tasks, |_| {})).await?;
         stage.check_head(audit.head.position, audit.head.id)?;
         stage.check_audit(audit.progress.commits, audit.state.roster.len()).map(|()| time)

@@ -12,6 +12,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use guildhall_host::{Random, SystemRandom};
+pub use join::join_once;
 use stage::Stage;
 
 use crate::cluster::binary;

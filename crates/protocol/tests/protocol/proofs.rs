@@ -146,3 +146,18 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn maps_that_are_collected_and_merged_equal_one_that_was_inserted_into() {
+    let row = |number: u64, value: u64| (PublicKey(hash(Tag::Server, &number).0), value);
+    for (first, second) in [(0, 0..0), (0, 0..5), (1, 0..2), (1, 1..2), (9, 8..9), (300, 200..700)]
+    {
+        let first = Vec::from_iter((0..first).map(|number| row(number, 1)));
+        let second = Vec::from_iter(second.map(|number| row(number, 2)));
+        let mut inserted = MerkleMap::default();
+        first.iter().chain(&second).for_each(|(key, value)| inserted.insert(*key, *value));
+        let mut merged = MerkleMap::from_iter(first.iter().chain(&first).copied());
+        merged.merge(MerkleMap::from_iter(second));
+        assert_eq!((merged.root(), merged.len()), (inserted.root(), inserted.len()));
+    }
+}
