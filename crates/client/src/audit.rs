@@ -1,8 +1,8 @@
 //! Replaying a stream from its start.
 //!
-//! Only the state must be carried along in order. So one pass skims each part, folding nothing but
-//! its few state changes, to find the ledger that the next part starts from. Other tasks then
-//! replay every part in full from its ledger, and check every signature.
+//! Only the state must be carried along in order. So one pass skims each part's state changes, to
+//! find the ledger that the next part starts from. Other tasks then replay every part in full from
+//! its ledger, and check every signature.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -234,25 +234,20 @@ fn step(
     Ok(claims.into_iter().flatten().collect())
 }
 
-/// Moves `ledger` past `part`. Of a run of messages, which change no state, it takes only the ids.
+/// Moves `ledger` past `part`. If the state does not come out as signed, the replay says where.
 fn skim(chain: &Chain, ledger: &mut Ledger, owed: &mut Owed, part: &Part) -> Result<(), Error> {
-    let is_message = |commit: &Commit| commit.header().class == Class::Message;
-    for run in part.commits.chunk_by(|one, next| is_message(one) && is_message(next)) {
-        for commit in run {
-            let owing = owed.read(commit.position(), commit.slot());
-            owing.map_err(|error| failed(commit.position(), error))?;
-        }
-        let Some((last, before)) = run.split_last() else { continue };
-        if before.is_empty() {
-            step(chain, ledger, part, last)?;
-            continue;
-        }
-        let (mut tree, roots) = (ledger.tip().tree().clone(), *ledger.tip().roots());
-        before.iter().for_each(|commit| tree.push(commit.id()));
-        *ledger = Tip::after(chain.group(), last.header(), tree, roots)
-            .and_then(|tip| Ledger::restore(tip, ledger.state().clone()))
-            .map_err(|fault| failed(last.position(), ReplayError::from(fault)))?;
+    for commit in &part.commits {
+        let owing = owed.read(commit.position(), commit.slot());
+        owing.map_err(|error| failed(commit.position(), error))?;
     }
+    let Some((last, before)) = part.commits.split_last() else { return Ok(()) };
+    let (mut tree, mut state) = (ledger.tip().tree().clone(), ledger.state().clone());
+    before.iter().for_each(|commit| tree.push(commit.id()));
+    let changes = part.commits.iter().filter(|commit| commit.header().class != Class::Message);
+    state.skim(changes.filter_map(|it| Some((it.position(), it.header().time, it.entry()?))));
+    *ledger = Tip::after(chain.group(), last.header(), tree, state.roots())
+        .and_then(|tip| Ledger::restore(tip, state))
+        .map_err(|fault| failed(last.position(), ReplayError::from(fault)))?;
     Ok(())
 }
 

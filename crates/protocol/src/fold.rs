@@ -132,8 +132,32 @@ impl State {
             require(settings.within_limits(), Refusal::TooLarge)?;
             self.settings = Arc::new(settings);
         }
-        self.update_maps(entry, place);
+        if let Some((user, member)) = self.update_maps(entry, place.position, place.time) {
+            self.roster.insert(user, member);
+        }
         Ok(())
+    }
+
+    /// Guesses the state after some entries, each with its position and time, by taking them all
+    /// as allowed. Runs of new members enter the roster together, which is several times cheaper
+    /// than the fold. It vouches for nothing until its roots are found to be the fold's.
+    pub fn skim<'a>(&mut self, entries: impl Iterator<Item = (u64, Time, &'a Entry)>) {
+        let mut admitted = Vec::new();
+        for (position, time, entry) in entries {
+            let settings = self.settings.after(&entry.content, position);
+            if let Some(settings) = settings.filter(Settings::within_limits) {
+                self.settings = Arc::new(settings);
+            }
+            let needs_no_row = matches!(
+                entry.content,
+                Content::Join { .. } | Content::Add { .. } | Content::Set(_)
+            );
+            if entry.content.class() == Class::State && !needs_no_row {
+                self.roster.merge(admitted.drain(..).collect());
+            }
+            admitted.extend(self.update_maps(entry, position, time));
+        }
+        self.roster.merge(admitted.into_iter().collect());
     }
 
     /// [`Self::fold`] for messages whose form has been checked: any member may write one, and it
@@ -265,13 +289,18 @@ impl State {
         require(fits, Refusal::Misplaced)
     }
 
-    fn update_maps(&mut self, entry: &Entry, place: &Place<'_>) {
-        let position = place.position;
+    /// Returns the row of whoever `entry` admits, for the caller to insert.
+    fn update_maps(
+        &mut self,
+        entry: &Entry,
+        position: u64,
+        time: Time,
+    ) -> Option<(PublicKey, Member)> {
         let floor = self.settings.full_since.unwrap_or(position);
         let member = |role, profile: &Profile| Member {
             role,
             joined: position,
-            joined_at: place.time,
+            joined_at: time,
             floor,
             profile: profile.clone(),
         };
@@ -280,20 +309,20 @@ impl State {
         }
         match &entry.content {
             Content::Create { profile, .. } => {
-                self.roster.insert(entry.author, member(Role::Owner, profile));
+                return Some((entry.author, member(Role::Owner, profile)));
             }
             Content::Join { invite, profile, .. } => {
-                self.roster.insert(entry.author, member(Role::Member, profile));
                 match self.invites.get(invite).copied() {
-                    Some(InviteTerms { uses: Some(1), .. }) => self.invites.remove(invite),
+                    Some(InviteTerms { uses: Some(..=1), .. }) => self.invites.remove(invite),
                     Some(InviteTerms { uses: Some(uses), expires }) => {
                         self.invites.insert(*invite, InviteTerms { uses: Some(uses - 1), expires });
                     }
                     _ => {}
                 }
+                return Some((entry.author, member(Role::Member, profile)));
             }
             Content::Add { user } => {
-                self.roster.insert(*user, member(Role::Member, &Profile::default()));
+                return Some((*user, member(Role::Member, &Profile::default())));
             }
             Content::Ban { user } => self.bans.insert(*user, position),
             Content::Unban { user } => self.bans.remove(user),
@@ -311,6 +340,7 @@ impl State {
             }
             _ => {}
         }
+        None
     }
 }
 

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use futures::future::join_all;
 use guildhall_client::{Direction, Error, Group, Options, View};
-use guildhall_protocol::verify::Lie;
+use guildhall_protocol::verify::{Commit, Lie};
 use guildhall_protocol::{
     Chain, Charter, Content, Entry, Genesis, GroupId, InviteTerms, Policy, Profile, Role,
-    SecretKey, Setting,
+    SecretKey, Setting, Tag, hash,
 };
 use guildhall_server::seed::Seed;
 use guildhall_testhost::{START_UNIX_SECONDS, World, run};
@@ -163,5 +164,39 @@ fn an_audit_names_the_first_forged_signature_that_the_authority_let_in() {
             let error = group.audit(group.id().stream(), 4, |_| {}).await.err();
             assert_eq!(error, Some(Error::AuditFailed { position, fault: Lie::Author.into() }));
         }
+    });
+}
+
+#[test]
+fn a_large_group_is_listed_exported_and_audited_in_parts() {
+    run(async {
+        let key = |index: u32| SecretKey::from_seed(hash(Tag::Server, &index).0);
+        let group = seeded(|group, invite| {
+            let join = |key: SecretKey| {
+                let join =
+                    Content::join(group, group.stream(), invite, key.public(), <_>::default());
+                Entry::sign(&key, group, group.stream(), [0; 16], NOW, join)
+            };
+            (0..9000).map(key).map(join).collect()
+        })
+        .await;
+        let stream = group.id().stream();
+        let kicks = join_all((0..40).map(async |index| {
+            sleep(Duration::from_millis(index.into())).await;
+            group.kick(stream, key(index).public()).await.unwrap();
+        }));
+        let rosters = join_all((0..8).map(async |index| {
+            sleep(Duration::from_millis(index * 7)).await;
+            let roster = group.roster(stream).await.unwrap();
+            (roster.head.position - 9001, roster.members.len())
+        }));
+        let (rosters, _) = tokio::join!(rosters, kicks);
+        assert!(rosters.iter().all(|(kicked, members)| kicked + members == 9001));
+        assert!(rosters.iter().any(|(kicked, _)| (1..40).contains(kicked)), "{rosters:?}");
+
+        let positions = |commits: Vec<Commit>| Vec::from_iter(commits.iter().map(Commit::position));
+        let export = group.export(stream, 5..u64::MAX, 4, positions).await.unwrap();
+        assert_eq!(export.try_concat().await.unwrap(), Vec::from_iter(5..9042));
+        assert_eq!(group.audit(stream, 4, |_| {}).await.unwrap().state.roster.len(), 8961);
     });
 }
