@@ -19,6 +19,8 @@ use crate::{raft, timing};
 const PING: Duration = Duration::from_secs(1);
 /// A replica that has been silent for this long is taken to have left the refill.
 const GONE_AFTER: Duration = Duration::from_secs(10);
+/// Or this long, once another leads: without this replica, that one has no quorum for a write.
+const REPLACED_GONE_AFTER: Duration = Duration::from_millis(1500);
 const RETRY: Duration = Duration::from_millis(500);
 
 pub async fn run(replica: Arc<Replica>) {
@@ -77,7 +79,11 @@ async fn fetch(replica: &Replica, source: usize) -> io::Result<(Mark, Staged)> {
 }
 
 async fn until_gone(replica: &Replica, source: usize) {
-    while replica.clocks.lock().heard_within(source, GONE_AFTER) {
+    let patience = || {
+        let is_replaced = replica.lacking.borrow().is_some_and(|(leader, _)| leader != source);
+        if is_replaced { REPLACED_GONE_AFTER } else { GONE_AFTER }
+    };
+    while replica.clocks.lock().heard_within(source, patience()) {
         sleep(PING).await;
         let _ = replica.call(source, Request::Ping, PING).await;
     }

@@ -139,6 +139,8 @@ fn a_refill_outlives_its_source() {
         until("a fetch", || window.lock().fetches == 1).await;
         window.lock().fetch_time = seconds(1);
         cluster.kill(0);
+        // No write can commit until it has been refilled from the other.
+        within(seconds(4), "another fetch", || window.lock().fetches == 2).await;
         cluster.check().await;
     });
 }
