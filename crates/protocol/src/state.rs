@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::codec::tagged;
 use crate::{Hash, MerkleMap, PublicKey, Tagged, Time};
@@ -77,10 +77,26 @@ pub struct Settings {
     /// Whether plain members may set application keys.
     pub keys_open: bool,
     /// The application's own values.
-    #[serde(deserialize_with = "crate::bounded::keys")]
+    #[serde(serialize_with = "serialize_keys", deserialize_with = "crate::bounded::keys")]
     pub keys: BTreeMap<String, Bytes>,
     /// The position of the latest seal.
     pub seal: Option<u64>,
+}
+
+/// BCS orders a map by encoding every key and value apart. Here that is the order of the names'
+/// lengths and then their bytes, so a list in that order gives the same bytes at far less cost.
+fn serialize_keys<S: Serializer>(
+    keys: &BTreeMap<String, Bytes>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    /// Longer names, which no valid settings have, take two bytes to state their length.
+    const SHORT_BYTES_MAX: usize = 127;
+    if serializer.is_human_readable() || keys.keys().any(|name| name.len() > SHORT_BYTES_MAX) {
+        return keys.serialize(serializer);
+    }
+    let mut rows = Vec::from_iter(keys);
+    rows.sort_by_key(|(name, _)| name.len());
+    rows.serialize(serializer)
 }
 
 impl Settings {
@@ -173,6 +189,27 @@ impl State {
             members: self.roster.len(),
             bans: self.bans.root(),
             invites: self.invites.root(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[derive(Serialize)]
+    struct Listed(#[serde(serialize_with = "serialize_keys")] BTreeMap<String, Bytes>);
+
+    proptest! {
+        #[test]
+        fn keys_encode_as_any_other_map(
+            names in prop::collection::vec("[abé]{0,4}|[ab]{120,135}|[ab]{255,257}", 0..8),
+        ) {
+            let row = |name: String| (name.clone(), Bytes::from(name));
+            let keys = BTreeMap::from_iter(names.into_iter().map(row));
+            prop_assert_eq!(crate::encode(&keys), crate::encode(&Listed(keys.clone())));
         }
     }
 }

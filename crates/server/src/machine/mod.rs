@@ -31,7 +31,7 @@ pub use view::{Changes, Notice, View};
 
 use crate::shard::Holdings;
 
-/// A checkpoint is due after this much log, or four times the last one's states, if more.
+/// A checkpoint is due after about this much log, or four times the last one's states, if more.
 const CHECKPOINT_BYTES: usize = 32 << 20;
 /// Or this long after the last, when there is something to erase.
 const CHECKPOINT_PAUSE: Duration = Duration::from_secs(10);
@@ -95,7 +95,9 @@ impl guildhall_log::Machine for Machine {
         let state_bytes = self.holdings.state_bytes.load(Ordering::Relaxed);
         let erasing = self.view.erasures != self.saved.erasures || self.holdings.has_strays();
         let rewriting = self.holdings.rewrite.load(Ordering::Relaxed);
-        self.bytes_since >= CHECKPOINT_BYTES.max(4 * state_bytes)
+        // Replicas apply the same bytes, and should not all be busy saving at one moment.
+        let due_bytes = CHECKPOINT_BYTES.max(4 * state_bytes);
+        self.bytes_since >= due_bytes - due_bytes / 8 * self.holdings.config.replica
             || (erasing || rewriting) && self.saved_at.elapsed() >= CHECKPOINT_PAUSE
     }
 
