@@ -34,8 +34,10 @@ const VOID: u8 = 4;
 const SETTLING_MIN: Micros = 5 * SECOND;
 /// Machines may be started this far apart.
 const SETUP_LIMIT_MIN: Duration = Duration::from_secs(180);
-/// A machine is left behind once it is this much later than its requests' deadlines allow.
-const GRACE: Duration = Duration::from_secs(15);
+/// A machine is left behind once it is this many deadlines late. A resent commit and the second of
+/// its pair may each take one, and so may a join and its catching up.
+const DEADLINES_LATE_MAX: f64 = 3.5;
+const PATIENCE_MIN: Duration = Duration::from_secs(30);
 /// One machine reads back all that the run added to a group, while the others' servers wait.
 const READING_LIMIT: Duration = Duration::from_secs(600);
 
@@ -245,7 +247,9 @@ impl Machine<'_> {
         let runtimes = [clients.handle(), pagers.handle(), control.handle()];
         drive::play(world, cluster, cores, runtimes, Some(start))?;
 
-        let patience = Duration::from_secs_f64(self.plan.scenario.clients.deadline_s) + GRACE;
+        let patience =
+            Duration::from_secs_f64(self.plan.scenario.clients.deadline_s * DEADLINES_LATE_MAX)
+                .max(PATIENCE_MIN);
         let drain_left = (world.drain_end() - world.clock.now()).max(0) as u64;
         beacon.reach(Stage::Drained, Duration::from_micros(drain_left) + patience)?;
         over.cancel();
