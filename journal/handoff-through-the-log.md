@@ -8,7 +8,8 @@ crash of either side must not start the copy again.
 | Each target replica pulls files, and the log records only "I have it" | Each byte is written once | The source sends three copies, or replicas need a second replication protocol with its own recovery |
 | **Slots are commands in the target's log** | Quorum, resume and ordering come from Raft | Each byte is written twice, and other groups in that log wait behind each command |
 
-We took the second, in commands of 512 KiB, so that the wait is a few milliseconds.
+We took the second, in commands of 512 KiB, so that the wait is a few milliseconds. How the hashing
+later left the ordered step is in [speed-of-a-copy.md](speed-of-a-copy.md).
 
 **Push, not pull.** With the source sending, the pause is the freeze commit, one round trip that
 carries the remainder and returns "ready", the release commit, and half a round trip that carries the
