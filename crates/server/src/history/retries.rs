@@ -12,6 +12,7 @@ pub struct Retries {
     positions: HashMap<[u8; 16], u64>,
     /// Keys with their deadlines, by position.
     queue: VecDeque<([u8; 16], Time)>,
+    oldest: Option<u64>,
 }
 
 fn key(entry: &Hash) -> [u8; 16] {
@@ -32,9 +33,11 @@ impl Retries {
     pub fn note(&mut self, entry: &Hash, position: u64, deadline: Time, now: Time) {
         while let Some((key, _)) = self.queue.pop_front_if(|(_, deadline)| *deadline < now) {
             self.positions.remove(&key);
+            self.oldest = self.queue.front().map(|(key, _)| self.positions[key]);
         }
         if deadline >= now && self.positions.insert(key(entry), position).is_none() {
             self.queue.push_back((key(entry), deadline));
+            self.oldest.get_or_insert(position);
         }
     }
 
@@ -51,6 +54,6 @@ impl Retries {
 
     /// The first position that is remembered.
     pub fn oldest(&self) -> Option<u64> {
-        self.queue.front().map(|(key, _)| self.positions[key])
+        self.oldest
     }
 }

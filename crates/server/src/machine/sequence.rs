@@ -13,8 +13,20 @@ use super::group::RosterChange;
 use super::{Changes, Command, Group, Known, Notice, Outcome, TenureId, View, Write, Written};
 use crate::history::Stream;
 
-/// Of one command's writes. More would push each other out of the cache.
-const WARM_MAX: usize = 16;
+/// Of one command's writes, so many are warmed at once. More would not stay in the cache.
+const WARM_WRITES: usize = 32;
+
+/// Most of the time that a write takes is spent waiting for memory, above all on its author's way
+/// through a roster. Here many writes wait together.
+fn warm<'a>(writes: impl Iterator<Item = (&'a Group, &'a Write)>) {
+    let mut searches = Vec::new();
+    for (group, Write { addressed: Addressed { stream, entry }, .. }) in writes {
+        std::hint::black_box(group.circles_of(&entry.author).first().copied());
+        let roster = group.streams.get(stream).map(|stream| &stream.state().roster);
+        searches.extend(roster.map(|roster| (roster, &entry.author, entry.admits().is_some())));
+    }
+    MerkleMap::warm(searches.into_iter());
+}
 
 /// One command's work on one group.
 pub(super) struct Sequencer<'a> {
@@ -39,20 +51,15 @@ impl View {
         Some(Sequencer { group, time, salt, changes, erasures: &mut self.erasures, newcomer: None })
     }
 
-    /// Most of the time that a write takes is spent waiting for its author's way through a roster
-    /// to come from memory. Here many writes wait together.
+    /// See [`warm`]. A command with many writes warms them as it goes.
     pub(super) fn warm(&self, commands: &[Command]) {
-        let mut searches = Vec::new();
-        for command in commands {
-            let Command::Write { tenure, writes, .. } = command else { continue };
-            let Some(group) = self.groups.get(tenure) else { continue };
-            for Write { addressed: Addressed { stream, entry }, .. } in writes.iter().take(WARM_MAX)
-            {
-                let roster = group.streams.get(stream).map(|stream| &stream.state().roster);
-                searches.extend(roster.map(|roster| (roster, &entry.author)));
+        let small = commands.iter().filter_map(|command| match command {
+            Command::Write { tenure, writes, .. } if writes.len() <= WARM_WRITES => {
+                Some((&**self.groups.get(tenure)?, writes))
             }
-        }
-        MerkleMap::warm(searches.into_iter());
+            _ => None,
+        });
+        warm(small.flat_map(|(group, writes)| writes.iter().map(move |write| (group, write))));
     }
 
     pub(super) fn write(
@@ -65,7 +72,15 @@ impl View {
         let mut sequencer =
             self.sequencer(id, salt, changes).filter(|it| it.group.charge.takes_writes())?;
         let records = sequencer.group.charge.chain.records().len();
-        let written = writes.into_iter().map(|write| sequencer.write(write)).collect();
+        let (is_large, mut writes) = (writes.len() > WARM_WRITES, writes.into_iter());
+        let mut written = Vec::with_capacity(writes.len());
+        while writes.len() > 0 {
+            if is_large {
+                let next = writes.as_slice().iter().take(WARM_WRITES);
+                warm(next.map(|write| (&*sequencer.group, write)));
+            }
+            written.extend(writes.by_ref().take(WARM_WRITES).map(|write| sequencer.write(write)));
+        }
         if sequencer.group.charge.chain.records().len() > records {
             let chain = sequencer.group.charge.chain.clone();
             self.learn(Known { chain, card: None }, changes);
@@ -149,7 +164,7 @@ impl Sequencer<'_> {
         let circles = self.group.circles_of(&entry.author);
         let inside = circles.binary_search(&stream).is_ok();
         let joining = matches!(entry.content, Content::Join { .. });
-        if self.group.member(&entry.author).is_none() {
+        if !inside && self.group.member(&entry.author).is_none() {
             return Err(if joining { Refusal::InviteInvalid } else { Refusal::NoAccess });
         }
         match entry.content {
