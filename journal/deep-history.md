@@ -47,7 +47,9 @@ quiet pulse: three runs on a machine that ran nothing else gave 1.56, 2.07 and 1
 for the old code. So the beat's own worth is not shown, and the target is still missed. What is left has not been
 explained. Shared caches, the host, and idle threads that lose their core while they hold a lock are the guesses.
 
-That last is also a risk. On a machine that other programs fill, such a thread can keep a live one waiting until its next
+With 64 pagers on four cores beside eight spinning processes, every gate held and they read 208,000 commits a second.
+
+That last guess is also a risk. On a machine that other programs fill, such a thread can keep a live one waiting until its next
 turn. Taking the tasks back makes that rare, not impossible.
 
 ## Sending pages without copying them

@@ -44,7 +44,7 @@ is on the one machine that reads the large group back.
 - Unexplained: in one small run of twelve loopback hosts, on eight cores shared with other heavy work, a
   handoff took 14 s instead of 2.6, and writes then stopped for 29 s after the new leader was killed. Its logs
   were not kept, and it did not recur in any run on separate machines. A follower that was being refilled by
-  starved low-priority threads would explain it.
+  starved low-priority threads would explain it. See [speed-of-a-copy.md](speed-of-a-copy.md).
 
 ## At 1,000 machines
 

@@ -75,8 +75,9 @@ It was seen once, when a new authority's leader was killed soon after a handoff 
 sequence was played again with a million commits on four cores beside eight spinning processes. It did not recur: the
 pause was 284 ms before and 302 ms after, and the handoff took 37 s and 23 s.
 
-The suspected cause was real, though. In the same crowd, an empty replica took 49 s to refill, and now takes 6. If
-another replica is lost meanwhile, writes wait that long. Three things of that kind were mended.
+The suspected cause was real, though. In the same crowd, an empty replica took 49 s to refill in both of two runs, and
+now takes 6 and 5. If another replica is lost meanwhile, writes wait that long. The lab could not show that wait, because it
+holds a second fault back until the first has healed. Three things of that kind were mended.
 
 - Everything that a quorum can come to wait for runs at the live priority, in a pool of its own: manifests, a copy's reads,
   hashing, a refill's import, repairs and checkpoints. It also no longer queues behind the daily patrol of the store.
