@@ -80,7 +80,7 @@ impl Profile {
     }
 }
 
-pub async fn measure(stage: &mut Stage) -> anyhow::Result<()> {
+pub async fn writes(stage: &mut Stage) -> anyhow::Result<()> {
     let owner = Profile::owner(stage)?;
     repeat("cli key show", async || owner.run(stage, "key show")).await?;
     member(stage).await?;
@@ -90,7 +90,11 @@ pub async fn measure(stage: &mut Stage) -> anyhow::Result<()> {
         ensure!(receipts.len() == 1, "there is no receipt");
         stage.saved(receipts[0].0, receipts[0].1).map(|()| time)
     })
-    .await?;
+    .await
+}
+
+pub async fn reads(stage: &Stage) -> anyhow::Result<()> {
+    let owner = Profile::owner(stage)?;
     repeat("cli roster", async || {
         let time = owner.run(stage, "--json roster GROUP")?;
         stage.check_roster(users(&printed(stage)?)).map(|()| time)

@@ -29,7 +29,7 @@ pub async fn catch_up(session: &mut Session) -> anyhow::Result<Vec<(u64, CommitI
     }
 }
 
-pub async fn measure(stage: &mut Stage) -> anyhow::Result<()> {
+pub async fn writes(stage: &mut Stage) -> anyhow::Result<()> {
     let (stream, warm) = (stage.stream(), stage.owner());
     for (name, is_warm) in [("library send", false), ("library send, connected", true)] {
         repeat(name, async || {
@@ -39,7 +39,11 @@ pub async fn measure(stage: &mut Stage) -> anyhow::Result<()> {
         })
         .await?;
     }
-    resume(stage).await?;
+    resume(stage).await
+}
+
+pub async fn reads(stage: &Stage) -> anyhow::Result<()> {
+    let stream = stage.stream();
     repeat("library roster", async || {
         let (roster, time) = timed(stage.owner().roster(stream)).await?;
         stage.check_roster(roster.members.iter().map(|(user, _)| *user).collect()).map(|()| time)

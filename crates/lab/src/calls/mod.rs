@@ -75,17 +75,24 @@ async fn measure(stage: &mut Stage, wanted: impl Fn(Part) -> bool) -> anyhow::Re
     if wanted(Part::Start) {
         stage.time_restarts().await?;
     }
+    // Reads come first, because the other calls make a small group many times its size.
+    if wanted(Part::Library) {
+        library::reads(stage).await?;
+    }
+    if wanted(Part::Cli) {
+        command_line::reads(stage).await?;
+    }
+    if wanted(Part::Typescript) {
+        typescript::measure(stage).await?;
+    }
     if wanted(Part::Join) {
         join::measure(stage).await?;
     }
     if wanted(Part::Library) {
-        library::measure(stage).await?;
+        library::writes(stage).await?;
     }
     if wanted(Part::Cli) {
-        command_line::measure(stage).await?;
-    }
-    if wanted(Part::Typescript) {
-        typescript::measure(stage).await?;
+        command_line::writes(stage).await?;
     }
     if wanted(Part::Handoff) {
         library::hand_off(stage).await?;
