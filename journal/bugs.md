@@ -34,3 +34,4 @@ One line for each: the fault, then how it was found.
 - A purge past the head was refused as "no such member, ban, invite or message". Found by following the manual as a new user.
 - A replica that was being refilled waited 10 s for a source that had died, while the new leader could commit nothing without it. Found by reading, in the search for a long pause after a handoff. It now turns to the new leader after 1.5 s of silence. Test: `a_refill_outlives_its_source`.
 - On a crowded machine a refill of a million commits took 49 s instead of 6, and a quorum can depend on it: its reads, its import and its checkpoint all ran at low priority. Found by running a refill beside spinning processes. Test: `priority_follows_the_job_and_not_whoever_asked_for_it` holds the pool that now does this work to the live priority.
+- The lab's shared clock took a reading that was held up in one direction for proof that it was wrong, which made 14 ms of skew on one machine. Found by a run of 1,000 loopback hosts.

@@ -47,7 +47,9 @@ impl SharedClock {
         let best = self.best.get_or_insert(reading);
         let correction = reading.offset().saturating_sub(best.offset()).saturating_abs();
         let allowance = (reading.answered - best.answered) * AGEING / DRIFT;
-        let proves_wrong = correction > reading.round_trip() / 2;
+        // Each reading is right to within half its round trip, and so is the clock that it read.
+        let doubt = reading.round_trip().midpoint(best.round_trip()) + allowance;
+        let proves_wrong = correction > doubt.saturating_add(self.inherited);
         if proves_wrong || reading.round_trip() <= best.round_trip() + allowance {
             (*best, self.corrected) = (reading, self.corrected.max(correction));
         }
@@ -88,6 +90,14 @@ mod tests {
         }
         let stated = clock.tell(600 * SECOND).unwrap().1;
         assert!(worst <= stated && stated < 3 * MILLISECOND, "{worst} {stated}");
+    }
+
+    #[test]
+    fn a_reading_that_was_held_up_one_way_does_not_replace_a_quick_one() {
+        let mut clock = SharedClock::default();
+        clock.hear(Reading { asked: 0, answered: 100, told: (10, 0) });
+        clock.hear(Reading { asked: 1_000, answered: 21_000, told: (20_990, 0) });
+        assert_eq!(clock.tell(21_000), Some((20_960, 2)));
     }
 
     #[test]
