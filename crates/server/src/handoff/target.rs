@@ -20,8 +20,6 @@ use crate::peer::{Heard, Part, PeerFrame, PeerRequest, ReplicaRequest, all_repli
 
 /// How long a request waits for the ones before it, or for the disk to keep up.
 const TURN_WAIT: Duration = Duration::from_secs(5);
-/// Imports wait while this many blocks are only in memory: about 128 MiB of small messages.
-const UNSAVED_BLOCKS_MAX: usize = 8192;
 const FATE_PAUSE: Duration = Duration::from_secs(1);
 /// A copy that is not ready is dropped when its source has been silent for this long.
 const ABANDONED: Duration = Duration::from_secs(600);
@@ -96,8 +94,7 @@ async fn await_turn(
         let reaches = |run: &Run| {
             run.start <= group.streams.get(&run.stream).map_or(0, |stream| stream.size())
         };
-        let unsaved: usize = group.streams.values().map(|stream| stream.unsaved_blocks()).sum();
-        runs.iter().map(Hashed::run).all(reaches) && unsaved < UNSAVED_BLOCKS_MAX
+        runs.iter().map(Hashed::run).all(reaches) && !group.awaits_checkpoint()
     };
     let copy =
         |view: &View| incoming(view, seat.id, attempt, source).map(|(group, _)| group.clone());

@@ -10,8 +10,11 @@ mod refusals;
 mod sequence;
 mod source;
 mod target;
+#[cfg(test)]
+mod tests;
 mod view;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -46,6 +49,8 @@ pub struct Machine {
     saving: Option<Arc<View>>,
     saved_at: Instant,
     bytes_since: usize,
+    /// The incoming tenures that have had a step since the last checkpoint began.
+    copies_since: BTreeSet<TenureId>,
 }
 
 impl Machine {
@@ -60,6 +65,7 @@ impl Machine {
             saving: None,
             saved_at: Instant::now(),
             bytes_since: 0,
+            copies_since: BTreeSet::new(),
         }
     }
 }
@@ -84,6 +90,9 @@ impl guildhall_log::Machine for Machine {
 
     fn apply(&mut self, time: Time, command: Command) -> Outcome {
         self.holdings.applied.fetch_add(1, Ordering::SeqCst);
+        if let Command::Target { tenure, .. } = command {
+            self.copies_since.insert(tenure);
+        }
         self.view.apply(time, command, &mut self.changes)
     }
 
@@ -95,9 +104,12 @@ impl guildhall_log::Machine for Machine {
         let state_bytes = self.holdings.state_bytes.load(Ordering::Relaxed);
         let erasing = self.view.erasures != self.saved.erasures || self.holdings.has_strays();
         let rewriting = self.holdings.rewrite.load(Ordering::Relaxed);
+        // A copy that waits adds no more bytes, so it could never make a checkpoint due by those.
+        let mut copies = self.copies_since.iter().filter_map(|id| self.view.groups.get(id));
         // Replicas apply the same bytes, and should not all be busy saving at one moment.
         let due_bytes = CHECKPOINT_BYTES.max(4 * state_bytes);
         self.bytes_since >= due_bytes - due_bytes / 8 * self.holdings.config.replica
+            || copies.any(|copy| copy.awaits_checkpoint())
             || (erasing || rewriting) && self.saved_at.elapsed() >= CHECKPOINT_PAUSE
     }
 
@@ -105,6 +117,7 @@ impl guildhall_log::Machine for Machine {
         let (view, saved) = (Arc::new(self.view.clone()), self.saved.clone());
         self.saving = Some(view.clone());
         (self.saved_at, self.bytes_since) = (Instant::now(), 0);
+        self.copies_since.clear();
         let holdings = self.holdings.clone();
         Box::pin(async move {
             let threads = holdings.host.threads.clone();

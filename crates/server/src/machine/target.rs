@@ -11,6 +11,9 @@ use super::{
 };
 use crate::history::{Links, Stream};
 
+/// Imports wait while this many blocks are only in memory: about 128 MiB of small messages.
+const UNSAVED_BLOCKS_MAX: usize = 8192;
+
 impl View {
     /// Whether the tenure began here. Once it has been handed on and erased, only the chain shows it.
     pub fn has_activated(&self, id: TenureId) -> bool {
@@ -131,6 +134,12 @@ impl View {
 }
 
 impl Group {
+    /// Whether this is an incoming copy that takes no more until a checkpoint has stored its blocks.
+    pub fn awaits_checkpoint(&self) -> bool {
+        let unsaved = self.streams.values().map(|stream| stream.unsaved_blocks());
+        self.charge.incoming().is_some() && unsaved.sum::<usize>() >= UNSAVED_BLOCKS_MAX
+    }
+
     /// Appends what is new of `run`. `None` if it would leave a gap, and `false` if it is wrong.
     fn import(
         &mut self,

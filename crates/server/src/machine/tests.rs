@@ -1,0 +1,134 @@
+//! States that only a very large or a dishonest source of a handoff brings about.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use guildhall_log::Machine as _;
+use guildhall_protocol::{
+    Addressed, Chain, Charter, Content, Entry, Facts, Genesis, Hash, Policy, Profile, SecretKey,
+    Slot, Slots, StreamId, Succession, Time, VERSION, encode,
+};
+use guildhall_store::PackStore;
+use guildhall_testhost::{World, run};
+
+use super::*;
+use crate::history::{Archive, BLOCK_SLOTS, Stream};
+use crate::{Allow, Config};
+
+const NOW: Time = 1_000_000;
+const OWNER: u8 = 1;
+const GUEST: u8 = 2;
+const TENURE: u8 = 8;
+const SERVER: u8 = 9;
+
+fn key(who: u8) -> SecretKey {
+    SecretKey::from_seed([who; 32])
+}
+
+fn chain() -> Arc<Chain> {
+    let (owner, server) = (key(OWNER).public(), key(SERVER).public());
+    let charter = key(OWNER).sign(Charter { version: VERSION, owner, server, salt: [0; 16] });
+    Arc::new(Chain::found(Genesis::sign(charter, key(TENURE).public(), &key(SERVER))).unwrap())
+}
+
+fn view_of(group: Group) -> View {
+    View { groups: [(group.id(), Arc::new(group))].into_iter().collect(), ..View::default() }
+}
+
+/// A stream that `who` created at `time`: the group-wide one if that is the owner, or else a circle.
+fn created(chain: &Chain, who: u8, time: Time) -> (StreamId, Arc<Stream>) {
+    let (group, profile) = (chain.group(), Profile::default());
+    let content = Content::Create { name: "stream".into(), history: Policy::Full, profile };
+    let named = if who == OWNER { group.stream() } else { StreamId::ZERO };
+    let entry = Entry::sign(&key(who), group, named, [0; 16], time, content);
+    let id = if who == OWNER { named } else { entry.circle(group) };
+    let (mut stream, hashes) = (Stream::new([who; 16], group, id, 0), entry.hashes(group, id));
+    stream.commit(chain, entry, &hashes, time, None).unwrap();
+    (id, Arc::new(stream))
+}
+
+#[test]
+fn a_circle_whose_time_is_ahead_of_its_group_takes_a_removal_and_a_seal() {
+    let (chain, ahead) = (chain(), NOW + 10_000);
+    let (id, streams) = (TenureId::current(&chain), [(OWNER, NOW), (GUEST, ahead)]);
+    let streams = streams.map(|(who, time)| created(&chain, who, time));
+    let (stream, circle) = (streams[0].0, streams[1].0);
+    let charge = Charge::new(id, 0, chain, key(TENURE), Phase::Serving);
+    let mut view = view_of(Group::with_streams(Arc::new(charge), streams.into_iter().collect()));
+
+    let ban = Content::Ban { user: key(GUEST).public() };
+    let entry = Entry::sign(&key(OWNER), id.group, stream, [1; 16], NOW, ban);
+    let hashes = entry.hashes(id.group, stream);
+    let writes = vec![Write { addressed: Addressed { stream, entry }, hashes, cited: None }];
+    let mut changes = Changes::default();
+    view.apply(NOW, Command::Write { tenure: id, writes, salt: [0; 16] }, &mut changes);
+    let emptied = view.groups[&id].streams[&circle].clone();
+    assert!(emptied.state().roster.is_empty());
+
+    let (position, previous) = (emptied.size(), emptied.tip().previous());
+    let seal = Content::Seal { position, previous, server: key(SERVER).public() };
+    let sealed = view.sequencer(id, [0; 16], &mut changes).unwrap().author(circle, seal, None);
+    assert_eq!(sealed.map(|header| (header.position, header.time)), Ok((2, ahead)));
+}
+
+/// The machine of a handoff's target that has accepted the offer.
+fn target() -> (Machine, TenureId) {
+    let config = Config {
+        key: key(SERVER),
+        name: "target".into(),
+        addresses: vec!["target:0".into()],
+        web: None,
+        replica: 0,
+        replicas: vec!["target:0".into()],
+        directory: "/data".into(),
+        sealed_directory: None,
+        logs: 1,
+        registrations: Allow::Nobody,
+        groups: Allow::Nobody,
+        handoffs: Allow::Anyone,
+    };
+    let chain = chain();
+    let order = key(OWNER).sign(chain.order(key(SERVER).public()));
+    let succession = key(SERVER).sign(Succession { order, key: key(TENURE).public() });
+    let phase = Phase::Incoming(Incoming { source: config.hint(), succession, ready: None });
+    let id = TenureId::current(&chain).next();
+    let view = view_of(Group::new(Charge::new(id, 1, chain, key(TENURE), phase)));
+    let (host, directory) = (World::new(1).node("target:0").start(None), Path::new("/data"));
+    let store = PackStore::open(host.disk.clone(), directory, directory).unwrap();
+    let holdings = Holdings::new(host, Arc::new(config), Archive::new(Arc::new(store)), view);
+    (Machine::new(Arc::new(holdings), None), id)
+}
+
+/// Imports purged messages, which are the smallest slots. The command is spelled out as the
+/// first release logged it, so that such a log stays readable.
+fn import_blocks(machine: &mut Machine, tenure: TenureId, count: u64) {
+    const TARGET: u8 = 7;
+    const IMPORT_UNLINKED: u8 = 1;
+    const WAIT: u8 = 0;
+    let stream = tenure.group.stream();
+    let start = machine.view.groups[&tenure].streams.get(&stream).map_or(0, |held| held.size());
+    let slot = Slot::Withheld { time: 0, author: Hash::ZERO, entry: Hash::ZERO, purge: 1 << 40 };
+    let slots = Slots::from_iter((0..count * BLOCK_SLOTS).map(|_| &slot));
+    let runs = vec![((stream, 0_u32, start, slots), BTreeMap::<u64, Facts>::new())];
+    let logged = encode(&(TARGET, tenure, 1_u64, IMPORT_UNLINKED, runs, WAIT));
+    let command = machine.prepare(&[logged.into()]).remove(0);
+    assert!(matches!(machine.apply(NOW, command), Outcome::Done));
+}
+
+#[test]
+fn a_copy_that_waits_for_a_checkpoint_gets_one_however_large_the_states_are() {
+    run(async {
+        let (mut machine, id) = target();
+        machine.holdings.state_bytes.store(CHECKPOINT_BYTES, Ordering::Relaxed);
+        while !machine.view.groups[&id].awaits_checkpoint() {
+            assert!(!machine.wants_checkpoint());
+            import_blocks(&mut machine, id, 512);
+        }
+        assert!(machine.wants_checkpoint());
+        machine.checkpoint(Vec::new()).await.unwrap();
+        machine.checkpoint_saved();
+        assert!(!machine.view.groups[&id].awaits_checkpoint() && !machine.wants_checkpoint());
+    });
+}
