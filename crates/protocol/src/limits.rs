@@ -28,7 +28,7 @@ pub const HINTS_MAX: usize = 8;
 pub const ENTRIES_MAX: usize = 256;
 /// A member in this many circles cannot create or join another.
 pub const CIRCLES_MAX: usize = 1024;
-/// Streams in a snapshot. Others can add a member to more; those joined first are listed.
+/// Streams in a snapshot. Others can add a member to more, and then some are left out.
 pub const SNAPSHOT_STREAMS_MAX: usize = 2048;
 /// Once a snapshot's pages have this [weight](crate::Page::weight), the rest may be left out.
 pub const SNAPSHOT_PAGES_WEIGHT: usize = 2 << 20;

@@ -14,9 +14,9 @@ use crate::machine::Group;
 
 /// A snapshot without its pages.
 const SNAPSHOT_STATE_BYTES: usize = 8 << 20;
-/// So many streams fit in that, whatever their settings and proofs.
+/// So many streams fit in that, whatever their settings and proofs. The earliest joined are kept.
 const STREAMS_SURE_TO_FIT: usize = 256;
-/// Circles whose settings are larger are the first to be left out of a full snapshot.
+/// Of the later circles, those whose settings are larger are the first to be left out.
 const PLAIN_SETTINGS_BYTES: usize = 2 << 10;
 
 /// One group at one moment, permissions included.
@@ -61,9 +61,9 @@ impl Cut {
         let mut grants: Vec<_> = streams.filter_map(|stream| self.grant(user, stream)).collect();
         if grants.len() > STREAMS_SURE_TO_FIT {
             // Anyone can add a member to circles, which must not push out those that they had.
-            grants[1..].sort_by_cached_key(|grant| {
-                (grant.settings_bytes() > PLAIN_SETTINGS_BYTES, grant.joined.0)
-            });
+            grants[1..].sort_by_key(|grant| grant.joined.0);
+            grants[STREAMS_SURE_TO_FIT..]
+                .sort_by_cached_key(|grant| grant.settings_bytes() > PLAIN_SETTINGS_BYTES);
             grants.truncate(SNAPSHOT_STREAMS_MAX);
             let mut bytes = 0;
             grants.retain(|grant| {

@@ -75,3 +75,20 @@ fn circles_with_the_largest_settings_push_out_no_other() {
         assert!(after.streams().iter().any(|stream| snapshot.stream(stream.id()).is_none()));
     });
 }
+
+#[test]
+fn new_circles_do_not_push_out_an_old_one_with_large_settings() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let victim = scene.member().await;
+        let old = scene.circle(&[&victim]).await;
+        for name in ["a", "b", "c"] {
+            let key = Setting::Key { name: name.into(), value: Some(vec![0; 1000].into()) };
+            scene.owner.set(old, key).await.unwrap();
+        }
+        sleep(seconds(2)).await;
+        pester(&scene, &victim, 2048, &[]).await;
+        let snapshot = victim.group.snapshot().await.unwrap();
+        assert!(snapshot.streams().len() == 2048 && snapshot.stream(old).is_some());
+    });
+}
