@@ -12,8 +12,8 @@ One line for each: the fault, then how it was found.
 - A handoff's target filed the chain and held requests as soon as it accepted the offer, so a member who polled it could time the copy. Found by reading the target's side for leaks, and confirmed by a test.
 - Anyone could copy a charter from a public chain and found empty groups with it without end, past the operator's list of owners. Found by reading `found` against the policy, and confirmed by a test.
 - Entries that any fresh key had signed went through the log before they were refused, so a stranger could fill three disks' logs at line rate. Found while writing the flood tests.
-- A circle handed in with a time ahead of its group's would have made the next removal or seal panic on every replica. Found by reading each `expect` in the machine against a dishonest source; it has no test.
-- Each key that ever asked for a group's notices left a row in memory while the group had any tail. Found by reading; it has no test.
+- A circle handed in with a time ahead of its group's would have made the next removal or seal panic on every replica. Found by reading each `expect` in the machine against a dishonest source. Test: `a_circle_whose_time_is_ahead_of_its_group_takes_a_removal_and_a_seal`.
+- Each key that ever asked for a group's notices left a row in memory while the group had any tail. Found by reading. Test: `homes_that_have_gone_do_not_pile_up_and_one_that_stays_is_still_told`.
 - A member whom others had added to 1,600 circles, each with one large message, got a 54 MB snapshot on every resume and could not open a session. Found by multiplying the limits out, and confirmed by a test.
 - A server at private addresses could not renew a tenure key, because it refused to call itself. Found by running the renewal test with private addresses refused, as they are by default off loopback.
 - A member who named another home kept their open tail at the former one, which heard no more of their new circles, so the tail never showed those. Found by the simulation: a tail did not catch up after the faults had ended.
@@ -35,3 +35,5 @@ One line for each: the fault, then how it was found.
 - A replica that was being refilled waited 10 s for a source that had died, while the new leader could commit nothing without it. Found by reading, in the search for a long pause after a handoff. It now turns to the new leader after 1.5 s of silence. Test: `a_refill_outlives_its_source`.
 - On a crowded machine a refill of a million commits took 49 s instead of 6, and a quorum can depend on it: its reads, its import and its checkpoint all ran at low priority. Found by running a refill beside spinning processes. Test: `priority_follows_the_job_and_not_whoever_asked_for_it` holds the pool that now does this work to the live priority.
 - The lab's shared clock took a reading that was held up in one direction for proof that it was wrong, which made 14 ms of skew on one machine. Found by a run of 1,000 loopback hosts.
+- A handoff's target stops importing at 8,192 unsaved blocks, which can be as little as 42 MB of log, but a checkpoint was due only after four times the last one's states. So with small slots and a roster of over about 12 MB, each could wait for the other until the handoff was aborted. Found by reading the two limits side by side. Test: `a_copy_that_waits_for_a_checkpoint_gets_one_however_large_the_states_are`.
+- Two members could push another's oldest circle out of their snapshot, if it had over 2 KiB of settings, by adding them to 2,048 plain ones. Found by reading the order of a full snapshot against its comment. Test: `new_circles_do_not_push_out_an_old_one_with_large_settings`.

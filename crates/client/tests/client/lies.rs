@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use guildhall_client::{Error, Fault, Group, Incident, View};
+use guildhall_client::{Error, Event, Fault, Group, Incident, View};
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
     ChainError, Content, Frame, GroupId, Hint, Policy, Record, Refusal, Request, Role, Slot, Slots,
@@ -192,6 +192,36 @@ fn the_same_lies_in_a_tail_are_caught_and_leave_no_gap() {
             assert_eq!(positions(&events, world.stream), span(last - 4..=last));
             assert!(commits(&events, world.stream).all(|commit| commit.entry().is_some()));
             assert_eq!(lies_of(session.group(), &world.home).len(), 1);
+        }
+    });
+}
+
+#[test]
+fn a_forged_frame_among_others_is_caught_and_those_before_it_are_delivered() {
+    const TOGETHER: usize = 4;
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        for forged in 0..TOGETHER {
+            let (user, mut session) = world.member(true).await;
+            let (first, mut held) = (head(&session, world.stream) + 1, Vec::new());
+            user.net.rewrite(&world.home, move |_, frame| {
+                let Frame::Tail(mut frame) = frame else { return vec![frame] };
+                // Only the signature shows this: the steps still lead to the head.
+                frame.statement.value.time += u32::from(held.len() == forged);
+                held.extend((!frame.steps.is_empty()).then_some(Frame::Tail(frame)));
+                if held.len() == TOGETHER { std::mem::take(&mut held) } else { Vec::new() }
+            });
+            for _ in 0..TOGETHER {
+                tokio::time::sleep(Duration::from_millis(200)).await;
+                world.post(1).await;
+            }
+            let last = first + TOGETHER as u64 - 1;
+            let events = reach(&mut session, world.stream, last).await;
+            let reopened = events.iter().position(|event| matches!(event, Event::Snapshot(_)));
+            let by_home = positions(&events[..reopened.unwrap()], world.stream);
+            assert_eq!(by_home, Vec::from_iter(first..first + forged as u64));
+            assert_eq!(positions(&events, world.stream), span(first..=last));
+            assert_eq!(lies_of(session.group(), &world.home), [Lie::Signature]);
         }
     });
 }

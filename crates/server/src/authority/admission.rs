@@ -156,3 +156,54 @@ impl Drop for Ticket {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use guildhall_testhost::run;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    const GROUP: StreamId = StreamId::ZERO;
+
+    fn user(number: u8) -> PublicKey {
+        PublicKey([number; 32])
+    }
+
+    fn fill(admission: &Admission) -> Vec<Ticket> {
+        std::iter::from_fn(|| admission.admit_open(GROUP, user(0)).ok()).collect()
+    }
+
+    #[test]
+    fn whoever_is_due_goes_before_a_newcomer_and_asking_early_loses_no_place() {
+        run(async {
+            let admission = Admission::default();
+            let mut tickets = fill(&admission);
+            assert!(admission.admit_open(GROUP, user(1)).is_err());
+            tickets.pop();
+            sleep(Duration::from_millis(90)).await;
+            assert!(admission.admit_open(GROUP, user(1)).is_err());
+            sleep(Duration::from_millis(20)).await;
+            assert!(admission.admit_open(GROUP, user(2)).is_err());
+            assert!(admission.admit_open(StreamId([1; 32]), user(2)).is_ok());
+            assert!(admission.admit_open(GROUP, user(1)).is_ok());
+        });
+    }
+
+    #[test]
+    fn places_that_nobody_claims_hold_back_half_of_the_limit_and_then_go() {
+        run(async {
+            let admission = Admission::default();
+            let tickets = fill(&admission);
+            assert!(admission.admit_open(GROUP, user(1)).is_err());
+            let limit = tickets.len();
+            drop(tickets);
+            assert_eq!(fill(&admission).len(), limit / 2);
+            sleep(Duration::from_secs(11)).await;
+            assert!(admission.admit_open(GROUP, user(2)).is_ok());
+            assert!(admission.0.lock().lines.is_empty());
+        });
+    }
+}

@@ -215,3 +215,76 @@ impl<K: Ord> Hubs<K> {
         hubs.iter().for_each(|hub| hub.renew_all());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use guildhall_testhost::run;
+    use tokio::time::{Instant, sleep, timeout};
+
+    use super::*;
+
+    struct Silent;
+
+    impl Source for Silent {
+        fn fill(&self, _: Arc<Hub>, _: Arc<Feed>) {}
+
+        fn backfill(
+            &self,
+            _: StreamId,
+            _: PublicKey,
+            _: u64,
+        ) -> BoxFuture<'static, Option<Arc<Batch>>> {
+            Box::pin(async { None })
+        }
+
+        fn chain_after(&self, _: u32) -> Option<ChainPart> {
+            None
+        }
+    }
+
+    fn hub() -> Arc<Hub> {
+        Hubs::default().get_or_make((), || Silent).0
+    }
+
+    fn key(number: u16) -> PublicKey {
+        PublicKey(std::array::from_fn(|index| number.to_le_bytes()[index % 2]))
+    }
+
+    #[test]
+    fn homes_that_have_gone_do_not_pile_up_and_one_that_stays_is_still_told() {
+        let hub = hub();
+        let mut stays = hub.notices_for(key(0));
+        for number in 1..5000 {
+            drop([hub.notices_for(key(number)), hub.notices_for(key(0))]);
+            let homes = &hub.state.lock().homes;
+            assert!(homes.len() <= 256 && homes[&key(0)].len() <= 2);
+        }
+        hub.notify(Notice { user: key(1), stream: StreamId::ZERO, joined: 7 }, Some(key(0)));
+        assert_eq!(stays.try_recv().map(|notice| notice.joined), Ok(7));
+    }
+
+    #[test]
+    fn readers_of_many_streams_share_a_wake_that_a_busy_feed_cannot_put_off() {
+        run(async {
+            let hub = hub();
+            let listeners = Vec::from_iter((0..100).map(|number| hub.listen(key(number))));
+            let subscribe = |listener| hub.subscribe(listener, StreamId::ZERO, 0, false);
+            let feeds = Vec::from_iter(listeners.iter().map(subscribe));
+            let began = Instant::now();
+            let busy = async {
+                loop {
+                    feeds[0].wake();
+                    sleep(Duration::from_millis(1)).await;
+                }
+            };
+            let woken = futures::future::join_all(listeners.iter().map(|it| it.woken.notified()));
+            tokio::select! {
+                _ = busy => {}
+                woken = timeout(Duration::from_secs(1), woken) => assert!(woken.is_ok()),
+            }
+            assert!((15..=21).contains(&began.elapsed().as_millis()));
+        });
+    }
+}

@@ -5,46 +5,65 @@ use std::cell::Cell;
 use futures::future::join_all;
 use guildhall_client::Direction;
 use guildhall_protocol::{
-    Content, Frame, Open, Operation, Policy, Problem, Profile, Refusal, Request, TailMode, Verdict,
+    Content, Frame, Open, Operation, Policy, Problem, Profile, Refusal, Request, TailMode, Token,
+    Verdict,
 };
 
 use crate::harness::*;
 
 const OPENS_PER_GROUP: usize = 512;
 
+fn join_request(scene: &Scene, wire: &Wire, number: usize) -> Request {
+    let (key, invite) = (key_of(&format!("rush-{number}")), &scene.link.invites[0].1);
+    let content = Content::join(wire.group, scene.stream, invite, key.public(), Profile::default());
+    let joins = vec![wire.entry(&key, scene.stream, content)];
+    wire.ask(&key, Operation::Open(Open { joins, ..Open::default() }))
+}
+
+/// The position of the commit that admitted the reader of a snapshot, and that of its head.
+fn joined_and_head(snapshot: &Frame) -> (u64, u64) {
+    let Frame::Snapshot { statement, streams } = snapshot else { panic!("{snapshot:?}") };
+    let joined = streams[0].membership.0.iter().find_map(|token| match token {
+        Token::Leaf(_, member) => Some(member.joined),
+        _ => None,
+    });
+    (joined.unwrap(), statement.value.heads[0].position)
+}
+
 #[test]
 fn forty_times_the_limit_of_joins_all_get_in_by_obeying_the_refusals() {
     run(async {
         let scene = Scene::new(Policy::SinceJoin).await;
-        let (wire, stream, at) = (&scene.wire(None), scene.stream, (&scene.first, 1));
+        let (wire, at) = (&scene.wire(None), (&scene.first, 1));
         scene.first.each(|node| node.set_disk_delay(ms(100), ms(100)));
         let (members, refusals) = (Cell::new(1), Cell::new(0));
         let roster =
             async || scene.owner.snapshot().await.unwrap().streams()[0].tip().roots().members;
-        let request = |number| {
-            let (key, invite) = (key_of(&format!("rush-{number}")), &scene.link.invites[0].1);
-            let content =
-                Content::join(wire.group, stream, invite, key.public(), Profile::default());
-            let joins = vec![wire.entry(&key, stream, content)];
-            wire.ask(&key, Operation::Open(Open { joins, ..Open::default() }))
-        };
-        let requests: Vec<Request> = (0..40 * OPENS_PER_GROUP).map(request).collect();
-        let try_once = async |request: &Request| match wire.call(at, request).await {
-            Frame::Problem(Problem::Busy { retry_after_ms }) => {
-                assert!(retry_after_ms > 0);
-                refusals.set(refusals.get() + 1);
-                Some(Instant::now() + ms(retry_after_ms.into()))
-            }
-            frame => {
-                assert_eq!(verdicts(&frame), [Verdict::Joined]);
-                members.set(members.get() + 1);
-                None
+        let requests = (0..40 * OPENS_PER_GROUP).map(|number| join_request(&scene, wire, number));
+        let (requests, latest_head) = (Vec::from_iter(requests), Cell::new(0));
+        let try_once = async |request: &Request| {
+            let head_before = latest_head.get();
+            match wire.call(at, request).await {
+                Frame::Problem(Problem::Busy { retry_after_ms }) => {
+                    assert!(retry_after_ms > 0);
+                    refusals.set(refusals.get() + 1);
+                    Some(Instant::now() + ms(retry_after_ms.into()))
+                }
+                frame => {
+                    assert_eq!(verdicts(&frame), [Verdict::Joined]);
+                    // This try admitted them, and not an earlier one that was refused.
+                    let (joined, head) = joined_and_head(&frame);
+                    assert!(joined > head_before);
+                    latest_head.set(head.max(latest_head.get()));
+                    members.set(members.get() + 1);
+                    None
+                }
             }
         };
         let times = join_all(requests.iter().map(&try_once)).await;
         // Exactly those who were told that they are in, are in.
         assert_eq!(roster().await, members.get());
-        assert!(refusals.get() >= 30 * OPENS_PER_GROUP as u64);
+        assert_eq!(refusals.get(), 39 * OPENS_PER_GROUP as u64);
         let come_back = async |(request, mut time): (&Request, Option<Instant>)| {
             while let Some(due) = time {
                 tokio::time::sleep_until(due).await;
@@ -56,6 +75,46 @@ fn forty_times_the_limit_of_joins_all_get_in_by_obeying_the_refusals() {
         assert_eq!(scene.first.fired("opens_per_group"), refusals.get());
         // With one wait for all, each would be refused about twenty times.
         assert!(refusals.get() < 3 * requests.len() as u64, "{} refusals", refusals.get());
+    });
+}
+
+#[test]
+fn a_user_who_is_refused_through_a_home_returns_to_the_replica_that_holds_their_place() {
+    run(async {
+        let scene = Scene::new(Policy::SinceJoin).await;
+        let (home, direct, mut relayed) =
+            (scene.home("home").await, scene.wire(None), scene.wire(None));
+        relayed.via = Some(home.key());
+        let users = join_all((0..12).map(|_| scene.resident(&home))).await;
+        scene.join(&users[0]).await;
+        scene.first.each(|node| node.set_disk_delay(seconds(2), seconds(2)));
+        let crowd = (0..3 * OPENS_PER_GROUP).map(async |number| {
+            direct.call((&scene.first, number % 3), &join_request(&scene, &direct, number)).await
+        });
+        let refusals = || {
+            let fired =
+                |replica| scene.first.status(replica).limits_fired.remove("opens_per_group");
+            [0, 1, 2].map(fired)
+        };
+        let refuser = async |user: &User| {
+            let (before, ask) = (refusals(), relayed.ask(&user.key, open(Vec::new(), None)));
+            assert!(is_busy(&relayed.call((&home, 0), &ask).await));
+            refusals().iter().zip(before).position(|(after, before)| *after > before).unwrap()
+        };
+        let knock = async {
+            sleep(ms(50)).await;
+            let mut used = [false; 3];
+            for user in &users {
+                let first = refuser(user).await;
+                used[first] = true;
+                for _ in 0..3 {
+                    assert_eq!(refuser(user).await, first);
+                }
+            }
+            // The home was busy enough to spread its other calls.
+            assert_eq!(used, [true; 3]);
+        };
+        tokio::join!(join_all(crowd), knock);
     });
 }
 
