@@ -16,6 +16,8 @@ A page's verifier says only that some signature is bad. The audit turns that che
 own, which also covers invite proofs and names the position. A page that the authority cannot prove
 at all is halved until one position is left.
 
+The skim has since stopped folding: see [every-call.md](every-call.md).
+
 ## A roster that will not hold still
 
 Each page is proven at its own head, so the pages of a busy roster add up to no root. Fetching the
