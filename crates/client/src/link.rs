@@ -67,7 +67,7 @@ struct Health {
     /// When each replica last answered anyone.
     heard: [Option<Instant>; ADDRESSES_MAX],
     /// A moving average of the time to a live answer.
-    delay: Duration,
+    delay: Option<Duration>,
     sent: u64,
 }
 
@@ -84,7 +84,7 @@ impl Link {
         let addresses = server.addresses.iter().take(ADDRESSES_MAX);
         let addresses: Vec<Arc<str>> = addresses.map(|address| address.as_str().into()).collect();
         let preferred = random.below(addresses.len() as u64) as usize;
-        let health = Health { preferred, heard: [None; _], delay: Duration::ZERO, sent: 0 };
+        let health = Health { preferred, heard: [None; _], delay: None, sent: 0 };
         Self { server: server.server, addresses, net, health: Mutex::new(health) }
     }
 
@@ -199,7 +199,7 @@ impl Link {
             (_, None) => PATIENCE_FIRST,
             _ => PATIENCE,
         };
-        (health.delay * 2).clamp(least, PATIENCE_MAX)
+        (health.delay.unwrap_or_default() * 2).clamp(least, PATIENCE_MAX)
     }
 
     /// Marks and returns the next replica to ask.
@@ -226,7 +226,9 @@ impl Link {
         health.heard[replica] = Some(now);
         health.preferred = replica;
         if let Some(began) = timed {
-            health.delay = (health.delay * 7 + (now - began).min(PATIENCE_MAX)) / 8;
+            // A joiner makes two calls, so the first must count in full.
+            let delay = (now - began).min(PATIENCE_MAX);
+            health.delay = Some(health.delay.map_or(delay, |usual| (usual * 7 + delay) / 8));
         }
     }
 

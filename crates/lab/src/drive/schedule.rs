@@ -1,14 +1,19 @@
 //! Starts each event at its time. In a twin run, visible changes take turns in schedule order.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::runtime::Handle;
-use tokio::sync::{Mutex, mpsc, watch};
+use tokio::sync::{Mutex, Semaphore, mpsc, watch};
 
 use super::churn::{self, Purged, Removal};
 use super::{World, commits, handoffs, joins, observers, pagers};
 use crate::plan::{Micros, Plan, Share, micros};
 use crate::scenario::Streams;
+
+/// Joins that may start in the time that a task takes to sleep for a round and run again.
+const JOINS_PER_ROUND: usize = 256;
+const ROUND: Duration = Duration::from_millis(1);
 
 /// An index into the plan's list of that kind, or into the scenario's blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,6 +38,7 @@ pub struct Schedule {
     purged: Purged,
     /// Held during each visible change of a twin run.
     turn: Mutex<()>,
+    starting: Arc<Semaphore>,
 }
 
 fn events(plan: &Plan, share: Share) -> Vec<(Micros, Event)> {
@@ -82,6 +88,7 @@ impl Schedule {
             removals: world.plan.churn.iter().map(|_| watch::Sender::new(None)).collect(),
             purged: Purged::default(),
             turn: Mutex::new(()),
+            starting: Arc::new(Semaphore::new(JOINS_PER_ROUND)),
         })
     }
 
@@ -135,12 +142,30 @@ impl Schedule {
         scenario.twin.is_some() && streams != Streams::Hidden
     }
 
+    /// Holds joins back while the generator is short of time or sockets. The wait counts in the
+    /// join's time and as the generator's lag. Started anyway, its clients would take their own
+    /// trouble for the servers', and send everything two and three times.
+    async fn keep_pace(&self) {
+        let place = self.starting.clone().acquire_owned().await;
+        let World { network, clock, .. } = &*self.world;
+        while network.is_short_of_sockets() && clock.now() < self.world.drain_end() {
+            tokio::time::sleep(ROUND).await;
+        }
+        tokio::spawn(async move {
+            tokio::time::sleep(ROUND).await;
+            drop(place);
+        });
+    }
+
     /// Each kind is boxed, so that the many small events do not each take the room of the largest.
     async fn perform(&self, event: Event, scheduled: Micros) {
         let (world, plan) = (&self.world, &self.world.plan);
         match event {
             Event::Commit(index) => Box::pin(commits::commit(world, &plan.commits[index])).await,
-            Event::Join(index) => Box::pin(joins::join(world, &plan.joins[index], scheduled)).await,
+            Event::Join(index) => {
+                self.keep_pace().await;
+                Box::pin(joins::join(world, &plan.joins[index], scheduled)).await;
+            }
             Event::Churn(index) => {
                 self.removals[index]
                     .send_replace(Some(Box::pin(churn::churn(world, &plan.churn[index])).await));

@@ -65,6 +65,7 @@ pub struct Network {
     wires_clients: bool,
     /// What is left of this process's files for clients' sockets.
     sockets: Arc<Semaphore>,
+    sockets_spare: usize,
     sockets_refused: AtomicU64,
 }
 
@@ -107,6 +108,7 @@ impl Network {
             cuts,
             wires_clients,
             sockets,
+            sockets_spare: files / 32,
             sockets_refused,
         })
     }
@@ -114,6 +116,11 @@ impl Network {
     /// How many clients' connections failed for want of a file descriptor.
     pub fn sockets_refused(&self) -> u64 {
         self.sockets_refused.load(Ordering::Relaxed)
+    }
+
+    /// Whether clients have taken all sockets but a few, which those under way may need.
+    pub fn is_short_of_sockets(&self) -> bool {
+        self.sockets.available_permits() < self.sockets_spare
     }
 
     /// Between machines the delay is the real network's, so this adds none.
