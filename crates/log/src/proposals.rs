@@ -22,9 +22,7 @@ const QUEUE_COMMANDS_MAX: usize = 1 << 17;
 const BATCH_WEIGHT_MAX: usize = 2 << 20;
 const BATCH_COMMANDS_MAX: usize = 4096;
 /// While this many batches are on their way, commands gather. So batches grow with the load.
-static BATCHES_IN_FLIGHT_MAX: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-    std::env::var("GUILDHALL_TRIAL_IN_FLIGHT").ok().and_then(|text| text.parse().ok()).unwrap_or(2)
-});
+const BATCHES_IN_FLIGHT_MAX: usize = 2;
 
 pub struct Proposals<Outcome> {
     origin: u64,
@@ -95,7 +93,7 @@ impl<Outcome> Proposals<Outcome> {
         let mut flights = FuturesUnordered::new();
         let mut sequence = 0;
         loop {
-            while flights.len() < *BATCHES_IN_FLIGHT_MAX
+            while flights.len() < BATCHES_IN_FLIGHT_MAX
                 && let Some((batch, settled)) = self.seal(sequence)
             {
                 flights.push(self.see_through(&replica, batch, settled));

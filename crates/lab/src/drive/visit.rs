@@ -4,7 +4,7 @@ use std::future::pending;
 use std::sync::Arc;
 
 use guildhall_client::{Error, Group, Session, View};
-use guildhall_protocol::{InviteLink, StreamId, TailMode};
+use guildhall_protocol::{InviteLink, StreamId};
 use rand::seq::IndexedRandom;
 use tokio::sync::mpsc;
 
@@ -18,11 +18,6 @@ use crate::record::{Outcome, Purpose, Visit};
 
 /// The pause before a client that gave up on a liar starts again.
 const RETRY_AFTER: Micros = 100 * MILLISECOND;
-
-/// What joiners follow: every commit (0), messages (1) or heads (2).
-static JOINERS_TAIL: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-    std::env::var("GUILDHALL_TRIAL_TAIL").ok().and_then(|text| text.parse().ok()).unwrap_or(0)
-});
 
 /// When a client stops trying of its own accord.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,9 +58,7 @@ impl Member {
             [groupwide].into_iter().chain(circles.first().map(|one| world.stream_id(*one)));
         let screens: Vec<StreamId> = screens.collect();
         let first_screen = world.plan.scenario.clients.first_screen_commits;
-        let modes = [TailMode::Full, TailMode::Messages, TailMode::Heads];
-        let tail = Some(modes[if link.is_some() { *JOINERS_TAIL } else { 0 }]);
-        let view = View { first_screen, streams: Some(screens.clone()), tail };
+        let view = View { first_screen, streams: Some(screens.clone()), ..View::default() };
         let attempt = async {
             tokio::select! {
                 biased;
@@ -84,7 +77,6 @@ impl Member {
             Ok(session) => {
                 visit.tenure = session.snapshot().statement().value.tenure;
                 let mut watcher = Watcher::new(self, session, cursors, screens);
-                watcher.is_light = tail != Some(TailMode::Full);
                 visit.outcome = match world.patiently(scheduled, watcher.catch_up()).await {
                     Some(true) => Outcome::Finished,
                     Some(false) => Outcome::Refused,
@@ -215,7 +207,7 @@ impl Watcher {
                 never = world.help_if_stranded(user, number, &group) => return never,
                 () = &mut time_up => break,
                 () = &mut closing => {
-                    if !is_slow && !self.is_light {
+                    if !is_slow {
                         self.finish_tails().await;
                     }
                     break;

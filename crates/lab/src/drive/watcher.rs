@@ -40,8 +40,6 @@ pub struct Watcher {
     /// Since when the client has been reopening its tail by itself.
     resuming_since: Option<Micros>,
     is_timed: bool,
-    /// Its tail skips commits, so only the client library's proofs vouch for it.
-    pub is_light: bool,
 }
 
 impl Watcher {
@@ -61,7 +59,6 @@ impl Watcher {
             has_snapshot,
             resuming_since,
             is_timed,
-            is_light: false,
         }
     }
 
@@ -246,9 +243,7 @@ impl Watcher {
         let Some(stream) = self.streams.get_mut(&id) else { return };
         stream.is_unread = false;
         let screen = stream.screen.as_mut().filter(|_| origin == Origin::FirstScreen);
-        if screen.is_some() || !self.is_light {
-            world.push_commits(screen.unwrap_or(&mut stream.tail), stream.number, commits);
-        }
+        world.push_commits(screen.unwrap_or(&mut stream.tail), stream.number, commits);
         if origin == Origin::Tail {
             let (at, mut record) = (world.clock.now(), world.recorder.part());
             record.count_deliveries(at, commits.len() as u64);

@@ -10,21 +10,13 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 /// A batch stops growing at this size: about 2 ms of work, and little is gained beyond it.
-static BATCH_CLAIMS: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-    std::env::var("GUILDHALL_TRIAL_CLAIMS").ok().and_then(|text| text.parse().ok()).unwrap_or(128)
-});
-/// With 0, each signature is checked alone.
-static TOGETHER: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-    std::env::var("GUILDHALL_TRIAL_TOGETHER").ok().and_then(|text| text.parse().ok()).unwrap_or(1)
-});
+const BATCH_CLAIMS: usize = 128;
 
 /// With this many requests in a window, batches are formed only once in each [`BEAT`]. Their
 /// entries then reach the log together, and share its messages, its fsyncs and one new view.
 const BUSY_JOBS: u32 = 12;
 const BUSY_WINDOW: Duration = Duration::from_millis(20);
-static BEAT: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-    std::env::var("GUILDHALL_TRIAL_BEAT_MS").ok().and_then(|text| text.parse().ok()).unwrap_or(3)
-});
+const BEAT: Duration = Duration::from_millis(3);
 
 struct Job {
     claims: Vec<Claim>,
@@ -71,14 +63,13 @@ impl Queue {
 
     /// When to form the next batch, unless that is at once.
     fn due(&self) -> Option<Instant> {
-        let is_busy = self.window?.2 >= BUSY_JOBS && self.claims < *BATCH_CLAIMS;
-        Some(self.last_batch? + Duration::from_millis(*BEAT as u64))
-            .filter(|due| is_busy && *due > Instant::now())
+        let is_busy = self.window?.2 >= BUSY_JOBS && self.claims < BATCH_CLAIMS;
+        Some(self.last_batch? + BEAT).filter(|due| is_busy && *due > Instant::now())
     }
 
     fn take_batch(&mut self) -> Vec<Job> {
         let (mut batch, mut claims) = (Vec::new(), 0);
-        while claims < *BATCH_CLAIMS
+        while claims < BATCH_CLAIMS
             && let Some(job) = self.pop()
         {
             if !job.results.is_closed() {
@@ -106,7 +97,7 @@ impl Signatures {
             let mut queue = queue.lock();
             let was_empty = queue.turns.is_empty();
             queue.push(group, Job { claims, results });
-            was_empty || queue.claims >= *BATCH_CLAIMS
+            was_empty || queue.claims >= BATCH_CLAIMS
         };
         if needs_worker {
             arrived.notify_one();
@@ -150,9 +141,9 @@ impl Signatures {
 
 fn check_batch(batch: Vec<Job>) {
     let claims: Vec<Claim> = batch.iter().flat_map(|job| job.claims.iter().copied()).collect();
-    let all = *TOGETHER != 0 && Claim::all_hold(&claims);
+    let all = Claim::all_hold(&claims);
     for Job { claims, results } in batch {
-        let good = all || *TOGETHER != 0 && Claim::all_hold(&claims);
+        let good = all || Claim::all_hold(&claims);
         let _ = results.send(claims.iter().map(|claim| good || claim.holds()).collect());
     }
 }

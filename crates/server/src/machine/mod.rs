@@ -84,15 +84,7 @@ impl guildhall_log::Machine for Machine {
         self.bytes_since += commands.iter().map(Bytes::len).sum::<usize>();
         let read = |bytes: &Bytes| decode(bytes).expect("a replica of this release proposed it");
         let commands: Vec<Command> = commands.iter().map(read).collect();
-        static WARM: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-            std::env::var("GUILDHALL_TRIAL_WARM")
-                .ok()
-                .and_then(|text| text.parse().ok())
-                .unwrap_or(1)
-        });
-        if *WARM != 0 {
-            self.view.warm(&commands);
-        }
+        self.view.warm(&commands);
         commands
     }
 
