@@ -44,7 +44,9 @@ Each row is one run of 2 million commits and 19 s.
 
 Yielding was the first choice, because a thread that yields holds no lock. It did little. The 1.16 was luck, from a slow
 quiet pulse: three runs on a machine that ran nothing else gave 1.56, 2.07 and 1.39, alternately with 5.59, 2.05 and 2.47
-for the old code. So the beat's own worth is not shown, and the target is still missed. What is left has not been
+for the old code (`ad44c66`). That paged 2.84, 3.62 and 3.40 million commits a second. Its join p50 was 10.4, 9.8 and 10.3 ms
+without pagers and 53, 23 and 29 with them, its p99 23, 24 and 24 ms and 128, 51 and 61, and 114, 47 and 56 over both.
+So the beat's own worth is not shown, and the target is still missed. What is left has not been
 explained. Shared caches, the host, and idle threads that lose their core while they hold a lock are the guesses.
 
 With 64 pagers on four cores beside eight spinning processes, every gate held and they read 208,000 commits a second.

@@ -3,7 +3,7 @@
 A protocol with one implementation is whatever that code does. The TypeScript client was written
 without opening the Rust of the protocol, the client or the server. Its formats and verifier came
 from `docs/protocol.md` and `vectors/` alone. Its retry policy also drew on `docs/client.md` and on
-the design notes, which is how gaps 3 to 5 below were known before they could bite.
+the design of the server, which is how gaps 3 to 5 below were known before they could bite.
 
 The verifier passed every vector on its first run: 37 honest exchanges, 167 lying ones with the
 right failure's name, and the nine other files. The only failure was in the test's reader (gap 9).
@@ -15,7 +15,7 @@ So the formats and checks were exact enough. The gaps were in how to use the cal
 |---|---|---|
 | 1 | A browser could not learn its home's key, which `Register`, `Lookup` and `via` all name. Added `GET /v1/server`. | Writing the page |
 | 2 | `Card.web` may end in `/`, and the demo's does. Nothing said how to add the path. | Reading the demo's address |
-| 3 | The order of seals, the `Chain` frame and the new tenure's frames in a tail. I assumed that `Chain` came first. It came after the seal. | The first screenshot, where the seal named a key with no name |
+| 3 | The order of seals, the `Chain` frame and the new tenure's frames in a tail. We assumed that `Chain` came first. It came after the seal. | The first screenshot, where the seal named a key with no name |
 | 4 | A home that lacks a group says `UnknownGroup`, and the text said to give up on it. The cure is a `Lookup`. | Writing the retry loop |
 | 5 | Whether a `Chain` with no new record carries the card, and whether `Register` can be repeated. | The same |
 | 6 | What `Profile.home` means, what an absent one does (`WrongHome`), and how a stranger with a wrong clock joins. | Writing `join`; both now have live tests |

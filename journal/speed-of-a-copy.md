@@ -45,6 +45,10 @@ work on joins, which counts in the last row.
 | A refill of the same history | 5.9, 6.0, 6.7 | 4.4, 4.6, 4.0 |
 | The handoff in `stampede.toml` | 13.2, 10.3, 15.3, all void | 3.4, 9.0 (void), 2.9 |
 
+Before, that handoff paused writes for 33, 38 and 49 ms, and joins had a p99 of 27, 33 and 35 ms during the copy and
+46, 36 and 64 around the switch. In the refill their p99 was 45, 36 and 55 ms, and writes paused for 11, 15 and 11.
+The same figures for the new code are in `docs/history-performance.md`.
+
 The void run of the new code was the one in which the machine waited longest for its host.
 
 **It is twice as fast, and the aim was several times.** A target's replica now uses about 1.3 of its two cores:

@@ -81,7 +81,6 @@ pub struct Actor<'a> {
     handle: &'a Group,
     /// The streams of the last snapshot, each with the size last seen.
     streams: Vec<(StreamId, u64)>,
-
     /// The user's own committed messages.
     posted: Vec<(StreamId, u64, Entry)>,
 }

@@ -6,14 +6,14 @@ use std::fmt;
 /// What a violation breaks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rule {
-    /// P1: a commit with a receipt stays in the history.
+    /// A commit with a receipt stays in the history.
     Saved,
-    /// P2: values equal the fold, nothing is left out of a page or a tail, and only what was
+    /// Values equal the fold, nothing is left out of a page or a tail, and only what was
     /// purged is withheld.
     Whole,
-    /// P3: nobody is sent what lies below their floor, in another stream or after their removal.
+    /// Nobody is sent what lies below their floor, in another stream or after their removal.
     Private,
-    /// P4: a position has one commit, and a group one chain.
+    /// A position has one commit, and a group one chain.
     OneHistory,
     /// An entry is committed once, and sending it again gives its first receipt.
     Once,

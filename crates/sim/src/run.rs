@@ -70,7 +70,6 @@ async fn simulate(seed: u64) -> Report {
 
 async fn play(cast: &Arc<Cast>) -> Result<(), (Rule, String)> {
     let Stage { plan, record, .. } = &*cast.stage;
-
     let (mut storm, mut apps) = (vec![Task::spawn(faults::run(cast.clone()))], Vec::new());
     let mut progress = BTreeMap::<_, Progress>::new();
     for group in 0..plan.groups {
