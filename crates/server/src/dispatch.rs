@@ -5,11 +5,12 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use guildhall_host::{Handler, Incoming, Response, Route};
-use guildhall_protocol::{Frame, GroupId, Operation, Problem, PublicKey, Request, decode};
+use guildhall_protocol::{
+    Frame, GroupId, Operation, Positions, Problem, PublicKey, Request, decode,
+};
 
 use crate::answer::{Answer, Early, bad_request, respond};
 use crate::authority::Seat;
-use crate::home::Held;
 use crate::machine::TenureId;
 use crate::peer::{PeerRequest, REPLICA_TAG};
 use crate::{Server, handoff, upkeep};
@@ -36,12 +37,12 @@ impl Handler for Server {
 }
 
 impl Server {
-    /// `held` is what a calling home already has of the pages that it asks for.
+    /// `held` is what a calling home already has of the page that it asks for.
     async fn client(
         self: Arc<Self>,
         caller: Option<PublicKey>,
         body: Bytes,
-        held: Vec<Held>,
+        held: Vec<Positions>,
     ) -> Answer {
         let own = self.config.key.public();
         let frame = match Request::from_bytes(&body)? {

@@ -37,7 +37,6 @@ pub use status::{GroupStatus, Status};
 /// What a test needs to call as another server. It may change in any release.
 #[doc(hidden)]
 pub mod peers {
-    pub use crate::home::Held;
     pub use crate::machine::{TenureId, Then};
     pub use crate::peer::PeerRequest;
 }

@@ -6,14 +6,13 @@ use bytes::Bytes;
 use guildhall_host::{Call, Frames, Host, Lane, Route};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
-    Card, DecodeError, Frame, Hash, Hint, Opening, Order, PublicKey, Record, Signature, Signed,
-    Slots, Statement, StreamId, StreamSnapshot, Succession, VERSION, decode, encode,
+    Card, DecodeError, Frame, Hash, Hint, Opening, Order, Positions, PublicKey, Record, Signature,
+    Signed, Slots, Statement, StreamId, StreamSnapshot, Succession, VERSION, decode, encode,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
 use crate::history::Block;
-use crate::home::Held;
 use crate::machine::{Notice, Run, TenureId, Then};
 
 /// The first byte of a [`PeerFrame`], which no client frame starts with.
@@ -28,8 +27,8 @@ const REPLICA_WAIT: Duration = Duration::from_secs(10);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[doc(hidden)]
 pub enum PeerRequest {
-    /// By a home: a client's request, and what the home already has of the pages in its answer.
-    Pass { body: Bytes, held: Vec<Held> },
+    /// By a home: a client's request, and what the home already has of the page in its answer.
+    Pass { body: Bytes, held: Vec<Positions> },
     /// By a home: a stream from `from` on, as `user` may see it. With `once`, one batch.
     Follow { tenure: TenureId, stream: StreamId, user: PublicKey, from: u64, once: bool },
     /// By a home: word of each circle that one of its members enters from now on.
@@ -81,11 +80,11 @@ pub enum ReplicaRequest {
 pub enum PeerFrame {
     Yes,
     No,
-    /// A snapshot whose pages lack the slots in `gaps`.
+    /// The answer to a read, whose page lacks the slots in `gaps`.
     Thin {
         statement: Signed<Statement>,
-        streams: Vec<StreamSnapshot>,
-        gaps: Vec<Held>,
+        part: Box<StreamSnapshot>,
+        gaps: Vec<Positions>,
     },
     /// Starts a follow: where its first batch begins.
     Opening(Opening),

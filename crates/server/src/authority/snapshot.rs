@@ -6,15 +6,15 @@ use bytes::Bytes;
 use futures::StreamExt;
 use guildhall_protocol::limits::{LISTING_ROWS_MAX, SNAPSHOT_PAGES_WEIGHT};
 use guildhall_protocol::{
-    Ask, Frame, Operation, Page, PublicKey, Refusal, Signed, Statement, StreamId, StreamSnapshot,
-    Verdict, Want, Window,
+    Ask, Frame, Operation, Page, Positions, PublicKey, Refusal, Signed, Statement, StreamId,
+    StreamSnapshot, Verdict, Want, Window,
 };
 
 use super::access::Grant;
 use super::{Load, Seat};
 use crate::answer::{Answer, bad_request, one};
 use crate::history::{Archive, PAGE_BYTES_MAX, Reach, ReadError};
-use crate::home::{Held, thin};
+use crate::home::thin;
 use crate::machine::Written;
 use crate::peer::PeerFrame;
 use crate::tail::Tail;
@@ -40,16 +40,13 @@ fn parts(
     grants.iter().map(part).collect()
 }
 
-fn snapshot_frame(
-    statement: Signed<Statement>,
-    mut streams: Vec<StreamSnapshot>,
-    held: &[Held],
-) -> Bytes {
-    if held.is_empty() {
-        return Frame::Snapshot { statement, streams }.to_bytes();
+/// The answer to a read, without what the home that asked already holds.
+fn read_frame(statement: Signed<Statement>, mut part: StreamSnapshot, held: &[Positions]) -> Bytes {
+    let page = part.page.as_mut().filter(|_| !held.is_empty());
+    match page.map(|page| thin(&mut page.span, held)) {
+        Some(gaps) => PeerFrame::Thin { statement, part: Box::new(part), gaps }.to_bytes(),
+        None => Frame::Snapshot { statement, streams: vec![part] }.to_bytes(),
     }
-    let gaps = thin(&mut streams, held);
-    PeerFrame::Thin { statement, streams, gaps }.to_bytes()
 }
 
 impl Seat {
@@ -96,7 +93,12 @@ impl Seat {
     }
 
     /// A page or a listing. Runs on the history lane's threads, and may block there.
-    pub async fn read(self, ask: Signed<Ask>, relay: Option<PublicKey>, held: Vec<Held>) -> Answer {
+    pub async fn read(
+        self,
+        ask: Signed<Ask>,
+        relay: Option<PublicKey>,
+        held: Vec<Positions>,
+    ) -> Answer {
         let (user, admission) = (ask.value.user, &self.server.admission);
         let recent = self.recent().await?;
         let _queued = admission.admit(vec![Load::History])?;
@@ -121,7 +123,7 @@ impl Seat {
                     (grant(want.stream)?, &self.shard().holdings.archive);
                 let part =
                     grant.snapshot(archive, Reach::Bulk, Some(&want), false, PAGE_BYTES_MAX)?;
-                snapshot_frame(statement, vec![part], &held)
+                read_frame(statement, part, &held)
             }
             Operation::List { stream, map, from, rows } => {
                 let (statement, grant) = grant(stream)?;

@@ -8,10 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use guildhall_protocol::tree::SIZE_MAX;
-use guildhall_protocol::{GroupId, Positions, Slot, Slots, Span, StreamId, StreamSnapshot, Want};
+use guildhall_protocol::{
+    GroupId, Page, Positions, Slot, Slots, Span, StreamId, StreamSnapshot, Want,
+};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache as Lru;
-use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::history::BLOCK_SLOTS;
@@ -22,25 +23,16 @@ const CACHE_BYTES: u64 = 128 << 20;
 const PIECE_AGE: Duration = Duration::from_secs(40);
 const SWEEP_PAUSE: Duration = Duration::from_secs(10);
 
-/// Positions of a stream: held by a home, or left out of an answer to it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[doc(hidden)]
-pub struct Held {
-    pub stream: StreamId,
-    pub positions: Positions,
-}
-
 /// One whole block.
 pub struct Piece {
-    stream: StreamId,
     start: u64,
     slots: Slots,
     vouched: Instant,
 }
 
 impl Piece {
-    pub fn held(&self) -> Held {
-        Held { stream: self.stream, positions: self.start..self.start + BLOCK_SLOTS }
+    pub fn positions(&self) -> Positions {
+        self.start..self.start + BLOCK_SLOTS
     }
 }
 
@@ -69,25 +61,23 @@ impl Cache {
         blocks.filter_map(|index| self.0.get(&(group, want.stream, index))).collect()
     }
 
-    /// Keeps the whole blocks of the pages in an answer.
-    pub fn keep(&self, group: GroupId, streams: &mut [StreamSnapshot]) {
-        for (stream, span) in spans(streams) {
-            let first = span.opening.position;
-            let mut start = first.min(SIZE_MAX).next_multiple_of(BLOCK_SLOTS);
-            let mut rest = span.slots.slice(start.saturating_sub(first), u64::MAX);
-            while let block = rest.slice(0, BLOCK_SLOTS)
-                && block.count() == BLOCK_SLOTS
-            {
-                rest = Slots(rest.0.slice(block.0.len()..));
-                let key = (group, stream, start / BLOCK_SLOTS);
-                let same = self.0.peek(&key).filter(|old| old.slots.0.len() == block.0.len());
-                // A copy, so that the rest of the answer is not kept alive with it.
-                let slots =
-                    same.map_or_else(|| Slots(block.0.to_vec().into()), |old| old.slots.clone());
-                self.0
-                    .insert(key, Arc::new(Piece { stream, start, slots, vouched: Instant::now() }));
-                start += BLOCK_SLOTS;
-            }
+    /// Keeps the whole blocks of the page in an answer.
+    pub fn keep(&self, group: GroupId, part: &StreamSnapshot) {
+        let (Some(head), Some(Page { span, .. })) = (&part.head, &part.page) else { return };
+        let first = span.opening.position;
+        let mut start = first.min(SIZE_MAX).next_multiple_of(BLOCK_SLOTS);
+        let mut rest = span.slots.slice(start.saturating_sub(first), u64::MAX);
+        while let block = rest.slice(0, BLOCK_SLOTS)
+            && block.count() == BLOCK_SLOTS
+        {
+            rest = Slots(rest.0.slice(block.0.len()..));
+            let key = (group, head.header.stream, start / BLOCK_SLOTS);
+            let same = self.0.peek(&key).filter(|old| old.slots.0.len() == block.0.len());
+            // A copy, so that the rest of the answer is not kept alive with it.
+            let slots =
+                same.map_or_else(|| Slots(block.0.to_vec().into()), |old| old.slots.clone());
+            self.0.insert(key, Arc::new(Piece { start, slots, vouched: Instant::now() }));
+            start += BLOCK_SLOTS;
         }
     }
 
@@ -99,70 +89,45 @@ impl Cache {
     }
 }
 
-fn spans(streams: &mut [StreamSnapshot]) -> impl Iterator<Item = (StreamId, &mut Span)> {
-    streams
-        .iter_mut()
-        .filter_map(|part| Some((part.head.as_ref()?.header.stream, &mut part.page.as_mut()?.span)))
-}
-
-/// At the authority: takes out of the pages what `held` covers, unless it is now withheld.
-/// Returns what was taken out, in order. No run spans two of `held`.
-pub fn thin(streams: &mut [StreamSnapshot], held: &[Held]) -> Vec<Held> {
-    let mut gaps: Vec<Held> = Vec::new();
-    for (stream, span) in spans(streams) {
-        let mut held =
-            held.iter().filter(|held| held.stream == stream).map(|held| &held.positions).peekable();
-        let (mut kept, mut offset) = (Vec::new(), 0);
-        for (position, slot) in (span.opening.position..).zip(span.slots.encoded()) {
-            let packed = &span.slots.0[offset..offset + slot.len() + 2];
-            offset += packed.len();
-            while held.next_if(|held| held.end <= position).is_some() {}
-            match held
-                .peek()
-                .filter(|held| held.contains(&position) && Slot::purge_of(slot).is_none())
-            {
-                None => kept.extend_from_slice(packed),
-                Some(held) => match gaps.last_mut() {
-                    Some(gap)
-                        if (gap.stream, gap.positions.end) == (stream, position)
-                            && position > held.start =>
-                    {
-                        gap.positions.end += 1;
-                    }
-                    _ => gaps.push(Held { stream, positions: position..position + 1 }),
-                },
+/// At the authority: takes out of `span` what `held` covers, unless it is now withheld. Returns
+/// what was taken out, in order. No gap spans two of `held`.
+pub fn thin(span: &mut Span, held: &[Positions]) -> Vec<Positions> {
+    let (mut held, mut gaps) = (held.iter().peekable(), Vec::<Positions>::new());
+    let (mut kept, mut offset) = (Vec::new(), 0);
+    for (position, slot) in (span.opening.position..).zip(span.slots.encoded()) {
+        let packed = &span.slots.0[offset..offset + slot.len() + 2];
+        offset += packed.len();
+        while held.next_if(|held| held.end <= position).is_some() {}
+        let piece = held.peek().filter(|held| held.contains(&position));
+        match (piece.filter(|_| Slot::purge_of(slot).is_none()), gaps.last_mut()) {
+            (None, _) => kept.extend_from_slice(packed),
+            (Some(piece), Some(gap)) if gap.end == position && position > piece.start => {
+                gap.end += 1
             }
+            (Some(_), _) => gaps.push(position..position + 1),
         }
-        span.slots = Slots(kept.into());
     }
+    span.slots = Slots(kept.into());
     gaps
 }
 
 /// At the home: undoes [`thin`]. `None` if a gap is not one of `pieces`' to fill.
-pub fn fill(streams: &mut [StreamSnapshot], gaps: &[Held], pieces: &[Arc<Piece>]) -> Option<()> {
-    let mut gaps = gaps.iter().peekable();
-    for (stream, span) in spans(streams) {
-        let (mut parts, mut position, mut sent) =
-            (Vec::new(), span.opening.position, span.slots.clone());
-        while let Some(Held { positions: gap, .. }) = gaps.next_if(|gap| gap.stream == stream) {
-            let covers = |piece: &&Arc<Piece>| {
-                piece.stream == stream
-                    && piece.start <= gap.start
-                    && gap.end <= piece.start + BLOCK_SLOTS
-            };
-            let (piece, before) =
-                (pieces.iter().find(covers)?, sent.slice(0, gap.start.checked_sub(position)?));
-            sent = Slots(sent.0.slice(before.0.len()..));
-            parts.extend([
-                before.0,
-                piece.slots.slice(gap.start - piece.start, gap.end.checked_sub(gap.start)?).0,
-            ]);
-            position = gap.end;
-        }
-        if !parts.is_empty() {
-            parts.push(sent.0);
-            span.slots = Slots(parts.concat().into());
-        }
+pub fn fill(span: &mut Span, gaps: &[Positions], pieces: &[Arc<Piece>]) -> Option<()> {
+    let (mut parts, mut position, mut sent) =
+        (Vec::new(), span.opening.position, span.slots.clone());
+    for gap in gaps {
+        let covers =
+            |piece: &&Arc<Piece>| piece.start <= gap.start && gap.end <= piece.positions().end;
+        let piece = pieces.iter().find(covers)?;
+        let before = sent.slice(0, gap.start.checked_sub(position)?);
+        let held = piece.slots.slice(gap.start - piece.start, gap.end.checked_sub(gap.start)?);
+        sent = Slots(sent.0.slice(before.0.len()..));
+        parts.extend([before.0, held.0]);
+        position = gap.end;
     }
-    gaps.next().is_none().then_some(())
+    if !parts.is_empty() {
+        parts.push(sent.0);
+        span.slots = Slots(parts.concat().into());
+    }
+    Some(())
 }

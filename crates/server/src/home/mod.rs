@@ -14,7 +14,7 @@ use std::sync::Arc;
 use guildhall_protocol::GroupId;
 use parking_lot::RwLock;
 
-pub use cache::{Held, thin};
+pub use cache::thin;
 
 use crate::machine::Known;
 use crate::tail::Hubs;

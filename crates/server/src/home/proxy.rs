@@ -60,21 +60,25 @@ impl Server {
         body: Bytes,
     ) -> Answer<Bytes> {
         let pieces = self.home.cache.pieces_for(group, want);
-        let request =
-            PeerRequest::Pass { body, held: pieces.iter().map(|piece| piece.held()).collect() };
+        let request = PeerRequest::Pass {
+            body,
+            held: pieces.iter().map(|piece| piece.positions()).collect(),
+        };
         let answer = self
             .forward((group, None), Route::Server, Lane::History, request.to_bytes(), HISTORY_WAIT)
             .await?;
         match Heard::from_prefixed(&answer) {
-            Some(Heard::Peer(PeerFrame::Thin { statement, mut streams, gaps })) => {
-                cache::fill(&mut streams, &gaps, &pieces).ok_or(Problem::Unavailable)?;
-                let hits = gaps.iter().map(|gap| gap.positions.end - gap.positions.start).sum();
+            Some(Heard::Peer(PeerFrame::Thin { statement, mut part, gaps })) => {
+                let filled =
+                    part.page.as_mut().and_then(|page| cache::fill(&mut page.span, &gaps, &pieces));
+                filled.ok_or(Problem::Unavailable)?;
+                let hits = gaps.iter().map(|gap| gap.end - gap.start).sum();
                 metrics::counter!("guildhall_cached_slots_served_total").increment(hits);
-                self.home.cache.keep(group, &mut streams);
-                Ok(Frame::Snapshot { statement, streams }.to_bytes())
+                self.home.cache.keep(group, &part);
+                Ok(Frame::Snapshot { statement, streams: vec![*part] }.to_bytes())
             }
-            Some(Heard::Client(Frame::Snapshot { mut streams, .. })) => {
-                self.home.cache.keep(group, &mut streams);
+            Some(Heard::Client(Frame::Snapshot { streams, .. })) => {
+                streams.first().inspect(|part| self.home.cache.keep(group, part));
                 Ok(answer)
             }
             _ => Ok(answer),

@@ -78,7 +78,7 @@ fn no_changed_byte_in_a_request_goes_unanswered_or_commits_anything() {
             server.follow(scene.stream, resident.id, 5, true),
             server.follow(scene.stream, resident.id, 5, false),
             server.memberships(&[resident.id]),
-            server.pass(&passed, scene.stream),
+            server.pass(&passed),
         ]);
         let bodies = requests.iter().map(|request| (&client, Route::Client, request.to_bytes()));
         for (wire, route, body) in

@@ -11,7 +11,7 @@ use guildhall_protocol::{
     Order, Problem, PublicKey, Refusal, Request, SecretKey, Signed, StreamId, Submit, TailMode,
     Time, Verdict, Want, Window, decode,
 };
-use guildhall_server::peers::{Held, PeerRequest, TenureId, Then};
+use guildhall_server::peers::{PeerRequest, TenureId, Then};
 
 use super::{Duration, Site, timeout};
 
@@ -99,9 +99,9 @@ impl Wire {
         PeerRequest::Memberships { tenure: self.id(), users: users.to_vec() }.to_bytes()
     }
 
-    /// Passes `request` on as a home that claims to hold the start of `stream`.
-    pub fn pass(&self, request: &Request, stream: StreamId) -> Bytes {
-        let held = vec![Held { stream, positions: 0..4 }];
+    /// Passes `request` on as a home that claims to hold the start of the stream.
+    pub fn pass(&self, request: &Request) -> Bytes {
+        let held = vec![0..2, 2..4];
         PeerRequest::Pass { body: request.to_bytes(), held }.to_bytes()
     }
 

@@ -175,7 +175,7 @@ impl Twin {
         for stream in self.unseen().into_iter().chain([self.scene.stream]) {
             bodies.extend(users.map(|user| wire.follow(stream, user, 0, true)));
             let read = via_home.ask(&key_of("outsider"), Operation::Read(whole(stream)));
-            bodies.push(wire.pass(&read, stream));
+            bodies.push(wire.pass(&read));
         }
         for stream in self.unseen() {
             bodies.extend(users.map(|user| wire.follow(stream, user, 3, false)));
