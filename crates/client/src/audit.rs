@@ -8,13 +8,14 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 
 use futures::{StreamExt, stream};
+use guildhall_protocol::limits::READS_MAX;
 use guildhall_protocol::verify::{AuthorCheck, Commit, Lie};
 use guildhall_protocol::{
     Chain, Claim, Class, Facts, Head, Ledger, Owed, Positions, ReplayError, State, StreamId, Tip,
     Window,
 };
 
-use crate::parallel::{READS_MAX, in_parallel};
+use crate::parallel::in_parallel;
 use crate::{Error, Group};
 
 /// Commits in one task's part.

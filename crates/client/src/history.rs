@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use futures::{Stream, TryFutureExt};
-use guildhall_protocol::limits::PAGE_SLOTS_MAX;
+use guildhall_protocol::limits::{PAGE_SLOTS_MAX, READS_MAX};
 use guildhall_protocol::verify::{AuthorCheck, Commit, Lie, VerifiedStream, Verifier};
 use guildhall_protocol::{
     Ask, Frame, Operation, Positions, PublicKey, Refusal, StreamId, Want, Window,
@@ -10,7 +10,7 @@ use guildhall_protocol::{
 
 use crate::anchors::Anchors;
 use crate::ask::Asker;
-use crate::parallel::{READS_MAX, in_parallel};
+use crate::parallel::in_parallel;
 use crate::question::{Manner, Question, Setback};
 use crate::{Error, Group};
 

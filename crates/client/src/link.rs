@@ -81,9 +81,21 @@ enum Asked {
 impl Link {
     /// A link to `server`. It opens nothing yet.
     pub fn new(server: &Hint, net: Arc<dyn Net>, random: &(dyn Random + 'static)) -> Self {
+        let count = server.addresses.len().min(ADDRESSES_MAX);
+        Self::starting_at(server, net, random.below(count as u64) as usize)
+    }
+
+    /// One link that starts at each of the server's replicas, in turn from the one at `first`.
+    /// There is always at least one.
+    pub fn to_each(server: &Hint, net: &Arc<dyn Net>, first: usize) -> Vec<Self> {
+        let count = server.addresses.len().clamp(1, ADDRESSES_MAX);
+        let link = |step| Self::starting_at(server, net.clone(), (first % count + step) % count);
+        (0..count).map(link).collect()
+    }
+
+    fn starting_at(server: &Hint, net: Arc<dyn Net>, preferred: usize) -> Self {
         let addresses = server.addresses.iter().take(ADDRESSES_MAX);
-        let addresses: Vec<Arc<str>> = addresses.map(|address| address.as_str().into()).collect();
-        let preferred = random.below(addresses.len() as u64) as usize;
+        let addresses = addresses.map(|address| address.as_str().into()).collect();
         let health = Health { preferred, heard: [None; _], delay: None, sent: 0 };
         Self { server: server.server, addresses, net, health: Mutex::new(health) }
     }

@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use guildhall_protocol::limits::{LISTING_ROWS_MAX, PAGE_SLOTS_MAX};
+use guildhall_protocol::limits::{LISTING_ROWS_MAX, PAGE_SLOTS_MAX, READS_MAX};
 use guildhall_protocol::verify::{Commit, Lie, Rows, VerifiedListing, Verifier};
 use guildhall_protocol::{
     Ask, Content, Frame, Hash, Head, MapName, Member, MerkleMap, Operation, Profile, PublicKey,
@@ -12,7 +12,7 @@ use guildhall_protocol::{
 };
 
 use crate::ask::Asker;
-use crate::parallel::{READS_MAX, in_parallel};
+use crate::parallel::in_parallel;
 use crate::question::{Manner, Question, Setback};
 use crate::{Direction, Error, Group};
 

@@ -4,9 +4,6 @@ use futures::{Stream, StreamExt};
 use guildhall_host::Task;
 use tokio::sync::oneshot;
 
-/// A replica refuses a reader's further pages and listings while it has this many under way.
-pub(crate) const READS_MAX: usize = 16;
-
 /// Runs each job on a task of its own, and yields the results in order.
 pub(crate) fn in_parallel<T: Send + 'static>(
     jobs: impl Stream<Item = impl Future<Output = T> + Send + 'static>,

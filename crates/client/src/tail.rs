@@ -161,7 +161,7 @@ impl Tail {
             return Err(End::Renew);
         }
         let verifier = Verifier { chain: &chain, authors: &*group.client().options().authors };
-        let update = followed.follower.advance_signed(verifier, &checked)?;
+        let update = followed.follower.advance(verifier, &checked)?;
         let knowledge = &mut *group.knowledge();
         if update.tenure() == chain.current().number && update.time() > followed.time {
             (followed.time, followed.advanced) = (update.time(), Instant::now());

@@ -23,16 +23,12 @@ pub trait Threads: Send + Sync + 'static {
 impl dyn Threads {
     /// Awaits the result of [`Threads::spawn_blocking`].
     pub async fn blocking<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let (sender, result) = oneshot::channel();
-        self.spawn_blocking(Box::new(move || drop(sender.send(job()))));
-        finished(result).await
+        result_of(job, |job| self.spawn_blocking(job)).await
     }
 
     /// Awaits the result of [`Threads::spawn_bulk`].
     pub async fn bulk<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let (sender, result) = oneshot::channel();
-        self.spawn_bulk(Box::new(move || drop(sender.send(job()))));
-        finished(result).await
+        result_of(job, |job| self.spawn_bulk(job)).await
     }
 
     /// Awaits the result of [`Threads::spawn_background`].
@@ -40,9 +36,7 @@ impl dyn Threads {
         &self,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let (sender, result) = oneshot::channel();
-        self.spawn_background(Box::new(move || drop(sender.send(job()))));
-        finished(result).await
+        result_of(job, |job| self.spawn_background(job)).await
     }
 
     /// Awaits the result of [`Threads::spawn_history`]. Dropping the future cancels the task.
@@ -54,6 +48,15 @@ impl dyn Threads {
         let _task = Task(self.spawn_history(Box::pin(async { drop(sender.send(task.await)) })));
         finished(result).await
     }
+}
+
+async fn result_of<T: Send + 'static>(
+    job: impl FnOnce() -> T + Send + 'static,
+    spawn: impl FnOnce(Box<dyn FnOnce() + Send>),
+) -> T {
+    let (sender, result) = oneshot::channel();
+    spawn(Box::new(move || drop(sender.send(job()))));
+    finished(result).await
 }
 
 /// A job vanishes only while the process ends, by a panic or a shutdown.

@@ -34,6 +34,8 @@ pub const SNAPSHOT_STREAMS_MAX: usize = 2048;
 pub const SNAPSHOT_PAGES_WEIGHT: usize = 2 << 20;
 /// Slots in a page.
 pub const PAGE_SLOTS_MAX: u32 = 4096;
+/// Pages and listings that one reader may have under way at a replica. It refuses more.
+pub const READS_MAX: usize = 16;
 /// Rows in a page of a roster, of bans or of invites.
 pub const LISTING_ROWS_MAX: u32 = 4096;
 /// Tokens in the proof of one key: a branch and a sibling for each bit, and the leaf.

@@ -7,7 +7,8 @@ use guildhall_host::{Call, Frames, Host, Lane, Route};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
     Card, DecodeError, Frame, Hash, Hint, Opening, Order, Positions, PublicKey, Record, Signature,
-    Signed, Slots, Statement, StreamId, StreamSnapshot, Succession, VERSION, decode, encode,
+    Signed, Slots, Statement, StreamId, StreamSnapshot, Succession, VERSION, decode,
+    decode_versioned, encode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -52,10 +53,7 @@ impl PeerRequest {
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
-        match bytes.split_first() {
-            Some((&version, _)) if version != VERSION => Err(DecodeError::Version(version)),
-            _ => Ok(decode::<(u8, Self)>(bytes)?.1),
-        }
+        decode_versioned(bytes)
     }
 }
 

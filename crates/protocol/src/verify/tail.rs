@@ -6,8 +6,7 @@ use super::commits::{Linked, check_withheld};
 use super::statement::statement_claim;
 use super::{Commit, Lie, VerifiedStream, Verifier, check_statement, ensure};
 use crate::{
-    Chain, Claim, Head, LinkFault, Settings, Statement, Step, Tagged, TailFrame, TailMode, Time,
-    Tip,
+    Chain, Claim, Head, LinkFault, Settings, Step, Tagged, TailFrame, TailMode, Time, Tip,
 };
 
 /// A reader's place in one stream's tail.
@@ -99,30 +98,14 @@ impl Follower {
     }
 
     /// Checks the stream's next frame and moves past it. An error leaves the follower as it was.
+    /// The frame's signature was checked against the verifier's chain, or the start of it.
     pub fn advance(
         &mut self,
         verifier: Verifier<'_>,
-        frame: &TailFrame,
+        frame: &SignedFrame,
     ) -> Result<TailUpdate, Lie> {
-        self.follow(verifier, check_statement(verifier.chain, &frame.statement)?, &frame.steps)
-    }
-
-    /// As [`Self::advance`], for a frame that was checked against this chain or the start of it.
-    pub fn advance_signed(
-        &mut self,
-        verifier: Verifier<'_>,
-        SignedFrame(frame): &SignedFrame,
-    ) -> Result<TailUpdate, Lie> {
-        ensure(frame.statement.value.group == verifier.chain.group(), Lie::Signature)?;
-        self.follow(verifier, &frame.statement.value, &frame.steps)
-    }
-
-    fn follow(
-        &mut self,
-        verifier: Verifier<'_>,
-        statement: &Statement,
-        steps: &[Step],
-    ) -> Result<TailUpdate, Lie> {
+        let (statement, steps) = (&frame.0.statement.value, &frame.0.steps);
+        ensure(statement.group == verifier.chain.group(), Lie::Signature)?;
         ensure(statement.request.is_none(), Lie::OtherRequest)?;
         let mut next = self.clone();
         let mut linked = Linked::default();

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
+use guildhall_protocol::limits::READS_MAX;
 use guildhall_protocol::{Problem, PublicKey, StreamId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -36,9 +37,10 @@ impl Load {
     fn limit(self) -> (&'static str, usize, u32) {
         match self {
             // Small enough that those who are taken are answered before they ask a second replica.
+            // Each caller's wait comes from the line.
             Self::Opens(_) => ("opens_per_group", 512, 0),
             Self::Entries(_) => ("entries_per_stream", 4096, 200),
-            Self::Pages(_) => ("pages_per_reader", 16, 20),
+            Self::Pages(_) => ("pages_per_reader", READS_MAX, 20),
             Self::History => ("history_queue", 1024, 100),
             Self::Errands => ("errands", 4096, 500),
             Self::Replica => ("replica_in_flight", 1 << 16, 1000),

@@ -9,7 +9,6 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use guildhall_client::Link;
 use guildhall_host::{Lane, Route};
-use guildhall_protocol::limits::ADDRESSES_MAX;
 use guildhall_protocol::{Claim, Frame, HandoffOutcome, Problem, Record};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -58,15 +57,8 @@ struct Driver {
 
 pub async fn drive(seat: Seat, number: u64, attempt: Attempt) {
     let host = &seat.server.host;
-    let mut links = vec![Link::new(&attempt.target, host.net.clone(), &*host.random)];
-    let replicas = attempt.target.addresses.len().min(ADDRESSES_MAX);
-    for step in 1..replicas {
-        let link = Link::new(&attempt.target, host.net.clone(), &*host.random);
-        while link.replica() != (links[0].replica() + step) % replicas {
-            link.avoid(link.replica());
-        }
-        links.push(link);
-    }
+    let first = host.random.below(attempt.target.addresses.len() as u64) as usize;
+    let links = Link::to_each(&attempt.target, &host.net, first);
     let frozen = seat.glance().is_some_and(|cut| !cut.group.charge.takes_writes());
     let deadline = Mutex::new(Instant::now() + if frozen { FREEZE_WAIT } else { OFFER_WAIT });
     let mut driver = Driver {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use guildhall_client::{Link, problem};
-use guildhall_host::{Frames, Lane, Random, Route};
+use guildhall_host::{Frames, Lane, Route};
 use guildhall_protocol::{Hint, Problem, PublicKey};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -45,15 +45,6 @@ impl Spread {
     }
 }
 
-/// Makes a link start at a chosen replica.
-struct Fixed(u64);
-
-impl Random for Fixed {
-    fn fill(&self, bytes: &mut [u8]) {
-        bytes.iter_mut().zip(self.0.to_le_bytes()).for_each(|(byte, value)| *byte = value);
-    }
-}
-
 #[derive(Default)]
 pub struct Links {
     spreads: Mutex<BTreeMap<PublicKey, Arc<Spread>>>,
@@ -79,10 +70,8 @@ impl Server {
             return spread.clone();
         }
         spreads.retain(|_, spread| is_fresh(spread));
-        let count = hint.addresses.len().max(1) as u64;
-        let first = u64::from(self.config.key.public().0[0]) + self.config.replica as u64;
-        let link = |turn| Link::new(hint, self.host.net.clone(), &Fixed((first + turn) % count));
-        let links = (0..count).map(link).map(Arc::new).collect();
+        let first = usize::from(self.config.key.public().0[0]) + self.config.replica;
+        let links = Link::to_each(hint, &self.host.net, first).into_iter().map(Arc::new).collect();
         let spread = Arc::new(Spread { links, turn: AtomicUsize::new(0), made: Instant::now() });
         spreads.insert(hint.server, spread.clone());
         spread
