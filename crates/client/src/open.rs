@@ -39,7 +39,7 @@ impl Default for View {
 /// One request to open, however often it is sent.
 pub(crate) struct Opener {
     joins: Vec<Addressed>,
-    /// What the joins are signed from, if they may be signed again for a corrected time.
+    /// What the joins are signed from, and signed again for a corrected time.
     invites: Vec<(StreamId, SecretKey)>,
     windows: BTreeMap<StreamId, Window>,
     tail: Option<TailMode>,
@@ -154,7 +154,7 @@ impl Question for Opener {
             Frame::Snapshot { statement, streams } => {
                 let snapshot = anchors.check(group, verifier, &ask, statement, &streams)?;
                 let late = snapshot.refusals().flatten().find(|refusal| is_about_time(*refusal));
-                match (late.filter(|_| !self.invites.is_empty()), self.refusal(&snapshot)) {
+                match (late, self.refusal(&snapshot)) {
                     (Some(refusal), _) => self.asker.refused(&ask, refusal),
                     (None, Some(error)) => error.into(),
                     (None, None) => return Ok(snapshot),
@@ -163,7 +163,7 @@ impl Question for Opener {
             frame => self.asker.other(group, verifier, &ask, frame),
         };
         // Unlike other writes, a second join does nothing, so it is safe to sign another.
-        if matches!(setback, Setback::Again) && !self.invites.is_empty() {
+        if matches!(setback, Setback::Again) {
             self.joins.clear();
         }
         Err(setback)
@@ -186,18 +186,13 @@ impl Group {
         {
             directory.least_tenure = link.tenure;
         }
-        self.start(view, Vec::new(), link.invites.clone()).await
-    }
-
-    /// As [`Group::join`], with the user's own join entries signed ahead, the group-wide one first.
-    pub async fn join_signed(&self, joins: Vec<Addressed>, view: &View) -> Result<Session, Error> {
-        self.start(view, joins, Vec::new()).await
+        self.start(view, link.invites.clone()).await
     }
 
     /// Starts a session as a member. Streams that were read before continue from where they were
     /// left, under heads proven to descend from those verified then.
     pub async fn resume(&self, view: &View) -> Result<Session, Error> {
-        self.start(view, Vec::new(), Vec::new()).await
+        self.start(view, Vec::new()).await
     }
 
     /// The current state of all the user's streams, with no commits.
@@ -209,20 +204,19 @@ impl Group {
     async fn start(
         &self,
         view: &View,
-        joins: Vec<Addressed>,
         invites: Vec<(StreamId, SecretKey)>,
     ) -> Result<Session, Error> {
-        if joins.len() + invites.len() > ENTRIES_MAX {
+        if invites.len() > ENTRIES_MAX {
             return Err(Refusal::TooLarge.into());
         }
         let cursors = self.knowledge().cursors.clone();
         let mut opener = Opener::resuming(&cursors, view.tail);
-        let joined = joins.iter().map(|join| join.stream).chain(invites.iter().map(|row| row.0));
+        let joined = invites.iter().map(|(stream, _)| *stream);
         let usual = || joined.chain([self.id().stream()]).collect();
         for stream in view.streams.clone().unwrap_or_else(usual) {
             opener.windows.entry(stream).or_insert(Window::newest(view.first_screen));
         }
-        (opener.joins, opener.invites) = (joins, invites);
+        opener.invites = invites;
         let opened = opener.run(self.clone()).await?;
         if opened.snapshot.streams().is_empty() {
             return Err(Error::NotMember);

@@ -77,9 +77,7 @@ pub trait Store: Send + Sync + 'static {
 
     /// What `get` gives for each of `indexes`, which should be few. Values that lie side by side
     /// take one read, and share one buffer.
-    fn get_run(&self, space: Space, indexes: Range<u64>) -> Result<Vec<Option<Bytes>>, StoreError> {
-        indexes.map(|index| self.get(Key { space, index })).collect()
-    }
+    fn get_run(&self, space: Space, indexes: Range<u64>) -> Result<Vec<Option<Bytes>>, StoreError>;
 
     /// Every space that holds a value, sorted.
     fn spaces(&self) -> Vec<Space>;
