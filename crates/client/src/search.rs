@@ -16,7 +16,8 @@ use tokio::time::Instant;
 use crate::link::decode_frame;
 use crate::{CallError, Fault, Group, Incident, Link};
 
-/// The least wait before a source that is not merely busy or recovering is asked again. It grows with the time spent.
+/// The least wait before a source that is not merely busy or recovering is asked again. It
+/// grows with the time spent.
 const ASK_AGAIN: Duration = Duration::from_millis(500);
 
 pub(crate) type Called = Result<(Bytes, Frames), CallError>;

@@ -1,40 +1,21 @@
 //! One run's use of a profile: the client, the groups that it opened, and saving them again.
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
-use std::str::FromStr;
 use std::sync::Arc;
 
 use futures::FutureExt;
 use guildhall_client::{Client, Environment, Fault, Group, Options};
 use guildhall_host::{SystemClock, SystemRandom};
 use guildhall_net::{HttpNet, NetOptions};
-use guildhall_protocol::limits::LISTING_ROWS_MAX;
-use guildhall_protocol::verify::{Rows, VerifiedSnapshot, VerifiedStream};
-use guildhall_protocol::{GroupId, Hint, MapName, PublicKey, SecretKey, StreamId, encode};
+use guildhall_protocol::verify::VerifiedSnapshot;
+use guildhall_protocol::{GroupId, Hint, SecretKey, StreamId, encode};
 
-use crate::commits::Names;
 use crate::failure::{Failure, Outcome};
 use crate::files;
 use crate::names::Search;
 use crate::output::Output;
 use crate::store::{Home, SavedGroup, Store};
-
-/// `GROUP` for the group-wide stream, or `GROUP/CIRCLE`.
-#[derive(Clone)]
-pub struct Place {
-    pub group: String,
-    pub circle: Option<String>,
-}
-
-impl FromStr for Place {
-    type Err = Infallible;
-
-    fn from_str(text: &str) -> Result<Self, Infallible> {
-        let (group, circle) = text.split_once('/').map_or((text, None), |(a, b)| (a, Some(b)));
-        Ok(Self { group: group.into(), circle: circle.map(Into::into) })
-    }
-}
+use crate::visit::{Place, Visit};
 
 struct Opened {
     group: Group,
@@ -222,70 +203,4 @@ impl Opened {
 pub fn environment() -> Environment {
     let net = Arc::new(HttpNet::new(NetOptions::user()));
     Environment { net, clock: Arc::new(SystemClock), random: Arc::new(SystemRandom) }
-}
-
-/// A group with a current snapshot, and the stream that a command is about.
-pub struct Visit {
-    pub group: Group,
-    pub snapshot: VerifiedSnapshot,
-    pub stream: StreamId,
-}
-
-impl Visit {
-    /// The stream's state.
-    pub fn state(&self) -> &VerifiedStream {
-        self.snapshot.stream(self.stream).expect("the stream was found in this snapshot")
-    }
-
-    /// The user's circles.
-    pub fn circles(&self) -> &[VerifiedStream] {
-        &self.snapshot.streams()[1..]
-    }
-
-    pub fn find_circle(&self, wanted: &str) -> Outcome<StreamId> {
-        let mut search = Search::new("circle", wanted);
-        self.circles().iter().for_each(|circle| search.offer(circle.id(), &circle.settings().name));
-        search.finish("circle list GROUP")
-    }
-
-    /// A whole key, or the one member of the group with this name or key prefix.
-    pub async fn find_user(&self, wanted: &str) -> Outcome<PublicKey> {
-        self.find("member", wanted, self.group.id().stream(), MapName::Roster, "roster GROUP").await
-    }
-
-    /// A whole key, or the one row of a map that `wanted` names.
-    pub async fn find(
-        &self,
-        kind: &'static str,
-        wanted: &str,
-        stream: StreamId,
-        map: MapName,
-        list: &str,
-    ) -> Outcome<PublicKey> {
-        if let Ok(key) = wanted.parse() {
-            return Ok(key);
-        }
-        let mut search = Search::new(kind, wanted);
-        let mut pages = self.group.list(stream, map, LISTING_ROWS_MAX);
-        while let Some(page) = pages.next().await? {
-            match page.rows() {
-                Rows::Roster(rows) => {
-                    rows.iter().for_each(|(key, row)| search.offer(*key, &row.profile.name))
-                }
-                Rows::Bans(rows) => rows.iter().for_each(|(key, _)| search.offer(*key, "")),
-                Rows::Invites(rows) => rows.iter().for_each(|(key, _)| search.offer(*key, "")),
-            }
-        }
-        search.finish(list)
-    }
-}
-
-/// Members' names, from one page of the group's roster.
-pub async fn names(group: &Group) -> Outcome<Names> {
-    let mut names = Names::default();
-    let page = group.list(group.id().stream(), MapName::Roster, LISTING_ROWS_MAX).next().await?;
-    if let Some(Rows::Roster(rows)) = page.as_ref().map(|page| page.rows()) {
-        rows.iter().for_each(|(user, member)| names.learn(*user, &member.profile));
-    }
-    Ok(names)
 }

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `commands` | The arguments and steps of each command, on the client library |
 //! | `account`, `store` | A user's key, home and verified state, between runs |
+//! | `visit`, `names` | Which group, circle or member an argument means |
 //! | `output`, `commits`, `failure` | What is printed, and the exit code |
 //! | [`config`], `serve` | A server's file, and the process that runs one replica |
 //! | [`local`], `demo` | Whole servers as child processes, and a tour of them |
@@ -21,6 +22,7 @@ mod output;
 mod process;
 mod serve;
 mod store;
+mod visit;
 
 use std::process::ExitCode;
 

@@ -179,9 +179,10 @@ impl Pool {
     fn open(self: &Arc<Self>, target: &Target, connection: Weak<Connection>) -> Connection {
         let (sender, opened) = oneshot::channel();
         let place = Place { pool: Arc::downgrade(self), target: target.clone(), connection };
-        let task = Box::pin(run(place, self.options.clone(), sender));
-        let task =
-            self.options.dial.iter().fold(task as BoxFuture<_>, |task, dial| dial.wrap(task));
+        let mut task = run(place, self.options.clone(), sender).boxed();
+        if let Some(dial) = &self.options.dial {
+            task = dial.wrap(task);
+        }
         let task = match (&self.options.threads, &self.live) {
             (Some(threads), _) if target.lane == Lane::History => threads.spawn_history(task),
             (_, Some(live)) => live.spawn(task),

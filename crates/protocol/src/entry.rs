@@ -198,12 +198,13 @@ impl Entry {
         entry
     }
 
-    /// What the author signs. A circle is named after its creation, which so names no stream.
+    /// What the author signs. A circle is named after its creation, so that entry names none.
     fn digest(&self, group: GroupId, stream: StreamId) -> Hash {
         let creates_circle =
             matches!(self.content, Content::Create { .. }) && stream != group.stream();
         let stream = if creates_circle { StreamId::ZERO } else { stream };
         let Self { version, author, salt, deadline, content, .. } = self;
+        // The same bytes, in one write instead of sixteen.
         let salt = u128::from_le_bytes(*salt);
         hash(Tag::Entry, &(group, stream, version, author, salt, deadline, content))
     }

@@ -2,6 +2,9 @@
 //!
 //! | Module | Job |
 //! |---|---|
+//! | `server`, `open`, `config`, `status` | Starting and stopping a replica, and what its operator sets and sees |
+//! | `dispatch`, `answer`, `peer` | Where a call goes, how it ends, and what servers say to each other |
+//! | `shard` | One log, with the view and the archive that its machine shares |
 //! | `machine` | Every replicated decision, free of I/O: sequencing, handoff steps, accounts |
 //! | `history` | A stream's blocks, and the pages and proofs read from them |
 //! | `authority` | Answers for groups governed here, behind one visibility check |
@@ -9,6 +12,7 @@
 //! | `home` | Accounts, the directory, and passing requests and tails on |
 //! | `handoff` | Drives the two sides of a handoff |
 //! | `upkeep` | Retention, erasure, repair and catching up |
+//! | [`seed`] | Builds a replica's data offline |
 
 mod answer;
 mod authority;

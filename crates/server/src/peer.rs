@@ -13,7 +13,7 @@ use guildhall_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
-use crate::history::Block;
+use crate::history::{Block, ReadError, Reader};
 use crate::machine::{Notice, Run, TenureId, Then};
 
 /// The first byte of a [`PeerFrame`], which no client frame starts with.
@@ -59,6 +59,18 @@ impl PeerRequest {
 
 /// A run, and the opening of its first whole block.
 pub type Part = (Run, Option<Opening>);
+
+/// The first slots of `positions`, for a handoff's target or a replica that is catching up.
+pub fn part(
+    reader: &Reader<'_>,
+    stream: StreamId,
+    positions: Positions,
+    bytes_max: usize,
+) -> Result<Part, ReadError> {
+    let start = positions.start;
+    let (slots, opening) = reader.run(positions, bytes_max)?;
+    Ok((Run { stream, born: reader.born(start)?, start, slots }, opening))
+}
 
 /// From one replica to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]

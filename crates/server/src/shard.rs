@@ -159,8 +159,8 @@ impl Holdings {
         self.host.threads.bulk(move || read(&holdings.archive, Reach::Bulk)).await
     }
 
-    /// Runs `read` on the history lane's threads.
-    pub async fn read_bulk<T: Send + 'static>(
+    /// Runs `read` on the history lane's threads, which give way to all other work.
+    pub async fn read_at_leisure<T: Send + 'static>(
         self: &Arc<Self>,
         read: impl FnOnce(&Archive, Reach) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, ReadError> {

@@ -7,9 +7,10 @@ use guildhall_protocol::{Evidence, Finding};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 
-use crate::account::{Account, Place};
+use crate::account::Account;
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
+use crate::visit::Place;
 use crate::{process, store};
 
 #[derive(clap::Args)]

@@ -5,11 +5,12 @@ use guildhall_protocol::verify::VerifiedStream;
 use serde_json::{Value, json};
 
 use super::values::{self, History};
-use crate::account::{Account, Visit};
+use crate::account::Account;
 use crate::commits::role_name;
 use crate::failure::{Failure, Outcome};
 use crate::names::short;
 use crate::output::{Output, quoted};
+use crate::visit::Visit;
 
 #[derive(clap::Subcommand)]
 pub enum GroupCommand {

@@ -11,11 +11,12 @@ use serde_json::json;
 use super::groups::{stream_json, stream_line};
 use super::reading::Screen;
 use super::{saved, values};
-use crate::account::{Account, Place};
+use crate::account::Account;
 use crate::failure::{Failure, Kind, OrFail, Outcome};
 use crate::files;
 use crate::names::short;
 use crate::output::timestamp;
+use crate::visit::Place;
 
 /// A link as it was pasted. Not parsed by clap, whose errors would repeat the secret.
 #[derive(clap::Args)]

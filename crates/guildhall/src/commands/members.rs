@@ -8,10 +8,11 @@ use guildhall_protocol::{Content, MapName, PublicKey, Role, Time};
 use serde_json::json;
 
 use super::saved;
-use crate::account::{self, Account, Place};
+use crate::account::Account;
 use crate::commits::role_name;
 use crate::failure::{Failure, Outcome};
 use crate::output::{quoted, timestamp};
+use crate::visit::{self, Place};
 
 const ROWS_PER_WRITE: usize = 1024;
 
@@ -121,7 +122,7 @@ async fn roster(account: &mut Account, place: &Place) -> Outcome {
     let roster = visit.group.roster(visit.stream).await?;
     // Names live in the group-wide stream alone.
     let names = match place.circle {
-        Some(_) => account::names(&visit.group).await?,
+        Some(_) => visit::names(&visit.group).await?,
         None => Default::default(),
     };
     let mut members: Vec<_> = roster.members.iter().collect();

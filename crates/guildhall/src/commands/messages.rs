@@ -7,8 +7,9 @@ use guildhall_protocol::Positions;
 use guildhall_protocol::limits::MESSAGE_BYTES_MAX;
 
 use super::{saved, values};
-use crate::account::{Account, Place};
+use crate::account::Account;
 use crate::failure::{Failure, OrFail, Outcome};
+use crate::visit::Place;
 
 #[derive(clap::Subcommand)]
 pub enum MessageCommand {

@@ -11,12 +11,13 @@ use guildhall_protocol::verify::Commit;
 use guildhall_protocol::{StreamId, TailMode};
 use serde_json::json;
 
-use crate::account::{self, Account, Place};
+use crate::account::Account;
 use crate::commits::{self, Names};
 use crate::failure::{Failure, Outcome};
 use crate::names::short;
 use crate::output::{self, Output, quoted};
 use crate::process::{self, Stop};
+use crate::visit::{self, Place};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
 const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
@@ -34,7 +35,7 @@ pub struct Screen {
 
 impl Screen {
     pub async fn new(output: Output, group: &Group) -> Outcome<Self> {
-        let names = if output.json { Names::default() } else { account::names(group).await? };
+        let names = if output.json { Names::default() } else { visit::names(group).await? };
         Ok(Self { output, names, streams: BTreeMap::new(), only: None, current: None })
     }
 

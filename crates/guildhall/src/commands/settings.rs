@@ -5,10 +5,11 @@ use serde_json::{Map, json};
 
 use super::saved;
 use super::values::{self, History};
-use crate::account::{Account, Place};
+use crate::account::Account;
 use crate::commits::{bytes_json, policy_name};
 use crate::failure::Outcome;
 use crate::output::{Output, quoted, span};
+use crate::visit::Place;
 
 #[derive(clap::Args)]
 pub struct SettingsCommand {

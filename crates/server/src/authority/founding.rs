@@ -105,6 +105,6 @@ impl Server {
             }
             Ok(false)
         };
-        self.shard(id.group).holdings.read_bulk(lacks_any).await
+        self.shard(id.group).holdings.read_at_leisure(lacks_any).await
     }
 }

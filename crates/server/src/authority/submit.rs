@@ -11,7 +11,7 @@ use crate::history::{ReadError, Reader};
 use crate::machine::{Write, Written};
 
 /// Entries with their hashes, and whether each one's signatures hold.
-pub struct Checked(Vec<(Write, bool)>);
+pub struct CheckedWrites(Vec<(Write, bool)>);
 
 impl Seat {
     pub async fn submit(self, submit: Submit) -> Answer {
@@ -65,7 +65,7 @@ impl Seat {
         &self,
         entries: Vec<Addressed>,
         request: Option<Claim>,
-    ) -> (Checked, bool) {
+    ) -> (CheckedWrites, bool) {
         let group = self.id.group;
         let mut claims: Vec<Claim> = request.into_iter().collect();
         let hash = |addressed: Addressed| {
@@ -78,14 +78,14 @@ impl Seat {
         let holds = self.server.signatures.check(group, claims).await;
         let writes =
             writes.into_iter().map(|(write, own)| (write, holds[own].iter().all(|&holds| holds)));
-        (Checked(writes.collect()), request.is_none() || holds[0])
+        (CheckedWrites(writes.collect()), request.is_none() || holds[0])
     }
 
     /// The outcome of each entry, and a current cut that shows them all.
     pub async fn commit(
         &self,
         recent: &Cut,
-        Checked(checked): Checked,
+        CheckedWrites(checked): CheckedWrites,
     ) -> Answer<(Cut, Vec<Written>)> {
         let unheard = |cut: &Cut| {
             let outcome = |(write, authentic): &(Write, bool)| {

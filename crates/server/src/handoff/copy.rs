@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use guildhall_protocol::{Positions, StreamId};
+use guildhall_protocol::StreamId;
 
 use crate::history::{Archive, Reach, ReadError, Reader};
-use crate::machine::{Group, Run};
-use crate::peer::Part;
+use crate::machine::Group;
+use crate::peer::{Part, part};
 
 /// The slots in one request. The target applies them in one step, while other groups wait.
 const CHUNK_BYTES: usize = 512 << 10;
@@ -20,18 +20,6 @@ const STREAMS_AT_ONCE: usize = 8;
 
 /// How much of each stream the target has been sent.
 pub type Sizes = BTreeMap<StreamId, u64>;
-
-/// The first slots of `positions`, for a handoff's target or a replica that is catching up.
-pub fn part(
-    reader: &Reader<'_>,
-    stream: StreamId,
-    positions: Positions,
-    bytes_max: usize,
-) -> Result<Part, ReadError> {
-    let start = positions.start;
-    let (slots, opening) = reader.run(positions, bytes_max)?;
-    Ok((Run { stream, born: reader.born(start)?, start, slots }, opening))
-}
 
 /// A pass over one view of a group, up to its heads.
 #[derive(Clone)]

@@ -10,7 +10,6 @@ use std::sync::Arc;
 
 use guildhall_host::Task;
 
-pub use copy::part;
 pub use order::{fate, order};
 pub use target::{copy, offer, settled};
 

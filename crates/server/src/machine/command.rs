@@ -52,7 +52,7 @@ pub enum TargetStep {
         key: SecretKey,
         incoming: Incoming,
     },
-    /// An import with no links. Only logs from earlier releases hold one.
+    /// An import with no links. None is proposed, but a log on disk may hold one.
     ImportUnlinked {
         runs: Vec<(Run, BTreeMap<u64, Facts>)>,
         then: Then,

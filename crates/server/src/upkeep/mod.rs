@@ -10,11 +10,11 @@ use std::time::Duration;
 
 pub use catch_up::catch_up;
 
+use crate::Server;
 use crate::answer::Answer;
 use crate::history::{BLOCK_SLOTS, Reader};
-use crate::peer::{PeerFrame, ReplicaRequest};
+use crate::peer::{PeerFrame, ReplicaRequest, part};
 use crate::shard::{Holdings, Shard};
-use crate::{Server, handoff};
 
 /// Files are rewritten for purges at most this often.
 const ERASE_PAUSE: Duration = Duration::from_secs(20);
@@ -71,7 +71,7 @@ pub async fn answer_replica(server: &Server, request: ReplicaRequest) -> Answer<
         let reader = Reader::new(&stream, archive, reach);
         Ok(match request {
             ReplicaRequest::Slots { start, end, .. } if start < end && end <= stream.size() => {
-                PeerFrame::Part(handoff::part(&reader, id, start..end, SLOTS_BYTES)?)
+                PeerFrame::Part(part(&reader, id, start..end, SLOTS_BYTES)?)
             }
             ReplicaRequest::Block { index, .. } if index < stream.size() / BLOCK_SLOTS => {
                 PeerFrame::Block((*reader.block(index)?).clone())

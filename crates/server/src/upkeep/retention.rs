@@ -71,7 +71,7 @@ async fn expire(
                 .transpose()?,
         ))
     };
-    let (oldest, due) = shard.holdings.read_bulk(search).await.ok()?;
+    let (oldest, due) = shard.holdings.read_at_leisure(search).await.ok()?;
     if let Some((last, cited)) = due {
         let salt = shard.holdings.host.random.bytes();
         shard

@@ -3,16 +3,16 @@
 //! It is a binary trie on the bits of each key's hash. A leaf sits at the shortest prefix that
 //! is its own, so the shape, and thus the root, depends only on the contents.
 
-use std::ops::RangeInclusive;
+mod proof;
+mod together;
+
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser::SerializeSeq};
 
+pub use self::proof::{MapProof, MapProofError, Token};
 use crate::codec::hash_pair;
-use crate::limits::PROOF_TOKENS_MAX;
-use crate::{Hash, PublicKey, Tag, bounded, hash};
-
-const LAST_PATH: Hash = Hash([0xff; 32]);
+use crate::{Hash, PublicKey, Tag, hash};
 
 #[derive(Clone, Debug, Default)]
 enum Link<V> {
@@ -45,30 +45,6 @@ fn leaf_hash<V: Serialize>(key: &PublicKey, value: &V) -> Hash {
 
 fn bit(path: &Hash, depth: usize) -> usize {
     usize::from(path.0[depth / 8] >> (7 - depth % 8) & 1)
-}
-
-/// The paths under one node.
-#[derive(Clone, Copy)]
-struct Region {
-    depth: usize,
-    first: Hash,
-    last: Hash,
-}
-
-impl Region {
-    const ALL: Self = Self { depth: 0, first: Hash::ZERO, last: LAST_PATH };
-
-    fn halves(self) -> [Self; 2] {
-        let mut halves = [Self { depth: self.depth + 1, ..self }; 2];
-        let mask = 0x80 >> (self.depth % 8);
-        halves[0].last.0[self.depth / 8] &= !mask;
-        halves[1].first.0[self.depth / 8] |= mask;
-        halves
-    }
-
-    fn meets(&self, paths: &RangeInclusive<Hash>) -> bool {
-        self.first <= *paths.end() && *paths.start() <= self.last
-    }
 }
 
 impl<V: Clone + Serialize> Link<V> {
@@ -156,36 +132,6 @@ impl<V: Clone + Serialize> Link<V> {
             }
         }
     }
-
-    /// Reveals the paths from `paths.start()`, and lowers `paths.end()` once `rows` run out.
-    fn prove(
-        &self,
-        region: Region,
-        paths: &mut RangeInclusive<Hash>,
-        rows: &mut u32,
-        tokens: &mut Vec<Token<V>>,
-    ) {
-        match self {
-            Self::Empty => tokens.push(Token::Empty),
-            _ if !region.meets(paths) => tokens.push(Token::Pruned(self.hash())),
-            Self::Leaf(leaf) => {
-                tokens.push(Token::Leaf(leaf.key, leaf.value.clone()));
-                let path = path_of(&leaf.key);
-                if paths.contains(&path) {
-                    *rows = rows.saturating_sub(1);
-                    if *rows == 0 {
-                        *paths = *paths.start()..=path;
-                    }
-                }
-            }
-            Self::Branch(branch) => {
-                tokens.push(Token::Branch);
-                for (child, half) in branch.children.iter().zip(region.halves()) {
-                    child.prove(half, paths, rows, tokens);
-                }
-            }
-        }
-    }
 }
 
 /// See the module. Cloning is cheap, and the clone never changes.
@@ -231,60 +177,6 @@ impl<V: Clone + Serialize> MerkleMap<V> {
         }
     }
 
-    /// Whether every key has a value.
-    pub fn contains_all(&self, keys: &[PublicKey]) -> bool {
-        Self::search_together(keys.iter().map(|key| (self, key, false)), |_| {}) == keys.len()
-    }
-
-    /// Brings into the processor's cache all that reading each key in its map will touch, or
-    /// changing it if its flag is set.
-    pub fn warm<'a>(searches: impl Iterator<Item = (&'a Self, &'a PublicKey, bool)>)
-    where
-        V: 'a,
-    {
-        let touch = |sibling: &Link<V>| match sibling {
-            Link::Empty => 0,
-            Link::Leaf(leaf) => Arc::strong_count(leaf),
-            Link::Branch(branch) => Arc::strong_count(branch),
-        };
-        let mut sum = 0;
-        let found = Self::search_together(searches, |sibling| sum += touch(sibling));
-        std::hint::black_box((sum, found));
-    }
-
-    /// How many of the keys have a value. The searches go down together, a level at a time, so
-    /// that their waits for memory overlap. `passed` sees the siblings of those with a flag.
-    fn search_together<'a>(
-        searches: impl Iterator<Item = (&'a Self, &'a PublicKey, bool)>,
-        mut passed: impl FnMut(&Link<V>),
-    ) -> usize
-    where
-        V: 'a,
-    {
-        let mut searches: Vec<_> =
-            searches.map(|(map, key, flag)| (&map.root, path_of(key), key, flag)).collect();
-        let (mut depth, mut found) = (0, 0);
-        while !searches.is_empty() {
-            searches.retain_mut(|(link, path, key, flag)| {
-                match link {
-                    Link::Empty => {}
-                    Link::Leaf(leaf) => found += usize::from(leaf.key == **key),
-                    Link::Branch(branch) => {
-                        let side = bit(path, depth);
-                        if *flag {
-                            passed(&branch.children[1 - side]);
-                        }
-                        *link = &branch.children[side];
-                        return true;
-                    }
-                }
-                false
-            });
-            depth += 1;
-        }
-        found
-    }
-
     /// Sets the value of `key`.
     pub fn insert(&mut self, key: PublicKey, value: V) {
         self.len += u64::from(!self.root.replace(&key, &path_of(&key), 0, Link::leaf(key, value)));
@@ -321,24 +213,6 @@ impl<V: Clone + Serialize> MerkleMap<V> {
             }
         })
     }
-
-    /// Proves the value of `key`, or that it has none.
-    pub fn prove(&self, key: &PublicKey) -> MapProof<V> {
-        let path = path_of(key);
-        self.prove_paths(path..=path, 1).0
-    }
-
-    /// Proves up to `rows` rows whose hashed keys start at `from`. Also returns the last hashed
-    /// key that the proof covers.
-    pub fn prove_from(&self, from: Hash, rows: u32) -> (MapProof<V>, Hash) {
-        self.prove_paths(from..=LAST_PATH, rows)
-    }
-
-    fn prove_paths(&self, mut paths: RangeInclusive<Hash>, mut rows: u32) -> (MapProof<V>, Hash) {
-        let mut tokens = Vec::with_capacity(48);
-        self.root.prove(Region::ALL, &mut paths, &mut rows, &mut tokens);
-        (MapProof(tokens), *paths.end())
-    }
 }
 
 /// Hashes each node once, where inserting would hash a whole path for each row. Of rows with one
@@ -370,74 +244,5 @@ impl<'de, V: Clone + Serialize + Deserialize<'de>> Deserialize<'de> for MerkleMa
             return Err(de::Error::custom("map rows are out of order"));
         }
         Ok(Self { root: Link::build(&leaves, 0), len: leaves.len() as u64 })
-    }
-}
-
-/// One node of a [`MapProof`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Token<V> {
-    /// A subtree with no rows.
-    Empty,
-    /// A subtree with one row.
-    Leaf(PublicKey, V),
-    /// A subtree whose two halves follow.
-    Branch,
-    /// The hash of a subtree outside the range.
-    Pruned(Hash),
-}
-
-/// A trie in pre-order, with what lies outside a range pruned away.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(bound(deserialize = "V: Deserialize<'de>"))]
-pub struct MapProof<V>(
-    #[serde(deserialize_with = "bounded::list::<PROOF_TOKENS_MAX, _, _>")] pub Vec<Token<V>>,
-);
-
-/// The proof is malformed, hides part of the range, or has another root.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a map proof does not match its root")]
-pub struct MapProofError;
-
-impl<V: Clone + Serialize> MapProof<V> {
-    /// The proven value of `key`, or its proven absence.
-    pub fn value(&self, root: Hash, key: &PublicKey) -> Result<Option<V>, MapProofError> {
-        let path = path_of(key);
-        Ok(self.rows(root, path..=path)?.pop().map(|(_, value)| value))
-    }
-
-    /// All the rows whose hashed keys are in `paths`.
-    pub fn rows(
-        &self,
-        root: Hash,
-        paths: RangeInclusive<Hash>,
-    ) -> Result<Vec<(PublicKey, V)>, MapProofError> {
-        let (mut tokens, mut rows) = (self.0.iter(), Vec::new());
-        let found = Self::rebuild(&mut tokens, Region::ALL, &paths, &mut rows);
-        (found == Some(root) && tokens.next().is_none()).then_some(rows).ok_or(MapProofError)
-    }
-
-    fn rebuild(
-        tokens: &mut std::slice::Iter<'_, Token<V>>,
-        region: Region,
-        paths: &RangeInclusive<Hash>,
-        rows: &mut Vec<(PublicKey, V)>,
-    ) -> Option<Hash> {
-        match tokens.next()? {
-            Token::Empty => Some(Hash::ZERO),
-            Token::Pruned(hash) => (!region.meets(paths)).then_some(*hash),
-            Token::Leaf(key, value) => {
-                let path = path_of(key);
-                if paths.contains(&path) {
-                    rows.push((*key, value.clone()));
-                }
-                region.meets(&(path..=path)).then(|| leaf_hash(key, value))
-            }
-            Token::Branch if region.depth == 256 => None,
-            Token::Branch => {
-                let [left, right] = region.halves();
-                let left = Self::rebuild(tokens, left, paths, rows)?;
-                Some(hash_pair(Tag::MapBranch, &left, &Self::rebuild(tokens, right, paths, rows)?))
-            }
-        }
     }
 }

@@ -1,0 +1,95 @@
+//! The stream that a command is about, and the circles and people that can be named from there.
+
+use std::convert::Infallible;
+use std::str::FromStr;
+
+use guildhall_client::Group;
+use guildhall_protocol::limits::LISTING_ROWS_MAX;
+use guildhall_protocol::verify::{Rows, VerifiedSnapshot, VerifiedStream};
+use guildhall_protocol::{MapName, PublicKey, StreamId};
+
+use crate::commits::Names;
+use crate::failure::Outcome;
+use crate::names::Search;
+
+/// `GROUP` for the group-wide stream, or `GROUP/CIRCLE`.
+#[derive(Clone)]
+pub struct Place {
+    pub group: String,
+    pub circle: Option<String>,
+}
+
+impl FromStr for Place {
+    type Err = Infallible;
+
+    fn from_str(text: &str) -> Result<Self, Infallible> {
+        let (group, circle) = text.split_once('/').map_or((text, None), |(a, b)| (a, Some(b)));
+        Ok(Self { group: group.into(), circle: circle.map(Into::into) })
+    }
+}
+
+/// A group with a current snapshot, and the stream that a command is about.
+pub struct Visit {
+    pub group: Group,
+    pub snapshot: VerifiedSnapshot,
+    pub stream: StreamId,
+}
+
+impl Visit {
+    /// The stream's state.
+    pub fn state(&self) -> &VerifiedStream {
+        self.snapshot.stream(self.stream).expect("the stream was found in this snapshot")
+    }
+
+    /// The user's circles.
+    pub fn circles(&self) -> &[VerifiedStream] {
+        &self.snapshot.streams()[1..]
+    }
+
+    pub fn find_circle(&self, wanted: &str) -> Outcome<StreamId> {
+        let mut search = Search::new("circle", wanted);
+        self.circles().iter().for_each(|circle| search.offer(circle.id(), &circle.settings().name));
+        search.finish("circle list GROUP")
+    }
+
+    /// A whole key, or the one member of the group with this name or key prefix.
+    pub async fn find_user(&self, wanted: &str) -> Outcome<PublicKey> {
+        self.find("member", wanted, self.group.id().stream(), MapName::Roster, "roster GROUP").await
+    }
+
+    /// A whole key, or the one row of a map that `wanted` names.
+    pub async fn find(
+        &self,
+        kind: &'static str,
+        wanted: &str,
+        stream: StreamId,
+        map: MapName,
+        list: &str,
+    ) -> Outcome<PublicKey> {
+        if let Ok(key) = wanted.parse() {
+            return Ok(key);
+        }
+        let mut search = Search::new(kind, wanted);
+        let mut pages = self.group.list(stream, map, LISTING_ROWS_MAX);
+        while let Some(page) = pages.next().await? {
+            match page.rows() {
+                Rows::Roster(rows) => {
+                    rows.iter().for_each(|(key, row)| search.offer(*key, &row.profile.name))
+                }
+                Rows::Bans(rows) => rows.iter().for_each(|(key, _)| search.offer(*key, "")),
+                Rows::Invites(rows) => rows.iter().for_each(|(key, _)| search.offer(*key, "")),
+            }
+        }
+        search.finish(list)
+    }
+}
+
+/// Members' names, from one page of the group's roster.
+pub async fn names(group: &Group) -> Outcome<Names> {
+    let mut names = Names::default();
+    let page = group.list(group.id().stream(), MapName::Roster, LISTING_ROWS_MAX).next().await?;
+    if let Some(Rows::Roster(rows)) = page.as_ref().map(|page| page.rows()) {
+        rows.iter().for_each(|(user, member)| names.learn(*user, &member.profile));
+    }
+    Ok(names)
+}
