@@ -131,3 +131,35 @@ pub fn fill(span: &mut Span, gaps: &[Positions], pieces: &[Arc<Piece>]) -> Optio
     }
     Some(())
 }
+
+#[cfg(test)]
+mod tests {
+    use guildhall_protocol::{Content, Entry, Hash, Opening, SecretKey, Tip};
+
+    use super::*;
+
+    #[test]
+    fn a_thinned_page_is_filled_to_what_the_authority_has_and_never_with_purged_text() {
+        let (group, key) = (GroupId::ZERO, SecretKey::from_seed([1; 32]));
+        let message = |position: u64| {
+            let body = position.to_string().into();
+            let content = Content::Message { content_type: "text/plain".into(), body };
+            let entry = Entry::sign(&key, group, group.stream(), [0; 16], 0, content);
+            Slot::Full { time: 0, entry, changes: Vec::new() }
+        };
+        let mut slots = Vec::from_iter((0..300).map(message));
+        let pieces = [0, 64, 192].map(|start| {
+            let slots = Slots::from_iter(&slots).slice(start, BLOCK_SLOTS);
+            Arc::new(Piece { start, slots, vouched: Instant::now() })
+        });
+        slots[70] = Slot::Withheld { time: 0, author: Hash::ZERO, entry: Hash::ZERO, purge: 400 };
+        let opening = Opening { position: 10, ..Tip::start(group, group.stream(), 0).opening() };
+        let whole = Span { opening, slots: Slots::from_iter(&slots[10..]), closing: Vec::new() };
+
+        let mut span = whole.clone();
+        let gaps = thin(&mut span, &pieces.each_ref().map(|piece| piece.positions()));
+        assert_eq!(gaps, [10..64, 64..70, 71..128, 192..256]);
+        assert_eq!(fill(&mut span.clone(), &gaps, &pieces[..2]), None);
+        assert_eq!((fill(&mut span, &gaps, &pieces), span), (Some(()), whole));
+    }
+}
