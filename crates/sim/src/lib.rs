@@ -26,6 +26,7 @@ mod settle;
 mod stage;
 mod sweep;
 mod tails;
+mod tally;
 mod wire;
 
 use cast::Cast;

@@ -12,7 +12,8 @@ use crate::dice::{Dice, ms};
 use crate::plan::Plan;
 use crate::tails::Progress;
 use crate::{
-    Cast, Report, Rule, Stage, Violation, actions, check, faults, handoffs, settle, tails, wire,
+    Cast, Report, Rule, Stage, Violation, actions, check, faults, handoffs, settle, tails, tally,
+    wire,
 };
 
 // A runtime swallows the panics of its tasks, and a log even restarts a Raft that panicked.
@@ -109,7 +110,7 @@ async fn play(cast: &Arc<Cast>) -> Result<(), (Rule, String)> {
     }
     let found = check::promises(&record.notes(), &histories, &readers(cast));
     found.into_iter().for_each(|found| record.violate(found.rule, found.detail));
-    settle::tally(cast, &histories, &chains);
+    tally::count(cast, &histories, &chains);
     ended
 }
 

@@ -1,9 +1,10 @@
 //! After the last fault: everything must work again, and the final histories are read.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_client::{Error, Group};
+use guildhall_client::{Error, Group, GroupState};
 use guildhall_protocol::verify::Commit;
 use guildhall_protocol::{Chain, Refusal, SecretKey, StreamId, Window};
 use tokio::time::{Instant, sleep};
@@ -13,6 +14,7 @@ use crate::cast::NO_TAIL;
 use crate::dice::{ms, seconds};
 use crate::marker::Marker;
 use crate::model::{Histories, History};
+use crate::operator::Operator;
 use crate::record::Seen;
 use crate::tails::Progress;
 use crate::{Cast, Rule};
@@ -53,7 +55,7 @@ fn works<T>(cast: &Cast, handle: &Group, what: &str, result: Result<T, Error>) -
 
 /// Every replica serves, no handoff is left unfinished, and each group has one authority.
 pub async fn servers(cast: &Cast) -> Settled {
-    let unsettled = |(operator, replica): (&std::sync::Arc<crate::operator::Operator>, usize)| {
+    let unsettled = |(operator, replica): (&Arc<Operator>, usize)| {
         let groups = operator.status(replica)?.unsettled;
         groups
             .first()
@@ -108,7 +110,7 @@ pub async fn users(cast: &Cast, tails: &BTreeMap<(usize, usize), Progress>) -> S
 
 /// Reads every stream whole from each replica alone. All reads are recorded, so the checker holds
 /// the earlier ones against the last.
-pub async fn histories(cast: &Cast) -> Settled<(Histories, Vec<std::sync::Arc<Chain>>)> {
+pub async fn histories(cast: &Cast) -> Settled<(Histories, Vec<Arc<Chain>>)> {
     let (mut histories, mut chains) = (Histories::new(), Vec::new());
     for guild in &cast.groups {
         let (handle, began) = (&guild.handles[0], cast.stage.record.tick());
@@ -119,10 +121,8 @@ pub async fn histories(cast: &Cast) -> Settled<(Histories, Vec<std::sync::Arc<Ch
         for address in &hint.addresses {
             for &(stream, keeper) in &streams {
                 let client = cast.client("auditor", &cast.users[keeper].key, None, Some(address));
-                let handle = client.restore(guildhall_client::GroupState::from_chain(
-                    (*chain).clone(),
-                    std::slice::from_ref(&hint),
-                ));
+                let handle = client
+                    .restore(GroupState::from_chain((*chain).clone(), std::slice::from_ref(&hint)));
                 let commits = read_whole(cast, &handle, stream).await;
                 let commits = works(cast, &handle, &format!("read from {address}"), commits)?;
                 if !commits.is_empty() {
@@ -151,11 +151,7 @@ async fn read_whole(cast: &Cast, handle: &Group, stream: StreamId) -> Result<Vec
 }
 
 /// Purged text leaves every disk, and all of a group's text leaves those of other servers.
-pub async fn disks(
-    cast: &Cast,
-    histories: &Histories,
-    chains: &[std::sync::Arc<Chain>],
-) -> Settled {
+pub async fn disks(cast: &Cast, histories: &Histories, chains: &[Arc<Chain>]) -> Settled {
     let mut messages = BTreeMap::new();
     for (stream, history) in histories {
         let chain = chains.iter().find(|chain| chain.group() == history.group);
@@ -221,40 +217,4 @@ pub async fn reprise(cast: &Cast) -> Settled {
             .vet(&cast.groups[group].handles[0], Actor::new(cast, group, 0).resend().await);
     }
     Ok(())
-}
-
-/// Counts what the histories and the replicas show to have happened.
-pub fn tally(cast: &Cast, histories: &Histories, chains: &[std::sync::Arc<Chain>]) {
-    let record = &cast.stage.record;
-    record.add("history: streams", histories.len() as u64);
-    record.add("history: commits", histories.values().map(History::size).sum());
-    record.add("history: full blocks", histories.values().map(|history| history.size() / 64).sum());
-    for entry in histories.values().flat_map(|history| &history.commits).filter_map(Commit::entry) {
-        match entry.content {
-            guildhall_protocol::Content::Expire { .. } => record.count("history: retention purges"),
-            guildhall_protocol::Content::HandoffAborted { .. } => {
-                record.count("handoff: aborted after a copy")
-            }
-            _ => {}
-        }
-    }
-    for tenures in chains.iter().map(|chain| chain.tenures()) {
-        for (index, tenure) in tenures.iter().enumerate().skip(1) {
-            record.count(
-                match tenures[..index].iter().rposition(|earlier| earlier.server == tenure.server) {
-                    Some(earlier) if earlier + 1 == index => "handoff: done, to the same server",
-                    Some(_) => "handoff: done, back to a former server",
-                    None => "handoff: done, to a new server",
-                },
-            );
-        }
-    }
-    let logs = cast
-        .replicas()
-        .filter_map(|(operator, replica)| operator.status(replica))
-        .flat_map(|status| status.logs);
-    record.add(
-        "recovery: logs trimmed after a checkpoint",
-        logs.filter(|log| log.trimmed_index > 0).count() as u64,
-    );
 }
