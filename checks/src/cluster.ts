@@ -6,7 +6,7 @@ import { closeSync, openSync, readdirSync, readFileSync } from "node:fs";
 import { type AddressInfo, createServer } from "node:net";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { must, owned, PROGRAM } from "./program.js";
+import { must, owned, program } from "./program.js";
 import { marksIn, type Note, now } from "./record.js";
 
 const RECOVERY_LIMIT_MS = 30_000;
@@ -45,7 +45,7 @@ export class Replica {
   start(): void {
     const log = openSync(join(this.directory, `${this.number}.log`), "a");
     const words = ["serve", "--config", join(this.directory, "guildhall.toml"), "--replica", `${this.number}`];
-    const child = owned(spawn(PROGRAM, words, { stdio: ["ignore", log, log] }));
+    const child = owned(spawn(program, words, { stdio: ["ignore", log, log] }));
     closeSync(log);
     child.once("exit", (code, signal) => {
       if (this.child !== child) return;
@@ -72,8 +72,13 @@ export class Replica {
     this.note({ kind: "trouble", what: `${this.name} did not serve within ${RECOVERY_LIMIT_MS} ms` });
   }
 
+  /** What its status says of each group that is in a handoff. */
+  async unsettled(): Promise<Record<string, unknown>[]> {
+    return JSON.parse((await this.operator("status")) ?? "{}").unsettled ?? [];
+  }
+
   async isInHandoff(): Promise<boolean> {
-    return JSON.parse((await this.operator("status")) ?? "{}").unsettled?.length > 0;
+    return (await this.unsettled()).length > 0;
   }
 
   private async operator(path: string): Promise<string | null> {
@@ -108,6 +113,14 @@ export interface Server {
   /** `KEY@ADDRESSES` */
   hint: string;
   replicas: Replica[];
+}
+
+/** Kills all of the replicas at once, and starts them again. */
+export async function restartAll(replicas: readonly Replica[], meanwhile: () => unknown): Promise<void> {
+  await Promise.all(replicas.map((replica) => replica.stop()));
+  await meanwhile();
+  for (const replica of replicas) replica.start();
+  await Promise.all(replicas.map((replica) => replica.serving()));
 }
 
 export async function startServer(root: string, name: string, size: 1 | 3, note: Note): Promise<Server> {

@@ -1,7 +1,7 @@
 // For each rule, one change to a good record that the rule must notice.
 
 import type { Model } from "./model.js";
-import { type Fact, only } from "./record.js";
+import { type Fact, only, SHORT_DIGITS } from "./record.js";
 import type { RuleName } from "./rules.js";
 
 /** It changes `facts`, a copy of what `model` was made from. */
@@ -22,6 +22,14 @@ const stranger = "00".repeat(32);
 function purgedMessage({ marks }: Model) {
   const [mark, place] = some([...marks].find(([, { stream, position }]) => stream.purgedAt[position] !== Infinity));
   return { mark, ...place };
+}
+
+function drop(facts: Fact[], unwanted: readonly Fact[]): void {
+  for (const fact of unwanted) facts.splice(facts.indexOf(fact), 1);
+}
+
+function mistrial(facts: Fact[], setting: string): void {
+  some(only(facts, "trial").find((trial) => trial.setting === setting)).outcome = "served";
 }
 
 export const DOCTORS: Record<RuleName, Doctor> = {
@@ -49,6 +57,79 @@ export const DOCTORS: Record<RuleName, Doctor> = {
   },
   valuesAreTheFold(facts) {
     fullPage(facts).values.members++;
+  },
+  bansAreTheFold(facts) {
+    some(only(facts, "bans")[0]).users.push(stranger);
+  },
+  screensAreTheNewest(facts) {
+    some(only(facts, "screen")[0]).positions.pop();
+  },
+  sealsComeWhenDue(facts) {
+    some(wideSnapshots(facts).at(-1)?.streams[0]?.seal).position--;
+  },
+  skimsMissNoMessage(facts, { streams }) {
+    const isMessage = (stream: string) => (at: number) => streams.get(stream)?.history.slots[at]?.entry?.deed.mark;
+    const skim = some(only(facts, "skim").findLast(({ stream, positions }) => positions.some(isMessage(stream))));
+    skim.positions = [];
+  },
+  removalsAreTrue(facts) {
+    const { reader, group } = some(only(facts, "lastReader").find(({ tapped }) => !tapped));
+    facts.push({
+      ...some(only(facts, "delivery").findLast((it) => it.reader === reader && it.stream === group)),
+      slots: [],
+    });
+  },
+  idleTailsBeat(facts) {
+    const { start } = some(only(facts, "calm")[0]);
+    drop(
+      facts,
+      only(facts, "pulse").filter(({ end }) => start < end && end < start + 6000),
+    );
+  },
+  tailsWakeAtOnce(facts) {
+    const calm = some(only(facts, "calm")[0]);
+    for (const delivery of only(facts, "delivery")) if (delivery.end > calm.end) delivery.end += 3000;
+  },
+  exportsAreWhole(facts) {
+    const run = some(only(facts, "export").at(-1)?.runs[0]);
+    run[1]--;
+  },
+  exportsHoldEveryReceipt(facts) {
+    const batch = some(only(facts, "batch")[1]);
+    batch.ids = stranger.slice(0, SHORT_DIGITS) + batch.ids.slice(SHORT_DIGITS);
+  },
+  exportsWithholdThePurged(facts) {
+    some(only(facts, "export").findLast(({ withheld }) => withheld.length > 0)).withheld.shift();
+  },
+  largeRostersAreOfOneMoment(facts) {
+    const members = some(only(facts, "members").at(-1));
+    members.users = members.users.slice(SHORT_DIGITS);
+  },
+  circlesLeaveNoTrace(facts) {
+    const { slots } = some(only(facts, "history").find(({ group, stream }) => group === stream));
+    some(slots.at(-1)).entry = { author: stranger, salt: stranger, deed: { kind: "Removal" } };
+  },
+  handoffsAreOrderedAndNamed(facts) {
+    for (const order of only(facts, "order")) order.code = 6;
+  },
+  noGroupIsStopped(facts) {
+    facts.push({ kind: "problem", user: stranger, problem: "Stopped" });
+  },
+  busyMeansNothingWasDone(facts) {
+    some(only(facts, "crowded").find(({ gaveUp }) => gaveUp)).commits = 1;
+  },
+  thoseWhoWaitGetInOnce(facts) {
+    some(only(facts, "crowded").find(({ gaveUp, answers }) => !gaveUp && answers.includes("Busy"))).commits = 2;
+  },
+  fullSnapshotsKeepTheOldest(facts) {
+    const snapshot = some(only(facts, "fullSnapshot")[0]);
+    snapshot.readable.push(...snapshot.listed.splice(snapshot.listed.indexOf(254), 1));
+  },
+  restoredGroupsStop(facts) {
+    mistrial(facts, "a read of the group");
+  },
+  closedDoorsStayClosed(facts) {
+    mistrial(facts, "a revoked invite");
   },
   headsAreCurrent(facts) {
     const [old, recent] = [some(wideSnapshots(facts)[1]), some(wideSnapshots(facts).at(-1))];

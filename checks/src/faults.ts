@@ -2,6 +2,7 @@
 
 import { cp, readFile, rm, writeFile } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
+import { parseHint } from "guildhall";
 import type { Replica, Server } from "./cluster.js";
 import type { Dice } from "./dice.js";
 import { run } from "./program.js";
@@ -20,12 +21,12 @@ function restart(meanwhile: (replica: Replica, dice: Dice) => Promise<unknown>, 
   };
 }
 
-async function backUp({ data }: Replica): Promise<void> {
+export async function backUp({ data }: Replica): Promise<void> {
   await erase(`${data}.old`);
   await cp(data, `${data}.old`, { recursive: true });
 }
 
-async function rollBack({ data }: Replica): Promise<void> {
+export async function rollBack({ data }: Replica): Promise<void> {
   await erase(data);
   await cp(`${data}.old`, data, { recursive: true });
 }
@@ -113,7 +114,7 @@ export class Saboteur {
     }
   }
 
-  /** Rounds alternate between a fault on each server, and handoffs during which one side is struck. Group N starts on server N. */
+  /** Rounds alternate between a fault on each server, and handoffs during which one side is struck. The groups start on the servers in turn. */
   async harass(servers: readonly [Server, Server], groups: readonly Owned[]): Promise<void> {
     const decks = servers.map((): FaultName[] => []);
     const draw = (side: number) => {
@@ -121,7 +122,7 @@ export class Saboteur {
       if (deck.length === 0) deck.push(...this.dice.shuffled(Object.keys(FAULTS) as FaultName[]));
       return deck.pop() as FaultName;
     };
-    const governed = groups.map((owned, side) => ({ ...owned, side }));
+    const governed = groups.map((owned, at) => ({ ...owned, side: at % 2 }));
     while (now() < this.until) {
       await Promise.all(servers.map((server, side) => this.strike(draw(side), server)));
       await this.dice.pause(1000);
@@ -157,6 +158,7 @@ export class Saboteur {
   private async handOff({ group, profile }: Owned, target: Server): Promise<boolean> {
     const start = now();
     const { code, errors } = await run("--json", "--profile", profile, "handoff", group, target.hint);
+    this.note({ kind: "order", group, server: parseHint(target.hint).server, code });
     if (code === 0) this.note({ kind: "fault", what: "handoff", start, end: now() });
     else this.note({ kind: [3, 6, 7].includes(code) ? "unanswered" : "trouble", what: `handoff: ${code} ${errors}` });
     return code === 0;

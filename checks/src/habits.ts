@@ -56,6 +56,7 @@ function readingAndWriting(user: User, world: World, dice: Dice): Habits {
     [14, page],
     [12, () => user.snapshot()],
     [4, () => user.roster(somewhere())],
+    [2, () => user.bans(somewhere())],
   ];
 }
 

@@ -9,9 +9,9 @@ import { Dice } from "./dice.js";
 import { type Habits, memberHabits, ownerHabits } from "./habits.js";
 import { noteEveryLie, slotOf } from "./observe.js";
 import { must, run } from "./program.js";
-import { type Note, recorder, type Slot } from "./record.js";
+import { type Note, now, recorder, type Slot } from "./record.js";
 import { shellUser } from "./shell-user.js";
-import { User, type World } from "./user.js";
+import { message, User, type World } from "./user.js";
 
 export interface Orders {
   seed: string;
@@ -25,6 +25,7 @@ export interface Orders {
 const RETENTION_S = 8;
 /** Long enough for retention to run its course, and for every tail to find its way back. */
 const SETTLE_MS = 18_000;
+const CALM_MS = 9000;
 
 async function found({ profile, first }: Orders, note: Note) {
   const command = async (...words: string[]) => JSON.parse(await must("--json", "--profile", profile, ...words));
@@ -50,7 +51,8 @@ async function readEverything({ group, circles, note }: World, owner: User, prof
     for await (const commits of owner.group.pages(stream)) slots.push(...commits.map(slotOf));
     const { tenures, current } = await owner.group.locate();
     const tenureKeys = tenures.map(({ key }) => key);
-    note({ kind: "history", group, stream, slots, tenureKeys, authority: current.server, nowS });
+    const servers = tenures.map(({ server }) => server);
+    note({ kind: "history", group, stream, slots, tenureKeys, servers, authority: current.server, nowS });
     const { code, errors } = await run("--profile", profile, "audit", stream === group ? group : `${group}/${stream}`);
     if (code !== 0) note({ kind: "trouble", what: `audit: ${code} ${errors}` });
   }
@@ -70,6 +72,10 @@ for (const home of [orders.home, orders.home, orders.first, undefined, undefined
 const ids = members.map(({ id }) => id);
 const send = await shellUser(world, `${orders.profile}-shell`, orders.home);
 const witnesses = [0, 1, 2].map((replica) => new User(world, { key, replica }));
+for (const mode of ["Messages", "Heads"] as const) {
+  const skimmer = new User(world, { key });
+  void skimmer.attempt(() => skimmer.skim(mode));
+}
 
 let running = true;
 async function live(user: User, name: string, pauseMs: number, habitsOf: (dice: Dice) => Habits): Promise<void> {
@@ -98,6 +104,12 @@ await once(process, "message");
 running = false;
 await Promise.all(lives);
 await sleep(SETTLE_MS);
+note({ kind: "calm", group: world.group, start: now() - CALM_MS, end: now() });
+for (let left = 5; left > 0; left--) {
+  await owner.write(world.group, message());
+  await sleep(400);
+}
+await sleep(2000);
 for (const member of members) if (member.isFollowing) member.noteLastReader();
 for (const witness of witnesses) await witness.snapshot();
 await readEverything(world, owner, orders.profile);

@@ -135,12 +135,16 @@ function sightings(fact: Fact): Sighting[] {
   if (fact.kind === "write" && fact.receipt) return [seen(fact.stream, fact.end)(fact.receipt)];
   if (fact.kind === "snapshot") return fact.streams.map((values) => seen(values.stream, fact.end)(values));
   if (fact.kind === "page") return [fact.values, ...fact.slots].map(seen(fact.values.stream, fact.end));
+  if (fact.kind === "skim") return [seen(fact.stream, fact.end)(fact)];
   return fact.kind === "delivery" ? fact.slots.map(seen(fact.stream, fact.end)) : [];
 }
 
 export function entryName({ salt, deed }: { salt: string | null; deed: Deed }): string | null {
   return deed.mark ?? salt;
 }
+
+/** A promise. It calls `expect` once for every case that it judges. */
+export type Rule = (model: Model, expect: (holds: unknown, evidence: unknown) => void) => void;
 
 export class Model {
   readonly streams = new Map<string, Stream>();

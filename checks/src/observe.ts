@@ -2,6 +2,7 @@
 
 import { type Commit, type Content, Lie, type Member, type StreamView, type Transport } from "guildhall";
 import { PinnedTransport } from "guildhall/node";
+import { FrameHeads } from "./frames.js";
 import { type Deed, marksIn, type Note, now, type Row, type Slot, type StreamValues } from "./record.js";
 
 export function deedOf(content: Content): Deed {
@@ -15,6 +16,9 @@ export function deedOf(content: Content): Deed {
       return { kind, invite: content.invite };
     case "Invite":
       return { kind, invite: content.key, uses: content.terms.uses };
+    case "Seal":
+    case "HandoffAborted":
+      return { kind, server: content.server };
     case "SetRole":
       return { kind, user: content.user, role: content.role };
     case "Retract":
@@ -49,7 +53,7 @@ export function rowOf({ role, joined, floor }: Member): Row {
   return { role, joined: Number(joined), floor: Number(floor) };
 }
 
-export function valuesOf({ state: { head, members, settings }, member }: StreamView): StreamValues {
+export function valuesOf({ state: { head, members, settings }, member, seal }: StreamView): StreamValues {
   return {
     ...head,
     ...rowOf(member),
@@ -57,10 +61,11 @@ export function valuesOf({ state: { head, members, settings }, member }: StreamV
     members: Number(members),
     topic: settings.topic,
     fullSince: settings.full_since === null ? null : Number(settings.full_since),
+    seal: seal && { position: Number(seal.position), id: seal.id },
   };
 }
 
-/** A transport that notes the marks and circle ids that reach `user`. With `replica` it calls only that one. */
+/** A transport that notes the marks, circle ids, tail frames and problems that reach `user`. With `replica` it calls only that one. */
 export function tapped(user: string, circles: readonly string[], note: Note, replica?: number): Transport {
   const inner = new PinnedTransport();
   return {
@@ -68,6 +73,7 @@ export function tapped(user: string, circles: readonly string[], note: Note, rep
     async *call(call) {
       const start = now();
       const unseen = new Set(circles);
+      const frames = new FrameHeads();
       let window = Buffer.alloc(0);
       for await (const chunk of inner.call(call)) {
         // A mark or an id may straddle two chunks.
@@ -76,6 +82,10 @@ export function tapped(user: string, circles: readonly string[], note: Note, rep
         const found = [...unseen].filter((circle) => window.includes(circle, 0, "hex") && unseen.delete(circle));
         if (marks.length + found.length > 0)
           note({ kind: "wire", user, start, end: now(), lane: call.lane, marks, circles: found });
+        for (const { problem, tailOf } of frames.take(chunk)) {
+          if (problem) note({ kind: "problem", user, problem });
+          if (tailOf) note({ kind: "pulse", user, stream: tailOf, end: now() });
+        }
         yield chunk;
       }
     },

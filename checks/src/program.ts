@@ -3,10 +3,13 @@
 import { type ChildProcess, execFile } from "node:child_process";
 import { resolve } from "node:path";
 
-export const PROGRAM = resolve(
-  process.env.INIT_CWD ?? ".",
-  process.env.GUILDHALL_PROGRAM ?? "target/release/guildhall",
-);
+/** The build that servers and commands are started from. */
+export let program = "";
+
+export function useProgram(path = process.env.GUILDHALL_PROGRAM ?? "target/release/guildhall"): void {
+  program = resolve(process.env.INIT_CWD ?? ".", path);
+}
+useProgram();
 
 const children = new Set<ChildProcess>();
 process.on("exit", () => {
@@ -30,7 +33,7 @@ export interface Outcome {
 export function run(...words: string[]): Promise<Outcome> {
   return new Promise((done) => {
     const options = { maxBuffer: 1 << 28, timeout: 90_000 };
-    const child = execFile(PROGRAM, words, options, (error, output, errors) =>
+    const child = execFile(program, words, options, (error, output, errors) =>
       done({ code: child.exitCode ?? -1, output: output.trim(), errors: errors.trim() || (error?.message ?? "") }),
     );
     owned(child);

@@ -8,6 +8,7 @@ export interface Deed {
   /** Every message carries a mark that occurs nowhere else, so that it can be found on a wire or a disk. */
   mark?: string;
   user?: string;
+  server?: string;
   role?: string;
   invite?: string;
   uses?: number | null;
@@ -41,6 +42,7 @@ export interface StreamValues extends Place, Row {
   members: number;
   topic: string;
   fullSince: number | null;
+  seal: Place | null;
 }
 
 /** Times are in milliseconds on the machine's monotonic clock, which all processes share. */
@@ -50,21 +52,74 @@ export interface Asked {
   end: number;
 }
 
-interface Kinds {
+export interface Span {
+  start: number;
+  end: number;
+}
+
+/** The first eight digits of an id or a key, which keeps the record of a large group small. */
+export const SHORT_DIGITS = 8;
+
+export function short(id: string): string {
+  return id.slice(0, SHORT_DIGITS);
+}
+
+/** What the large group's clients sent and got. Only its group-wide stream is judged. */
+interface LargeKinds {
+  /** One `Submit`, repeated until it was answered. `purges` are the ranges that it purged. */
+  batch: Span & { positions: number[]; ids: string; messages: number[]; purges: [start: number, end: number][] };
+  /** Commits from `from` on: `count` of them, or all. `runs` are their positions, as they came. */
+  export: Span & { from: number; count: number | null; runs: [number, number][]; ids: string; withheld: number[] };
+  members: Span & { users: string };
+  /** Every change of the roster, from the last export. */
+  moves: { moves: [position: number, user: string, change: 1 | -1][] };
+}
+
+/** Stories on a server of their own. */
+interface EdgeKinds {
+  /** One of a crowd. `answers` has what each try got. `commits` counts their joins in the stream. */
+  crowded: { answers: string[]; gaveUp: boolean; joined: boolean; commits: number };
+  /** `listed` and `readable` number a member's `circles` in the order of joining. */
+  fullSnapshot: { bytes: number; circles: number; listed: number[]; readable: number[] };
+  trial: { story: "restore" | "door"; setting: string; outcome: string };
+}
+
+interface Kinds extends LargeKinds, EdgeKinds {
   /** With neither receipt nor refusal, the outcome is unknown. */
   write: Asked & { stream: string; salt: string | null; deed: Deed; receipt?: Place; refusal?: string };
   snapshot: Asked & { group: string; streams: StreamValues[] };
   page: Asked & { values: StreamValues; from: number; slots: Slot[] };
   refusedRead: Asked & { stream: string; refusal: string };
   roster: Asked & { stream: string; rows: [string, Row][] };
+  bans: Asked & { stream: string; users: string[] };
+  /** What a newcomer was given of one stream, having asked for the newest `count` slots. */
+  screen: { values: StreamValues; count: number; positions: number[] };
+  /** A head that an owner's tail reached in a mode that skips, and the positions that came with it. */
+  skim: Place & { mode: string; stream: string; end: number; positions: number[] };
+  /** A tail frame arrived. */
+  pulse: { user: string; stream: string; end: number };
+  /** A response's unsigned advice. */
+  problem: { user: string; problem: string };
+  /** The servers had long been well, and nobody wrote. A few last messages follow. */
+  calm: Span & { group: string };
+  /** An order, and the command's exit code. */
+  order: { group: string; server: string; code: number };
   /** A `reader` lasts through reconnects and resumes. No slots means that it was told of its removal. */
   delivery: { user: string; reader: string; stream: string; end: number; slots: Slot[] };
   /** This reader was still following when the load had stopped and the servers were well. */
-  lastReader: { user: string; reader: string; group: string };
+  lastReader: { user: string; reader: string; group: string; tapped: boolean };
   /** The marks and circle ids in a response's raw bytes, whether or not the client used that response. */
   wire: Asked & { lane: string; marks: string[]; circles: string[] };
   /** A whole stream, as its owner read it at the end. */
-  history: { group: string; stream: string; slots: Slot[]; tenureKeys: string[]; authority: string; nowS: number };
+  history: {
+    group: string;
+    stream: string;
+    slots: Slot[];
+    tenureKeys: string[];
+    servers: string[];
+    authority: string;
+    nowS: number;
+  };
   disk: { server: string; replica: number; marks: string[] };
   fault: { what: string; start: number; end: number };
   /** A failed verification, a crash, a failed audit, or a server that did not come back. */

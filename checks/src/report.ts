@@ -16,19 +16,20 @@ function failuresOnceDoctored(name: RuleName, model: Model): number {
 }
 
 /** Prints what happened and each rule's verdict. A rule passes only if it also fails on its doctored record. */
-export function report(facts: readonly Fact[]): boolean {
+export function report(facts: readonly Fact[], names = Object.keys(RULES) as RuleName[]): boolean {
   const slots = only(facts, "history").flatMap((history) => history.slots);
   console.log(`Faults: ${tally(only(facts, "fault").map(({ what }) => what))}`);
   console.log(`Commits: ${tally(slots.map(({ entry }) => entry?.deed.kind ?? "withheld"))}`);
   console.log(`Refusals: ${tally(only(facts, "write").flatMap(({ refusal }) => refusal ?? []))}`);
+  console.log(`Problems: ${tally(only(facts, "problem").map(({ problem }) => problem))}`);
   console.log(`Record: ${tally(facts.map(({ kind }) => kind))}\n`);
   const model = new Model(facts);
   let passed = true;
-  for (const name of Object.keys(RULES) as RuleName[]) {
+  for (const name of names) {
     const { cases, failures } = judge(name, model);
     const blind = failures.length === 0 && failuresOnceDoctored(name, model) === 0;
     const verdict = failures.length > 0 ? `FAILED ${failures.length}` : blind ? "MISSED its doctored record" : "ok";
-    console.log(`${name.padEnd(26)} ${`${cases}`.padStart(7)} cases  ${verdict}`);
+    console.log(`${name.padEnd(28)} ${`${cases}`.padStart(7)} cases  ${verdict}`);
     for (const failure of failures.slice(0, 3)) console.log(`    ${JSON.stringify(failure).slice(0, 900)}`);
     passed &&= verdict === "ok";
   }

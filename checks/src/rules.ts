@@ -1,11 +1,11 @@
-// The promises, as rules over a record. Each rule calls `expect` once for every case that it judges.
+// The promises, as rules over a record. Those of sessions, of the large group and of the edges have files of their own.
 
 import { isDeepStrictEqual as equal } from "node:util";
-import { BY_TENURE, covers, entryName, type Model, refusal, type State } from "./model.js";
+import { BY_TENURE, covers, entryName, type Model, type Rule, refusal, type State } from "./model.js";
 import { only, type Slot } from "./record.js";
-
-type Expect = (holds: unknown, evidence: unknown) => void;
-type Rule = (model: Model, expect: Expect) => void;
+import { EDGE_RULES } from "./rules-edges.js";
+import { LARGE_RULES } from "./rules-large.js";
+import { OPENING_RULES, TAIL_RULES } from "./rules-sessions.js";
 
 const PURGE_GRACE_MS = 11_000;
 
@@ -99,6 +99,12 @@ const whole = {
     for (const fact of only(model.facts, "roster")) {
       const fits = ({ roster }: State) => roster.has(fact.user) && equal(roster, new Map(fact.rows));
       expect(model.streams.get(fact.stream)?.during(fact).some(fits), fact);
+    }
+  },
+  bansAreTheFold({ facts, streams }, expect) {
+    for (const fact of only(facts, "bans")) {
+      const fits = ({ roster, bans }: State) => roster.has(fact.user) && equal(bans, new Set(fact.users));
+      expect(streams.get(fact.stream)?.during(fact).some(fits), fact);
     }
   },
   headsAreCurrent(model, expect) {
@@ -224,6 +230,17 @@ const secret = {
       if (hidden && (fact.refusal || "receipt" in fact)) expect(fact.refusal === "NoAccess", fact);
     }
   },
+  circlesLeaveNoTrace({ streams, firstSent }, expect) {
+    // The command line and the join call send these, and their salts are not noted.
+    const unnoted = ["Create", "Invite", "Join"];
+    for (const { history, isCircle } of streams.values()) {
+      for (const { entry, position } of isCircle ? [] : history.slots) {
+        if (!entry || ["Seal", "HandoffAborted"].includes(entry.deed.kind)) continue;
+        const sent = firstSent.get(entryName(entry));
+        expect(sent ? sent.stream === history.stream : unnoted.includes(entry.deed.kind), { position, entry });
+      }
+    }
+  },
   purgedIsNotSent({ facts, marks }, expect) {
     for (const { marks: seen, lane, start, user } of only(facts, "wire")) {
       for (const mark of seen) {
@@ -268,12 +285,39 @@ const oneHistory = {
       expect(tenure === history.tenureKeys.length - 1, { stream: history.stream, tenure });
     }
   },
+  handoffsAreOrderedAndNamed({ facts, streams }, expect) {
+    for (const { history, isCircle } of streams.values()) {
+      const orders = only(facts, "order").filter(({ group }) => group === history.group);
+      const ended = (...codes: number[]) => orders.filter(({ code }) => codes.includes(code)).length;
+      const made = history.servers.length - 1;
+      // 3 and 7 leave the outcome open. Any other failure means that nothing changed.
+      expect(ended(0) <= made && made <= ended(0, 3, 7), { made, orders });
+      for (const slot of history.slots) {
+        const { kind, server } = slot.entry?.deed ?? {};
+        if (kind === "Seal") expect(server === history.servers[slot.tenure + 1], slot);
+        if (kind === "HandoffAborted") expect(!isCircle && orders.some((order) => order.server === server), slot);
+      }
+    }
+  },
+  /** No server here loses more than one disk, and no client sends what the protocol forbids. */
+  noGroupIsStopped({ facts }, expect) {
+    for (const fact of only(facts, "problem")) expect(!["Stopped", "BadRequest"].includes(fact.problem), fact);
+  },
   noLiesOrCrashes({ facts }, expect) {
     for (const fact of facts) if (fact.kind === "fault" || fact.kind === "trouble") expect(fact.kind === "fault", fact);
   },
 } satisfies Record<string, Rule>;
 
-export const RULES = { ...saved, ...whole, ...secret, ...oneHistory };
+export const RULES = {
+  ...saved,
+  ...whole,
+  ...OPENING_RULES,
+  ...TAIL_RULES,
+  ...LARGE_RULES,
+  ...secret,
+  ...oneHistory,
+  ...EDGE_RULES,
+};
 export type RuleName = keyof typeof RULES;
 
 export function judge(name: RuleName, model: Model): { cases: number; failures: unknown[] } {

@@ -2,7 +2,7 @@
 
 import { spawn } from "node:child_process";
 import { createInterface } from "node:readline";
-import { must, owned, PROGRAM, run } from "./program.js";
+import { must, owned, program, run } from "./program.js";
 import { now, type Slot } from "./record.js";
 import { newMark, type World } from "./user.js";
 
@@ -15,7 +15,7 @@ export async function shellUser({ group, link, note }: World, profile: string, h
   await must(...common, "join", link);
   const user = await must("--profile", profile, "key", "show");
   const reader = `tail of ${user}`;
-  const tail = owned(spawn(PROGRAM, [...common, "tail", group]));
+  const tail = owned(spawn(program, [...common, "tail", group]));
   tail.once("exit", (code) => note({ kind: "trouble", what: `the tail command ended with ${code}` }));
   const warn = (text: string) => note({ kind: /lie|verif|fork/i.test(text) ? "trouble" : "unanswered", what: text });
   createInterface(tail.stderr).on("line", warn);
@@ -26,7 +26,7 @@ export async function shellUser({ group, link, note }: World, profile: string, h
       author === null ? null : { author, salt: null, deed: { kind, ...(mark ? { mark: mark.trim() } : {}) } };
     note({ kind: "delivery", user, reader, stream, end: now(), slots: [{ position, id, tenure, time, entry, purge }] });
   });
-  note({ kind: "lastReader", user, reader, group });
+  note({ kind: "lastReader", user, reader, group, tapped: false });
 
   return async (direct: boolean) => {
     const deed = { kind: "Message", mark: newMark() };

@@ -13,6 +13,7 @@ import {
   SecretKey,
   type Session,
   type Snapshot,
+  type TailMode,
   Unreachable,
 } from "guildhall";
 import { deedOf, rowOf, slotOf, tapped, valuesOf } from "./observe.js";
@@ -25,6 +26,8 @@ export interface World {
   link: string;
   note: Note;
 }
+
+const SCREEN = 10;
 
 export function newMark(): string {
   return `mark-${randomBytes(8).toString("hex")}`;
@@ -116,12 +119,44 @@ export class User {
     });
   }
 
+  bans(stream: string): Promise<void> {
+    return this.read(stream, async (start) => {
+      const users: string[] = [];
+      for await (const [key] of this.group.list(stream, "Bans")) users.push(key);
+      this.world.note({ kind: "bans", ...this.since(start), stream, users });
+    });
+  }
+
+  /** Follows for good, in a mode that skips. */
+  async skim(mode: TailMode): Promise<void> {
+    for await (const event of await this.group.resume({ mode })) {
+      if (event.kind !== "Commits" && event.kind !== "Snapshot") continue;
+      const positions = event.kind === "Commits" ? event.commits.map(({ position }) => Number(position)) : [];
+      for (const { state } of event.kind === "Commits" ? [event] : event.snapshot.streams)
+        this.world.note({
+          kind: "skim",
+          mode,
+          ...state.head,
+          position: Number(state.head.position),
+          end: now(),
+          positions,
+        });
+    }
+  }
+
   async join(pasted: string): Promise<void> {
     await this.hangUp();
     const link = parseLink(pasted);
     const start = now();
+    const isNew = this.group.chain === null;
     try {
-      this.follow(start, await this.group.join(link, { screen: 10 }));
+      const session = await this.group.join(link, { screen: SCREEN });
+      for (const view of isNew ? session.snapshot.streams : []) {
+        const positions = view.page.map(({ position }) => Number(position));
+        if (link.invites.some(([stream]) => stream === view.state.head.stream))
+          this.world.note({ kind: "screen", values: valuesOf(view), count: SCREEN, positions });
+      }
+      this.follow(start, session);
     } catch (error) {
       if (!(error instanceof Refused)) throw error;
       // A join that was let in, and removed again before its snapshot.
@@ -142,7 +177,7 @@ export class User {
   async resume(): Promise<void> {
     await this.hangUp();
     this.group = this.client.restore(this.group.save());
-    await this.read(this.world.group, async (start) => this.follow(start, await this.group.resume({ screen: 10 })));
+    await this.read(this.world.group, async (start) => this.follow(start, await this.group.resume({ screen: SCREEN })));
   }
 
   async hangUp(): Promise<void> {
@@ -151,7 +186,7 @@ export class User {
   }
 
   noteLastReader(): void {
-    this.world.note({ kind: "lastReader", user: this.id, reader: this.reader, group: this.world.group });
+    this.world.note({ kind: "lastReader", user: this.id, reader: this.reader, group: this.world.group, tapped: true });
   }
 
   private follow(opened: number, session: Session): void {

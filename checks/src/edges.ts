@@ -1,0 +1,183 @@
+// Stories that need a server to themselves: a crowd, a member of very many circles, closed doors and a restore.
+
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client, formatLink, parseHint, parseLink, Refused, SecretKey, type Transport, Unreachable } from "guildhall";
+import { PinnedTransport } from "guildhall/node";
+import { restartAll, startServer } from "./cluster.js";
+import { backUp, rollBack } from "./faults.js";
+import { Founder } from "./founder.js";
+import { type FrameHead, FrameHeads } from "./frames.js";
+import { must, run } from "./program.js";
+import { type Fact, recorder } from "./record.js";
+import { message } from "./user.js";
+
+const CROWD = 1600;
+/** A connection carries 256 calls at once. */
+const USERS_PER_CONNECTION = 200;
+const CIRCLES = 900;
+
+const { root, record } = JSON.parse(process.argv[2] ?? "");
+const note = recorder(record);
+const { hint, replicas } = await startServer(root, "edge", 3, note);
+const found = (name: string) => Founder.found(join(root, `owner-${name}`), hint);
+const addresses = parseHint(hint).addresses;
+
+/** Calls one address only, and tells of the start of each frame. */
+function through(address = "", hear = (_: FrameHead) => {}, inner = new PinnedTransport()): Transport {
+  return {
+    addresses: (server) => inner.addresses(server).filter((it) => it === address),
+    async *call(call) {
+      const frames = new FrameHeads();
+      for await (const chunk of inner.call(call)) {
+        for (const head of frames.take(chunk)) hear(head);
+        yield chunk;
+      }
+    },
+  };
+}
+
+/** Joins pile up on one replica while it has no quorum. Every third person leaves at their first `Busy`. */
+async function crowd(): Promise<void> {
+  const founder = await found("crowd");
+  const connections = Array.from({ length: CROWD / USERS_PER_CONNECTION }, () => new PinnedTransport());
+  const people = Array.from({ length: CROWD }, (_, at) => {
+    const [key, leaving, answers] = [new SecretKey(), new AbortController(), [] as string[]];
+    const hear = ({ problem }: FrameHead) => {
+      if (problem) answers.push(problem);
+      if (at % 3 === 0 && answers.join() === "Busy") leaving.abort();
+    };
+    const group = founder.seenBy(key, through(addresses[0], hear, connections[at % connections.length]));
+    return { key, answers, group, signal: leaving.signal };
+  });
+  for (const { group } of people) await group.locate();
+  for (const replica of replicas.slice(1)) replica.signal("SIGSTOP");
+  const joins = people.map(({ group, signal }) =>
+    group.join(parseLink(founder.link), { screen: 1, mode: "Heads", signal }).then(
+      (session) => session.close() ?? true,
+      () => false,
+    ),
+  );
+  // The first lets the calls be signed and sent.
+  await sleep(1);
+  await sleep(1500);
+  for (const replica of replicas.slice(1)) replica.signal("SIGCONT");
+  const joined = await Promise.all(joins);
+  const history = await must("--profile", founder.profile, "history", founder.id);
+  people.forEach(({ key, answers, signal }, at) => {
+    const commits = history.split(key.public).length - 1;
+    note({ kind: "crowded", answers, gaveUp: signal.aborted, joined: joined[at] ?? false, commits });
+  });
+}
+
+async function manyCircles(): Promise<void> {
+  const [founder, key] = [await found("circles"), new SecretKey()];
+  await founder.commit([founder.signJoin(key)]);
+  const circles: string[] = [];
+  while (circles.length < CIRCLES) {
+    // Joins are ordered by their time, which is in whole seconds.
+    if (circles.length === 255) await sleep(1100);
+    const creations = Array.from({ length: 15 }, () => founder.signCircle());
+    const keys = [..."abcdefgh"].map((name) => ({ kind: "Key", name, value: Buffer.alloc(1023) }) as const);
+    const settings = [{ kind: "Topic", value: "t".repeat(1024) } as const, ...keys];
+    await founder.commit(
+      creations.flatMap((creation) => [
+        creation,
+        ...settings.map((value) => founder.sign({ kind: "Set", value }, creation.stream)),
+        founder.sign({ kind: "Add", user: key.public }, creation.stream),
+      ]),
+    );
+    circles.push(...creations.map(({ stream }) => stream));
+  }
+  let bytes = 0;
+  const hear = (frame: FrameHead) => {
+    bytes = Math.max(bytes, frame.bytes);
+  };
+  const group = founder.seenBy(key, through(addresses[1], hear));
+  // The second snapshot asks for a page and a proof of descent of every stream in the first.
+  await group.snapshot();
+  const session = await group.resume();
+  session.close();
+  const listed = session.snapshot.streams.slice(1).map(({ state }) => circles.indexOf(state.head.stream));
+  const readable: number[] = [];
+  for (const [at, circle] of circles.entries()) {
+    if (listed.includes(at)) continue;
+    const outcome = await outcomeOf(group.read(circle, { kind: "From", start: 0n, count: 1 }));
+    if (outcome === "served") readable.push(at);
+  }
+  note({ kind: "fullSnapshot", bytes, circles: CIRCLES, listed, readable });
+}
+
+function outcomeOf(request: Promise<unknown>): Promise<string> {
+  const name = (error: Error): string => {
+    if (error instanceof Refused) return error.refusal;
+    const cause = error instanceof Unreachable ? error.errors[0]?.cause : error.cause;
+    return cause instanceof Error ? name(cause) : error.name;
+  };
+  return request.then(() => "served", name);
+}
+
+async function trial(story: Fact<"trial">["story"], setting: string, request: Promise<unknown>): Promise<void> {
+  note({ kind: "trial", story, setting, outcome: await outcomeOf(request) });
+}
+
+async function doors(): Promise<void> {
+  const founder = await found("doors");
+  const invite = async (lifetimeS: number, uses: number | null) => {
+    const key = new SecretKey();
+    const terms = { expires: Math.floor(Date.now() / 1000) + lifetimeS, uses };
+    await founder.commit([founder.sign({ kind: "Invite", key: key.public, terms })]);
+    return { key, link: formatLink({ ...parseLink(founder.link), invites: [[founder.id, key.exportSeed()]] }) };
+  };
+  const enter = async (link: string, key = new SecretKey()) =>
+    (await founder.seenBy(key).join(parseLink(link))).close();
+  const [expired, revoked, single] = [await invite(1, null), await invite(600, null), await invite(600, 1)];
+  await founder.commit([founder.sign({ kind: "Revoke", key: revoked.key.public })]);
+  const key = new SecretKey();
+  await trial("door", "a good invite", enter(single.link, key));
+  await trial("door", "a spent invite", enter(single.link));
+  await trial("door", "a revoked invite", enter(revoked.link));
+  await sleep(3000);
+  await trial("door", "an expired invite", enter(expired.link));
+
+  const inn = await startServer(root, "inn", 1, note);
+  const home = parseHint(inn.hint);
+  const client = new Client({ key, home, transport: through(home.addresses[0]), timeLimitMs: 2000 });
+  await client.register("guest");
+  const group = client.group(founder.id, parseLink(founder.link).hints);
+  const read = () => group.read(founder.id, { kind: "From", start: 0n, count: 10 });
+  const name = (server: string | null) =>
+    founder.commit([founder.sign({ kind: "SetProfile", value: { name: "", home: server } }, founder.id, key)]);
+  await trial("door", "a home that was never named", read());
+  await name(home.server);
+  await trial("door", "a home that is named", read());
+  await name(null);
+  await trial("door", "a home that is no longer named", read());
+  await inn.replicas[0]?.stop();
+}
+
+async function restore(): Promise<void> {
+  const [founder, other] = [await found("restored"), await found("bystander")];
+  const command = (...words: string[]) => run("--profile", founder.profile, ...words);
+  await restartAll(replicas, () => Promise.all(replicas.map(backUp)));
+  await must("--profile", founder.profile, "send", founder.id, "This one is lost.");
+  await must("--profile", founder.profile, "history", founder.id);
+  await restartAll(replicas, () => Promise.all(replicas.map(rollBack)));
+  for (const setting of ["the member who shows the lost head", "the same member again"])
+    note({ kind: "trial", story: "restore", setting, outcome: `exit ${(await command("history", founder.id)).code}` });
+  for (let round = 0; round < 2; round++) {
+    for (const address of addresses) {
+      const seenBy = (owner: Founder) => owner.seenBy(owner.key, through(address));
+      await trial("restore", "a read of the group", seenBy(founder).snapshot());
+      await trial("restore", "a write to the group", seenBy(founder).submit([founder.sign(message())]));
+      await trial("restore", "a write to another group", seenBy(other).sendText(other.id, "Still here."));
+    }
+    if (round === 0) await restartAll(replicas, () => {});
+  }
+}
+
+await Promise.all([doors(), manyCircles()]);
+await crowd();
+await restore();
+await Promise.all(replicas.map((replica) => replica.stop()));
+process.exit(0);

@@ -1,0 +1,97 @@
+// A group's owner, who also carries entries of any author in bulk.
+
+import { createPrivateKey, type KeyObject, randomBytes, sign } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import {
+  type Addressed,
+  Client,
+  type Content,
+  type Group,
+  hash,
+  OutcomeUnknown,
+  parseLink,
+  type Receipt,
+  SecretKey,
+  type Transport,
+} from "guildhall";
+import { PinnedTransport } from "guildhall/node";
+import { must } from "./program.js";
+import { now } from "./record.js";
+
+const LIFETIME_S = 120;
+const REPEAT_FOR_MS = 60_000;
+const NO_PROFILE = { name: "", home: null };
+
+const nativeKeys = new WeakMap<SecretKey, KeyObject>();
+
+/** As `key.sign`, which would take most of a minute to fill a large group. */
+function signQuickly(key: SecretKey, digest: string): string {
+  const base64 = (hex: string) => Buffer.from(hex, "hex").toString("base64url");
+  const jwk = () => ({ kty: "OKP", crv: "Ed25519", d: base64(key.exportSeed()), x: base64(key.public) });
+  const native = nativeKeys.get(key) ?? createPrivateKey({ format: "jwk", key: jwk() });
+  nativeKeys.set(key, native);
+  return sign(null, Buffer.concat([Buffer.from("guildhall\0"), Buffer.from(digest, "hex")]), native).toString("hex");
+}
+
+export class Founder {
+  readonly id: string;
+  readonly key: SecretKey;
+  private readonly carrier: Group;
+  private invite: SecretKey | undefined;
+
+  private constructor(
+    readonly profile: string,
+    readonly link: string,
+  ) {
+    this.id = parseLink(link).group;
+    this.key = new SecretKey(readFileSync(join(profile, "user.key"), "utf8"));
+    this.carrier = this.seenBy(this.key);
+  }
+
+  static async found(profile: string, server: string): Promise<Founder> {
+    const command = async (...words: string[]) => JSON.parse(await must("--json", "--profile", profile, ...words));
+    const { group } = await command("group", "create", "Hall", "--server", server, "--as", "owner");
+    return new Founder(profile, (await command("invite", "create", group)).link);
+  }
+
+  seenBy(key: SecretKey, transport: Transport = new PinnedTransport()): Group {
+    return new Client({ key, transport }).group(this.id, parseLink(this.link).hints);
+  }
+
+  /** A `Create` gets the stream that it names. */
+  sign(content: Content, stream = this.id, author = this.key): Addressed {
+    const deadline = Math.floor(Date.now() / 1000) + LIFETIME_S;
+    const entry = { version: 1, author: author.public, salt: randomBytes(16).toString("hex"), deadline, content };
+    const creates = content.kind === "Create";
+    const digest = hash.entry({ ...entry, group: this.id, stream: creates ? "00".repeat(32) : stream });
+    return {
+      stream: creates ? hash.circle(digest) : stream,
+      entry: { ...entry, signature: signQuickly(author, digest) },
+    };
+  }
+
+  signCircle(): Addressed {
+    return this.sign({ kind: "Create", name: "circle", history: "Full", profile: NO_PROFILE });
+  }
+
+  signJoin(user: SecretKey): Addressed {
+    this.invite ??= new SecretKey(parseLink(this.link).invites[0]?.[1]);
+    const proof = signQuickly(this.invite, hash.admission({ group: this.id, stream: this.id, user: user.public }));
+    return this.sign({ kind: "Join", invite: this.invite.public, proof, profile: NO_PROFILE }, this.id, user);
+  }
+
+  /** Repeats the entries until they are answered. None may be refused. */
+  async commit(entries: readonly Addressed[]): Promise<Receipt[]> {
+    for (const limit = now() + REPEAT_FOR_MS; ; ) {
+      try {
+        return (await this.carrier.submit(entries)).map((result) => {
+          if (typeof result === "string") throw new Error(`an entry that is allowed was refused: ${result}`);
+          return result;
+        });
+      } catch (error) {
+        if (!(error instanceof OutcomeUnknown) || now() > limit) throw error;
+      }
+    }
+  }
+}

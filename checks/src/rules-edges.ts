@@ -1,0 +1,49 @@
+// The rules for the stories in edges.ts.
+
+import type { Rule } from "./model.js";
+import { only } from "./record.js";
+
+const SNAPSHOT_BYTES_MAX = 12 << 20;
+const OLDEST_KEPT = 255;
+/** The manual says that there is room for about this many with the largest settings. */
+const LARGEST_THAT_FIT = 700;
+
+function outcomes(story: string, promised: Record<string, readonly string[]>): Rule {
+  return ({ facts }, expect) => {
+    for (const fact of only(facts, "trial"))
+      if (fact.story === story) expect(promised[fact.setting]?.includes(fact.outcome), fact);
+  };
+}
+
+export const EDGE_RULES = {
+  busyMeansNothingWasDone({ facts }, expect) {
+    for (const fact of only(facts, "crowded")) if (fact.gaveUp) expect(fact.commits === 0, fact);
+  },
+  thoseWhoWaitGetInOnce({ facts }, expect) {
+    for (const fact of only(facts, "crowded")) if (!fact.gaveUp) expect(fact.joined && fact.commits === 1, fact);
+  },
+  fullSnapshotsKeepTheOldest({ facts }, expect) {
+    for (const { bytes, circles, listed, readable } of only(facts, "fullSnapshot")) {
+      expect(bytes <= SNAPSHOT_BYTES_MAX && listed.length >= LARGEST_THAT_FIT, { bytes, listed: listed.length });
+      for (let at = 0; at < circles; at++)
+        expect(listed.includes(at) || (at >= OLDEST_KEPT && readable.includes(at)), { circle: at });
+    }
+  },
+  restoredGroupsStop: outcomes("restore", {
+    // The older history is a lie until the server has taken in the proof.
+    "the member who shows the lost head": ["exit 5", "exit 6"],
+    "the same member again": ["exit 6"],
+    "a read of the group": ["Stopped"],
+    "a write to the group": ["Stopped"],
+    "a write to another group": ["served"],
+  }),
+  closedDoorsStayClosed: outcomes("door", {
+    "a good invite": ["served"],
+    "a spent invite": ["InviteInvalid"],
+    "a revoked invite": ["InviteInvalid"],
+    "an expired invite": ["InviteInvalid"],
+    "a home that was never named": ["WrongHome"],
+    "a home that is named": ["served"],
+    "a home that is no longer named": ["WrongHome"],
+  }),
+} satisfies Record<string, Rule>;
