@@ -17,11 +17,11 @@ What a client hands over is not enough, because it works around a false or stale
 - every failed verification is noted, even if another route then succeeds;
 - three readers each ask one replica only.
 
-Each of the 22 rules is also run on a doctored copy of the record, and must fail there.
+Each rule is also run on a doctored copy of the record, and must fail there.
 
-## Figures
+## The first round
 
-Six runs (seeds 2 to 7, 60 to 180 s of faults each) on four cores of a busy machine, over three
+It had 22 rules. Six runs (seeds 2 to 7, 60 to 180 s of faults each) on four cores of a busy machine, over three
 builds. They had 260 completed handoffs, 84 kills or pauses of the home, and 396 faults of an
 authority, 130 of them while a handoff was ordered and not yet answered:
 
@@ -42,7 +42,7 @@ authority, 130 of them while a handoff was ordered and not yet answered:
 
 No answer failed verification, no process crashed, and every audit passed.
 
-## What it found
+### What it found
 
 - A home, and the members who used one, kept an authority's old addresses, and lost the group when the
   third replica had moved. The guide said otherwise. It is mended, and the same steps now pass.
@@ -50,7 +50,7 @@ No answer failed verification, no process crashed, and every audit passed.
 - Five commands in the guides failed as written: `server show` without `--config`, `key show` before
   there is a key, `unban` by name, `--keys-open` without a value, and completions into a missing directory.
 
-## Wrong guesses
+### Wrong guesses
 
 - The first run reported 1,227 live messages missing from disk. The checker had taken their padding
   for part of the mark.
@@ -59,9 +59,71 @@ No answer failed verification, no process crashed, and every audit passed.
 - Three handoffs were abandoned in one run, and only two left a notice. A trial by hand showed that one
   which ends at the offer leaves none. That fits the promise, which is about copies.
 
+## The second round
+
+Snapshots, admission, copies, tails' wakes and the bulk reads all changed after the first round. The
+promises were listed afresh from the manual and compared with the rules, and 19 rules were missing. The
+groups were also too small: a few thousand commits and some dozens of members never make a copy, an export
+or a roster come in many parts. This time some of the Rust was read, to size the load. What the rules
+expect is still the manual's.
+
+- A third group goes through the same faults and handoffs. It starts with 41,000 commits in 13 streams
+  and 7,800 members, and keeps changing while the command line exports it and lists its roster.
+- A server of its own gets 1,600 joins at one replica while the other two are paused. A third of the
+  joiners leave at their first `Busy`. It also has a member of 900 circles with the largest settings, and
+  is restored whole from a backup.
+- The raw bytes are split into frames, so a `Stopped` or a missing heartbeat shows even if the client copes.
+
+Six runs of commit `5538752` (seeds 111 to 116, 60 s of faults each) had 129 completed handoffs, 43 kills
+or pauses of the home, and 135 faults of an authority, 45 of them in a handoff. The 22 old rules held in
+617,791 cases. The new ones:
+
+| Promise | Rules | Cases | Broken |
+|---|---|---|---|
+| A first screen is the newest readable slots | `screensAreTheNewest` | 374 | 0 |
+| A snapshot has the latest seal, but no circle's for a newcomer | `sealsComeWhenDue` | 32,269 | 0 |
+| Bans are the fold | `bansAreTheFold` | 243 | 0 |
+| A tail that skips drops no message, and reaches the head | `skimsMissNoMessage` | 10,321 | 0 |
+| Only someone who was removed is told so | `removalsAreTrue` | 616 | 0 |
+| Idle tails beat, and a commit does not wait for a beat | `idleTailsBeat`, `tailsWakeAtOnce` | 523; 285 | 0 |
+| An export has no gap, has every receipt, and withholds just what is purged | `exports…` | 520; 3,037,244; 385,013 | 0 |
+| A roster read in parts is that of one head | `largeRostersAreOfOneMoment` | 310 | 0 |
+| Circles write nothing to the group-wide stream | `circlesLeaveNoTrace` | 6,121 | 0 |
+| Each tenure was ordered, and seals and notices name the target | `handoffsAreOrderedAndNamed` | 493 | 0 |
+| One old disk stops no group; a restore stops only the group that it set back | `noGroupIsStopped`, `restoredGroupsStop` | 1,534; 120 | 0 |
+| `Busy` means that nothing was done, and those who wait get in once | `busyMeansNothingWasDone`, `thoseWhoWaitGetInOnce` | 1,488; 8,112 | 0 |
+| A full snapshot is within 12 MiB and keeps the oldest, and the rest can be read | `fullSnapshotsKeepTheOldest` | 5,406 | 0 |
+| Dead invites admit nobody, and only the named home may read | `closedDoorsStayClosed` | 42 | 0 |
+
+### Upgrades
+
+With `--upgrade-from`, a build of `ad44c66` writes 97,000 commits and hands them on once. All six replicas
+are killed during a second handoff, and the new build starts on the same directories. The target starts
+first, so what it has of the copy can only come from its own disk. In nine runs (seeds 212 to 214 and 221
+to 226) it was killed at 2,082 to 87,190 commits, with 6 to 40 MiB of log files. Each time it had them all
+again, the handoff finished, and the exports, rosters and audits were whole. They still were after a refill
+and one more handoff.
+
+### Wrong guesses
+
+- Seeds 212 to 214 first reported that the copy had shrunk, from about 15,000 commits to 3,000 to 5,000.
+  The check had read the count as soon as `/health` said 200, and a replica says that while it is still
+  applying its log. With the source down, the count came back within 455 ms in every run. The check now waits for it.
+- A kill at a random time after the order came, on a busy machine, before any commit had been copied. It
+  now waits for a number of commits that the seed draws.
+
 ## What it does not cover
 
-Partitions, full disks, wrong clocks, lost unsynced writes, overload, and lying servers. It looks for
-hidden circles' text and ids, and not for counters or timing. Disks are searched once, 52 s after the
-load ends, so the 35 s bound is checked only loosely. Histories are a few thousand commits long. The
-systemd steps and the Rust library's example were not run.
+| Promise | Why not |
+|---|---|
+| Safety under partitions, full disks, lost unsynced writes and wrong clocks | It only signals processes and edits their files. |
+| A lying home or authority is caught, and a fork leaves evidence | Its servers are honest. |
+| No byte shows hidden circles | It seeks their text and ids, and compares refusals. It does not compare two runs, or look at timing. |
+| An abandoned copy is announced | It sees the notices, but not whether a target got a copy. |
+| Erasure within 35 s; of salts, tenure keys and a home's memory | Disks are searched once, for messages only, 52 s after the load ends. |
+| An up-to-date tail ends with the removal commit | It cannot tell that a tail was up to date. |
+| The line's order and spacing; every other limit of load | It sees only that the crowd got in. A slow reader is never dropped. |
+| A full snapshot drops large circles first; 2,048 streams | All of its circles are large. |
+| Passing ownership, renewing a key, changing an address, a restart with no failed join | Not in the load |
+| Deadlines; forged entries; limits of size; private addresses | It sends nothing malformed or late. |
+| The web listener and page; systemd; every figure of speed | Not run |
