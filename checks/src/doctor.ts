@@ -7,8 +7,11 @@ import type { RuleName } from "./rules.js";
 /** It changes `facts`, a copy of what `model` was made from. */
 type Doctor = (facts: Fact[], model: Model) => void;
 
+/** The run was too thin to try a rule on. */
+export class NoCase extends Error {}
+
 function some<T>(found: T | undefined | null): T {
-  if (found === undefined || found === null) throw new Error("the run had no case to doctor");
+  if (found === undefined || found === null) throw new NoCase();
   return found;
 }
 

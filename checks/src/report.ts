@@ -1,4 +1,4 @@
-import { DOCTORS } from "./doctor.js";
+import { DOCTORS, NoCase } from "./doctor.js";
 import { Model } from "./model.js";
 import { type Fact, only } from "./record.js";
 import { judge, RULES, type RuleName } from "./rules.js";
@@ -9,10 +9,15 @@ function tally(words: readonly string[]): string {
   return [...counts].map(([word, count]) => `${count} ${word}`).join(", ");
 }
 
-function failuresOnceDoctored(name: RuleName, model: Model): number {
+function verdictOnceDoctored(name: RuleName, model: Model): string {
   const facts = structuredClone(model.facts) as Fact[];
-  DOCTORS[name](facts, model);
-  return judge(name, new Model(facts)).failures.length;
+  try {
+    DOCTORS[name](facts, model);
+  } catch (error) {
+    if (error instanceof NoCase) return "UNTRIED: the run had no case to doctor";
+    throw error;
+  }
+  return judge(name, new Model(facts)).failures.length > 0 ? "ok" : "MISSED its doctored record";
 }
 
 /** Prints what happened and each rule's verdict. A rule passes only if it also fails on its doctored record. */
@@ -27,8 +32,7 @@ export function report(facts: readonly Fact[], names = Object.keys(RULES) as Rul
   let passed = true;
   for (const name of names) {
     const { cases, failures } = judge(name, model);
-    const blind = failures.length === 0 && failuresOnceDoctored(name, model) === 0;
-    const verdict = failures.length > 0 ? `FAILED ${failures.length}` : blind ? "MISSED its doctored record" : "ok";
+    const verdict = failures.length > 0 ? `FAILED ${failures.length}` : verdictOnceDoctored(name, model);
     console.log(`${name.padEnd(28)} ${`${cases}`.padStart(7)} cases  ${verdict}`);
     for (const failure of failures.slice(0, 3)) console.log(`    ${JSON.stringify(failure).slice(0, 900)}`);
     passed &&= verdict === "ok";

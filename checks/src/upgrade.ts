@@ -80,7 +80,8 @@ export async function upgrade(root: string, note: Note, dice: Dice, older: strin
   );
   if (after < before) note({ kind: "trouble", what: "the copy shrank" });
   await restartAll(ember.replicas, () => {});
-  note({ kind: "fault", what: unsettled.length > 0 ? "upgrade in a handoff" : "upgrade", start, end: now() });
+  if (before === 0) note({ kind: "trouble", what: "the kill met no copy" });
+  note({ kind: "fault", what: "upgrade in a handoff", start, end: now() });
   await settle(replicas);
   console.log(`The order that was cut off ended with ${(await cutOff).code}.`);
   running = false;
