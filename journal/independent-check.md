@@ -112,6 +112,15 @@ and one more handoff.
 - A kill at a random time after the order came, on a busy machine, before any commit had been copied. It
   now waits for a number of commits that the seed draws.
 
+### A starved machine
+
+Seeds 121 to 123 and upgrade 231, on `7004c20`, ran together while other work took the machine's load average to
+about 700. The three fault runs stalled for the same 45 s, in which a lone home took over 30 s to start, and
+they recovered together. Seed 121 failed, because a server did not serve within 30 s of a restart. No other rule broke.
+The same seeds then passed on the same build, so the stall is put down to the machine, which was not proven.
+It showed two faults of the check, both mended: a run too thin to doctor (122) ended the report, and an upgrade
+passed though its kill had met no copy (231). Both now fail by name.
+
 ## What it does not cover
 
 | Promise | Why not |
