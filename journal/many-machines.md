@@ -5,8 +5,8 @@
 Machines must start together, and none may take commands from another. A start time on the command line
 was the first idea. But setup takes 15 seconds for one scenario and nearly three minutes for another, so a
 fixed time either idles fifty machines or voids the run. The end has the same trouble: a server must stay up
-until the last final read. So each machine shows its stage to any that asks, and waits for the others. The
-same datagrams measure clock offsets and warm the links.
+until the last final read. So each machine shows its stage, and waits for the others. The same datagrams
+carry the time.
 
 Two things that one process simply knew had to be found out. The end of a handoff is read from the group's
 chain. A fault's victim is chosen a second before the strike: a machine that asked a little late would see
@@ -46,9 +46,85 @@ is on the one machine that reads the large group back.
   were not kept, and it did not recur in any run on separate machines. A follower that was being refilled by
   starved low-priority threads would explain it. See [speed-of-a-copy.md](speed-of-a-copy.md).
 
-## At 1,000 machines
+## Getting ready for 1,000 machines
 
-The layout is tested for that many, and nothing else is. Each machine derives three million public keys, and
-asks for the chain once a second during a handoff. Each stage costs up to a million datagrams a round, and a
-stage's rounds get longer by 0.2 ms a machine. Clocks drifted 29 ms apart in ten minutes and are set only once,
-which blurs tail lag by that much.
+| What grew with the count, or hurt on one core | What replaced it |
+|---|---|
+| Every machine asked every other for its stage: a million datagrams a round. | Each trades the whole list of stages, a byte a machine, with three others. A tree of waiting parents would have needed new parents for a lost machine's children, and one hub would have been one more thing to lose. |
+| Clocks were set once, and drifted 29 ms apart in ten minutes. | Each follows another's throughout, and keeps the quickest reading until it is old. |
+| Users were dealt out in turn, so every client machine called every home in its site. | A machine plays a range of users, and so a few homes. |
+| Every machine asked the authority for the chain once a second, and would have connected to the new one at the very switch. | Most ask a home that they call anyway. |
+| Every machine derived three million keys. | It derives those of members, joiners and its own servers' users. Machines of three cores were built in 5 to 11 s. |
+| One silent machine stopped all, and their records were lost. | After the start the others go on. A lost machine with clients voids the run, since its violations went with it. |
+
+`smoke.toml` on 1,000 loopback hosts held every gate, and took 15 s to set up. Its first run reported 14 ms of
+skew where there was none: a reading that had been held up one way passed for proof that the clock was wrong.
+Mended, it reported 1.4 ms. No run on separate machines has reported on the new clock yet.
+
+## The large run was not made
+
+Machines could not be had for four attempts, of 260, 50, 24 and 18. The fifth got 46, with 150 cores, which
+was under half of what the last full run had, and all that was left for rehearsing. Setup took 195 s, of which
+172 were the authority's replicas signing their history. 44 s into the run, the power was cut to the replica
+that had led the large group's log at the start. A marker file lost its unsynced bytes, and the replica was
+started again ten seconds later and rejoined. Its 10 GB of finished history were on a disk that the cut did
+not touch.
+
+The rest failed. The machines with 40 to 54 replicas on three cores were saturated whenever they were looked
+at. About 55% of their time was the kernel's and 15% was taken by the host, and the tunnel took a core.
+Their replicas logged a new leader 160 to 1,100 times a minute on each of two machines. One held 30,000
+connections, accepted 500 a second and sent 27,000 packets a second, and did so still when only tails and the
+final reading were left. A replica of the third largest server then had no leader in any log, and had
+saved under 90 entries in each.
+
+The lab made this worse to learn from. A machine writes its record after the final reading, which waits out a
+deadline for each group that does not answer. When the machines had to go, no client's record existed, so not
+even the gates on safety could be judged. A record should be written before the reading as well. Without a
+finished rehearsal, the large run was called off.
+
+### Looking for what kept it down
+
+296 replicas ran on three or four cores of one machine with 60 commits a second, which left under a fifth of
+those cores idle. Then they were squeezed onto one core for about eight seconds.
+
+| Trial | Outcome |
+|---|---|
+| Alone | Up to 590 new leaders were logged in three seconds. That died down about 20 s after the cores came back. |
+| Three at once, with `ad44c66` and `5538752` side by side | The same in both, in 20 to 30 s. |
+| Four or six at once | None recovered in the 28 s left. They also stalled other work on the machine, so a shared disk or kernel may be why. |
+
+The guess was elections. A log without a leader campaigns every 50 to 100 ms on each replica for as long as it
+takes, which is some forty times the calls of one that rests, and would account for most of those packets.
+A pause that grew to between half a second and a second made no difference that showed, in six trials, and was
+left out. Not tried: a longer wait before a leader is given up on a machine that runs late, and fewer connections
+opened by callers who ask a second and third replica. So slow recovery is reproduced and is older than the
+latest changes. Staying down is not explained.
+
+### What a later run needs
+
+A rehearsal on at least the 322 cores that have carried the scenario. Then, for 1,000 machines: eight cores for
+each of the six governing replicas, two to six for 33 machines with the largest homes, 520 machines of one
+core for the other replicas, and 441 for clients. That is about two replicas a core, where about six held and
+sixteen did not. No run so far has had more than 48 separate machines.
+
+## What would break first at ten times the size
+
+This is reckoned from the loads of the run on 48 machines, for 4,000 servers and a group with ten times the
+members, traffic and history. None of it was run.
+
+1. **The handoff's copy.** It had the least room: 382 s of its 400. At that rate 500 million commits take over an
+   hour, and at the 410,000 a second since reached on one machine, twenty minutes. The rush would be over
+   before the switch, and each of six replicas would need 110 GB.
+2. **The authority's tails to homes.** Its three replicas used 3.8 cores, and one group is never spread over
+   more than those three. Ten times the commits to ten times the homes is up to a hundred times the bytes. In
+   `fanout.toml`, a hundred times the tails cost the authority only a quarter more, but there the number of homes
+   stayed the same. On these machines the tunnel would go first: its one thread was at 80 to 95% on the
+   authority's replicas in the failed run.
+3. **The largest homes.** The largest, with 8% of the users, used 1.8 cores over three replicas. In `fanout.toml`
+   the homes fell seconds behind at five million deliveries a second, and Lanternfall peaked at 2.6 million.
+4. **Connections between servers.** Small groups tie almost every home to almost every authority. A first
+   connection is the likely reason that calm joins missed their 350 ms, and with a hundred times the pairs more
+   joins would pay for one. A server keeps at most 8,192 outgoing connections, and there would be 12,000 replicas.
+
+Memory would come later: no replica passed 857 MiB. Whichever of these fills a machine first may not fail
+gently, as the run on too few cores showed.

@@ -31,7 +31,7 @@ const EXAMPLES_MAX: usize = 8;
 pub struct Tally {
     pub checked: u64,
     pub violations: u64,
-    /// Violations by a server under a fault beyond the brief, or seen by its clients.
+    /// Violations by a server under a fault marked `beyond_brief`, or seen by its clients.
     #[serde(skip_serializing_if = "is_zero")]
     pub beyond_brief: u64,
     /// The first few violations, in words.
@@ -144,7 +144,7 @@ impl Judge<'_> {
         let tally = self.gates.0.entry(gate).or_default();
         tally.beyond_brief += 1;
         if tally.beyond_brief <= EXAMPLES_MAX as u64 / 2 {
-            tally.examples.push(format!("beyond the brief: {}", describe()));
+            tally.examples.push(format!("marked beyond_brief: {}", describe()));
         }
     }
 

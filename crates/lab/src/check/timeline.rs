@@ -47,7 +47,7 @@ impl<'a> Timeline<'a> {
         self.disturbed.get(next).is_some_and(|span| span.contains(&at))
     }
 
-    /// Whether load beyond the brief suspends the budgets and gates 10 and 11 in this time.
+    /// Whether load marked `beyond_brief` suspends the budgets and gates 10 and 11 in this time.
     pub fn lapses(&self, from: Micros, to: Micros) -> bool {
         self.lapses.iter().any(|lapse| *lapse.start() <= to && from <= *lapse.end())
     }
@@ -104,7 +104,7 @@ impl<'a> Timeline<'a> {
         })
     }
 
-    /// Whether a fault beyond the brief struck one of this group's authorities or this user's home.
+    /// Whether a fault marked `beyond_brief` struck this group's authorities or this user's home.
     pub fn is_beyond_brief(&self, user: Option<UserNumber>, group: GroupNumber) -> bool {
         let home = user.map(|user| self.plan.federation.home(user));
         self.faults.iter().any(|fault| {
@@ -134,7 +134,7 @@ pub fn events(record: &Record) -> impl Iterator<Item = (Micros, Micros)> {
     handoffs.chain(record.faults.iter().map(|one| (one.began, one.ended.unwrap_or(one.began))))
 }
 
-/// The start and end of each block of load beyond the brief.
+/// The start and end of each block of load marked `beyond_brief`.
 pub fn overloads(plan: &Plan) -> impl Iterator<Item = (Micros, Micros)> {
     let blocks = plan.scenario.traffic().into_iter().filter(|block| block.2.beyond_brief);
     blocks.map(|(.., traffic)| (micros(traffic.from_s), micros(traffic.to_s)))

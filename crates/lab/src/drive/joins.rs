@@ -19,7 +19,7 @@ use crate::setup::HISTORY_S;
 
 /// An abandoned join is dropped at most this long after its request went out.
 const ABANDON_AFTER_MAX: Micros = 3 * MILLISECOND;
-/// Load beyond the brief stops growing here, before the lab runs out of sockets.
+/// Load marked `beyond_brief` stops growing here, before the lab runs out of sockets.
 const OVERLOAD_JOINS_MAX: usize = 6_000;
 
 impl World {

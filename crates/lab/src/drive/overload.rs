@@ -1,4 +1,4 @@
-//! Commits beyond the brief. Each batch is offered once, and not again if it is turned away.
+//! Commits marked `beyond_brief`. Each batch is offered once, and not again if it is turned away.
 
 use std::sync::Arc;
 

@@ -25,7 +25,7 @@ pub enum Patience {
     Endless,
     /// It drops the connection this long after asking to join.
     Abandons(Micros),
-    /// It is load beyond the brief, which is not retried.
+    /// It is load marked `beyond_brief`, which is not retried.
     UntilRefused,
 }
 

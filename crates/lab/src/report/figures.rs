@@ -175,7 +175,7 @@ impl<'a> Measured<'a> {
         counted.map(|(due, made)| made - due).collect()
     }
 
-    /// The rate of requests that the generator reached during load beyond the brief.
+    /// The rate of requests that the generator reached during load marked `beyond_brief`.
     fn offered_per_s(&self) -> Option<f64> {
         let rates =
             timeline::overloads(self.plan).filter(|(from, to)| from < to).map(|(from, to)| {
