@@ -37,3 +37,4 @@ One line for each: the fault, then how it was found.
 - The lab's shared clock took a reading that was held up in one direction for proof that it was wrong, which made 14 ms of skew on one machine. Found by a run of 1,000 loopback hosts.
 - A handoff's target stops importing at 8,192 unsaved blocks, which can be as little as 42 MB of log, but a checkpoint was due only after four times the last one's states. So with small slots and a roster of over about 12 MB, each could wait for the other until the handoff was aborted. Found by reading the two limits side by side. Test: `a_copy_that_waits_for_a_checkpoint_gets_one_however_large_the_states_are`.
 - Two members could push another's oldest circle out of their snapshot, if it had over 2 KiB of settings, by adding them to 2,048 plain ones. Found by reading the order of a full snapshot against its comment. Test: `new_circles_do_not_push_out_an_old_one_with_large_settings`.
+- A run on many machines that was stopped during a stuck final reading left no client's record. Found by a rehearsal on too few cores.

@@ -77,9 +77,9 @@ connections, accepted 500 a second and sent 27,000 packets a second, and did so 
 final reading were left. A replica of the third largest server then had no leader in any log, and had
 saved under 90 entries in each.
 
-The lab made this worse to learn from. A machine writes its record after the final reading, which waits out a
+The lab made this worse to learn from. A machine wrote its record only after the final reading, which waits out a
 deadline for each group that does not answer. When the machines had to go, no client's record existed, so not
-even the gates on safety could be judged. A record should be written before the reading as well. Without a
+even the gates on safety could be judged. A record is now written before the reading as well. Without a
 finished rehearsal, the large run was called off.
 
 ### Looking for what kept it down

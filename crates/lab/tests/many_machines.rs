@@ -106,6 +106,14 @@ fn smoke_passes_every_gate_on_nine_machines() {
     assert_eq!(incomplete.status.code(), Some(2));
     assert!(text(&incomplete).contains("0 records of machine 8"));
 
+    let early = |(index, name): (usize, &String)| {
+        if index == BY_HAND { name.clone() } else { format!("{name}.early") }
+    };
+    let cut_short = merge(&Vec::from_iter(records.iter().enumerate().map(early)));
+    let summary = text(&cut_short);
+    assert_eq!(cut_short.status.code(), Some(4), "{summary}");
+    assert!(summary.contains("before the final reading") && summary.contains("rush"), "{summary}");
+
     // Machine 1 only runs a replica, which no fault strikes. Machine 8 also plays clients.
     for (lost, is_void) in [(1, false), (8, true)] {
         let mut arguments = records.clone();

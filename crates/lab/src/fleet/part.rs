@@ -25,7 +25,7 @@ const SAVED_ENTRY_MASK: u64 = 0xff;
 pub const TICK: Micros = 64;
 
 /// What one machine knows once the run is over.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Part {
     pub seed: u64,
     pub plan_digest: u64,

@@ -24,7 +24,7 @@ use crate::drive::{self, World};
 use crate::keys::Keys;
 use crate::network::{Network, ReplicaId};
 use crate::plan::{Micros, Plan, SECOND, derive};
-use crate::record::long_digest;
+use crate::record::{Record, long_digest};
 use crate::run::{check_open_files, runtime, tail_runtime};
 use crate::scenario::{ChurnKind, FaultKind, Scenario};
 use crate::setup::{self, Setup};
@@ -223,6 +223,18 @@ impl Machine<'_> {
         if first == Some(self.arguments.index) { self.layout.by_hand() } else { Vec::new() }
     }
 
+    /// The final reading can take very long if servers are down, and a run that is cut short then
+    /// should still show what its clients saw.
+    fn write_early_record(&self, world: &World, part: &Part) -> anyhow::Result<()> {
+        let (mut early, seen) = (part.clone(), world.recorder.take());
+        let void =
+            Some(format!("machine {}'s record is from before the final reading", part.index));
+        let (usage, is_partial) = (early.record.usage, true);
+        early.record = Record { usage, is_partial, void, ..seen.clone() };
+        world.recorder.part().merge(seen);
+        Ok(fs::write(self.arguments.record.with_added_extension("early"), early.pack()?)?)
+    }
+
     fn play(
         &self,
         beacon: &Arc<Beacon>,
@@ -264,6 +276,8 @@ impl Machine<'_> {
         clients.block_on(drive::close_tails(world, cluster));
         beacon.reach(Stage::Closed, patience)?;
         (part.clock_error, part.longest_round_trip, _) = beacon.findings();
+        part.record.usage = usage.clone();
+        self.write_early_record(world, part)?;
         self.progress("reading the final state");
         part.record = clients.block_on(drive::conclude(world, cluster));
         part.record.usage = usage;

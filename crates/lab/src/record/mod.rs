@@ -392,6 +392,7 @@ impl Record {
         append!(writes, visits, snapshots, runs, pagers, sightings, complaints, deliveries);
         append!(observations, handoffs, faults, usage, final_streams, final_groups, crashes, notes);
         self.skew = self.skew.max(other.skew);
+        self.is_partial |= other.is_partial;
         self.void = self.void.take().or(other.void);
         for (bucket, count) in other.deliveries_by_bucket.into_iter().enumerate() {
             self.count_deliveries(bucket as Micros * BUCKET, count);
