@@ -95,6 +95,9 @@ or pauses of the home, and 135 faults of an authority, 45 of them in a handoff. 
 | A full snapshot is within 12 MiB and keeps the oldest, and the rest can be read | `fullSnapshotsKeepTheOldest` | 5,406 | 0 |
 | Dead invites admit nobody, and only the named home may read | `closedDoorsStayClosed` | 42 | 0 |
 
+Three more runs, of commit `c869595` (seeds 131 to 133), had 79 handoffs, 23 faults of the home and 81 of an
+authority. All 41 rules held, as did one more upgrade (seed 241).
+
 ### Upgrades
 
 With `--upgrade-from`, a build of `ad44c66` writes 97,000 commits and hands them on once. All six replicas
@@ -132,6 +135,7 @@ passed though its kill had met no copy (231). Both now fail by name.
 | Erasure within 35 s; of salts, tenure keys and a home's memory | Disks are searched once, for messages only, 52 s after the load ends. |
 | An up-to-date tail ends with the removal commit | It cannot tell that a tail was up to date. |
 | The line's order and spacing; every other limit of load | It sees only that the crowd got in. A slow reader is never dropped. |
+| Recovery when many replicas overload one machine | It runs at most 11 replicas, under a light load. |
 | A full snapshot drops large circles first; 2,048 streams | All of its circles are large. |
 | Passing ownership, renewing a key, changing an address, a restart with no failed join | Not in the load |
 | Deadlines; forged entries; limits of size; private addresses | It sends nothing malformed or late. |
