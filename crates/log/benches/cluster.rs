@@ -29,17 +29,12 @@ struct Sink {
 }
 
 impl Machine for Sink {
-    type Command = Bytes;
     type Outcome = ();
     type Staged = ();
 
     fn opened_mark(&self) -> Option<Vec<u8>> {
         None
     }
-    fn prepare(&mut self, commands: &[Bytes]) -> Vec<Bytes> {
-        commands.to_vec()
-    }
-
     fn apply(&mut self, _: u32, command: Bytes) {
         self.unsaved_bytes += command.len();
     }

@@ -22,7 +22,6 @@ const TICK: Duration = Duration::from_secs(1);
 /// The applier gives way to other tasks after this much time, or this many commands.
 const TURN: Duration = Duration::from_millis(2);
 const TURN_COMMANDS: usize = 8192;
-const PREPARED_COMMANDS: usize = 16;
 /// A checkpoint is due after this much log, even if the machine does not ask.
 const CHECKPOINT_WEIGHT: usize = 128 << 20;
 /// After this much, it is no longer put off for a follower's refill.
@@ -133,12 +132,10 @@ impl<M: Machine> Applier<M> {
                 self.replica.clocks.lock().reach(self.applied.time);
                 let callers = self.proposals.claim(&content.batch);
                 let mut outcomes = Vec::new();
-                for commands in content.batch.commands.chunks(PREPARED_COMMANDS) {
-                    for command in self.machine.prepare(commands) {
-                        let outcome = self.machine.apply(self.applied.time, command);
-                        outcomes.extend(callers.is_some().then_some(outcome));
-                        gave_way |= self.give_way().await;
-                    }
+                for command in &content.batch.commands {
+                    let outcome = self.machine.apply(self.applied.time, command.clone());
+                    outcomes.extend(callers.is_some().then_some(outcome));
+                    gave_way |= self.give_way().await;
                 }
                 answers.extend(callers.map(|callers| (callers, outcomes)));
             }

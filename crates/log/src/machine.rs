@@ -8,8 +8,6 @@ use futures::future::BoxFuture;
 /// A deterministic state machine. Its methods never block: slow work is in the futures and
 /// closures that they return, which run while commands keep being applied.
 pub trait Machine: Send + 'static {
-    /// A command that is about to be applied.
-    type Command: Send;
     /// What a command's proposer learns.
     type Outcome: Send + 'static;
     /// A peer's state, fetched but not yet installed.
@@ -18,13 +16,9 @@ pub trait Machine: Send + 'static {
     /// The mark of the checkpoint that this machine was opened from.
     fn opened_mark(&self) -> Option<Vec<u8>>;
 
-    /// Makes the next few commands ready, one for each. What is done here is done for them
-    /// together.
-    fn prepare(&mut self, commands: &[Bytes]) -> Vec<Self::Command>;
-
     /// Applies a committed command. A proposal may be applied more than once.
     /// `time` is in Unix seconds, is the same on every replica, and never falls.
-    fn apply(&mut self, time: u32, command: Self::Command) -> Self::Outcome;
+    fn apply(&mut self, time: u32, command: Bytes) -> Self::Outcome;
 
     /// Shows readers all that was applied. Called before any proposer or reader is woken.
     fn publish(&mut self);

@@ -65,16 +65,11 @@ pub fn save(disk: &dyn Disk, mark: &[u8], lines: &[Line]) -> io::Result<()> {
 
 impl Machine for Ledger {
     /// The command's line number.
-    type Command = Bytes;
     type Outcome = usize;
     type Staged = Vec<Line>;
 
     fn opened_mark(&self) -> Option<Vec<u8>> {
         self.mark.clone()
-    }
-
-    fn prepare(&mut self, commands: &[Bytes]) -> Vec<Bytes> {
-        commands.to_vec()
     }
 
     fn apply(&mut self, time: u32, command: Bytes) -> usize {

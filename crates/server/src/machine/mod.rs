@@ -71,7 +71,6 @@ impl Machine {
 }
 
 impl guildhall_log::Machine for Machine {
-    type Command = Command;
     type Outcome = Outcome;
     /// With the catch-up's hold on the blocks that it stored.
     type Staged = (View, Arc<()>);
@@ -80,16 +79,10 @@ impl guildhall_log::Machine for Machine {
         self.opened_mark.clone()
     }
 
-    fn prepare(&mut self, commands: &[Bytes]) -> Vec<Command> {
-        self.bytes_since += commands.iter().map(Bytes::len).sum::<usize>();
-        let read = |bytes: &Bytes| decode(bytes).expect("a replica of this release proposed it");
-        let commands: Vec<Command> = commands.iter().map(read).collect();
-        self.view.warm(&commands);
-        commands
-    }
-
-    fn apply(&mut self, time: Time, command: Command) -> Outcome {
+    fn apply(&mut self, time: Time, command: Bytes) -> Outcome {
         self.holdings.applied.fetch_add(1, Ordering::SeqCst);
+        self.bytes_since += command.len();
+        let command = decode(&command).expect("a replica of this release proposed the command");
         if let Command::Target { tenure, .. } = command {
             self.copies_since.insert(tenure);
         }

@@ -1,6 +1,7 @@
 //! Puts entries in order. The fold judges each within its stream; this adds the rules that span
 //! streams.
 
+use std::hint::black_box;
 use std::sync::Arc;
 
 use guildhall_protocol::limits::CIRCLES_MAX;
@@ -10,22 +11,20 @@ use guildhall_protocol::{
 };
 
 use super::group::RosterChange;
-use super::{Changes, Command, Group, Known, Notice, Outcome, TenureId, View, Write, Written};
+use super::{Changes, Group, Known, Notice, Outcome, TenureId, View, Write, Written};
 use crate::history::Stream;
 
-/// Of one command's writes, so many are warmed at once. More would not stay in the cache.
+/// So many of a command's writes are warmed at once. More would not stay in the cache.
 const WARM_WRITES: usize = 32;
 
-/// Most of the time that a write takes is spent waiting for memory, above all on its author's way
-/// through a roster. Here many writes wait together.
-fn warm<'a>(writes: impl Iterator<Item = (&'a Group, &'a Write)>) {
-    let mut searches = Vec::new();
-    for (group, Write { addressed: Addressed { stream, entry }, .. }) in writes {
-        std::hint::black_box(group.circles_of(&entry.author).first().copied());
-        let roster = group.streams.get(stream).map(|stream| &stream.state().roster);
-        searches.extend(roster.map(|roster| (roster, &entry.author, entry.admits().is_some())));
-    }
-    MerkleMap::warm(searches.into_iter());
+/// Most of the time that a message takes is spent waiting for memory, above all on its author's
+/// way through a roster. Here many wait together.
+fn warm<'a>(group: &'a Group, writes: impl Iterator<Item = &'a Write>) {
+    let search = |Write { addressed: Addressed { stream, entry }, .. }: &'a Write| {
+        black_box(group.circles_of(&entry.author).first().copied());
+        Some((&group.streams.get(stream)?.state().roster, &entry.author))
+    };
+    black_box(MerkleMap::count_found(writes.filter_map(search)));
 }
 
 /// One command's work on one group.
@@ -51,17 +50,6 @@ impl View {
         Some(Sequencer { group, time, salt, changes, erasures: &mut self.erasures, newcomer: None })
     }
 
-    /// See [`warm`]. A command with many writes warms them as it goes.
-    pub(super) fn warm(&self, commands: &[Command]) {
-        let small = commands.iter().filter_map(|command| match command {
-            Command::Write { tenure, writes, .. } if writes.len() <= WARM_WRITES => {
-                Some((&**self.groups.get(tenure)?, writes))
-            }
-            _ => None,
-        });
-        warm(small.flat_map(|(group, writes)| writes.iter().map(move |write| (group, write))));
-    }
-
     pub(super) fn write(
         &mut self,
         id: TenureId,
@@ -76,8 +64,7 @@ impl View {
         let mut written = Vec::with_capacity(writes.len());
         while writes.len() > 0 {
             if is_large {
-                let next = writes.as_slice().iter().take(WARM_WRITES);
-                warm(next.map(|write| (&*sequencer.group, write)));
+                warm(sequencer.group, writes.as_slice().iter().take(WARM_WRITES));
             }
             written.extend(writes.by_ref().take(WARM_WRITES).map(|write| sequencer.write(write)));
         }

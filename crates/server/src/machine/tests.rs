@@ -113,8 +113,7 @@ fn import_blocks(machine: &mut Machine, tenure: TenureId, count: u64) {
     let slots = Slots::from_iter((0..count * BLOCK_SLOTS).map(|_| &slot));
     let runs = vec![((stream, 0_u32, start, slots), BTreeMap::<u64, Facts>::new())];
     let logged = encode(&(TARGET, tenure, 1_u64, IMPORT_UNLINKED, runs, WAIT));
-    let command = machine.prepare(&[logged.into()]).remove(0);
-    assert!(matches!(machine.apply(NOW, command), Outcome::Done));
+    assert!(matches!(machine.apply(NOW, logged.into()), Outcome::Done));
 }
 
 #[test]
