@@ -15,6 +15,7 @@ use guildhall_protocol::verify::{Lie, Verifier};
 use guildhall_protocol::{Chain, Frame, Problem, Signed, Statement};
 use tokio::time::{Instant, sleep_until};
 
+use crate::link::PAGE_STALL;
 use crate::question::{Connection, Manner, Question, Setback};
 use crate::search::{Called, Channel, Scope, Search, first_frame, is_home};
 use crate::{CallError, Error, Fault, Group, Incident, Link};
@@ -25,6 +26,8 @@ const LOOKUP_SLOW: Duration = Duration::from_millis(600);
 /// send every client of every home to the authority at its worst moment.
 const LIVE_SLOW: Duration = Duration::from_millis(1500);
 const HISTORY_SLOW: Duration = Duration::from_secs(5);
+/// A server that only drips a page is gone around after this long.
+const FLOWING_SLOW: Duration = Duration::from_secs(30);
 /// A home that says nothing but "busy" is gone around after this long.
 const BUSY_SLOW: Duration = Duration::from_secs(8);
 /// Stands for "no limit".
@@ -144,6 +147,7 @@ impl<'a, Q: Question> Exchange<'a, Q> {
         let (now, manner, client) = (Instant::now(), self.question.manner(), self.group.client());
         let resting = self.group.knowledge().home_rests_until.is_some_and(|until| now < until);
         self.follow_chain(now);
+        self.wait_for_flowing_page();
         let slow = now >= self.slow_at;
         let home_first = client.home().is_some()
             && !resting
@@ -180,6 +184,18 @@ impl<'a, Q: Question> Exchange<'a, Q> {
         }
         let moments = [(!slow).then_some(self.slow_at), idle.then_some(outage_at)];
         Ok(moments.into_iter().flatten().fold(wake, Instant::min))
+    }
+
+    /// A page that is coming over a slow link would only come later if it were asked for again.
+    fn wait_for_flowing_page(&mut self) {
+        if let (Manner::History, [Some(leg), None] | [None, Some(leg)]) =
+            (self.question.manner(), &self.legs)
+            && leg.channel.is_calling()
+            && leg.channel.fault.is_none()
+            && let Some(flowed) = leg.channel.link.page_flowed().filter(|at| *at > self.began)
+        {
+            self.slow_at = self.slow_at.max((flowed + PAGE_STALL).min(self.began + FLOWING_SLOW));
+        }
     }
 
     /// Starts afresh if the group has a new tenure. Returns whether it has.

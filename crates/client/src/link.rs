@@ -19,6 +19,11 @@ const PATIENCE: Duration = Duration::from_millis(250);
 const PATIENCE_FIRST: Duration = Duration::from_millis(350);
 /// Pages are served at low priority and a copy's parts wait their turn, so silence says less.
 const PATIENCE_HISTORY: Duration = Duration::from_secs(1);
+/// A page that has begun to come may stand still this long. The trouble is then likely to be the
+/// caller's own link, which a second copy would have to share.
+pub(crate) const PAGE_STALL: Duration = Duration::from_secs(5);
+/// A page is awaited as long as the last one took, up to this.
+const PAGE_PATIENCE_MAX: Duration = Duration::from_secs(10);
 /// Patience follows the replies' usual delay up to this.
 const PATIENCE_MAX: Duration = Duration::from_secs(2);
 /// A replica that answers other callers gets this many times the patience.
@@ -60,6 +65,8 @@ pub struct Link {
     addresses: Vec<Arc<str>>,
     net: Arc<dyn Net>,
     health: Mutex<Health>,
+    /// When part of a page last came.
+    page_flowed: Arc<Mutex<Option<Instant>>>,
 }
 
 struct Health {
@@ -68,6 +75,7 @@ struct Health {
     heard: [Option<Instant>; ADDRESSES_MAX],
     /// A moving average of the time to a live answer.
     delay: Option<Duration>,
+    last_page: Duration,
     sent: u64,
 }
 
@@ -96,8 +104,15 @@ impl Link {
     fn starting_at(server: &Hint, net: Arc<dyn Net>, preferred: usize) -> Self {
         let addresses = server.addresses.iter().take(ADDRESSES_MAX);
         let addresses = addresses.map(|address| address.as_str().into()).collect();
-        let health = Health { preferred, heard: [None; _], delay: None, sent: 0 };
-        Self { server: server.server, addresses, net, health: Mutex::new(health) }
+        let last_page = Duration::ZERO;
+        let health = Health { preferred, heard: [None; _], delay: None, last_page, sent: 0 };
+        Self {
+            server: server.server,
+            addresses,
+            net,
+            health: Mutex::new(health),
+            page_flowed: Arc::default(),
+        }
     }
 
     /// The key that every call is pinned to.
@@ -119,6 +134,10 @@ impl Link {
     /// The replica that calls go to first. Just after a call, the one that answered it.
     pub fn replica(&self) -> usize {
         self.health.lock().preferred
+    }
+
+    pub(crate) fn page_flowed(&self) -> Option<Instant> {
+        *self.page_flowed.lock()
     }
 
     /// Stops preferring `replica`, for a caller whose reply from it broke off or stalled.
@@ -169,38 +188,42 @@ impl Link {
                 }
             }
             tokio::select! {
-                biased;
-                Some((replica, result)) = attempts.next() => match result {
-                    Ok(answer) => {
-                        self.answered(replica, (tries == 1 && lane == Lane::Live).then_some(began));
-                        return Ok(answer);
-                    }
-                    Err(error) => {
-                        asked[replica] = Asked::Failed;
-                        self.avoid(replica);
-                        // Its refusal is no sign that an answer is on its way.
-                        progress.store(false, Ordering::Relaxed);
-                        failure = failure.or_more_telling(error);
-                        ask_next = true;
-                    }
-                },
-                () = sleep_until(due) => {
-                    let later = match progress.swap(false, Ordering::Relaxed) {
-                        true => Some(Instant::now() + patience),
-                        false => latest.and_then(|latest| self.reprieve(latest, patience)),
-                    };
-                    ask_next = later.is_none();
-                    match (later, latest) {
-                        (Some(later), _) => due = later,
-                        (None, Some((replica, _))) => {
-                            self.avoid(replica);
-                            // Two silent replicas point to load, which more copies would add to.
-                            patience = (patience * WORKING_FACTOR).min(PATIENCE_MAX);
-                        }
-                        (None, None) => {}
-                    }
-                }
+                            biased;
+                            Some((replica, result)) = attempts.next() => match result {
+                                Ok(answer) => {
+                                    self.answered(replica, (tries == 1 && lane == Lane::Live).then_some(began));
+                                    if lane == Lane::History {
+             self.health.lock().last_page = began.elapsed().min(PAGE_PATIENCE_MAX);
             }
+             return Ok(answer);
+                                }
+                                Err(error) => {
+                                    asked[replica] = Asked::Failed;
+                                    self.avoid(replica);
+                                    // Its refusal is no sign that an answer is on its way.
+                                    progress.store(false, Ordering::Relaxed);
+                                    failure = failure.or_more_telling(error);
+                                    ask_next = true;
+                                }
+                            },
+                            () = sleep_until(due) => {
+                                let later = match progress.swap(false, Ordering::Relaxed) {
+                                    true if lane == Lane::History => Some(Instant::now() + PAGE_STALL),
+                                    true => Some(Instant::now() + patience),
+                                    false => latest.and_then(|latest| self.reprieve(latest, patience)),
+                                };
+                                ask_next = later.is_none();
+                                match (later, latest) {
+                                    (Some(later), _) => due = later,
+                                    (None, Some((replica, _))) => {
+                                        self.avoid(replica);
+                                        // Two silent replicas point to load, which more copies would add to.
+                                        patience = (patience * WORKING_FACTOR).min(PATIENCE_MAX).max(patience);
+                                    }
+                                    (None, None) => {}
+                                }
+                            }
+                        }
         }
     }
 
@@ -211,7 +234,8 @@ impl Link {
             (_, None) => PATIENCE_FIRST,
             _ => PATIENCE,
         };
-        (health.delay.unwrap_or_default() * 2).clamp(least, PATIENCE_MAX)
+        let usual = (health.delay.unwrap_or_default() * 2).clamp(least, PATIENCE_MAX);
+        if lane == Lane::History { usual.max(health.last_page) } else { usual }
     }
 
     /// Marks and returns the next replica to ask.
@@ -255,10 +279,14 @@ impl Link {
         let (server, address) = (self.server.0, self.addresses[replica].clone());
         let call = Call { server, address, lane, route, body: body.clone() };
         let progress = progress.clone();
+        let flowed = (lane == Lane::History).then(|| self.page_flowed.clone());
         let result = async {
             // A large frame on a slow link is late, but asking twice would only make it later.
             let reply = self.net.call(call).await?;
-            let reply = reply.inspect(move |_| progress.store(true, Ordering::Relaxed));
+            let reply = reply.inspect(move |_| {
+                progress.store(true, Ordering::Relaxed);
+                flowed.iter().for_each(|flowed| *flowed.lock() = Some(Instant::now()));
+            });
             let mut frames = Frames::new(reply.boxed(), FRAME_BYTES_MAX);
             let first = frames.next_prefixed().await?;
             let first = first.ok_or_else(|| NetError::Broken("the reply is empty".into()))?;

@@ -200,3 +200,25 @@ fn a_large_group_is_listed_exported_and_audited_in_parts() {
         assert_eq!(group.audit(stream, 4, |_| {}).await.unwrap().state.roster.len(), 8961);
     });
 }
+
+#[test]
+fn a_page_that_comes_slowly_is_asked_for_once() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        world.post(100).await;
+        for via_home in [true, false] {
+            let (user, session) = world.member(via_home).await;
+            let group = session.group().clone();
+            drop(session);
+            let sent =
+                || user.net.sent_to(&world.home).len() + user.net.sent_to(&world.first).len();
+            let before = sent();
+            user.net.slow_down();
+            let mut pages = group.pages(world.stream, 0..100, Direction::Forwards, 50);
+            for _ in 0..2 {
+                assert_eq!(pages.next().await.unwrap().unwrap().len(), 50);
+            }
+            assert_eq!(sent() - before, 2);
+        }
+    });
+}

@@ -2,9 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use guildhall_host::{Call, Frames, Net, NetError, Reply};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{Frame, Hint, PublicKey, Request, decode};
@@ -17,11 +20,12 @@ pub struct Tamper {
     net: Arc<dyn Net>,
     rewrites: Arc<Mutex<BTreeMap<PublicKey, Rewrite>>>,
     requests: Mutex<Vec<(PublicKey, Request)>>,
+    is_slow: AtomicBool,
 }
 
 impl Tamper {
     pub fn new(net: Arc<dyn Net>) -> Self {
-        Self { net, rewrites: Arc::default(), requests: Mutex::default() }
+        Self { net, rewrites: Arc::default(), requests: Mutex::default(), is_slow: false.into() }
     }
 
     /// From now on, also in replies that are open.
@@ -44,6 +48,11 @@ impl Tamper {
         self.rewrite(server, |_, _| Vec::new());
     }
 
+    /// From now on each frame comes in ten parts, a second apart, and stalls for four halfway.
+    pub fn slow_down(&self) {
+        self.is_slow.store(true, Ordering::Relaxed);
+    }
+
     pub fn mend(&self) {
         self.rewrites.lock().clear();
     }
@@ -54,11 +63,26 @@ impl Tamper {
     }
 }
 
+fn drip(frame: Bytes) -> Reply {
+    let parts = Vec::from_iter(frame.chunks(frame.len().div_ceil(10)).map(Bytes::copy_from_slice));
+    let late = |(index, part)| async move {
+        let wait_ms = match index {
+            0 => 0,
+            5 => 4000,
+            _ => 1000,
+        };
+        tokio::time::sleep(Duration::from_millis(wait_ms)).await;
+        Ok(part)
+    };
+    stream::iter(parts).enumerate().then(late).boxed()
+}
+
 impl Net for Tamper {
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
         let (server, request) = (PublicKey(call.server), Request::from_bytes(&call.body).unwrap());
         self.requests.lock().push((server, request.clone()));
         let (reply, rewrites) = (self.net.call(call), self.rewrites.clone());
+        let is_slow = self.is_slow.load(Ordering::Relaxed);
         Box::pin(async move {
             let frames = Frames::new(reply.await?, FRAME_BYTES_MAX);
             let frames = stream::unfold(frames, |mut frames| async {
@@ -82,7 +106,8 @@ impl Net for Tamper {
                     std::future::pending::<()>().await;
                 }
             });
-            Ok(frames.chain(end.filter_map(|()| async { None })).boxed())
+            let reply = frames.chain(end.filter_map(|()| async { None }));
+            Ok(if is_slow { reply.map_ok(drip).try_flatten().boxed() } else { reply.boxed() })
         })
     }
 }
