@@ -138,6 +138,6 @@ commits and tails all queue. The same rush with no homes and no held tails has a
 
 - Applying joins is a quarter of the authority's time, and is done three times. Most of it is copying and freeing the
   roster's path for each view. A roster that changes in place, with an undo log for the few views still held, would avoid that.
-- One thread applies a group's commits, which holds `firehose.toml` to about 130,000 a second. Streams fold alone, so a
+- One thread applies a group's commits, which probably holds `firehose.toml` to 96,000 to 130,000 a second. Streams fold alone, so a
   batch of messages could be split by stream.
 - One follow for all of a home's streams, in place of one each.
