@@ -39,3 +39,4 @@ One line for each: the fault, then how it was found.
 - Two members could push another's oldest circle out of their snapshot, if it had over 2 KiB of settings, by adding them to 2,048 plain ones. Found by reading the order of a full snapshot against its comment. Test: `new_circles_do_not_push_out_an_old_one_with_large_settings`.
 - A run on many machines that was stopped during a stuck final reading left no client's record. Found by a rehearsal on too few cores.
 - A reader on a slow link asked for a page a second way after 5 s, and of other replicas during a stall, although it was coming. The copies shared the link and outlived the call, so each page came later than the last, and one took 44 s. Found by gate 11 in `faults.toml` with seed 3705, where a pager is also a slow client. `a_page_that_comes_slowly_is_asked_for_once` is the test.
+- A reader on a slow link asked for a page a second way after 5 s, and of other replicas during a stall, although it was coming. The copies shared the link and outlived the call, so each page came later than the last, and one took 44 s. Found by gate 11 in `faults.toml` with seed 3705, where a pager is also a slow client. `a_page_that_comes_slowly_is_asked_for_once` is the test. The TypeScript client had the same fault, and has the same test.

@@ -2,8 +2,10 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { inspect } from "node:util";
 import { hexToBytes } from "@noble/hashes/utils.js";
+import { Caller } from "../src/client/caller.js";
 import { Ledger } from "../src/client/ledger.js";
 import {
   Client,
@@ -20,7 +22,9 @@ import { framesOf } from "../src/net/transport.js";
 import { Chain } from "../src/verify/chain.js";
 import type { Linked } from "../src/verify/slots.js";
 import { verifySigned } from "../src/verify/statement.js";
-import { Evidence } from "../src/wire/frames.js";
+import { encode } from "../src/wire/bcs.js";
+import { Evidence, Frame } from "../src/wire/frames.js";
+import type { Key } from "../src/wire/state.js";
 import { type Json, read, vectors } from "./vectors.js";
 
 // These are checked by the compiler.
@@ -89,4 +93,26 @@ test("a key does not print its seed, and bad input is named", () => {
   const transport = new WebTransport();
   assert.throws(() => new Client({ key, transport, name: "é".repeat(33) }), /at most 64 bytes/);
   assert.throws(() => new Client({ key, transport }).restore("AAAA"), /not a saved group/);
+});
+
+test("a page that comes slowly is asked for once", async () => {
+  const [key, done] = ["00".repeat(32) as Key, encode(Frame, { kind: "Done" })];
+  let calls = 0;
+  const caller = new Caller({
+    addresses: () => ["a:1", "b:1"],
+    async *call() {
+      calls++;
+      yield Uint8Array.of(done.length, 0, 0, 0);
+      await setTimeout(2500);
+      yield done;
+    },
+  });
+  const { value } = await caller.race({
+    routes: caller.routes({ server: key }, null),
+    lane: "history",
+    limitMs: 60_000,
+    signal: new AbortController().signal,
+    attempt: async (send) => (await send({ kind: "Chain", group: key, known: 0 })).first.kind,
+  });
+  assert.deepEqual([value, calls], ["Done", 1]);
 });

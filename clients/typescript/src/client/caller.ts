@@ -11,6 +11,8 @@ import { within } from "./timing.js";
 
 /** How long an address may be silent before the next is asked too. */
 const HEDGE_MS = { live: 400, history: 2000 };
+/** A page that has begun to come may stand still this long. A second copy would share the reader's link. */
+const PAGE_STALL_MS = 5000;
 /** How long an address that failed is asked last. */
 const DEMOTION_MS = 30_000;
 
@@ -70,12 +72,19 @@ export class Caller {
       errors.push(new Error(`${route.address}: ${cause instanceof Error ? cause.message : cause}`, { cause }));
     };
     const deadline = performance.now() + limitMs;
+    let flowedAt = Number.NEGATIVE_INFINITY;
+    const flowed = () => {
+      if (lane === "history") flowedAt = performance.now();
+    };
+    // A server that only drips a page is gone around once half the time is up.
+    const isFlowing = () => performance.now() < Math.min(flowedAt + PAGE_STALL_MS, deadline - limitMs / 2);
     try {
       while (waiting.length + running.size > 0 && performance.now() < deadline) {
-        const next = waiting.shift();
+        const next = running.size > 0 && isFlowing() ? undefined : waiting.shift();
         if (next) {
           const controller = new AbortController();
-          const outcome = attempt((request) => this.send(next, lane, request, controller.signal), next).then(
+          const call = { lane, signal: controller.signal, flowed };
+          const outcome = attempt((request) => this.send(next, request, call), next).then(
             (value) => ({ route: next, value }),
             (error: unknown) => ({ route: next, error }),
           );
@@ -101,9 +110,13 @@ export class Caller {
     }
   }
 
-  private async send({ server, address }: Route, lane: Lane, request: Request, signal: AbortSignal): ReturnType<Send> {
+  private async send(
+    { server, address }: Route,
+    request: Request,
+    { lane, signal, flowed }: { lane: Lane; signal: AbortSignal; flowed(): void },
+  ): ReturnType<Send> {
     const body = concatBytes(Uint8Array.of(VERSION), encode(Request, request));
-    const rest = framesOf(this.transport.call({ server, address, lane, body, signal }));
+    const rest = framesOf(this.transport.call({ server, address, lane, body, signal }), flowed);
     const { value: first } = await rest.next();
     if (!first) throw new Error("the response was empty");
     if (first.kind === "Problem") throw new Declined(first.value);

@@ -34,11 +34,13 @@ export interface Transport {
 
 export type Frames = AsyncGenerator<Frame, void>;
 
-export async function* framesOf(body: AsyncIterable<Uint8Array>): Frames {
+/** `flowed` is told of each chunk. */
+export async function* framesOf(body: AsyncIterable<Uint8Array>, flowed?: () => void): Frames {
   let chunks: Uint8Array[] = [];
   let buffered = 0;
   let length: number | null = null;
   for await (const chunk of body) {
+    flowed?.();
     chunks.push(chunk);
     buffered += chunk.length;
     // Chunks are joined only once they hold what is awaited, so a large frame is not copied for each of them.
