@@ -40,3 +40,4 @@ One line for each: the fault, then how it was found.
 - A run on many machines that was stopped during a stuck final reading left no client's record. Found by a rehearsal on too few cores.
 - A reader on a slow link asked for a page a second way after 5 s, and of other replicas during a stall, although it was coming. The copies shared the link and outlived the call, so each page came later than the last, and one took 44 s. Found by gate 11 in `faults.toml` with seed 3705, where a pager is also a slow client. `a_page_that_comes_slowly_is_asked_for_once` is the test.
 - A reader on a slow link asked for a page a second way after 5 s, and of other replicas during a stall, although it was coming. The copies shared the link and outlived the call, so each page came later than the last, and one took 44 s. Found by gate 11 in `faults.toml` with seed 3705, where a pager is also a slow client. `a_page_that_comes_slowly_is_asked_for_once` is the test. The TypeScript client had the same fault, and has the same test.
+- A reader on a slow link asked for a page a second way after 5 s, and of other replicas during a stall, although it was coming. The copies shared the link and outlived the call, so each page came later than the last, and one took 44 s. Found by gate 11 in `faults.toml` with seed 3705, where a pager is also a slow client. `a_page_that_comes_slowly_is_asked_for_once` is the test. The first mend, to wait while parts arrive, passed that test and still failed the seed: a part is 64 KiB, and a stall can come before the first. With 40 slow pagers (`scenarios/extra/slow-pagers.toml`), 30 missed their deadline after that mend, 11 with longer waits, and none once a reply's head counted and a user waited 5 s for it. The price is that a frozen replica delays a page by 5 s, not 1. The TypeScript client had the same fault.

@@ -15,7 +15,6 @@ use guildhall_protocol::verify::{Lie, Verifier};
 use guildhall_protocol::{Chain, Frame, Problem, Signed, Statement};
 use tokio::time::{Instant, sleep_until};
 
-use crate::link::PAGE_STALL;
 use crate::question::{Connection, Manner, Question, Setback};
 use crate::search::{Called, Channel, Scope, Search, first_frame, is_home};
 use crate::{CallError, Error, Fault, Group, Incident, Link};
@@ -25,7 +24,7 @@ const LOOKUP_SLOW: Duration = Duration::from_millis(600);
 /// How long a leg goes alone. It covers an election or a handoff's pause, which would otherwise
 /// send every client of every home to the authority at its worst moment.
 const LIVE_SLOW: Duration = Duration::from_millis(1500);
-const HISTORY_SLOW: Duration = Duration::from_secs(5);
+const HISTORY_SLOW: Duration = Duration::from_secs(8);
 /// A server that only drips a page is gone around after this long.
 const FLOWING_SLOW: Duration = Duration::from_secs(30);
 /// A home that says nothing but "busy" is gone around after this long.
@@ -192,9 +191,9 @@ impl<'a, Q: Question> Exchange<'a, Q> {
             (self.question.manner(), &self.legs)
             && leg.channel.is_calling()
             && leg.channel.fault.is_none()
-            && let Some(flowed) = leg.channel.link.page_flowed().filter(|at| *at > self.began)
         {
-            self.slow_at = self.slow_at.max((flowed + PAGE_STALL).min(self.began + FLOWING_SLOW));
+            let awaited = leg.channel.link.awaits_page(self.began);
+            self.slow_at = self.slow_at.max(awaited.min(self.began + FLOWING_SLOW));
         }
     }
 

@@ -19,11 +19,12 @@ const PATIENCE: Duration = Duration::from_millis(250);
 const PATIENCE_FIRST: Duration = Duration::from_millis(350);
 /// Pages are served at low priority and a copy's parts wait their turn, so silence says less.
 const PATIENCE_HISTORY: Duration = Duration::from_secs(1);
-/// A page that has begun to come may stand still this long. The trouble is then likely to be the
-/// caller's own link, which a second copy would have to share.
-pub(crate) const PAGE_STALL: Duration = Duration::from_secs(5);
-/// A page is awaited as long as the last one took, up to this.
-const PAGE_PATIENCE_MAX: Duration = Duration::from_secs(10);
+/// A user's own link may stall for seconds, and each copy of a page would then have to cross it.
+const PATIENCE_USER_PAGE: Duration = Duration::from_secs(5);
+/// A page that has begun to come may stand still this long, and one that has not is awaited as
+/// long as the last took, up to this. The trouble is then likely to be the caller's own link,
+/// which a second copy would have to share. At 256 kbit/s, one part of a page takes 2 s.
+const PAGE_STALL: Duration = Duration::from_secs(10);
 /// Patience follows the replies' usual delay up to this.
 const PATIENCE_MAX: Duration = Duration::from_secs(2);
 /// A replica that answers other callers gets this many times the patience.
@@ -136,8 +137,10 @@ impl Link {
         self.health.lock().preferred
     }
 
-    pub(crate) fn page_flowed(&self) -> Option<Instant> {
-        *self.page_flowed.lock()
+    /// Until when a page that was asked for at `asked` may be taken to be on its way.
+    pub(crate) fn awaits_page(&self, asked: Instant) -> Instant {
+        let flowed = self.page_flowed.lock().filter(|flowed| *flowed > asked);
+        flowed.map_or_else(|| asked + self.health.lock().last_page, |flowed| flowed + PAGE_STALL)
     }
 
     /// Stops preferring `replica`, for a caller whose reply from it broke off or stalled.
@@ -165,7 +168,7 @@ impl Link {
         let asked = &mut asked[..self.addresses.len()];
         let mut attempts = FuturesUnordered::new();
         let mut failure = CallError::Net(NetError::Unreachable("no address".into()));
-        let mut patience = self.patience(lane);
+        let mut patience = self.patience(route, lane);
         // The latest attempt, and when to start another.
         let (mut latest, mut due) = (None, began);
         let (mut ask_next, mut tries) = (true, 0);
@@ -193,7 +196,7 @@ impl Link {
                                 Ok(answer) => {
                                     self.answered(replica, (tries == 1 && lane == Lane::Live).then_some(began));
                                     if lane == Lane::History {
-             self.health.lock().last_page = began.elapsed().min(PAGE_PATIENCE_MAX);
+             self.health.lock().last_page = began.elapsed().min(PAGE_STALL);
             }
              return Ok(answer);
                                 }
@@ -227,7 +230,7 @@ impl Link {
         }
     }
 
-    fn patience(&self, lane: Lane) -> Duration {
+    fn patience(&self, route: Route, lane: Lane) -> Duration {
         let health = self.health.lock();
         let least = match (lane, health.heard[health.preferred]) {
             (Lane::History | Lane::Copy, _) => PATIENCE_HISTORY,
@@ -235,7 +238,10 @@ impl Link {
             _ => PATIENCE,
         };
         let usual = (health.delay.unwrap_or_default() * 2).clamp(least, PATIENCE_MAX);
-        if lane == Lane::History { usual.max(health.last_page) } else { usual }
+        match (lane, route) {
+            (Lane::History, Route::Client) => health.last_page.max(PATIENCE_USER_PAGE),
+            _ => usual,
+        }
     }
 
     /// Marks and returns the next replica to ask.
@@ -283,10 +289,15 @@ impl Link {
         let result = async {
             // A large frame on a slow link is late, but asking twice would only make it later.
             let reply = self.net.call(call).await?;
-            let reply = reply.inspect(move |_| {
+            let note = move || {
                 progress.store(true, Ordering::Relaxed);
                 flowed.iter().for_each(|flowed| *flowed.lock() = Some(Instant::now()));
-            });
+            };
+            // A server sends a reply's head with its first bytes, and it comes well before them.
+            if lane == Lane::History {
+                note();
+            }
+            let reply = reply.inspect(move |_| note());
             let mut frames = Frames::new(reply.boxed(), FRAME_BYTES_MAX);
             let first = frames.next_prefixed().await?;
             let first = first.ok_or_else(|| NetError::Broken("the reply is empty".into()))?;

@@ -10,9 +10,9 @@ import { Declined, Unreachable } from "./errors.js";
 import { within } from "./timing.js";
 
 /** How long an address may be silent before the next is asked too. */
-const HEDGE_MS = { live: 400, history: 2000 };
+const HEDGE_MS = { live: 400, history: 5000 };
 /** A page that has begun to come may stand still this long. A second copy would share the reader's link. */
-const PAGE_STALL_MS = 5000;
+const PAGE_STALL_MS = 10_000;
 /** How long an address that failed is asked last. */
 const DEMOTION_MS = 30_000;
 
