@@ -140,3 +140,5 @@ passed though its kill had met no copy (231). Both now fail by name.
 | Passing ownership, renewing a key, changing an address, a restart with no failed join | Not in the load |
 | Deadlines; forged entries; limits of size; private addresses | It sends nothing malformed or late. |
 | The web listener and page; systemd; every figure of speed | Not run |
+
+The clients' wait for a slow page changed after that. The check ran again on `dcf1163`, with seeds 141 to 143, and every rule held.
