@@ -191,57 +191,53 @@ impl Link {
                 }
             }
             tokio::select! {
-                            biased;
-                            Some((replica, result)) = attempts.next() => match result {
-                                Ok(answer) => {
-                                    self.answered(replica, (tries == 1 && lane == Lane::Live).then_some(began));
-                                    if lane == Lane::History {
-             self.health.lock().last_page = began.elapsed().min(PAGE_STALL);
-            }
-             return Ok(answer);
-                                }
-                                Err(error) => {
-                                    asked[replica] = Asked::Failed;
-                                    self.avoid(replica);
-                                    // Its refusal is no sign that an answer is on its way.
-                                    progress.store(false, Ordering::Relaxed);
-                                    failure = failure.or_more_telling(error);
-                                    ask_next = true;
-                                }
-                            },
-                            () = sleep_until(due) => {
-                                let later = match progress.swap(false, Ordering::Relaxed) {
-                                    true if lane == Lane::History => Some(Instant::now() + PAGE_STALL),
-                                    true => Some(Instant::now() + patience),
-                                    false => latest.and_then(|latest| self.reprieve(latest, patience)),
-                                };
-                                ask_next = later.is_none();
-                                match (later, latest) {
-                                    (Some(later), _) => due = later,
-                                    (None, Some((replica, _))) => {
-                                        self.avoid(replica);
-                                        // Two silent replicas point to load, which more copies would add to.
-                                        patience = (patience * WORKING_FACTOR).min(PATIENCE_MAX).max(patience);
-                                    }
-                                    (None, None) => {}
-                                }
-                            }
+                biased;
+                Some((replica, result)) = attempts.next() => match result {
+                    Ok(answer) => {
+                        self.answered(replica, lane, began, tries);
+                        return Ok(answer);
+                    }
+                    Err(error) => {
+                        asked[replica] = Asked::Failed;
+                        self.avoid(replica);
+                        // Its refusal is no sign that an answer is on its way.
+                        progress.store(false, Ordering::Relaxed);
+                        failure = failure.or_more_telling(error);
+                        ask_next = true;
+                    }
+                },
+                () = sleep_until(due) => {
+                    let later = match progress.swap(false, Ordering::Relaxed) {
+                        true if lane == Lane::History => Some(Instant::now() + PAGE_STALL),
+                        true => Some(Instant::now() + patience),
+                        false => latest.and_then(|latest| self.reprieve(latest, patience)),
+                    };
+                    ask_next = later.is_none();
+                    match (later, latest) {
+                        (Some(later), _) => due = later,
+                        (None, Some((replica, _))) => {
+                            self.avoid(replica);
+                            // Two silent replicas point to load, which more copies would add to.
+                            patience = (patience * WORKING_FACTOR).min(PATIENCE_MAX).max(patience);
                         }
+                        (None, None) => {}
+                    }
+                }
+            }
         }
     }
 
     fn patience(&self, route: Route, lane: Lane) -> Duration {
         let health = self.health.lock();
+        if lane == Lane::History && route == Route::Client {
+            return health.last_page.max(PATIENCE_USER_PAGE);
+        }
         let least = match (lane, health.heard[health.preferred]) {
             (Lane::History | Lane::Copy, _) => PATIENCE_HISTORY,
             (_, None) => PATIENCE_FIRST,
             _ => PATIENCE,
         };
-        let usual = (health.delay.unwrap_or_default() * 2).clamp(least, PATIENCE_MAX);
-        match (lane, route) {
-            (Lane::History, Route::Client) => health.last_page.max(PATIENCE_USER_PAGE),
-            _ => usual,
-        }
+        (health.delay.unwrap_or_default() * 2).clamp(least, PATIENCE_MAX)
     }
 
     /// Marks and returns the next replica to ask.
@@ -261,13 +257,15 @@ impl Link {
         (until > Instant::now()).then_some(until)
     }
 
-    /// `timed` is the start of a call that shows the usual delay, because nothing went wrong.
-    fn answered(&self, replica: usize, timed: Option<Instant>) {
+    /// A live call shows the usual delay only if its first try was answered.
+    fn answered(&self, replica: usize, lane: Lane, began: Instant, tries: u32) {
         let now = Instant::now();
         let mut health = self.health.lock();
         health.heard[replica] = Some(now);
         health.preferred = replica;
-        if let Some(began) = timed {
+        if lane == Lane::History {
+            health.last_page = (now - began).min(PAGE_STALL);
+        } else if lane == Lane::Live && tries == 1 {
             // A joiner makes two calls, so the first must count in full.
             let delay = (now - began).min(PATIENCE_MAX);
             health.delay = Some(health.delay.map_or(delay, |usual| (usual * 7 + delay) / 8));
