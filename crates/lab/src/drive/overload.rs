@@ -66,9 +66,8 @@ impl Overload {
             RouteChoice::Home => home,
             RouteChoice::Direct => world.governance(group).authority(),
         };
-        let link = || {
-            Arc::new(Link::new(&world.hint(server), Arc::new(world.net(home, None)), &SystemRandom))
-        };
+        let link =
+            || Arc::new(Link::new(&world.hint(server), Arc::new(world.net(home)), &SystemRandom));
         let link = self.links.entry((home, server)).or_insert_with(link).clone();
         world.work.spawn(submit(world.clone(), link, group, batch, permit));
     }

@@ -39,7 +39,7 @@ impl<'a> Line<'a> {
         (group, tenure): (GroupNumber, u32),
         server: &Hint,
     ) -> Self {
-        let net: Arc<dyn Net> = Arc::new(world.net(world.plan.federation.home(user), None));
+        let net: Arc<dyn Net> = Arc::new(world.net(world.plan.federation.home(user)));
         Self {
             world,
             link: Link::new(server, net, &SystemRandom),

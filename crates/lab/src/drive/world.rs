@@ -188,10 +188,10 @@ impl World {
         self.saved[stream as usize].load(Ordering::Relaxed)
     }
 
-    /// New connections for a user of `home`, or for the lab itself beside that server.
-    pub fn net(&self, home: ServerNumber, user: Option<UserNumber>) -> HttpNet {
+    /// New connections for the lab itself, from beside the server `home`.
+    pub fn net(&self, home: ServerNumber) -> HttpNet {
         HttpNet::new(NetOptions {
-            dial: Some(self.network.dialer(home, user)),
+            dial: Some(self.network.dialer(home, None)),
             ..NetOptions::user()
         })
     }

@@ -38,7 +38,7 @@ impl World {
         if let Some(writer) = self.writers.writers.read().get(&(home, group)) {
             return writer.clone();
         }
-        let client = || self.client(author, Style::Shared, Arc::new(self.net(home, None)));
+        let client = || self.client(author, Style::Shared, Arc::new(self.net(home)));
         let client = self.writers.clients.write().entry(home).or_insert_with(client).clone();
         let new = || {
             let group = client.restore(self.current_state(group));
