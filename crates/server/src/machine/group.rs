@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use guildhall_protocol::{
-    Card, Chain, Entry, GroupId, HandoffOutcome, Hash, Hint, Member, Order, PublicKey, SecretKey,
-    Signed, StreamId, Succession, Tag, Time, hash,
+    Card, Chain, CommitId, Entry, GroupId, HandoffOutcome, Hash, Hint, Member, Order, PublicKey,
+    SecretKey, Signed, StreamId, Succession, Tag, Time, hash,
 };
 use guildhall_store::Space;
-use imbl::{HashMap, OrdMap};
+use imbl::{HashMap, HashSet, OrdMap};
 use serde::{Deserialize, Serialize};
 
 use super::refusals::Refusals;
@@ -157,6 +157,9 @@ pub struct Group {
     pub streams: OrdMap<StreamId, Arc<Stream>>,
     /// Each member's circles, sorted. It follows from the rosters, and is never stored.
     circles: HashMap<PublicKey, Arc<[StreamId]>>,
+    /// Those who are in a circle of an incoming copy and not in its group, as some are while one
+    /// stream is ahead of another. Kept as the copy comes, so that the pause needs no search.
+    outsiders: HashSet<PublicKey>,
     /// Replaced whenever a member may have named another home.
     pub homes_mark: Arc<()>,
 }
@@ -176,7 +179,12 @@ impl Group {
                 .for_each(|(user, _)| circles.entry(*user).or_default().push(*id));
         }
         let circles = circles.into_iter().map(|(user, circles)| (user, Arc::<[_]>::from(circles)));
-        Self { charge, streams, circles: circles.collect(), homes_mark: Arc::new(()) }
+        let (circles, outsiders) = (circles.collect(), HashSet::new());
+        let mut group = Self { charge, streams, circles, outsiders, homes_mark: Arc::new(()) };
+        if group.charge.incoming().is_some() {
+            group.circles.clone().keys().for_each(|user| group.note_standing(*user));
+        }
+        group
     }
 
     pub fn id(&self) -> TenureId {
@@ -203,8 +211,27 @@ impl Group {
 
     /// Stands for the private list of all heads.
     pub fn heads_digest(&self) -> Hash {
-        let heads: Vec<_> = self.streams.values().map(|stream| stream.tip().previous()).collect();
+        self.digest_of(|stream| stream.tip().previous())
+    }
+
+    /// Stands for one commit of each stream.
+    pub(super) fn digest_of(&self, commit: fn(&Stream) -> CommitId) -> Hash {
+        let heads: Vec<_> = self.streams.values().map(|stream| commit(stream)).collect();
         hash(Tag::Server, &("heads", self.id().group, heads))
+    }
+
+    /// Whether an incoming copy has anyone in a circle who is not in the group.
+    pub(super) fn has_outsiders(&self) -> bool {
+        !self.outsiders.is_empty()
+    }
+
+    /// Follows an imported change to any roster that `user` is in or was in.
+    pub(super) fn note_standing(&mut self, user: PublicKey) {
+        if self.circles.contains_key(&user) && self.member(&user).is_none() {
+            self.outsiders.insert(user);
+        } else if self.has_outsiders() {
+            self.outsiders.remove(&user);
+        }
     }
 
     /// Keeps the index of circles in step with a roster change that `stream` has committed.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::{Class, Handoff, Record, SecretKey, Time};
+use guildhall_protocol::{Class, Content, Handoff, PublicKey, Record, Role, SecretKey, Time};
 
 use super::group::RosterChange;
 use super::{
@@ -109,9 +109,7 @@ impl View {
             Then::Ready(heads) => {
                 incoming.ready.map_or_else(|| group.is_whole(heads), |ready| ready == *heads)
             }
-            Then::Activate(handoff) => {
-                incoming.ready.is_some() && group.activate(handoff, &incoming)
-            }
+            Then::Activate(handoff) => group.activate(handoff, &incoming),
         };
         if !fits {
             return Some(self.reject(id, &incoming, changes));
@@ -129,6 +127,16 @@ impl View {
                 self.set_phase(id, Phase::Serving, changes);
                 Some(self.learn(Known { chain, card: None }, changes))
             }
+        }
+    }
+}
+
+impl Charge {
+    /// The server of a tenure in the chain, or of this one while it is incoming.
+    fn server_of(&self, tenure: u32) -> Option<PublicKey> {
+        match self.incoming().filter(|_| tenure == self.id.number) {
+            Some(incoming) => Some(incoming.succession.value.order.value.server),
+            None => Some(self.chain.tenure(tenure)?.server),
         }
     }
 }
@@ -159,29 +167,39 @@ impl Group {
             Arc::new(Stream::new(charge.space(run.stream), charge.id.group, run.stream, run.born))
         };
         let stream = Arc::make_mut(self.streams.entry(run.stream).or_insert_with(new));
-        let mut roster = Vec::new();
+        let (mut roster, mut tenure, mut seals_fit) = (Vec::new(), stream.tip().tenure(), true);
         let imported = stream.import(&charge.chain, (&slots, links), cited, now, |entry| {
-            roster.extend(RosterChange::of(entry))
+            roster.extend(RosterChange::of(entry));
+            if let Content::Seal { server, .. } = entry.content {
+                tenure = tenure.saturating_add(1);
+                seals_fit &= charge.server_of(tenure) == Some(server);
+            }
         });
         if let Err(error) = &imported {
             tracing::warn!(group = %charge.id.group, %error, "a handoff's copy does not verify");
         }
         *erasures += u64::from(stream.has_purges());
-        roster.into_iter().for_each(|change| self.index(run.stream, change));
-        Some(imported.is_ok())
+        for change in roster {
+            self.index(run.stream, change);
+            self.note_standing(change.user);
+        }
+        Some(imported.is_ok() && seals_fit)
     }
 
-    /// Whether the copy ends at `heads`, in the outgoing tenure, with every withheld slot justified.
+    /// Whether the copy ends at `heads`, in the outgoing tenure, with every withheld slot justified,
+    /// and keeps the rules that span streams, which no fold sees.
     fn is_whole(&self, heads: &guildhall_protocol::Hash) -> bool {
         let whole = |stream: &Arc<Stream>| {
             stream.is_settled() && stream.tip().tenure() + 1 == self.id().number
         };
-        self.group_wide().is_some()
+        self.member(&self.charge.chain.owner()).is_some_and(|owner| owner.role == Role::Owner)
+            && !self.has_outsiders()
             && self.heads_digest() == *heads
             && self.streams.values().all(whole)
     }
 
-    /// Takes the record, if it names this tenure's key and every stream is sealed.
+    /// Takes the record, if it names this tenure's key and every stream is sealed at the head that
+    /// was found whole.
     fn activate(&mut self, handoff: &Handoff, incoming: &Incoming) -> bool {
         let number = self.id().number;
         let sealed = |stream: &Arc<Stream>| {
@@ -191,6 +209,7 @@ impl Group {
         match chain {
             Ok(chain)
                 if handoff.succession == incoming.succession
+                    && incoming.ready == Some(self.digest_of(|stream| stream.head().previous))
                     && self.streams.values().all(sealed) =>
             {
                 Arc::make_mut(&mut self.charge).chain = Arc::new(chain);
