@@ -108,12 +108,9 @@ impl Server {
 
     /// The agreed time of this start is the card's serial, so new addresses replace old ones.
     async fn date_card(self: Arc<Self>) {
-        let log = &self.shards[0].log;
-        while log.confirm().await.is_err() {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
+        self.shards[0].until_confirmed().await;
         // The local clock orders two starts within one second, and can add no more than that.
-        let agreed_ms = u64::from(log.now()) * 1000;
+        let agreed_ms = u64::from(self.shards[0].log.now()) * 1000;
         let serial = (self.host.clock.wall().as_millis() as u64).clamp(agreed_ms, agreed_ms + 999);
         *self.card.lock() = sign_card(&self.config, serial);
     }

@@ -6,12 +6,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use guildhall_host::Host;
-use guildhall_log::{Log, Unavailable};
+use guildhall_log::{Log, Phase, Status, Unavailable};
 use guildhall_protocol::{Time, encode};
 use guildhall_store::{Space, StoreError};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Config;
 use crate::history::{Archive, Reach, ReadError, Stream};
@@ -19,6 +19,7 @@ use crate::machine::{self, Changes, Command, Machine, Outcome, TenureId, View};
 use crate::tail::Hubs;
 
 const PAGE_BEAT: Duration = Duration::from_millis(10);
+const CONFIRM_PAUSE: Duration = Duration::from_millis(100);
 
 /// Starts of streams, each with the time as of which it remembers retries.
 type Fetched = BTreeMap<Space, (Time, Stream)>;
@@ -35,6 +36,8 @@ pub struct Holdings {
     pub hubs: Hubs<TenureId>,
     /// Counts changes to the machine, so that a catch-up can tell that it has moved.
     pub applied: AtomicU64,
+    /// The machine has caught up with its log since the start, and has not fallen behind again.
+    pub keeps_up: AtomicBool,
     /// How far an unfinished catch-up got, and the value of `applied` that it holds for.
     pub fetched: Mutex<(u64, Fetched)>,
     /// A catch-up holds a clone from its start until it is installed or dropped.
@@ -62,6 +65,7 @@ impl Holdings {
             phases: watch::Sender::new(()),
             hubs: Hubs::default(),
             applied: AtomicU64::new(0),
+            keeps_up: AtomicBool::new(false),
             fetched: Mutex::default(),
             catching_up: Arc::default(),
             // Opening the store removes them, unless the disk refuses.
@@ -184,6 +188,25 @@ impl Shard {
     pub async fn confirmed_view(&self) -> Result<Arc<View>, Unavailable> {
         self.log.confirm().await?;
         Ok(self.view())
+    }
+
+    /// Waits, however long it takes, until this replica could answer a read.
+    pub async fn until_confirmed(&self) {
+        while self.log.confirm().await.is_err() {
+            sleep(CONFIRM_PAUSE).await;
+        }
+    }
+
+    /// The log's status, in which a replica that is still applying entries is catching up.
+    pub fn status(&self) -> Status {
+        let mut status = self.log.status();
+        if status.available && !self.holdings.keeps_up.load(Ordering::Relaxed) {
+            status.available = false;
+            if status.phase == Phase::Ready {
+                status.phase = Phase::CatchingUp;
+            }
+        }
+        status
     }
 
     pub async fn propose(&self, command: &Command) -> Result<Outcome, Unavailable> {

@@ -17,7 +17,7 @@ pub struct Status {
     pub server: PublicKey,
     /// This replica's index.
     pub replica: usize,
-    /// Whether every log is available and can write, and the replica is not shutting down.
+    /// Whether every log is available, applied and can write, and the replica is not shutting down.
     pub serving: bool,
     /// Each log's leader, lag and start-up.
     pub logs: Vec<guildhall_log::Status>,
@@ -85,7 +85,7 @@ impl GroupStatus {
 impl Server {
     /// The replica's status.
     pub fn status(&self) -> Status {
-        let logs: Vec<_> = self.shards.iter().map(|shard| shard.log.status()).collect();
+        let logs: Vec<_> = self.shards.iter().map(|shard| shard.status()).collect();
         let views: Vec<_> = self.shards.iter().map(|shard| shard.view()).collect();
         let groups = || views.iter().flat_map(|view| view.groups.values());
         let is_healthy = |log: &guildhall_log::Status| {

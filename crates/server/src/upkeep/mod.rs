@@ -1,6 +1,7 @@
 //! Work that no request asks for: retention, erasure, repair, and catching up.
 
 mod catch_up;
+mod currency;
 mod repair;
 mod retention;
 
@@ -22,6 +23,7 @@ const ERASE_PAUSE: Duration = Duration::from_secs(20);
 const SLOTS_BYTES: usize = 1 << 20;
 
 pub fn start(server: &Arc<Server>, shard: &Shard) {
+    server.spawn(currency::watch(shard.clone()));
     server.spawn(erase(shard.holdings.clone()));
     server.spawn(repair::patrol(shard.holdings.clone()));
     server.spawn(repair::repair(shard.holdings.clone()));

@@ -232,3 +232,19 @@ fn a_server_with_three_logs_keeps_every_group_through_a_power_cut_and_a_lost_dis
         }
     });
 }
+
+#[test]
+fn a_replica_says_that_it_serves_only_once_it_has_applied_its_log() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let site = &scene.first;
+        scene.repeat(scene.stream, &"x".repeat(20_000), 1000).await;
+        site.settle().await;
+        let applied = site.status(1).logs[0].applied_index;
+        site.crash(1);
+        site.node(1).set_disk_delay(ms(50), ms(50));
+        site.start(1).await;
+        within(seconds(30), "it serves", || site.status(1).serving).await;
+        assert!(site.status(1).logs[0].applied_index >= applied);
+    });
+}

@@ -1,0 +1,28 @@
+//! Finds out whether a replica's machine keeps up with its log. A log is available as soon as it
+//! holds the entries, but every request waits until they are applied.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use crate::shard::Shard;
+
+/// A machine is behind if it has not applied an entry that its log has held for this long.
+const LAG_MAX: Duration = Duration::from_secs(2);
+
+pub async fn watch(shard: Shard) {
+    loop {
+        shard.until_confirmed().await;
+        shard.holdings.keeps_up.store(true, Ordering::Relaxed);
+        // Only indexes are compared from here on, since a confirmation would wake a resting log.
+        let mut due = 0;
+        while let status = shard.log.status()
+            && status.applied_index >= due.min(status.last_index)
+        {
+            due = status.last_index;
+            sleep(LAG_MAX).await;
+        }
+        shard.holdings.keeps_up.store(false, Ordering::Relaxed);
+    }
+}
