@@ -1,5 +1,6 @@
 //! What the incoming server answers, and how it learns that a copy is no longer wanted.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,8 @@ use crate::answer::{Answer, bad_request};
 use crate::authority::{Load, Seat};
 use crate::history::{Reader, Stream};
 use crate::machine::{
-    Command, Group, Hashed, Incoming, Known, Outcome, Run, TargetStep, TenureId, Then, View,
+    Checked, Command, Group, Hashed, Incoming, Known, Outcome, Run, TargetStep, TenureId, Then,
+    View,
 };
 use crate::peer::{Heard, Part, PeerFrame, PeerRequest, ReplicaRequest, all_replicas_say};
 
@@ -112,6 +114,23 @@ async fn link(seat: &Seat, parts: Vec<Part>) -> Vec<Hashed> {
     if has_blocks { seat.server.host.threads.bulk(all).await } else { all() }
 }
 
+/// Adds what `runs` cite of the slots before them, which `group` holds.
+async fn cite(seat: &Seat, group: &Group, runs: Vec<Hashed>) -> Answer<Vec<Checked>> {
+    let earlier = |hashed: &Hashed| {
+        (group.streams.get(&hashed.run().stream).cloned(), hashed.earlier().to_vec())
+    };
+    let earlier: Vec<_> = runs.iter().map(earlier).collect();
+    let read = move |archive: &_, reach| {
+        let facts = |(stream, positions): &(Option<Arc<Stream>>, Vec<u64>)| match stream {
+            Some(stream) => Reader::new(stream, archive, reach).facts_at(positions),
+            None => Ok(BTreeMap::new()),
+        };
+        earlier.iter().map(facts).collect()
+    };
+    let facts: Vec<_> = seat.shard().holdings.read(read).await?;
+    Ok(runs.into_iter().zip(facts).map(|(hashed, facts)| hashed.finish(facts)).collect())
+}
+
 /// `No` if the attempt is over, or its copy does not verify.
 pub async fn copy(
     seat: &Seat,
@@ -130,18 +149,7 @@ pub async fn copy(
     }
     let (runs, mut outcome) = (link(seat, parts).await, Outcome::NotNow);
     if let Some(group) = await_turn(seat, caller, attempt, &runs).await? {
-        let with_facts = move |archive: &_, reach| {
-            let cite = |hashed: &Hashed| {
-                let run = hashed.run();
-                let empty =
-                    || Arc::new(Stream::new(Default::default(), id.group, run.stream, run.born));
-                let stream = group.streams.get(&run.stream).cloned().unwrap_or_else(empty);
-                hashed.finish(&Reader::new(&stream, archive, reach))
-            };
-            runs.iter().map(cite).collect()
-        };
-        let step =
-            TargetStep::Import { runs: shard.holdings.read(with_facts).await?, then: then.clone() };
+        let step = TargetStep::Import { runs: cite(seat, &group, runs).await?, then: then.clone() };
         outcome = shard.propose(&Command::Target { tenure: id, attempt, step }).await?;
     }
     let view = shard.view();

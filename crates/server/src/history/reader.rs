@@ -179,6 +179,12 @@ impl<'a> Reader<'a> {
         (position < self.stream.size()).then(|| Ok(self.slot(position)?.facts())).transpose()
     }
 
+    /// [`Self::facts`] for each of `positions`.
+    pub fn facts_at(&self, positions: &[u64]) -> Result<BTreeMap<u64, Facts>, ReadError> {
+        let row = |&at: &u64| Some(self.facts(at).transpose()?.map(|facts| (at, facts)));
+        positions.iter().filter_map(row).collect()
+    }
+
     /// The tenure in which the stream began, for a copy that starts at `start` and so may need it.
     pub fn born(&self, start: u64) -> Result<u32, ReadError> {
         Ok(if start == 0 { self.opening(0)?.tenure } else { 0 })

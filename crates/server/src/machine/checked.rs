@@ -7,7 +7,7 @@ use guildhall_protocol::{Facts, GroupId, Opening, Slot, decode};
 use serde::{Deserialize, Serialize};
 
 use super::Run;
-use crate::history::{Links, ReadError, Reader};
+use crate::history::Links;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Checked {
@@ -43,12 +43,14 @@ impl Hashed {
         &self.checked.run
     }
 
-    /// `reader` is of the run's stream, which has reached the run's start.
-    pub fn finish(&self, reader: &Reader<'_>) -> Result<Checked, ReadError> {
-        let mut checked = self.checked.clone();
-        for &position in &self.earlier {
-            checked.cited.extend(reader.facts(position)?.map(|facts| (position, facts)));
-        }
-        Ok(checked)
+    /// The positions before the run that it cites.
+    pub fn earlier(&self) -> &[u64] {
+        &self.earlier
+    }
+
+    /// `facts` are those of [`Self::earlier`].
+    pub fn finish(mut self, facts: BTreeMap<u64, Facts>) -> Checked {
+        self.checked.cited.extend(facts);
+        self.checked
     }
 }

@@ -104,7 +104,7 @@ impl CatchUp {
                 Stream::new(charge.space(head.stream), group, head.stream, born)
             });
             let (catch_up, charge) = (self.clone(), charge.clone());
-            let import = move || catch_up.import(&charge, base, &hashed, end, now);
+            let import = move || catch_up.import(&charge, base, hashed, end, now);
             let (imported, fetched) = join(threads.bulk(import), parts.try_next()).await;
             (stream, next) = (Some(imported?), fetched?);
         }
@@ -137,13 +137,13 @@ impl CatchUp {
         &self,
         charge: &Charge,
         mut stream: Stream,
-        hashed: &Hashed,
+        hashed: Hashed,
         end: u64,
         now: Time,
     ) -> io::Result<Stream> {
         let archive = &self.holdings.archive;
-        let checked = hashed.finish(&Reader::new(&stream, archive, Reach::Bulk));
-        let Checked { run, links, cited } = checked.map_err(io::Error::other)?;
+        let facts = Reader::new(&stream, archive, Reach::Bulk).facts_at(hashed.earlier());
+        let Checked { run, links, cited } = hashed.finish(facts.map_err(io::Error::other)?);
         let imported = stream.import(&charge.chain, (&run.slots, &links), &cited, now, |_| {});
         imported.map_err(io::Error::other)?;
         if stream.unsaved_blocks()
