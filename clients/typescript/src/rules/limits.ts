@@ -17,7 +17,6 @@ export const LIMITS = {
   /** Once a snapshot's pages weigh this much, the rest may be left out. */
   pagesWeight: 2 << 20,
   slots: 4096,
-  rows: 4096,
   records: 1024,
   hints: 8,
   addresses: 8,
