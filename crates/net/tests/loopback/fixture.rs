@@ -20,6 +20,7 @@ use tokio::time::{sleep, timeout};
 
 pub const SEED: [u8; 32] = [1; 32];
 pub const FLOOD_CHUNK_BYTES: usize = 10_000;
+pub const TRICKLE_BYTES: usize = 2000;
 
 /// Echoes a request, unless it is one of a few words.
 #[derive(Default)]
@@ -47,6 +48,9 @@ impl Handler for Script {
             b"thread" => stream::once(async { thread_name().into() }).boxed(),
             b"panic" => one("so far".into()).chain(stream::once(fail())).boxed(),
             b"mixed" => stream::iter(mixed_chunks()).boxed(),
+            b"trickle" => {
+                stream::iter(0..TRICKLE_BYTES).then(|_| drip()).chain(stream::pending()).boxed()
+            }
             b"flood" => stream::repeat_with(move || {
                 self.flooded_bytes.fetch_add(FLOOD_CHUNK_BYTES, SeqCst);
                 Bytes::from_static(&[7; FLOOD_CHUNK_BYTES])
@@ -56,6 +60,12 @@ impl Handler for Script {
         };
         response.inspect(move |_| drop(open.clone())).boxed()
     }
+}
+
+/// One byte, after the connection has had a chance to send the one before.
+async fn drip() -> Bytes {
+    tokio::spawn(tokio::task::yield_now()).await.unwrap();
+    Bytes::from_static(&[7])
 }
 
 async fn fail() -> Bytes {
@@ -149,6 +159,8 @@ pub struct Traffic {
     pub closed: AtomicUsize,
     /// Reads of what the client sent, which are at most its writes.
     pub flights: AtomicUsize,
+    /// The same, of what the server sent.
+    pub answers: AtomicUsize,
     pub frozen: watch::Sender<bool>,
     /// The wait after each 16 KiB.
     pub pause: Duration,
@@ -195,10 +207,9 @@ impl Dial for Tap {
             let (near, far) = tokio::io::duplex(16 << 10);
             let (from_client, to_client) = tokio::io::split(far);
             tokio::spawn(async move {
-                let uncounted = AtomicUsize::new(0);
                 tokio::select! {
                     _ = tap.pump(from_client, to_server, &tap.0.flights) => {}
-                    _ = tap.pump(from_server, to_client, &uncounted) => {}
+                    _ = tap.pump(from_server, to_client, &tap.0.answers) => {}
                 }
                 tap.0.closed.fetch_add(1, SeqCst);
             });
