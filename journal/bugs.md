@@ -43,3 +43,5 @@ One line for each: the fault, then how it was found.
 - A reader on a slow link asked for a page a second way after 5 s, and of other replicas during a stall, although it was coming. The copies shared the link and outlived the call, so each page came later than the last, and one took 44 s. Found by gate 11 in `faults.toml` with seed 3705, where a pager is also a slow client. `a_page_that_comes_slowly_is_asked_for_once` is the test. The first mend, to wait while parts arrive, passed that test and still failed the seed: a part is 64 KiB, and a stall can come before the first. With 40 slow pagers (`scenarios/extra/slow-pagers.toml`), 30 missed their deadline after that mend, 11 with longer waits, and none once a reply's head counted and a user waited 5 s for it. The price is that a frozen replica delays a page by 5 s, not 1. The TypeScript client had the same fault.
 - A handoff's target took a copy with strangers in its circles, who could then read and write there without being in the group. It also took a roster whose owner was not the chain's, a seal that named another server, and any commits between the ready heads and the seals. Found by listing what the sequencer keeps true and no fold sees. Tests: `a_copy_is_ready_only_if_its_streams_agree_with_each_other_and_with_the_chain` and the two after it.
 - `/health` answered 200 as soon as a restarted replica held its log and heard a leader, while requests still waited for the log to be applied. So a rolling restart could move on too early. Test: `a_replica_says_that_it_serves_only_once_it_has_applied_its_log`.
+- One burst of forged opens could fill a crowded group's line, so that joiners were put up to 30 s back after the burst had ended. Checking signatures first would not have helped, since keys cost nothing. A place over 2 s away now needs a live invite or a member's signature. Test: `strangers_and_forgers_cannot_push_a_joiner_or_a_member_far_down_the_line`.
+- Only the limit on open calls bounded the pieces that a handoff's source had waiting at its target, and the large snapshots that a member left unread. Tests: `a_source_may_have_only_so_many_pieces_of_a_copy_under_way` and `large_snapshots_that_nobody_reads_are_capped_and_hold_up_no_small_one`.

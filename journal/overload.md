@@ -46,4 +46,5 @@ patience, since a joiner makes only two calls. With both, that machine finished 
 **Left.** The line protects the authority. Nothing protects a home that is short of processor time: its silence brings
 second connections and direct calls. A run beside several compilers showed 7 attempts a join at only 400 joins a second,
 and missed 39 deadlines. A place in line is given before the request's signature is checked, since that check is what
-is being rationed. So forged keys can fill a line, but it refuses only while they also keep 256 opens in flight.
+is being rationed, and a fresh key passes it. So only the first 2 s of a line are open to anyone. Beyond that a joiner shows
+a live invite, which is one lookup, and a member a signature. Asking that of every member would slow the resumes after a handoff.

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use guildhall_protocol::limits::SNAPSHOT_STREAMS_MAX;
 use guildhall_protocol::{
-    Frame, Hash, Head, HeadProof, Listing, MapName, PublicKey, Refusal, Settings, Signed,
-    Statement, StreamId, StreamSnapshot, Time, Verdict, Want,
+    Addressed, Content, Frame, Hash, Head, HeadProof, Listing, MapName, PublicKey, Refusal,
+    Settings, Signed, Statement, StreamId, StreamSnapshot, Time, Verdict, Want,
 };
 
 use crate::answer::Early;
@@ -74,6 +74,16 @@ impl Cut {
         grants
     }
 
+    /// Whether this is a join to the group that names one of its invites. Signatures are not checked.
+    pub fn is_invited(&self, Addressed { stream, entry }: &Addressed) -> bool {
+        let Content::Join { invite, .. } = &entry.content else { return false };
+        *stream == self.group.id().group.stream()
+            && self
+                .group
+                .group_wide()
+                .is_some_and(|held| held.state().invites.get(invite).is_some())
+    }
+
     /// Whether the server `relay`, if there is one, may be sent what `user` may see.
     pub fn check_relay(&self, user: PublicKey, relay: Option<PublicKey>) -> Result<(), Refusal> {
         let foreign = relay.is_some()
@@ -129,6 +139,13 @@ impl Grant {
         let Settings { name, topic, keys, .. } = &*self.stream.state().settings;
         let keys = keys.iter().map(|(name, value)| name.len() + value.len() + 3);
         name.len() + topic.len() + keys.sum::<usize>()
+    }
+
+    /// The least that the stream adds to a snapshot.
+    pub fn state_bytes_min(&self) -> usize {
+        /// Its head, the user's row, and the roots in its header or page.
+        const FIXED_BYTES: usize = 256;
+        FIXED_BYTES + self.settings_bytes()
     }
 
     /// The most that the stream can add to a snapshot, besides a page. It does not depend on the

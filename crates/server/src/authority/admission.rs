@@ -2,14 +2,22 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
 use guildhall_protocol::limits::READS_MAX;
 use guildhall_protocol::{Problem, PublicKey, StreamId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::line::Line;
+use super::line::{Line, WAIT_WITHOUT_PLACE};
 use crate::answer::{Answer, Early};
+
+/// Pieces of one copy. More than twice what a source sends, since those that it has given up on
+/// may still be here.
+pub const COPY_PIECES_MAX: usize = 64;
+/// A snapshot of this size or more is large, and counts once for each such part that it begins.
+pub const SNAPSHOT_PART_BYTES: usize = 256 << 10;
 
 /// What a limit counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -26,6 +34,14 @@ pub enum Load {
     Errands,
     /// All entries and opens. It guards memory, far above what any one stream may hold.
     Replica,
+    /// Pieces of one group's incoming copy, by its group-wide stream.
+    Copy(StreamId),
+    /// Pieces of all the copies that one server is sending.
+    Copies(PublicKey),
+    /// Parts of one reader's large snapshots that have not been sent yet.
+    ReaderSnapshots(PublicKey),
+    /// The same, of all readers.
+    Snapshots,
 }
 
 impl Load {
@@ -44,6 +60,12 @@ impl Load {
             Self::History => ("history_queue", 1024, 100),
             Self::Errands => ("errands", 4096, 500),
             Self::Replica => ("replica_in_flight", 1 << 16, 1000),
+            Self::Copy(_) => ("pieces_per_copy", COPY_PIECES_MAX, 100),
+            Self::Copies(_) => ("pieces_per_source", 1024, 100),
+            Self::ReaderSnapshots(_) => {
+                ("snapshot_bytes_per_reader", (24 << 20) / SNAPSHOT_PART_BYTES, 500)
+            }
+            Self::Snapshots => ("snapshot_bytes", (256 << 20) / SNAPSHOT_PART_BYTES, 500),
         }
     }
 }
@@ -55,22 +77,28 @@ struct Counts {
     fired: BTreeMap<&'static str, u64>,
 }
 
+enum Turn {
+    Now,
+    After(Duration),
+    NoPlace,
+}
+
 impl Counts {
-    /// How many milliseconds `user` must wait to open `group`, unless they may now.
-    fn wait_to_open(&mut self, group: StreamId, user: PublicKey) -> Option<u32> {
+    /// When `user` may open `group`.
+    fn turn(&mut self, group: StreamId, user: PublicKey, is_proven: bool) -> Turn {
         let (now, load) = (Instant::now(), Load::Opens(group));
         let (taken, limit) = (self.in_flight.get(&load).copied().unwrap_or(0), load.limit().1);
         self.lines.retain(|_, line| line.has_anyone(now));
         if taken < limit && !self.lines.contains_key(&group) {
-            return None;
+            return Turn::Now;
         }
         let line = self.lines.entry(group).or_insert_with(|| Line::new(now));
         // Half is kept for those whose time has come. The other half never stands idle for them.
         if taken < limit / 2 || taken < limit && line.is_due(&user, now) {
             line.served(&user, now);
-            return None;
+            return Turn::Now;
         }
-        Some(line.wait(user, now).as_micros().div_ceil(1000) as u32)
+        line.wait(user, is_proven, now).map_or(Turn::NoPlace, Turn::After)
     }
 }
 
@@ -87,30 +115,47 @@ impl Admission {
     /// Shows each limit's counter at zero, so that a monitor sees its first rise.
     pub fn announce_counters() {
         let (stream, user) = (StreamId::ZERO, PublicKey::ZERO);
-        let keyed = [Load::Opens(stream), Load::Entries(stream), Load::Pages(user)];
-        for load in keyed.into_iter().chain([Load::History, Load::Errands, Load::Replica]) {
+        let by_stream = [Load::Opens, Load::Entries, Load::Copy].map(|load| load(stream));
+        let by_key = [Load::Pages, Load::Copies, Load::ReaderSnapshots].map(|load| load(user));
+        let shared = [Load::History, Load::Errands, Load::Replica, Load::Snapshots];
+        for load in by_stream.into_iter().chain(by_key).chain(shared) {
             load.refusals().increment(0);
         }
     }
 
     /// Admits one unit of each of `loads`, unless any is at its limit.
     pub fn admit(&self, loads: Vec<Load>) -> Answer<Ticket> {
-        match self.full(&loads).first() {
-            Some(&index) => Err(self.refuse(loads[index])),
-            None => Ok(self.force(loads)),
-        }
+        self.check(&loads)?;
+        Ok(self.force(loads))
+    }
+
+    /// Refuses if any of `loads` is at its limit.
+    pub fn check(&self, loads: &[Load]) -> Answer<()> {
+        self.full(loads).first().map_or(Ok(()), |&index| Err(self.refuse(loads[index])))
     }
 
     /// Admits a join or a snapshot of `group`, or gives `user` a place in its [`Line`].
-    pub fn admit_open(&self, group: StreamId, user: PublicKey) -> Answer<Ticket> {
-        let wait_ms = self.0.lock().wait_to_open(group, user);
-        if let Some(wait_ms) = wait_ms {
-            return Err(self.refuse_for(Load::Opens(group), wait_ms));
-        }
-        match self.full(&[Load::Replica]).is_empty() {
-            true => Ok(self.force(vec![Load::Opens(group), Load::Replica])),
-            false => Err(self.refuse(Load::Replica)),
-        }
+    /// `has_credential` is asked only if the line is too long for just anyone.
+    pub fn admit_open(
+        &self,
+        group: StreamId,
+        user: PublicKey,
+        has_credential: impl FnOnce() -> bool,
+    ) -> Answer<Ticket> {
+        let turn = |is_proven| self.0.lock().turn(group, user, is_proven);
+        let turn = match turn(false) {
+            Turn::NoPlace if has_credential() => turn(true),
+            turn => turn,
+        };
+        let wait = match turn {
+            Turn::Now => {
+                self.check(&[Load::Replica])?;
+                return Ok(self.force(vec![Load::Opens(group), Load::Replica]));
+            }
+            Turn::After(wait) => wait,
+            Turn::NoPlace => WAIT_WITHOUT_PLACE,
+        };
+        Err(self.refuse_for(Load::Opens(group), wait.as_micros().div_ceil(1000) as u32))
     }
 
     /// The indices of those of `loads` that are at their limits.
@@ -147,6 +192,22 @@ impl Admission {
     }
 }
 
+impl Ticket {
+    /// The same bytes, which keep the ticket until the transport has let go of the last of them.
+    pub fn attach(self, bytes: Bytes) -> Bytes {
+        struct Counted {
+            bytes: Bytes,
+            _ticket: Ticket,
+        }
+        impl AsRef<[u8]> for Counted {
+            fn as_ref(&self) -> &[u8] {
+                &self.bytes
+            }
+        }
+        Bytes::from_owner(Counted { bytes, _ticket: self })
+    }
+}
+
 impl Drop for Ticket {
     fn drop(&mut self) {
         let mut counts = self.counts.lock();
@@ -161,8 +222,6 @@ impl Drop for Ticket {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use guildhall_testhost::run;
     use tokio::time::sleep;
 
@@ -175,7 +234,7 @@ mod tests {
     }
 
     fn fill(admission: &Admission) -> Vec<Ticket> {
-        std::iter::from_fn(|| admission.admit_open(GROUP, user(0)).ok()).collect()
+        std::iter::from_fn(|| admission.admit_open(GROUP, user(0), || true).ok()).collect()
     }
 
     #[test]
@@ -183,14 +242,14 @@ mod tests {
         run(async {
             let admission = Admission::default();
             let mut tickets = fill(&admission);
-            assert!(admission.admit_open(GROUP, user(1)).is_err());
+            assert!(admission.admit_open(GROUP, user(1), || true).is_err());
             tickets.pop();
             sleep(Duration::from_millis(90)).await;
-            assert!(admission.admit_open(GROUP, user(1)).is_err());
+            assert!(admission.admit_open(GROUP, user(1), || true).is_err());
             sleep(Duration::from_millis(20)).await;
-            assert!(admission.admit_open(GROUP, user(2)).is_err());
-            assert!(admission.admit_open(StreamId([1; 32]), user(2)).is_ok());
-            assert!(admission.admit_open(GROUP, user(1)).is_ok());
+            assert!(admission.admit_open(GROUP, user(2), || true).is_err());
+            assert!(admission.admit_open(StreamId([1; 32]), user(2), || true).is_ok());
+            assert!(admission.admit_open(GROUP, user(1), || true).is_ok());
         });
     }
 
@@ -199,12 +258,12 @@ mod tests {
         run(async {
             let admission = Admission::default();
             let tickets = fill(&admission);
-            assert!(admission.admit_open(GROUP, user(1)).is_err());
+            assert!(admission.admit_open(GROUP, user(1), || true).is_err());
             let limit = tickets.len();
             drop(tickets);
             assert_eq!(fill(&admission).len(), limit / 2);
             sleep(Duration::from_secs(11)).await;
-            assert!(admission.admit_open(GROUP, user(2)).is_ok());
+            assert!(admission.admit_open(GROUP, user(2), || true).is_ok());
             assert!(admission.0.lock().lines.is_empty());
         });
     }

@@ -13,8 +13,11 @@ use tokio::time::Instant;
 const WAIT_MIN: Duration = Duration::from_millis(100);
 /// Nobody is given a place further off than this, or beyond this many. They ask again for one.
 const WAIT_MAX: Duration = Duration::from_secs(30);
+/// A place further off than this needs a credential. So strangers, whose keys cost nothing, can
+/// put no more than this ahead of a joiner, and a short line costs no checks.
+const WAIT_MAX_UNPROVEN: Duration = Duration::from_secs(2);
 const PLACES_MAX: usize = 1 << 16;
-const WAIT_WITHOUT_PLACE: Duration = Duration::from_secs(5);
+pub const WAIT_WITHOUT_PLACE: Duration = Duration::from_secs(5);
 /// A place is kept for this long after its time.
 const GRACE: Duration = Duration::from_secs(10);
 
@@ -65,25 +68,26 @@ impl Line {
         }
     }
 
-    /// How long `user`, who cannot be taken now, should wait.
-    pub fn wait(&mut self, user: PublicKey, now: Instant) -> Duration {
+    /// How long `user`, who cannot be taken now, should wait. `None` if they get no place.
+    pub fn wait(&mut self, user: PublicKey, is_proven: bool, now: Instant) -> Option<Duration> {
         match self.times.get(&user) {
-            Some(time) if *time > now => return (*time - now).max(WAIT_MIN),
+            Some(time) if *time > now => return Some((*time - now).max(WAIT_MIN)),
             // More are due than can be taken. They keep their right, and are spaced out too.
             Some(_) => {
                 self.overdue_end = (self.overdue_end + 2 * self.spacing).max(now + WAIT_MIN);
                 self.overdue_end = self.overdue_end.min(now + WAIT_WITHOUT_PLACE);
-                return self.overdue_end - now;
+                return Some(self.overdue_end - now);
             }
             None => {}
         }
         let end = self.places.back().map_or(now, |(time, _)| *time + self.spacing);
         let time = end.max(now + WAIT_MIN);
-        if time - now > WAIT_MAX || self.places.len() >= PLACES_MAX {
-            return WAIT_WITHOUT_PLACE;
+        let wait_max = if is_proven { WAIT_MAX } else { WAIT_MAX_UNPROVEN };
+        if time - now > wait_max || self.places.len() >= PLACES_MAX {
+            return None;
         }
         self.times.insert(user, time);
         self.places.push_back((time, user));
-        time - now
+        Some(time - now)
     }
 }

@@ -6,12 +6,13 @@ use bytes::Bytes;
 use futures::StreamExt;
 use guildhall_protocol::limits::{LISTING_ROWS_MAX, SNAPSHOT_PAGES_WEIGHT};
 use guildhall_protocol::{
-    Ask, Frame, Operation, Page, Positions, PublicKey, Refusal, Signed, Statement, StreamId,
-    StreamSnapshot, Verdict, Want, Window,
+    Addressed, Ask, Frame, Operation, Page, Positions, Problem, PublicKey, Refusal, Signed,
+    Statement, StreamId, StreamSnapshot, Verdict, Want, Window,
 };
 
 use super::access::Grant;
-use super::{Load, Seat};
+use super::admission::SNAPSHOT_PART_BYTES;
+use super::{Cut, Load, Seat};
 use crate::answer::{Answer, bad_request, one};
 use crate::history::{Archive, PAGE_BYTES_MAX, Reach, ReadError};
 use crate::home::thin;
@@ -49,6 +50,15 @@ fn read_frame(statement: Signed<Statement>, mut part: StreamSnapshot, held: &[Po
     }
 }
 
+/// Whether the asker knows a live invite's key, which only links and members show, or has signed
+/// as a member. A signature alone proves nothing, and a member's name alone would make the answer
+/// tell anyone who is in the group.
+fn has_credential(cut: &Cut, ask: &Signed<Ask>, joins: &[Addressed]) -> bool {
+    let user = ask.value.user;
+    joins.iter().any(|join| cut.is_invited(join))
+        || cut.group.member(&user).is_some() && ask.claim(user).holds()
+}
+
 impl Seat {
     /// Join, snapshot and tail. `relay` is the home that passed it on, which carries the tail itself.
     pub async fn open(self, ask: Signed<Ask>, relay: Option<PublicKey>) -> Answer {
@@ -56,7 +66,9 @@ impl Seat {
             return Err(bad_request("not an open"));
         };
         let (user, recent) = (ask.value.user, self.recent().await?);
-        let _ticket = self.server.admission.admit_open(self.id.group.stream(), user)?;
+        let admission = &self.server.admission;
+        let has_credential = || has_credential(&recent, &ask, &open.joins);
+        let _ticket = admission.admit_open(self.id.group.stream(), user, has_credential)?;
         let claim = ask.claim(user);
         let (joins, authentic) = self.check_signatures(open.joins.clone(), Some(claim)).await;
         self.check_ask(&recent, &ask, claim.digest, authentic).await?;
@@ -69,6 +81,16 @@ impl Seat {
         let grants = cut.grants(user);
         #[cfg(feature = "planted")]
         let grants = crate::planted::tear(&self, user, grants).await?;
+
+        let large = [Load::ReaderSnapshots(user), Load::Snapshots];
+        // `Busy` says that nothing was done.
+        let has_joined = written.iter().any(|written| matches!(written, Written::New(_)));
+        let no_room = |busy| if has_joined { Problem::Unavailable.into() } else { busy };
+        // One that is sure to be large is not even built while there is no room for it.
+        if grants.iter().map(Grant::state_bytes_min).sum::<usize>() >= SNAPSHOT_PART_BYTES {
+            admission.check(&large).map_err(no_room)?;
+        }
+
         let heads: Vec<_> = grants.iter().map(Grant::head).collect();
         let wants = open.wants.iter().map(|want| (want.stream, *want)).collect();
         let streams = self
@@ -82,7 +104,12 @@ impl Seat {
         };
         let statement =
             cut.sign(Some(claim.digest), heads.clone(), written.into_iter().map(verdict).collect());
-        let snapshot = one(Frame::Snapshot { statement, streams }.to_bytes());
+        let mut frame = Frame::Snapshot { statement, streams }.to_bytes();
+        if frame.len() >= SNAPSHOT_PART_BYTES {
+            let parts = frame.len().div_ceil(SNAPSHOT_PART_BYTES);
+            frame = admission.admit(large.repeat(parts)).map_err(no_room)?.attach(frame);
+        }
+        let snapshot = one(frame);
         metrics::counter!("guildhall_snapshots_total").increment(1);
         Ok(match tail {
             Some((tail, mode)) => {

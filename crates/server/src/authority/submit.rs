@@ -151,13 +151,9 @@ fn prejudge(cut: &Cut, write: &Write, authentic: bool) -> Option<Written> {
 
 /// The refusal that the log would give an author who is outside the group and has no way in.
 fn judge_stranger(cut: &Cut, write: &Write) -> Option<Written> {
-    let Addressed { stream, entry } = &write.addressed;
-    let state = cut.group.group_wide()?.state();
-    let is_group_wide = *stream == cut.group.id().group.stream();
+    let (entry, state) = (&write.addressed.entry, cut.group.group_wide()?.state());
     let refusal = match &entry.content {
-        Content::Join { invite, .. } if is_group_wide && state.invites.get(invite).is_some() => {
-            return None;
-        }
+        _ if cut.is_invited(&write.addressed) => return None,
         _ if state.roster.get(&entry.author).is_some() => return None,
         Content::Join { .. } => Refusal::InviteInvalid,
         _ => Refusal::NoAccess,

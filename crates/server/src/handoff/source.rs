@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::copy::{Pass, Sizes};
-use crate::authority::Seat;
+use crate::authority::{COPY_PIECES_MAX, Seat};
 use crate::machine::{Attempt, Command, Group, Phase, SourceStep, Then};
 use crate::peer::{Heard, Part, PeerFrame, PeerRequest};
 
@@ -28,6 +28,7 @@ const CALL_WAIT: Duration = Duration::from_secs(10);
 /// Requests wait in the target's log as well as on the wire, and are answered in bursts. This many
 /// keep a long link full meanwhile, and fit in one connection's window.
 const CHUNKS_IN_FLIGHT: usize = 28;
+const _: () = assert!(2 * CHUNKS_IN_FLIGHT < COPY_PIECES_MAX);
 /// The group freezes once a pass sends no more than this,
 const LAG_BYTES: usize = 128 << 10;
 /// or, if passes have stopped shrinking, this. After so many passes the link is too slow.

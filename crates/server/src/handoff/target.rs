@@ -139,14 +139,17 @@ pub async fn copy(
     parts: Vec<Part>,
     then: Then,
 ) -> Answer<PeerFrame> {
-    let (shard, id) = (seat.shard(), seat.id);
+    let (shard, id, admission) = (seat.shard(), seat.id, &seat.server.admission);
     let is_expected = || incoming(&shard.view(), id, attempt, caller).is_some();
     if !is_expected() {
+        // Any server can get this far, and must not use up the source's share.
+        let _ticket = admission.admit(vec![Load::Errands])?;
         shard.log.confirm().await?;
     }
     if !is_expected() {
         return Ok(if shard.view().has_activated(id) { PeerFrame::Yes } else { PeerFrame::No });
     }
+    let _ticket = admission.admit(vec![Load::Copy(id.group.stream()), Load::Copies(caller)])?;
     let (runs, mut outcome) = (link(seat, parts).await, Outcome::NotNow);
     if let Some(group) = await_turn(seat, caller, attempt, &runs).await? {
         let step = TargetStep::Import { runs: cite(seat, &group, runs).await?, then: then.clone() };

@@ -4,10 +4,12 @@ use std::cell::Cell;
 
 use futures::future::join_all;
 use guildhall_client::Direction;
+use guildhall_host::Route;
 use guildhall_protocol::{
     Content, Frame, Open, Operation, Policy, Problem, Profile, Refusal, Request, TailMode, Token,
-    Verdict,
+    Verdict, decode,
 };
+use guildhall_server::peers::{PeerRequest, TenureId, Then};
 
 use crate::harness::*;
 
@@ -75,6 +77,40 @@ fn forty_times_the_limit_of_joins_all_get_in_by_obeying_the_refusals() {
         assert_eq!(scene.first.fired("opens_per_group"), refusals.get());
         // With one wait for all, each would be refused about twenty times.
         assert!(refusals.get() < 3 * requests.len() as u64, "{} refusals", refusals.get());
+    });
+}
+
+#[test]
+fn strangers_and_forgers_cannot_push_a_joiner_or_a_member_far_down_the_line() {
+    run(async {
+        let scene = Scene::new(Policy::SinceJoin).await;
+        let (member, wire, at) = (scene.member().await, &scene.wire(None), (&scene.first, 1));
+        scene.first.each(|node| node.set_disk_delay(seconds(2), seconds(2)));
+        let crowd = (0..OPENS_PER_GROUP).map(|number| join_request(&scene, wire, number));
+        let crowd = Vec::from_iter(crowd);
+        let resume = |key| wire.ask(key, open(Vec::new(), None));
+        let (stranger, own) = (key_of("stranger"), resume(&member.key));
+        let signed = resume(&stranger);
+        let forged = |user| {
+            let Request::Ask(mut ask) = signed.clone() else { unreachable!() };
+            ask.value.user = user;
+            Request::Ask(ask)
+        };
+        let wait_ms = async |request: Request| match wire.call(at, &request).await {
+            Frame::Problem(Problem::Busy { retry_after_ms }) => retry_after_ms,
+            frame => panic!("{frame:?}"),
+        };
+        let knock = async {
+            sleep(ms(50)).await;
+            let names = (0..20_000).map(|number| key_of(&format!("junk-{number}")).public());
+            join_all(names.map(forged).map(&wait_ms)).await;
+            let joins = (1..=100).map(|late| join_request(&scene, wire, OPENS_PER_GROUP + late));
+            assert!(join_all(joins.map(&wait_ms)).await.iter().all(|wait_ms| *wait_ms < 2100));
+            // A forger does not learn who is a member.
+            assert_eq!(wait_ms(forged(member.id)).await, wait_ms(signed.clone()).await);
+            assert!(wait_ms(own).await < 2100);
+        };
+        tokio::join!(join_all(crowd.iter().map(|request| wire.call(at, request))), knock);
     });
 }
 
@@ -207,5 +243,78 @@ fn a_reader_who_stops_reading_holds_nobody_up_and_resumes_with_no_gap() {
         let open =
             || scene.first.statuses().iter().chain(&home.statuses()).any(|it| it.open_tails > 0);
         within(seconds(10), "every tail is let go", || !open()).await;
+    });
+}
+
+#[test]
+fn a_source_may_have_only_so_many_pieces_of_a_copy_under_way() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (target, wire) = (scene.site("second").await, scene.wire(Some(scene.first.key())));
+        let (chain, at) = (scene.owner.locate().await.unwrap(), (&target, 0));
+        let (order, source) = (key_of("owner").sign(chain.order(target.key())), scene.first.hint());
+        let offer =
+            PeerRequest::Offer { attempt: 1, records: chain.records().into(), order, source };
+        wire.raw(at, Route::Server, offer.to_bytes()).await;
+        target.each(|node| node.set_disk_delay(ms(50), ms(50)));
+        let tenure = TenureId::current(&chain).next();
+        let piece = PeerRequest::Copy { tenure, attempt: 1, runs: Vec::new(), then: Then::Wait };
+        let is_refused = async |_| {
+            let frame = wire.raw(at, Route::Server, piece.to_bytes()).await;
+            decode(&frame[4..]).is_ok_and(|frame| is_busy(&frame))
+        };
+        for _ in 0..2 {
+            let refused = join_all((0..100).map(&is_refused)).await;
+            assert_eq!(refused.into_iter().filter(|refused| !refused).count(), 64);
+        }
+    });
+}
+
+#[test]
+fn an_honest_copy_over_a_long_link_to_slow_disks_meets_no_limit() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        scene.repeat(scene.stream, &"x".repeat(30_000), 2000).await;
+        let target = scene.site("second").await;
+        scene.world.set_delay(ms(20), ms(40));
+        target.each(|node| node.set_disk_delay(ms(20), ms(50)));
+        scene.owner.hand_off(&target.hint()).await.unwrap();
+        assert!(target.statuses().iter().all(|status| status.limits_fired.is_empty()));
+    });
+}
+
+#[test]
+fn large_snapshots_that_nobody_reads_are_capped_and_hold_up_no_small_one() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let readers = join_all((0..13).map(|_| scene.member())).await;
+        scene.repeat(scene.stream, &"x".repeat(30_000), 30).await;
+        let (wire, at) = (scene.wire(None), (&scene.first, 0));
+        let large = |user: &User| wire.ask(&user.key, open(vec![whole(scene.stream)], None));
+        let mut unread = Vec::new();
+        let mut hoard = async |user| {
+            for _ in 0..30 {
+                unread.push(wire.begin(at, &large(user)).await);
+                sleep(ms(20)).await;
+            }
+        };
+        hoard(&readers[0]).await;
+        assert!(is_busy(&wire.call(at, &large(&readers[0])).await));
+        assert!(!is_busy(&wire.call(at, &large(&readers[1])).await));
+        for reader in &readers[1..12] {
+            hoard(reader).await;
+        }
+        assert!(is_busy(&wire.call(at, &large(&readers[12])).await));
+        assert!(!is_busy(&wire.call(at, &wire.ask(&readers[0].key, open(Vec::new(), None))).await));
+
+        // A join that is refused for its snapshot's size goes through when there is room again.
+        let (joiner, refused) = (scene.user(), scene.first.fired("snapshot_bytes"));
+        (1..3)
+            .for_each(|it| scene.world.cut(joiner.node.address(), scene.first.node(it).address()));
+        tokio::join!(scene.join(&joiner), async {
+            within(seconds(10), "a refusal", || scene.first.fired("snapshot_bytes") > refused)
+                .await;
+            drop(unread);
+        });
     });
 }
