@@ -22,8 +22,9 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use crate::connect::{Dial, Target, connect};
-use crate::drive::{Endpoint, Patience, drive};
+use crate::drive::{Endpoint, drive};
 use crate::link::Link;
+use crate::watch::Patience;
 use crate::{Identity, lane_name, path};
 
 /// Live work may keep a healthy peer's history threads waiting for seconds.

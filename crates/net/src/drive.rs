@@ -1,19 +1,18 @@
 //! Runs either end of an HTTP/2 connection, and ends it when it is dead or idle.
 
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
 use futures::task::AtomicWaker;
-use h2::{Ping, PingPong};
+use h2::PingPong;
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::link::Link;
+use crate::watch::{Patience, Watch};
 
-/// Silence is counted in checks, not by the clock, so a pause of this process blames no peer.
-const SILENT_CHECKS_MAX: u32 = 6;
 /// A connection that keeps finding work lets other tasks run after this many rounds.
 const ROUNDS_MAX: usize = 4;
 const SENDS_PER_WINDOW: u32 = 2;
@@ -40,15 +39,6 @@ pub(crate) trait Endpoint {
     }
 }
 
-/// How long a connection may go without a sign of life from its peer.
-#[derive(Clone, Copy)]
-pub(crate) struct Patience {
-    /// While calls are open, despite a ping.
-    pub(crate) dead_after: Duration,
-    /// While none is.
-    pub(crate) idle_after: Duration,
-}
-
 /// Runs `endpoint` until it ends, fails or outlasts `patience`.
 pub(crate) async fn drive(
     endpoint: &mut impl Endpoint,
@@ -56,9 +46,7 @@ pub(crate) async fn drive(
     pings: Option<PingPong>,
     patience: Patience,
 ) {
-    let period = patience.dead_after / SILENT_CHECKS_MAX;
-    let mut watch = Watch { pings, ping_is_out: false, silent_checks: 0, idle: Duration::ZERO };
-    let mut timer = pin!(sleep(period));
+    let mut watch = Watch::new(pings, patience);
     let mut pace = endpoint.is_shared().then(Pace::new);
     let wakes = Arc::new(Wakes::default());
     let waker = Waker::from(wakes.clone());
@@ -78,12 +66,8 @@ pub(crate) async fn drive(
         if !waits && let Poll::Ready(Err(_)) = link.poll_send(context) {
             return Poll::Ready(());
         }
-        while timer.as_mut().poll(context).is_ready() {
-            watch.check(link.take_activity(), endpoint.has_calls(), period);
-            if watch.silent_checks >= SILENT_CHECKS_MAX || watch.idle >= patience.idle_after {
-                return Poll::Ready(());
-            }
-            timer.as_mut().reset(Instant::now() + period);
+        if watch.poll_end(context, || link.take_activity(), || endpoint.has_calls()).is_ready() {
+            return Poll::Ready(());
         }
         if wakes.state.swap(WAITING, Ordering::AcqRel) == WOKEN {
             task.waker().wake_by_ref();
@@ -114,30 +98,6 @@ impl Pace {
         }
         self.sends += 1;
         self.sends > SENDS_PER_WINDOW && self.window_end.as_mut().poll(context).is_pending()
-    }
-}
-
-struct Watch {
-    pings: Option<PingPong>,
-    ping_is_out: bool,
-    silent_checks: u32,
-    idle: Duration,
-}
-
-impl Watch {
-    /// Any byte counts as life, so a pong that is queued behind data raises no alarm.
-    fn check(&mut self, peer_was_active: bool, has_calls: bool, period: Duration) {
-        (self.silent_checks, self.idle) = match (peer_was_active, has_calls) {
-            (true, _) => (0, Duration::ZERO),
-            (false, true) => (self.silent_checks + 1, Duration::ZERO),
-            (false, false) => (self.silent_checks, self.idle + period),
-        };
-        let Some(pings) = self.pings.as_mut().filter(|_| self.silent_checks > 0) else { return };
-        // The pong needs no wake-up: the link sees its bytes.
-        if !self.ping_is_out || pings.poll_pong(&mut Context::from_waker(Waker::noop())).is_ready()
-        {
-            self.ping_is_out = pings.send_ping(Ping::opaque()).is_ok();
-        }
     }
 }
 

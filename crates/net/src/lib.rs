@@ -18,6 +18,7 @@ mod listen;
 mod server;
 mod spare;
 mod threads;
+mod watch;
 mod web;
 
 use std::sync::Arc;

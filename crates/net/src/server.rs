@@ -14,10 +14,11 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
 use crate::answer::answer;
-use crate::drive::{self, Endpoint, Patience, drive};
+use crate::drive::{self, Endpoint, drive};
 use crate::gate::{Gate, Limits};
 use crate::link::{Link, Session};
 use crate::listen::accept_all;
+use crate::watch::Patience;
 use crate::{Identity, lane_name};
 
 /// One connection in this many is kept for fellow replicas.
