@@ -35,7 +35,7 @@ impl Writer {
         Self(sender)
     }
 
-    /// As [`Group::commit`].
+    /// As [`Group::commit`]. If this is cancelled, the entry may or may not be committed.
     pub async fn commit(&self, entry: Addressed) -> Result<Receipt, Error> {
         entry.entry.content.check_size()?;
         let (reply, result) = oneshot::channel();
@@ -83,8 +83,19 @@ async fn dispatch(group: Group, mut waiting: mpsc::Receiver<(Addressed, Reply)>)
     }
 }
 
-async fn carry(group: &Group, entries: Vec<Addressed>, replies: Vec<Reply>) {
-    match group.submit_keeping(entries).await {
+/// Gives up once all the callers have, as each one's own request would.
+async fn carry(group: &Group, entries: Vec<Addressed>, mut replies: Vec<Reply>) {
+    let abandoned = async {
+        for reply in &mut replies {
+            reply.closed().await;
+        }
+    };
+    let result = tokio::select! {
+        biased;
+        () = abandoned => return,
+        result = group.submit_keeping(entries) => result,
+    };
+    match result {
         Ok((verdicts, entries)) => {
             for ((reply, entry), result) in
                 replies.into_iter().zip(&entries).zip(verdicts.results())

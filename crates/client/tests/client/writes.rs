@@ -1,6 +1,7 @@
 //! Writes land once, and their errors say whether they may have.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures::future::join_all;
 use guildhall_client::{Error, Options, SharedAuthorCheck, View, Writer};
@@ -10,6 +11,7 @@ use guildhall_protocol::{
     SecretKey, Window,
 };
 use guildhall_testhost::{Node, run};
+use tokio::time::{sleep, timeout};
 
 use crate::federation::*;
 
@@ -129,6 +131,25 @@ fn a_writer_batches_within_the_limits_and_gives_each_entry_its_own_verdict() {
         assert_eq!(positions.len(), 2999);
         assert!(carrier.counts().attempts < 150, "{:?}", carrier.counts());
         assert_eq!(writer.commit(entries[0].clone()).await, results[0]);
+    });
+}
+
+#[test]
+fn a_writer_stops_trying_once_its_callers_have_given_up() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let carrier = world.homeless().client.invited(&world.link);
+        let writer = Writer::new(carrier.clone());
+        let sign = async || world.owner.sign(world.stream, message(8)).await.unwrap();
+        writer.commit(sign().await).await.unwrap();
+        let (abandoned, wanted) = (sign().await, sign().await);
+        world.each_replica(&world.first, Node::pause);
+        assert!(timeout(Duration::from_millis(100), writer.commit(abandoned)).await.is_err());
+        let calls = carrier.counts().round_trips;
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(carrier.counts().round_trips, calls);
+        world.each_replica(&world.first, Node::resume);
+        writer.commit(wanted).await.unwrap();
     });
 }
 
