@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::link::{decode_frame, retry_pause};
-use crate::{Error, Fault, Group, GroupState, Incident, Link, Session, View};
+use crate::{Delay, Error, Fault, Group, GroupState, Incident, Link, Session, View};
 
 /// Links that a client remembers the health of.
 const LINKS_MAX: usize = 256;
@@ -76,15 +76,17 @@ struct Shared {
     options: Options,
     home: Option<Arc<Link>>,
     links: Mutex<Vec<Arc<Link>>>,
+    delay: Arc<Delay>,
 }
 
 impl Client {
     /// A client for the user with `key`. It opens nothing yet.
     pub fn new(key: SecretKey, environment: Environment, options: Options) -> Self {
         let Environment { net, random, .. } = &environment;
-        let home = options.home.as_ref().map(|home| Link::new(home, net.clone(), &**random));
-        let (home, links) = (home.map(Arc::new), Mutex::default());
-        Self(Arc::new(Shared { key, environment, options, home, links }))
+        let (links, delay) = <(Mutex<_>, Arc<Delay>)>::default();
+        let link = |home| Link::new(home, net.clone(), &**random).sharing(delay.clone());
+        let home = options.home.as_ref().map(link).map(Arc::new);
+        Self(Arc::new(Shared { key, environment, options, home, links, delay }))
     }
 
     /// The user.
@@ -184,7 +186,8 @@ impl Client {
         if links.len() == LINKS_MAX {
             links.remove(0);
         }
-        let link = Arc::new(Link::new(hint, self.0.environment.net.clone(), self.random()));
+        let link = Link::new(hint, self.0.environment.net.clone(), self.random());
+        let link = Arc::new(link.sharing(self.0.delay.clone()));
         links.push(link.clone());
         link
     }

@@ -5,13 +5,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use guildhall_host::{Call, Frames, Lane, Net, NetError, Random, Route};
 use guildhall_protocol::limits::{ADDRESSES_MAX, FRAME_BYTES_MAX};
 use guildhall_protocol::{DecodeError, Frame, Hint, Problem, PublicKey, decode};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
+
+use crate::Delay;
 
 /// How long a replica may be silent before the next one is asked too.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -26,7 +28,7 @@ const PATIENCE_USER_PAGE: Duration = Duration::from_secs(5);
 /// which a second copy would have to share. At 256 kbit/s, one part of a page takes 2 s.
 const PAGE_STALL: Duration = Duration::from_secs(10);
 /// Patience follows the replies' usual delay up to this.
-const PATIENCE_MAX: Duration = Duration::from_secs(2);
+const PATIENCE_MAX: Duration = Duration::from_secs(8);
 /// A replica that answers other callers gets this many times the patience.
 const WORKING_FACTOR: u32 = 4;
 /// The first byte of a [`Frame::Problem`].
@@ -66,6 +68,8 @@ pub struct Link {
     addresses: Vec<Arc<str>>,
     net: Arc<dyn Net>,
     health: Mutex<Health>,
+    /// Its own, and then any that it shares with other links.
+    delays: Vec<Arc<Delay>>,
     /// When part of a page last came.
     page_flowed: Arc<Mutex<Option<Instant>>>,
 }
@@ -74,8 +78,6 @@ struct Health {
     preferred: usize,
     /// When each replica last answered anyone.
     heard: [Option<Instant>; ADDRESSES_MAX],
-    /// A moving average of the time to a live answer.
-    delay: Option<Duration>,
     last_page: Duration,
     sent: u64,
 }
@@ -106,14 +108,22 @@ impl Link {
         let addresses = server.addresses.iter().take(ADDRESSES_MAX);
         let addresses = addresses.map(|address| address.as_str().into()).collect();
         let last_page = Duration::ZERO;
-        let health = Health { preferred, heard: [None; _], delay: None, last_page, sent: 0 };
+        let health = Health { preferred, heard: [None; _], last_page, sent: 0 };
         Self {
             server: server.server,
             addresses,
             net,
             health: Mutex::new(health),
+            delays: vec![Arc::default()],
             page_flowed: Arc::default(),
         }
+    }
+
+    /// Also goes by the answers to every other link that shares `delay`. A caller of many servers
+    /// calls most of them too seldom to learn from each that all are slow.
+    pub fn sharing(mut self, delay: Arc<Delay>) -> Self {
+        self.delays.push(delay);
+        self
     }
 
     /// The key that every call is pinned to.
@@ -171,14 +181,14 @@ impl Link {
         let mut patience = self.patience(route, lane);
         // The latest attempt, and when to start another.
         let (mut latest, mut due) = (None, began);
-        let (mut ask_next, mut tries) = (true, 0);
+        let mut ask_next = true;
         loop {
             if ask_next {
                 match self.choose(asked) {
                     Some(replica) => {
-                        attempts.push(self.attempt(replica, route, lane, &body, &progress));
-                        tries += 1;
                         let now = Instant::now();
+                        let attempt = self.attempt(replica, route, lane, &body, &progress);
+                        attempts.push(attempt.map(move |result| (replica, now, result)));
                         (latest, due) = (Some((replica, now)), now + patience);
                     }
                     None if attempts.is_empty() => return Err(failure),
@@ -192,9 +202,9 @@ impl Link {
             }
             tokio::select! {
                 biased;
-                Some((replica, result)) = attempts.next() => match result {
+                Some((replica, sent, result)) = attempts.next() => match result {
                     Ok(answer) => {
-                        self.answered(replica, lane, began, tries);
+                        self.answered(replica, (route, lane), began, sent);
                         return Ok(answer);
                     }
                     Err(error) => {
@@ -217,6 +227,9 @@ impl Link {
                         (Some(later), _) => due = later,
                         (None, Some((replica, _))) => {
                             self.avoid(replica);
+                            if attempts.len() > 1 {
+                                self.note_delay((route, lane), began.elapsed());
+                            }
                             // Two silent replicas point to load, which more copies would add to.
                             patience = (patience * WORKING_FACTOR).min(PATIENCE_MAX).max(patience);
                         }
@@ -237,7 +250,8 @@ impl Link {
             (_, None) => PATIENCE_FIRST,
             _ => PATIENCE,
         };
-        (health.delay.unwrap_or_default() * 2).clamp(least, PATIENCE_MAX)
+        let usual = self.delays.iter().map(|delay| delay.usual()).max();
+        (usual.unwrap_or_default() * 2).clamp(least, PATIENCE_MAX)
     }
 
     /// Marks and returns the next replica to ask.
@@ -257,18 +271,29 @@ impl Link {
         (until > Instant::now()).then_some(until)
     }
 
-    /// A live call shows the usual delay only if its first try was answered.
-    fn answered(&self, replica: usize, lane: Lane, began: Instant, tries: u32) {
+    /// The call `began`, and the replica that has answered it was `asked`, at those times.
+    fn answered(
+        &self,
+        replica: usize,
+        (route, lane): (Route, Lane),
+        began: Instant,
+        asked: Instant,
+    ) {
         let now = Instant::now();
+        self.note_delay((route, lane), now - asked);
         let mut health = self.health.lock();
         health.heard[replica] = Some(now);
         health.preferred = replica;
         if lane == Lane::History {
             health.last_page = (now - began).min(PAGE_STALL);
-        } else if lane == Lane::Live && tries == 1 {
-            // A joiner makes two calls, so the first must count in full.
-            let delay = (now - began).min(PATIENCE_MAX);
-            health.delay = Some(health.delay.map_or(delay, |usual| (usual * 7 + delay) / 8));
+        }
+    }
+
+    /// Some requests are slow by nature, so one delay counts for only a few times the patience.
+    fn note_delay(&self, (route, lane): (Route, Lane), took: Duration) {
+        if lane == Lane::Live {
+            let took = took.min(self.patience(route, lane) * WORKING_FACTOR);
+            self.delays.iter().for_each(|delay| delay.note(took));
         }
     }
 
@@ -279,32 +304,29 @@ impl Link {
         lane: Lane,
         body: &Bytes,
         progress: &Arc<AtomicBool>,
-    ) -> (usize, Result<(Bytes, Frames), CallError>) {
+    ) -> Result<(Bytes, Frames), CallError> {
         let (server, address) = (self.server.0, self.addresses[replica].clone());
         let call = Call { server, address, lane, route, body: body.clone() };
         let progress = progress.clone();
         let flowed = (lane == Lane::History).then(|| self.page_flowed.clone());
-        let result = async {
-            // A large frame on a slow link is late, but asking twice would only make it later.
-            let reply = self.net.call(call).await?;
-            let note = move || {
-                progress.store(true, Ordering::Relaxed);
-                flowed.iter().for_each(|flowed| *flowed.lock() = Some(Instant::now()));
-            };
-            // A server sends a reply's head with its first bytes, and it comes well before them.
-            if lane == Lane::History {
-                note();
-            }
-            let reply = reply.inspect(move |_| note());
-            let mut frames = Frames::new(reply.boxed(), FRAME_BYTES_MAX);
-            let first = frames.next_prefixed().await?;
-            let first = first.ok_or_else(|| NetError::Broken("the reply is empty".into()))?;
-            match problem(&first) {
-                Some(Problem::Unavailable) => Err(CallError::Unavailable),
-                _ => Ok((first, frames)),
-            }
+        // A large frame on a slow link is late, but asking twice would only make it later.
+        let reply = self.net.call(call).await?;
+        let note = move || {
+            progress.store(true, Ordering::Relaxed);
+            flowed.iter().for_each(|flowed| *flowed.lock() = Some(Instant::now()));
         };
-        (replica, result.await)
+        // A server sends a reply's head with its first bytes, and it comes well before them.
+        if lane == Lane::History {
+            note();
+        }
+        let reply = reply.inspect(move |_| note());
+        let mut frames = Frames::new(reply.boxed(), FRAME_BYTES_MAX);
+        let first = frames.next_prefixed().await?;
+        let first = first.ok_or_else(|| NetError::Broken("the reply is empty".into()))?;
+        match problem(&first) {
+            Some(Problem::Unavailable) => Err(CallError::Unavailable),
+            _ => Ok((first, frames)),
+        }
     }
 }
 

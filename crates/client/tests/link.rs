@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use guildhall_client::{CallError, Link, problem};
+use guildhall_client::{CallError, Delay, Link, problem};
 use guildhall_host::{Handler, Incoming, Lane, Response, Route};
 use guildhall_protocol::{Frame, Hint, Problem, PublicKey};
 use guildhall_testhost::{World, run};
@@ -129,6 +129,37 @@ fn a_replica_that_slows_down_under_load_is_not_sent_copies() {
         });
         assert!(join_all(calls).await.into_iter().max() >= Some(1500));
         assert_eq!(link.sent(), 2000);
+    });
+}
+
+#[test]
+fn a_server_that_is_slow_from_the_start_is_soon_sent_no_copies() {
+    run(async {
+        let (_world, link, _) = server(1, 3000, 0);
+        call(&link).await.unwrap();
+        let first = link.sent();
+        for _ in 0..10 {
+            call(&link).await.unwrap();
+        }
+        assert!(link.sent() - first <= 11, "{}", link.sent() - first);
+    });
+}
+
+#[test]
+fn a_new_link_learns_from_the_others_that_answers_are_slow_and_then_that_they_are_quick() {
+    run(async {
+        let delay = Arc::<Delay>::default();
+        let mut sent = Vec::new();
+        for delay_ms in [3000; 10].into_iter().chain([0; 30]) {
+            let (_world, link, _) = server(1, delay_ms, 0);
+            let link = link.sharing(delay.clone());
+            call(&link).await.unwrap();
+            sent.push(link.sent());
+        }
+        assert_eq!((sent[0], &sent[2..]), (3, &[1; 38][..]));
+        let (world, link, _) = server(1, 0, 0);
+        world.node(ADDRESSES[link.replica()]).pause();
+        assert!((350..360).contains(&call(&link.sharing(delay)).await.unwrap()));
     });
 }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use guildhall_client::{Link, problem};
+use guildhall_client::{Delay, Link, problem};
 use guildhall_host::{Frames, Lane, Route};
 use guildhall_protocol::{Hint, Problem, PublicKey};
 use parking_lot::Mutex;
@@ -48,6 +48,7 @@ impl Spread {
 #[derive(Default)]
 pub struct Links {
     spreads: Mutex<BTreeMap<PublicKey, Arc<Spread>>>,
+    delay: Arc<Delay>,
     failures: Mutex<BTreeMap<PublicKey, Instant>>,
     /// By server and user, the replica at which they have a place in line.
     refused: Mutex<HashMap<(PublicKey, PublicKey), usize>>,
@@ -71,7 +72,9 @@ impl Server {
         }
         spreads.retain(|_, spread| is_fresh(spread));
         let first = usize::from(self.config.key.public().0[0]) + self.config.replica;
-        let links = Link::to_each(hint, &self.host.net, first).into_iter().map(Arc::new).collect();
+        let links = Link::to_each(hint, &self.host.net, first).into_iter();
+        let links =
+            links.map(|link| Arc::new(link.sharing(self.home.links.delay.clone()))).collect();
         let spread = Arc::new(Spread { links, turn: AtomicUsize::new(0), made: Instant::now() });
         spreads.insert(hint.server, spread.clone());
         spread
