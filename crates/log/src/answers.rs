@@ -8,9 +8,8 @@ use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, V
 use tokio::time::{Instant, timeout};
 
 use crate::applier::Order;
-use crate::entry::{Position, count_through};
+use crate::entry::count_through;
 use crate::gate::Standing;
-use crate::raft::Types;
 use crate::replica::Replica;
 use crate::wal::Progress;
 use crate::wire::{Answer, Append, Letter, Purpose, Request, frame_prefix};
@@ -91,25 +90,6 @@ impl Replica {
         standing
     }
 
-    async fn vote(&self, request: VoteRequest<Types>, is_trial: bool) -> Option<Answer> {
-        let last = request.last_log_id.map(Position::from);
-        let raft = self.raft().filter(|_| self.state.lock().gate.may_vote_for(last))?;
-        let response = match is_trial {
-            // openraft would grant this in a leader that has been resting.
-            true if *self.leads.borrow() => return None,
-            true => raft.pre_vote(request).await.ok()?,
-            false => raft.vote(request).await.ok()?,
-        };
-        if response.vote_granted {
-            self.state.lock().leave_time_for_election();
-        }
-        Some(Answer::Vote {
-            ballot: response.vote.into(),
-            last: response.last_log_id.map(Into::into),
-            granted: response.vote_granted,
-        })
-    }
-
     async fn append(&self, leader: usize, append: Append) -> Option<Answer> {
         let Append { ballot, previous, entries, committed, purpose } = append;
         let raft = self.raft()?;
@@ -125,6 +105,9 @@ impl Replica {
             && count_through(committed) <= *self.committed.borrow()
         {
             return Some(Answer::Appended { would_lead: self.would_lead() });
+        }
+        if ballot.term >= self.wal.ballot().term {
+            self.state.lock().leased_at = Some(Instant::now());
         }
         if purpose == Purpose::Pipelined {
             let arrived = |held: &Progress| held.last >= previous;
@@ -156,6 +139,7 @@ impl Replica {
         backlog < BACKLOG_ENTRIES_MAX
             && state.is_caught_up()
             && !state.has_resigned()
+            && !state.strain.is_felt()
             && state.checkpoint_error.is_none()
     }
 }

@@ -8,6 +8,7 @@ use tokio::time::timeout;
 
 use crate::entry::Mark;
 use crate::replica::Replica;
+use crate::timing::SHORT_CALL;
 use crate::wire::{Answer, Letter, Request};
 
 const ANSWER_BYTES_MAX: usize = 4 << 10;
@@ -47,6 +48,7 @@ impl Replica {
             let _ = rest.next().await;
             Ok(answer)
         };
+        let limit = limit.max(self.state.lock().strain.stretch(SHORT_CALL));
         timeout(limit, exchange).await.map_err(|_| CallError::Silent)?
     }
 

@@ -14,6 +14,7 @@ use crate::clocks::Clocks;
 use crate::entry::{Ballot, Mark, Position, count_through};
 use crate::gate::{Gate, Stage};
 use crate::raft::{Follower, Raft};
+use crate::strain::Strain;
 use crate::wal::Wal;
 use crate::{Config, timing};
 
@@ -54,12 +55,15 @@ pub struct State {
     pub contact_at: Option<Instant>,
     /// The last such contact at which this replica could serve, or else its start.
     pub served_at: Instant,
+    /// When a leader was last heard, other than at rest.
+    pub leased_at: Option<Instant>,
     /// When a caller or a peer last wanted anything.
     pub wanted_at: Instant,
     /// Set in a leader that rests.
     pub next_heartbeat_at: Option<Instant>,
     pub campaign_after: Instant,
     pub ballot_sync_time: Duration,
+    pub strain: Strain,
     pub is_saving_ballot: bool,
     pub is_handing_over: bool,
     pub resigned_until: Option<Instant>,
@@ -105,9 +109,15 @@ impl State {
         self.resigned_until.is_some_and(|until| Instant::now() < until)
     }
 
+    /// When the silence since the last contact becomes too long.
+    pub fn overdue_at(&self) -> Option<Instant> {
+        Some(self.contact_at? + self.strain.stretch(timing::CAMPAIGN_AFTER))
+    }
+
     /// An election syncs up to four ballots in turn, so on a slow disk it gets longer.
     pub fn leave_time_for_election(&mut self) {
-        let end = Instant::now() + timing::ELECTION + 4 * self.ballot_sync_time;
+        let end =
+            Instant::now() + self.strain.stretch(timing::ELECTION) + 4 * self.ballot_sync_time;
         self.campaign_after = self.campaign_after.max(end);
     }
 }
@@ -126,10 +136,12 @@ impl Replica {
             ballot: Ballot::spent(wal.ballot().term),
             contact_at: None,
             served_at: Instant::now(),
+            leased_at: None,
             wanted_at: Instant::now(),
             next_heartbeat_at: None,
             campaign_after: Instant::now(),
             ballot_sync_time: Duration::ZERO,
+            strain: Strain::default(),
             is_saving_ballot: false,
             is_handing_over: false,
             resigned_until: None,
@@ -218,14 +230,16 @@ impl Replica {
         }
         let route = state.ballot.leader().map(|leader| Route { leader, term: state.ballot.term });
         let service = match route.filter(|_| state.is_caught_up()) {
-            _ if state.stopped || now >= state.served_at + timing::REFUSE_AFTER => {
+            _ if state.stopped
+                || now >= state.served_at + state.strain.stretch(timing::REFUSE_AFTER) =>
+            {
                 Service::Refusing
             }
             Some(route) => Service::Through(route),
             None => Service::Waiting,
         };
         let leads = service.route().is_some_and(|route| route.leader == self.config.replica)
-            && state.contact_at.is_some_and(|at| now < at + timing::CAMPAIGN_AFTER);
+            && state.overdue_at().is_some_and(|at| now < at);
         self.service.send_if_modified(|old| std::mem::replace(old, service) != service);
         self.leads.send_if_modified(|old| std::mem::replace(old, leads) != leads);
         result

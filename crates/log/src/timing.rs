@@ -2,6 +2,7 @@
 //!
 //! A follower that hears nothing grants votes after `LEASE`, campaigns after `CAMPAIGN_AFTER`, and
 //! turns its callers away after `REFUSE_AFTER`. So an election fits before anyone is turned away.
+//! A replica that runs late lengthens its own waits: see `strain`.
 
 use std::time::Duration;
 
@@ -15,6 +16,8 @@ pub const REST: Duration = ms(1000);
 pub const REST_AFTER: Duration = ms(1000);
 /// For this long after hearing a leader, a replica helps nobody unseat it. Reads never rely on it.
 pub const LEASE: Duration = ms(240);
+/// A leader takes no write while its followers take longer than this to answer.
+pub const ROUND_TRIP_MAX: Duration = ms(3000);
 pub const CAMPAIGN_AFTER: Duration = ms(270);
 /// The second in line waits this much longer, so that votes do not split.
 pub const CAMPAIGN_STAGGER: Duration = ms(40);

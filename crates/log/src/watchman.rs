@@ -38,6 +38,9 @@ pub async fn run(replica: Arc<Replica>) {
         let wake_at = watchman.look().await;
         let _ = timeout_at(wake_at, watchman.replica.reconsider.notified()).await;
         let mut state = watchman.replica.state.lock();
+        if let Some(lateness) = Instant::now().checked_duration_since(wake_at) {
+            state.strain.note(lateness);
+        }
         if wake_at.elapsed() > OVERSLEPT && watchman.excused != state.contact_at {
             watchman.excused = state.contact_at;
             state.campaign_after = state.campaign_after.max(Instant::now() + timing::HEARTBEAT);
@@ -49,8 +52,8 @@ impl Watchman {
     /// Does what is due, and says when to look again.
     async fn look(&mut self) -> Instant {
         let (replica, now) = (self.replica.clone(), Instant::now());
-        let (contact_at, is_handing_over) =
-            replica.update(|state| (state.contact_at, state.is_handing_over));
+        let (overdue_at, is_handing_over) =
+            replica.update(|state| (state.overdue_at(), state.is_handing_over));
         let raft = replica.raft();
         if raft.is_none() {
             replica.state.lock().next_heartbeat_at = None;
@@ -60,7 +63,7 @@ impl Watchman {
                 raft.runtime_config().elect(false);
             }
             if self.should_campaign(&mut replica.state.lock()) {
-                let _ = raft.trigger().elect(!replica.config.is_alone()).await;
+                replica.campaign(&raft).await;
             }
             if let Some(preferred) = self.better_leader() {
                 self.hand_over_after = now + HAND_OVER_AGAIN;
@@ -75,7 +78,7 @@ impl Watchman {
         let next_trim_at = state.trims.front().map(|(at, _)| *at).filter(|at| *at > now);
         let plans =
             [state.next_heartbeat_at, next_trim_at, is_trimming.then_some(now + CAMPAIGN_AGAIN)];
-        let check_at = match contact_at.map(|at| at + CAMPAIGN_AFTER).filter(|at| *at > now) {
+        let check_at = match overdue_at.filter(|at| *at > now) {
             _ if replica.config.is_alone() && !*replica.leads.borrow() => now + POLL,
             Some(overdue_at) => overdue_at,
             None if replica.service() == Service::Refusing => now + CAMPAIGN_AGAIN,
@@ -105,7 +108,7 @@ impl Watchman {
         let others = config.succession().filter(|peer| Some(*peer) != state.ballot.leader());
         let ahead = others.take_while(|peer| *peer != config.replica).count() as u32;
         let rank = if state.has_resigned() { 2 } else { ahead };
-        let silence = CAMPAIGN_AFTER + rank * CAMPAIGN_STAGGER;
+        let silence = state.strain.stretch(CAMPAIGN_AFTER + rank * CAMPAIGN_STAGGER);
         let due = (config.is_alone() || state.contact_at.is_none_or(|at| now >= at + silence))
             && now >= state.campaign_after
             && state.is_caught_up()
@@ -113,7 +116,8 @@ impl Watchman {
             && state.ballot.leader() != Some(config.replica);
         if due {
             let jitter_ms = self.replica.host.random.below(CAMPAIGN_AGAIN.as_millis() as u64);
-            state.campaign_after = now + CAMPAIGN_AGAIN + Duration::from_millis(jitter_ms);
+            let pause = CAMPAIGN_AGAIN + Duration::from_millis(jitter_ms);
+            state.campaign_after = now + state.strain.stretch(pause);
         }
         due
     }

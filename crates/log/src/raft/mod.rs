@@ -29,7 +29,7 @@ type SnapshotData = Option<(Mark, Staged)>;
 
 /// Starts Raft as a follower whose machine has applied up to `applied`.
 pub async fn start(replica: &Arc<Replica>, applied: Option<Position>) -> std::io::Result<Raft> {
-    let lease_ms = timing::LEASE.as_millis() as u64;
+    let lease_ms = timing::ROUND_TRIP_MAX.as_millis() as u64;
     let config = openraft::Config {
         heartbeat_interval: timing::HEARTBEAT.as_millis() as u64,
         // A range of one value leaves openraft nothing to draw, so a simulation repeats.

@@ -202,3 +202,34 @@ fn writes_go_on_between_two_replicas_that_cannot_see_each_other() {
         assert_eq!(cluster.status(2).term, 1);
     });
 }
+
+/// Makes every timer and message late by 300 ms, again and again.
+async fn starve(span: Duration) {
+    let began = Instant::now();
+    while began.elapsed() < span {
+        tokio::time::advance(ms(300)).await;
+        for _ in 0..200 {
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+#[test]
+fn starved_replicas_go_on_serving_under_one_leader_and_afterwards_replace_one_as_quickly() {
+    for seed in 0..20 {
+        run(async {
+            let cluster = Cluster::running(seed).await;
+            let _load = cluster.load(ms(50));
+            starve(seconds(10)).await;
+            let term = cluster.status(1).term;
+            tokio::join!(starve(seconds(60)), cluster.write(1, 10));
+            assert_eq!(cluster.status(1).term, term, "seed {seed}");
+
+            sleep(seconds(20)).await;
+            let (leader, began) = (cluster.leader().await, Instant::now());
+            cluster.node(leader).pause();
+            cluster.write((leader + 1) % 3, 1).await;
+            assert!(began.elapsed() < ms(500), "seed {seed}: {:?}", began.elapsed());
+        });
+    }
+}

@@ -1,0 +1,58 @@
+//! Campaigns and votes, under a lease that stretches when this replica runs late.
+//!
+//! openraft has one fixed lease for two jobs: a follower refuses votes during it, and a leader
+//! refuses writes after it. A short one would stop all writes on a machine whose round trips take
+//! longer. So openraft's is long, and is set aside here once the replica's own has lapsed.
+//! Only liveness depends on either.
+
+use openraft::raft::{TransferLeaderRequest, VoteRequest, VoteResponse};
+
+use crate::entry::Position;
+use crate::raft::{Raft, Types};
+use crate::replica::Replica;
+use crate::timing::LEASE;
+use crate::wire::Answer;
+
+impl Replica {
+    /// Stands for election, with a trial first if there is anyone to ask.
+    pub async fn campaign(&self, raft: &Raft) {
+        let ballot = self.state.lock().ballot;
+        if let Some(leader) = ballot.leader() {
+            // A handover from the leader to itself does nothing here but end its lease.
+            let handover = TransferLeaderRequest::new(ballot.into(), leader as u64, None);
+            let _ = raft.handle_transfer_leader(handover).await;
+        }
+        let _ = raft.trigger().elect(!self.config.is_alone()).await;
+    }
+
+    pub async fn vote(&self, mut request: VoteRequest<Types>, is_trial: bool) -> Option<Answer> {
+        let last = request.last_log_id.map(Position::from);
+        let raft = self.raft().filter(|_| self.state.lock().gate.may_vote_for(last))?;
+        let is_leased = self.is_leased();
+        let response = if is_trial {
+            let own = raft.with_raft_state(|state| *state.vote_ref()).await.ok()?;
+            let own_last = self.wal.progress().last;
+            let granted = !is_leased && last >= own_last && request.vote >= own;
+            VoteResponse::new(own, own_last.map(Into::into), granted)
+        } else {
+            if !is_leased {
+                request.leadership_transfer_from = Some(self.state.lock().ballot.into());
+            }
+            raft.vote(request).await.ok()?
+        };
+        if response.vote_granted {
+            self.state.lock().leave_time_for_election();
+        }
+        Some(Answer::Vote {
+            ballot: response.vote.into(),
+            last: response.last_log_id.map(Into::into),
+            granted: response.vote_granted,
+        })
+    }
+
+    fn is_leased(&self) -> bool {
+        let state = self.state.lock();
+        *self.leads.borrow()
+            || state.leased_at.is_some_and(|at| at.elapsed() < state.strain.stretch(LEASE))
+    }
+}
