@@ -45,6 +45,11 @@ pub enum Load {
 }
 
 impl Load {
+    /// What one part of a large snapshot for `reader` counts against.
+    pub fn of_snapshots(reader: PublicKey) -> [Self; 2] {
+        [Self::ReaderSnapshots(reader), Self::Snapshots]
+    }
+
     fn refusals(self) -> metrics::Counter {
         metrics::counter!("guildhall_limit_refusals_total", "limit" => self.limit().0)
     }
@@ -158,6 +163,15 @@ impl Admission {
         Err(self.refuse_for(Load::Opens(group), wait.as_micros().div_ceil(1000) as u32))
     }
 
+    /// Counts a large snapshot against its limits until the transport has let go of it.
+    pub fn hold_snapshot(&self, reader: PublicKey, frame: Bytes) -> Answer<Bytes> {
+        if frame.len() < SNAPSHOT_PART_BYTES {
+            return Ok(frame);
+        }
+        let parts = frame.len().div_ceil(SNAPSHOT_PART_BYTES);
+        Ok(self.admit(Load::of_snapshots(reader).repeat(parts))?.attach(frame))
+    }
+
     /// The indices of those of `loads` that are at their limits.
     pub fn full(&self, loads: &[Load]) -> Vec<usize> {
         let counts = self.0.lock();
@@ -194,7 +208,7 @@ impl Admission {
 
 impl Ticket {
     /// The same bytes, which keep the ticket until the transport has let go of the last of them.
-    pub fn attach(self, bytes: Bytes) -> Bytes {
+    fn attach(self, bytes: Bytes) -> Bytes {
         struct Counted {
             bytes: Bytes,
             _ticket: Ticket,

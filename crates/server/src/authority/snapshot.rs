@@ -82,13 +82,12 @@ impl Seat {
         #[cfg(feature = "planted")]
         let grants = crate::planted::tear(&self, user, grants).await?;
 
-        let large = [Load::ReaderSnapshots(user), Load::Snapshots];
         // `Busy` says that nothing was done.
         let has_joined = written.iter().any(|written| matches!(written, Written::New(_)));
         let no_room = |busy| if has_joined { Problem::Unavailable.into() } else { busy };
         // One that is sure to be large is not even built while there is no room for it.
         if grants.iter().map(Grant::state_bytes_min).sum::<usize>() >= SNAPSHOT_PART_BYTES {
-            admission.check(&large).map_err(no_room)?;
+            admission.check(&Load::of_snapshots(user)).map_err(no_room)?;
         }
 
         let heads: Vec<_> = grants.iter().map(Grant::head).collect();
@@ -104,12 +103,8 @@ impl Seat {
         };
         let statement =
             cut.sign(Some(claim.digest), heads.clone(), written.into_iter().map(verdict).collect());
-        let mut frame = Frame::Snapshot { statement, streams }.to_bytes();
-        if frame.len() >= SNAPSHOT_PART_BYTES {
-            let parts = frame.len().div_ceil(SNAPSHOT_PART_BYTES);
-            frame = admission.admit(large.repeat(parts)).map_err(no_room)?.attach(frame);
-        }
-        let snapshot = one(frame);
+        let frame = Frame::Snapshot { statement, streams }.to_bytes();
+        let snapshot = one(admission.hold_snapshot(user, frame).map_err(no_room)?);
         metrics::counter!("guildhall_snapshots_total").increment(1);
         Ok(match tail {
             Some((tail, mode)) => {

@@ -42,6 +42,9 @@ impl Server {
             mode.map(|mode| (Tail::new(self.relay(ask.group), ask.user, &self.open_tails), mode));
         let opener = matches!(ask.operation, Operation::Open(_)).then_some(ask.user);
         let answer = self.forward((ask.group, opener), Route::Client, lane, body, limit).await?;
+        // Not `Busy`, which would say that nothing was done.
+        let answer =
+            self.admission.hold_snapshot(ask.user, answer).or(Err(Problem::Unavailable))?;
         // The authority has checked the user's signature, and its snapshot says where each of
         // their streams starts. The user gets nothing from before that.
         Ok(match tail.and_then(|tail| Some((tail, Frame::snapshot_heads(&answer)?))) {

@@ -318,3 +318,27 @@ fn large_snapshots_that_nobody_reads_are_capped_and_hold_up_no_small_one() {
         });
     });
 }
+
+#[test]
+fn a_home_caps_the_large_snapshots_that_it_passes_on() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        let reader = scene.resident(&home).await;
+        scene.join(&reader).await;
+        scene.repeat(scene.stream, &"x".repeat(30_000), 30).await;
+        let (mut wire, at) = (scene.wire(None), (&home, 0));
+        wire.via = Some(home.key());
+        let large = wire.ask(&reader.key, open(vec![whole(scene.stream)], None));
+        let mut unread = Vec::new();
+        for _ in 0..30 {
+            unread.push(wire.begin(at, &large).await);
+            sleep(ms(20)).await;
+        }
+        assert_eq!(wire.call(at, &large).await, Frame::Problem(Problem::Unavailable));
+        assert!(home.fired("snapshot_bytes_per_reader") > 0);
+        drop(unread);
+        sleep(ms(20)).await;
+        assert!(matches!(wire.call(at, &large).await, Frame::Snapshot { .. }));
+    });
+}
