@@ -12,7 +12,8 @@ use guildhall_protocol::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::link::{decode_frame, retry_pause};
+use crate::link::decode_frame;
+use crate::outage::retry_pause;
 use crate::{Delay, Error, Fault, Group, GroupState, Incident, Link, Session, View};
 
 /// Links that a client remembers the health of.
@@ -194,7 +195,8 @@ impl Client {
 
     /// The wait before another try, spread so that clients turned away together come back apart.
     pub(crate) fn pause(&self, fault: &Fault, elapsed: Duration) -> Duration {
-        let mut pause = retry_pause(elapsed);
+        // A request must get a few tries within its time limit, however long the outage.
+        let mut pause = retry_pause(elapsed.min(self.options().time_limit / 2));
         if let Fault::Problem(Problem::Busy { retry_after_ms }) = *fault {
             pause = Duration::from_millis(retry_after_ms.into()).clamp(pause, BUSY_WAIT_MAX);
         }

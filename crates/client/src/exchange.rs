@@ -276,7 +276,7 @@ impl<'a, Q: Question> Exchange<'a, Q> {
                     self.slow_at = self.slow_at.max(put_off);
                 }
             }
-            _ if fault.is_passing() => self.alive_at = now,
+            _ if fault.is_passing() => self.alive_at = due.unwrap_or(now),
             _ => return false,
         }
         true
@@ -315,6 +315,7 @@ impl<'a, Q: Question> Exchange<'a, Q> {
                     self.group.note_incident(server, &fault);
                     self.group.rest_home(&fault);
                 }
+                self.group.knowledge().outage.end();
                 let (replica, via_home) = (link.replica(), index == HOME);
                 return Ok(Some((answer, Connection { frames, link, replica, via_home })));
             }
@@ -339,7 +340,8 @@ impl<'a, Q: Question> Exchange<'a, Q> {
             return self.search.hasten(&link);
         }
         let first = channel.fault.as_ref() != Some(&fault);
-        channel.failed(self.group, fault.clone(), self.began.elapsed());
+        let lasted = self.group.knowledge().outage.failed(self.began);
+        channel.failed(self.group, fault.clone(), lasted);
         let due = channel.due;
         if self.wait_out(&fault, due) {
             return;

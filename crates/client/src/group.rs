@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::directory::Directory;
 use crate::heads::Heads;
+use crate::outage::Outage;
 use crate::{Client, Fault, GroupState, Incident, Link};
 
 /// Incidents kept until they are taken. The oldest make way.
@@ -47,6 +48,7 @@ pub(crate) struct Knowledge {
     pub cursors: BTreeMap<StreamId, u64>,
     pub counts: Counts,
     pub home_rests_until: Option<Instant>,
+    pub outage: Outage,
     /// The authority's last signed time, and when it arrived.
     time: Option<(Time, Instant)>,
     incidents: VecDeque<Incident>,
@@ -73,6 +75,7 @@ impl Group {
             cursors,
             counts: Counts::default(),
             home_rests_until: None,
+            outage: Outage::default(),
             time: None,
             incidents: VecDeque::new(),
         });

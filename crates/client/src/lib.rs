@@ -42,6 +42,7 @@ mod history;
 mod link;
 mod listing;
 mod open;
+mod outage;
 mod parallel;
 mod question;
 mod search;

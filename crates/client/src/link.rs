@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use crate::Delay;
+use crate::outage::retry_pause;
 
 /// How long a replica may be silent before the next one is asked too.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -31,6 +32,8 @@ const PAGE_STALL: Duration = Duration::from_secs(10);
 const PATIENCE_MAX: Duration = Duration::from_secs(8);
 /// A replica that answers other callers gets this many times the patience.
 const WORKING_FACTOR: u32 = 4;
+/// While one replica is silent, those that failed are asked again at least this often.
+const ROUND_PAUSE_MAX: Duration = Duration::from_secs(2);
 /// The first byte of a [`Frame::Problem`].
 const PROBLEM_TAG: u8 = 7;
 const PREFIX_BYTES: usize = 4;
@@ -196,7 +199,8 @@ impl Link {
                         // Those that failed may be in an election, which a silent one has missed.
                         let failed = asked.iter_mut().filter(|asked| **asked == Asked::Failed);
                         failed.for_each(|asked| *asked = Asked::Not);
-                        (latest, due) = (None, Instant::now() + retry_pause(began.elapsed()));
+                        let pause = retry_pause(began.elapsed()).min(ROUND_PAUSE_MAX);
+                        (latest, due) = (None, Instant::now() + pause);
                     }
                 }
             }
@@ -231,7 +235,7 @@ impl Link {
                                 self.note_delay((route, lane), began.elapsed());
                             }
                             // Two silent replicas point to load, which more copies would add to.
-                            patience = (patience * WORKING_FACTOR).min(PATIENCE_MAX).max(patience);
+                            if patience < PATIENCE_USER_PAGE { patience = (patience * WORKING_FACTOR).min(PATIENCE_USER_PAGE); }
                         }
                         (None, None) => {}
                     }
@@ -341,10 +345,4 @@ pub fn problem(frame: &[u8]) -> Option<Problem> {
 /// Decodes a frame with its prefix.
 pub(crate) fn decode_frame(frame: &[u8]) -> Result<Frame, DecodeError> {
     decode(frame.get(PREFIX_BYTES..).unwrap_or_default())
-}
-
-/// The wait before another try, after `elapsed` of trying. It delays a recovery by an eighth at
-/// most, and still thins the tries out in a long outage.
-pub(crate) fn retry_pause(elapsed: Duration) -> Duration {
-    (elapsed / 8).clamp(Duration::from_millis(20), Duration::from_secs(1))
 }

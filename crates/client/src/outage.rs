@@ -1,0 +1,38 @@
+//! How long to wait before trying again.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// Longer than an election or a handoff's pause.
+const BRIEF: Duration = Duration::from_secs(2);
+const PAUSE_MIN: Duration = Duration::from_millis(20);
+const PAUSE_MAX: Duration = Duration::from_secs(15);
+
+/// The wait before another try, after `elapsed` of trying. It delays the end of an election by an
+/// eighth at most. In a longer outage it grows faster, since everyone who waits is trying, and
+/// their tries alone could keep a server's link full.
+pub(crate) fn retry_pause(elapsed: Duration) -> Duration {
+    (elapsed / 8).max(elapsed.saturating_sub(BRIEF) / 2).clamp(PAUSE_MIN, PAUSE_MAX)
+}
+
+/// A run of failures with no answer between. All of a group's requests share it, or each new one
+/// would begin with quick tries again.
+#[derive(Default)]
+pub(crate) struct Outage(Option<(Instant, Instant)>);
+
+impl Outage {
+    /// Notes a failure of a request that `began` then. Returns how long the outage has lasted.
+    pub fn failed(&mut self, began: Instant) -> Duration {
+        let is_current = |(since, last): &(Instant, Instant)| {
+            began < *last + BRIEF + retry_pause(*last - *since) * 2
+        };
+        let since = self.0.filter(is_current).map_or(began, |(since, _)| since.min(began));
+        self.0 = Some((since, Instant::now()));
+        since.elapsed()
+    }
+
+    pub fn end(&mut self) {
+        self.0 = None;
+    }
+}
