@@ -16,6 +16,9 @@ use crate::tail::{BACKFILL_SLOTS_MAX, BATCH_BYTES_MAX, Batch, Close, Feed, Hub, 
 /// A busy stream publishes at multiples of this on the wall clock, so that the batches of all busy
 /// streams reach a reader in one write.
 const TICK_MS: u64 = 50;
+/// Each tick costs a packet to every replica of a home, so it is longer by `TICK_MS` for so many.
+const HOMES_PER_TICK: usize = 200;
+const TICK_MS_MAX: u64 = 150;
 /// The first commit after a lull this long does not wait for a tick.
 const LULL: Duration = Duration::from_secs(1);
 pub const HEARTBEAT: Duration = Duration::from_secs(HEARTBEAT_S);
@@ -109,9 +112,10 @@ impl Seat {
     }
 
     /// The wait for the last tick within `pace`, or else for the next.
-    fn until_tick(&self, pace: Duration) -> Duration {
-        let next_ms = TICK_MS - self.server.host.clock.wall().as_millis() as u64 % TICK_MS;
-        let more_ms = (pace.as_millis() as u64).saturating_sub(next_ms) / TICK_MS * TICK_MS;
+    fn until_tick(&self, hub: &Hub, pace: Duration) -> Duration {
+        let tick_ms = TICK_MS_MAX.min(TICK_MS * (1 + hub.homes() / HOMES_PER_TICK) as u64);
+        let next_ms = tick_ms - self.server.host.clock.wall().as_millis() as u64 % tick_ms;
+        let more_ms = (pace.as_millis() as u64).saturating_sub(next_ms) / tick_ms * tick_ms;
         Duration::from_millis(next_ms + more_ms)
     }
 
@@ -161,7 +165,7 @@ impl Seat {
             if Instant::now() < busy_until
                 && self.glance().is_some_and(|cut| cut.group.charge.governs())
             {
-                sleep(self.until_tick(feed.pace())).await;
+                sleep(self.until_tick(hub, feed.pace())).await;
             }
         }
         None

@@ -104,7 +104,13 @@ impl Server {
     ) -> Result<(Bytes, Frames), Problem> {
         let (refused, opener) = (&self.home.links.refused, opener.map(|user| (hint.server, user)));
         let replica = opener.and_then(|opener| refused.lock().remove(&opener));
-        let link = self.spread(hint).choose(replica).ok_or(Problem::Unavailable)?;
+        let spread = self.spread(hint);
+        let link = match (route, lane) {
+            // Follows keep to one connection, so that a tick's batches come in one packet.
+            (Route::Server, Lane::Live) => spread.links.first().cloned(),
+            _ => spread.choose(replica),
+        };
+        let link = link.ok_or(Problem::Unavailable)?;
         let answer = tokio::time::timeout(limit, link.call(route, lane, body))
             .await
             .ok()
