@@ -1,5 +1,6 @@
 //! Tells when a connection is dead or idle.
 
+use std::mem;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
@@ -26,6 +27,8 @@ pub(crate) struct Watch {
     silent_checks: u32,
     /// Most connections are idle, so such a one is not checked until it is used or due to end.
     is_idle: bool,
+    /// A call ended the idleness. It counts at the next check even if it is given up by then.
+    was_called: bool,
     timer: Pin<Box<Sleep>>,
 }
 
@@ -38,7 +41,15 @@ impl Patience {
 impl Watch {
     pub(crate) fn new(pings: Option<PingPong>, patience: Patience) -> Self {
         let timer = Box::pin(sleep(patience.period()));
-        Self { patience, pings, ping_is_out: false, silent_checks: 0, is_idle: false, timer }
+        Self {
+            patience,
+            pings,
+            ping_is_out: false,
+            silent_checks: 0,
+            is_idle: false,
+            was_called: false,
+            timer,
+        }
     }
 
     /// Ready when the connection should end. Must be polled whenever the connection has worked.
@@ -49,9 +60,15 @@ impl Watch {
         take_activity: impl Fn() -> bool,
         has_calls: impl Fn() -> bool,
     ) -> Poll<()> {
-        if self.is_idle && (take_activity() || has_calls()) {
-            self.is_idle = false;
-            self.timer.as_mut().reset(Instant::now() + self.patience.period());
+        if self.is_idle {
+            let was_active = take_activity();
+            if was_active {
+                self.silent_checks = 0;
+            }
+            if was_active || has_calls() {
+                (self.is_idle, self.was_called) = (false, !was_active);
+                self.timer.as_mut().reset(Instant::now() + self.patience.period());
+            }
         }
         loop {
             ready!(self.timer.as_mut().poll(context));
@@ -60,7 +77,7 @@ impl Watch {
             }
             let mut wait = self.patience.period();
             // Any byte counts as life, so a pong that is queued behind data raises no alarm.
-            match (take_activity(), has_calls()) {
+            match (take_activity(), mem::take(&mut self.was_called) || has_calls()) {
                 (true, _) => self.silent_checks = 0,
                 (false, true) => {
                     self.silent_checks += 1;
@@ -124,5 +141,32 @@ mod tests {
         let began = Instant::now();
         until_end(&mut watch, true).await;
         assert_eq!(began.elapsed().as_secs(), 3);
+    }
+
+    /// Polls for `span`, while calls are open or not. Says whether the connection was ended.
+    async fn ends(watch: &mut Watch, active: &Cell<bool>, has_calls: bool, span_ms: u64) -> bool {
+        let poll = |context: &mut Context| watch.poll_end(context, || active.take(), || has_calls);
+        timeout(Duration::from_millis(span_ms), poll_fn(poll)).await.is_ok()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pong_on_an_idle_connection_clears_the_peer() {
+        let (watch, active) = (&mut Watch::new(None, PATIENCE), Cell::new(false));
+        assert!(!ends(watch, &active, true, 2600).await);
+        assert!(!ends(watch, &active, false, 1000).await);
+        active.set(true);
+        assert!(!ends(watch, &active, false, 60_000).await);
+        assert!(!ends(watch, &active, true, 2600).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn calls_that_are_soon_given_up_still_find_a_dead_peer() {
+        let (watch, active) = (&mut Watch::new(None, PATIENCE), Cell::new(false));
+        for _ in 0..20 {
+            if ends(watch, &active, false, 1900).await || ends(watch, &active, true, 250).await {
+                return;
+            }
+        }
+        panic!("the connection is still in use");
     }
 }
