@@ -159,8 +159,10 @@ impl Replica {
     /// Stamps a batch and waits until it is committed, if this replica leads.
     pub async fn commit_as_leader(&self, batch: Arc<Batch>) -> Option<()> {
         let (raft, stamped) = (self.raft()?, Stamped { time: self.now(), batch });
-        if raft.client_write(stamped.clone()).await.is_err() {
-            // A leader that is new or has rested takes no write until a follower has answered it.
+        let is_answered = *self.leads.borrow();
+        if !is_answered || raft.client_write(stamped.clone()).await.is_err() {
+            // A leader that is new, has rested or hears nobody takes no write until a follower has
+            // answered it. If it can still send, each write would put off the election.
             let _ = raft.get_read_linearizer(ReadPolicy::ReadIndex).await.ok()?;
             raft.client_write(stamped).await.ok()?;
         }

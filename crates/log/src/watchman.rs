@@ -168,9 +168,13 @@ impl Replica {
         }
         let successor = self.update(|state| {
             state.resigned_until = Some(Instant::now() + RESIGNED_FOR);
-            let willing =
-                self.config.peers().filter(|p| state.followers[*p].willing_for().is_some());
-            willing.max_by_key(|peer| state.followers[*peer].matched)
+            // One that runs late is unwilling, but is better than an election that waits for it.
+            let silence = state.strain.stretch(CAMPAIGN_AFTER);
+            let followers = self.config.peers().map(|peer| (peer, &state.followers[peer]));
+            followers
+                .filter(|(_, it)| it.heard_at.is_some_and(|at| at.elapsed() < silence))
+                .max_by_key(|(_, it)| (it.willing_for().is_some(), it.matched))
+                .map(|(peer, _)| peer)
         });
         if let (Some(successor), Some(raft)) = (successor, self.raft()) {
             self.hand_over(&raft, successor).await;

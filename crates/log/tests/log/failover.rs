@@ -233,3 +233,41 @@ fn starved_replicas_go_on_serving_under_one_leader_and_afterwards_replace_one_as
         });
     }
 }
+
+#[test]
+fn a_leader_that_stops_just_after_being_starved_still_hands_over() {
+    for seed in 0..5 {
+        run(async {
+            let cluster = Cluster::running(seed).await;
+            let _load = cluster.load(ms(50));
+            starve(seconds(10)).await;
+            sleep(seconds(1)).await;
+            let (leader, began) = (cluster.leader().await, Instant::now());
+            cluster.log(leader).step_down().await;
+            cluster.log(leader).shutdown().await;
+            cluster.write((leader + 1) % 3, 1).await;
+            assert!(began.elapsed() < ms(150), "seed {seed}: {:?}", began.elapsed());
+        });
+    }
+}
+
+#[test]
+fn a_leader_that_cannot_hear_does_not_put_off_the_election_with_late_writes() {
+    run(async {
+        let cluster = Cluster::running(1).await;
+        cluster.write(0, 1).await;
+        sleep(ms(10)).await;
+        ["r1", "r2"].iter().for_each(|r| cluster.world.cut_one_way(r, "r0"));
+        let began = Instant::now();
+        let write_after = async |wait| {
+            sleep(wait).await;
+            let _ = cluster.propose(0, b"").await;
+        };
+        let elected = async {
+            until("a new leader", || cluster.status(1).term > 1).await;
+            began.elapsed()
+        };
+        let (.., took) = tokio::join!(write_after(ms(170)), write_after(ms(400)), elected);
+        assert!(took < ms(500), "{took:?}");
+    });
+}
