@@ -31,8 +31,8 @@ function drop(facts: Fact[], unwanted: readonly Fact[]): void {
   for (const fact of unwanted) facts.splice(facts.indexOf(fact), 1);
 }
 
-function mistrial(facts: Fact[], setting: string): void {
-  some(only(facts, "trial").find((trial) => trial.setting === setting)).outcome = "served";
+function mistrial(facts: Fact[], setting: string, outcome = "served"): void {
+  some(only(facts, "trial").find((trial) => trial.setting === setting)).outcome = outcome;
 }
 
 export const DOCTORS: Record<RuleName, Doctor> = {
@@ -127,6 +127,21 @@ export const DOCTORS: Record<RuleName, Doctor> = {
   fullSnapshotsKeepTheOldest(facts) {
     const snapshot = some(only(facts, "fullSnapshot")[0]);
     snapshot.readable.push(...snapshot.listed.splice(snapshot.listed.indexOf(254), 1));
+  },
+  unreadSnapshotsAreCapped(facts) {
+    some(only(facts, "hoard")[0]).answers.fill("served");
+  },
+  aHoardHoldsUpNobody(facts) {
+    mistrial(facts, "another reader's large snapshot", "Busy");
+  },
+  badEntriesChangeNothing(facts) {
+    mistrial(facts, "other content under a signature", "BadSignature, 1 more");
+  },
+  onlyThePresentOwnerHandsOff(facts) {
+    mistrial(facts, "the former owner's order", "exit 0");
+  },
+  aRollingRestartFailsNoJoin(facts) {
+    mistrial(facts, "a join", "Unavailable");
   },
   restoredGroupsStop(facts) {
     mistrial(facts, "a read of the group");

@@ -1,8 +1,19 @@
-// Stories that need a server to themselves: a crowd, a member of very many circles, closed doors and a restore.
+// Stories that need a server to themselves: a crowd, very many circles, closed doors, bad entries, an heir, restarts.
 
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Client, formatLink, parseHint, parseLink, Refused, SecretKey, type Transport, Unreachable } from "guildhall";
+import {
+  type Addressed,
+  type Call,
+  Client,
+  formatLink,
+  parseHint,
+  parseLink,
+  Refused,
+  SecretKey,
+  type Transport,
+  Unreachable,
+} from "guildhall";
 import { PinnedTransport } from "guildhall/node";
 import { restartAll, startServer } from "./cluster.js";
 import { backUp, rollBack } from "./faults.js";
@@ -16,6 +27,7 @@ const CROWD = 1600;
 /** A connection carries 256 calls at once. */
 const USERS_PER_CONNECTION = 200;
 const CIRCLES = 900;
+const UNREAD_SNAPSHOTS = 8;
 
 const { root, record } = JSON.parse(process.argv[2] ?? "");
 const note = recorder(record);
@@ -106,6 +118,33 @@ async function manyCircles(): Promise<void> {
     if (outcome === "served") readable.push(at);
   }
   note({ kind: "fullSnapshot", bytes, circles: CIRCLES, listed, readable });
+  await hoard(founder, key);
+}
+
+/** A member whose snapshot is large asks for it again and again, and reads none. */
+async function hoard(founder: Founder, key: SecretKey): Promise<void> {
+  const [inner, calls] = [through(addresses[2]), [] as Call[]];
+  const call = (request: Call) => {
+    calls.push(request);
+    return inner.call(request);
+  };
+  await founder.seenBy(key, { ...inner, call }).snapshot();
+  const [leaving, heads] = [new AbortController(), [] as FrameHead[]];
+  while (heads.length < UNREAD_SNAPSHOTS) {
+    // Each has a connection of its own, so that none waits for another's window.
+    const reply = through(addresses[2], (head) => heads.push(head)).call({
+      ...(calls.at(-1) as Call),
+      signal: leaving.signal,
+    });
+    const [chunks, count] = [reply[Symbol.asyncIterator](), heads.length];
+    while (heads.length === count) if ((await chunks.next()).done) throw new Error("a reply held no frame");
+  }
+  note({ kind: "hoard", bytes: heads[0]?.bytes ?? 0, answers: heads.map(({ problem }) => problem ?? "served") });
+  const seenBy = (reader: SecretKey) => founder.seenBy(reader, through(addresses[2]));
+  await trial("hoard", "another reader's large snapshot", seenBy(founder.key).snapshot());
+  await trial("hoard", "the same reader's page", seenBy(key).read(founder.id, { kind: "From", start: 0n, count: 1 }));
+  leaving.abort();
+  await trial("hoard", "the same reader, after hanging up", seenBy(key).snapshot());
 }
 
 function outcomeOf(request: Promise<unknown>): Promise<string> {
@@ -156,6 +195,106 @@ async function doors(): Promise<void> {
   await inn.replicas[0]?.stop();
 }
 
+async function badEntries(): Promise<void> {
+  const founder = await found("entries");
+  const group = founder.seenBy(founder.key);
+  const head = async () => (await group.snapshot()).streams[0]?.state.head.position ?? 0n;
+  const sized = (bytes: number) => founder.sign({ kind: "Message", content_type: "a/b", body: Buffer.alloc(bytes) });
+  const dueIn = (seconds: number) => founder.sign(message(), founder.id, founder.key, seconds);
+  const good = dueIn(60);
+  const entries: Record<string, Addressed> = {
+    "the largest message": sized(32 << 10),
+    "one byte more": sized((32 << 10) + 1),
+    "a deadline that has passed": dueIn(-30),
+    "a deadline nearly five minutes off": dueIn(270),
+    "a deadline over five minutes off": dueIn(330),
+    "other content under a signature": { ...good, entry: { ...good.entry, content: message() } },
+    "a signature for another group": (await found("elsewhere")).sign(message(), founder.id, founder.key),
+    "a seal signed by the owner": founder.sign({
+      kind: "Seal",
+      position: 0n,
+      previous: founder.id,
+      server: founder.key.public,
+    }),
+  };
+  for (const [setting, entry] of Object.entries(entries)) {
+    const [before, [result]] = [await head(), await group.submit([entry])];
+    const outcome = `${typeof result === "string" ? result : "saved"}, ${(await head()) - before} more`;
+    note({ kind: "trial", story: "entry", setting, outcome });
+  }
+}
+
+/** A group changes its key, its owner and its circles, and must still pass the checks of another server's import. */
+async function heir(): Promise<void> {
+  const [founder, far] = [await found("heir"), await startServer(root, "far", 3, note)];
+  const [old, young] = [founder.profile, join(root, "heir")];
+  const step = async (setting: string, profile: string, ...words: string[]) =>
+    note({
+      kind: "trial",
+      story: "heir",
+      setting,
+      outcome: `exit ${(await run("--profile", profile, ...words)).code}`,
+    });
+  const entry = founder.sign(message());
+  const [first] = await founder.commit([entry]);
+  await must("--profile", young, "join", founder.link, "--as", "heir");
+  await step("a renewal", old, "handoff", founder.id, "--renew");
+  await must("--profile", young, "circle", "create", founder.id, "late");
+  await must("--profile", young, "add", `${founder.id}/late`, "owner");
+  await step("passing ownership", old, "owner", founder.id, "heir");
+  await step("the former owner's order", old, "handoff", founder.id, far.hint);
+  await step("the heir's order", young, "handoff", founder.id, far.hint);
+  await must("--profile", young, "leave", `${founder.id}/late`);
+  await must("--profile", young, "kick", founder.id, "owner");
+  await step("the heir's order", young, "handoff", founder.id, hint);
+  const [again] = await founder.commit([entry]);
+  note({
+    kind: "trial",
+    story: "heir",
+    setting: "a retry three tenures on",
+    outcome: again?.id === first?.id ? "the first receipt" : "another",
+  });
+  await step("the removed founder's read", old, "history", founder.id);
+  await Promise.all(far.replicas.map((replica) => replica.stop()));
+}
+
+/** The manual's way to restart, while people join. */
+async function rollingRestart(): Promise<void> {
+  const founder = await found("restart");
+  let running = true;
+  const arrivals = Array.from({ length: 4 }, async () => {
+    for (; running; await sleep(20)) {
+      const joined = founder.seenBy(new SecretKey()).join(parseLink(founder.link), { screen: 1 });
+      await trial(
+        "restart",
+        "a join",
+        joined.then((session) => session.close()),
+      );
+    }
+  });
+  for (const [at, replica] of replicas.entries()) {
+    await sleep(500);
+    await replica.stop("SIGTERM");
+    replica.start();
+    await replica.serving();
+    const problems: string[] = [];
+    await founder
+      .seenBy(
+        founder.key,
+        through(addresses[at], ({ problem }) => problem && problems.push(problem)),
+      )
+      .snapshot();
+    note({
+      kind: "trial",
+      story: "restart",
+      setting: "a replica that says it serves",
+      outcome: problems[0] ?? "served",
+    });
+  }
+  running = false;
+  await Promise.all(arrivals);
+}
+
 async function restore(): Promise<void> {
   const [founder, other] = [await found("restored"), await found("bystander")];
   const command = (...words: string[]) => run("--profile", founder.profile, ...words);
@@ -177,7 +316,9 @@ async function restore(): Promise<void> {
 }
 
 await Promise.all([doors(), manyCircles()]);
+await Promise.all([badEntries(), heir()]);
 await crowd();
+await rollingRestart();
 await restore();
 await Promise.all(replicas.map((replica) => replica.stop()));
 process.exit(0);

@@ -4,7 +4,7 @@ import { cp, readFile, rm, writeFile } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseHint } from "guildhall";
 import type { Replica, Server } from "./cluster.js";
-import type { Dice } from "./dice.js";
+import { Dice } from "./dice.js";
 import { run } from "./program.js";
 import { type Note, now } from "./record.js";
 
@@ -75,6 +75,19 @@ const FAULTS = {
     await sleep(dice.pick([4000, 11_000]));
     for (const replica of replicas) replica.signal("SIGCONT");
   },
+  /** As on a machine that is far short of processor time: each replica runs for about a tenth of it. */
+  async starve(_, { replicas }, dice) {
+    const [until, waitMs] = [now() + 4000 + dice.below(4000), dice.pick([100, 300, 600])];
+    const stutter = async (replica: Replica, own: Dice) => {
+      while (now() < until) {
+        replica.signal("SIGSTOP");
+        await sleep(waitMs / 2 + own.below(waitMs));
+        replica.signal("SIGCONT");
+        await sleep(waitMs / 10);
+      }
+    };
+    await Promise.all(replicas.map((replica) => stutter(replica, new Dice(`${dice.below(1 << 30)}`))));
+  },
   async blackout(_, { replicas }, dice) {
     await Promise.all(replicas.map((replica) => replica.stop()));
     await dice.pause(500);
@@ -110,7 +123,7 @@ export class Saboteur {
   async harassHome(home: Server): Promise<void> {
     while (now() + 8000 < this.until) {
       await sleep(4000 + this.dice.below(4000));
-      await this.strike(this.dice.pick(["kill", "kill", "pause"]), home);
+      await this.strike(this.dice.pick(["kill", "kill", "pause", "starve"]), home);
     }
   }
 
@@ -137,7 +150,7 @@ export class Saboteur {
       if (waits) await this.dice.pause(60);
       const occasion = underWay > 0 ? " in a handoff" : "";
       const side = this.dice.below(2);
-      const name = this.dice.below(2) === 0 ? draw(side) : this.dice.pick<FaultName>(["stall", "blackout"]);
+      const name = this.dice.below(2) === 0 ? draw(side) : this.dice.pick<FaultName>(["stall", "blackout", "starve"]);
       await Promise.all([this.strike(name, servers[side] as Server, occasion), ...handoffs]);
       await this.dice.pause(1000);
     }

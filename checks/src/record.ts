@@ -81,7 +81,9 @@ interface EdgeKinds {
   crowded: { answers: string[]; gaveUp: boolean; joined: boolean; commits: number };
   /** `listed` and `readable` number a member's `circles` in the order of joining. */
   fullSnapshot: { bytes: number; circles: number; listed: number[]; readable: number[] };
-  trial: { story: "restore" | "door"; setting: string; outcome: string };
+  /** What each of one reader's requests for a snapshot of `bytes` got, while none of them was read. */
+  hoard: { bytes: number; answers: string[] };
+  trial: { story: "restore" | "door" | "entry" | "heir" | "hoard" | "restart"; setting: string; outcome: string };
 }
 
 interface Kinds extends LargeKinds, EdgeKinds {

@@ -4,6 +4,7 @@ import type { Rule } from "./model.js";
 import { only } from "./record.js";
 
 const SNAPSHOT_BYTES_MAX = 12 << 20;
+const UNSENT_BYTES_MAX = 24 << 20;
 const OLDEST_KEPT = 255;
 /** The manual says that there is room for about this many with the largest settings. */
 const LARGEST_THAT_FIT = 700;
@@ -29,6 +30,42 @@ export const EDGE_RULES = {
         expect(listed.includes(at) || (at >= OLDEST_KEPT && readable.includes(at)), { circle: at });
     }
   },
+  unreadSnapshotsAreCapped({ facts }, expect) {
+    for (const fact of only(facts, "hoard")) {
+      // The last one taken may pass the limit.
+      const room = Math.floor(UNSENT_BYTES_MAX / fact.bytes);
+      fact.answers.forEach((answer, at) => {
+        if (at !== room) expect(answer === (at < room ? "served" : "Busy"), fact);
+      });
+    }
+  },
+  aHoardHoldsUpNobody: outcomes("hoard", {
+    "another reader's large snapshot": ["served"],
+    "the same reader's page": ["served"],
+    "the same reader, after hanging up": ["served"],
+  }),
+  badEntriesChangeNothing: outcomes("entry", {
+    "the largest message": ["saved, 1 more"],
+    "one byte more": ["TooLarge, 0 more"],
+    "a deadline that has passed": ["DeadlinePassed, 0 more"],
+    "a deadline nearly five minutes off": ["saved, 1 more"],
+    "a deadline over five minutes off": ["DeadlineTooFar, 0 more"],
+    "other content under a signature": ["BadSignature, 0 more"],
+    "a signature for another group": ["BadSignature, 0 more"],
+    "a seal signed by the owner": ["NoAccess, 0 more"],
+  }),
+  onlyThePresentOwnerHandsOff: outcomes("heir", {
+    "a renewal": ["exit 0"],
+    "passing ownership": ["exit 0"],
+    "the former owner's order": ["exit 6"],
+    "the heir's order": ["exit 0"],
+    "a retry three tenures on": ["the first receipt"],
+    "the removed founder's read": ["exit 6"],
+  }),
+  aRollingRestartFailsNoJoin: outcomes("restart", {
+    "a join": ["served"],
+    "a replica that says it serves": ["served"],
+  }),
   restoredGroupsStop: outcomes("restore", {
     // The older history is a lie until the server has taken in the proof.
     "the member who shows the lost head": ["exit 5", "exit 6"],

@@ -17,8 +17,6 @@ import { LARGE_RULES } from "./rules-large.js";
 export const UPGRADE_RULES = [...Object.keys(LARGE_RULES), "noGroupIsStopped", "noLiesOrCrashes"] as RuleName[];
 
 const SETTLE_LIMIT_MS = 45_000;
-/** A replica serves once its log is whole. It may still be applying it then. */
-const REPLAY_LIMIT_MS = 10_000;
 
 async function settle(replicas: readonly Replica[]): Promise<void> {
   for (const limit = now() + SETTLE_LIMIT_MS; now() < limit; await sleep(100)) {
@@ -73,11 +71,9 @@ export async function upgrade(root: string, note: Note, dice: Dice, older: strin
       useProgram();
     }),
   ]);
-  const [before, restarted] = [Number(unsettled[0]?.commits ?? 0), now()];
-  const after = await copied(target, before, REPLAY_LIMIT_MS);
-  console.log(
-    `The target had ${before} commits, and ${after} again ${Math.round(now() - restarted)} ms after it served.`,
-  );
+  // A replica says that it serves only once it has applied its logs, so there is no wait.
+  const [before, after] = [Number(unsettled[0]?.commits ?? 0), await copied(target, 0, 0)];
+  console.log(`The target had ${before} commits, and ${after} as soon as it served.`);
   if (after < before) note({ kind: "trouble", what: "the copy shrank" });
   await restartAll(ember.replicas, () => {});
   if (before === 0) note({ kind: "trouble", what: "the kill met no copy" });
