@@ -30,6 +30,8 @@ const PATIENCE_USER_PAGE: Duration = Duration::from_secs(5);
 const PAGE_STALL: Duration = Duration::from_secs(10);
 /// Patience follows the replies' usual delay up to this.
 const PATIENCE_MAX: Duration = Duration::from_secs(8);
+/// For this long after a quick answer, the delays of other servers say nothing about this one.
+const QUICK_FOR: Duration = Duration::from_secs(1);
 /// A replica that answers other callers gets this many times the patience.
 const WORKING_FACTOR: u32 = 4;
 /// While one replica is silent, those that failed are asked again at least this often.
@@ -81,6 +83,8 @@ struct Health {
     preferred: usize,
     /// When each replica last answered anyone.
     heard: [Option<Instant>; ADDRESSES_MAX],
+    /// When a live call was last answered within [`PATIENCE`].
+    quick_at: Option<Instant>,
     last_page: Duration,
     sent: u64,
 }
@@ -111,7 +115,7 @@ impl Link {
         let addresses = server.addresses.iter().take(ADDRESSES_MAX);
         let addresses = addresses.map(|address| address.as_str().into()).collect();
         let last_page = Duration::ZERO;
-        let health = Health { preferred, heard: [None; _], last_page, sent: 0 };
+        let health = Health { preferred, heard: [None; _], quick_at: None, last_page, sent: 0 };
         Self {
             server: server.server,
             addresses,
@@ -254,7 +258,9 @@ impl Link {
             (_, None) => PATIENCE_FIRST,
             _ => PATIENCE,
         };
-        let usual = self.delays.iter().map(|delay| delay.usual()).max();
+        let is_quick = health.quick_at.is_some_and(|at| at.elapsed() < QUICK_FOR);
+        let delays = if is_quick { &self.delays[..1] } else { &self.delays[..] };
+        let usual = delays.iter().map(|delay| delay.usual()).max();
         (usual.unwrap_or_default() * 2).clamp(least, PATIENCE_MAX)
     }
 
@@ -290,6 +296,8 @@ impl Link {
         health.preferred = replica;
         if lane == Lane::History {
             health.last_page = (now - began).min(PAGE_STALL);
+        } else if lane == Lane::Live && now - asked < PATIENCE {
+            health.quick_at = Some(now);
         }
     }
 

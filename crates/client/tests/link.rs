@@ -11,7 +11,7 @@ use guildhall_client::{CallError, Delay, Link, problem};
 use guildhall_host::{Handler, Incoming, Lane, Response, Route};
 use guildhall_protocol::{Frame, Hint, Problem, PublicKey};
 use guildhall_testhost::{World, run};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 const KEY: [u8; 32] = [7; 32];
 const ADDRESSES: [&str; 3] = ["a:1", "b:1", "c:1"];
@@ -161,6 +161,30 @@ fn a_new_link_learns_from_the_others_that_answers_are_slow_and_then_that_they_ar
         world.node(ADDRESSES[link.replica()]).pause();
         assert!((350..360).contains(&call(&link.sharing(delay)).await.unwrap()));
     });
+}
+
+#[test]
+fn a_slow_or_silent_server_does_not_slow_the_failover_of_a_busy_one() {
+    let longest_ms = async |delay_ms: u64, pause_at: u64| {
+        let delay = Arc::<Delay>::default();
+        let [(_far, slow), (world, link)] = [delay_ms, 0].map(|delay_ms| {
+            let (world, link, _) = server(1, delay_ms, 0);
+            (world, link.sharing(delay.clone()))
+        });
+        // As by a home: each server is called ten times a second, and waited for 6 s.
+        let calls = (0..200).map(async |index| {
+            sleep(Duration::from_millis(100 * index)).await;
+            if index == pause_at {
+                world.node(ADDRESSES[link.replica()]).pause();
+            }
+            tokio::join!(timeout(Duration::from_secs(6), call(&slow)), call(&link)).1.unwrap()
+        });
+        join_all(calls).await.into_iter().max().unwrap()
+    };
+    for delay_ms in [3000, 60_000] {
+        let waits = [10, 20, 30, 100].map(|pause_at| run(longest_ms(delay_ms, pause_at)));
+        assert!(waits.iter().all(|wait| *wait < 500), "{delay_ms}: {waits:?}");
+    }
 }
 
 #[test]
