@@ -17,7 +17,7 @@ import {
 import { PinnedTransport } from "guildhall/node";
 import { restartAll, startServer } from "./cluster.js";
 import { backUp, rollBack } from "./faults.js";
-import { Founder } from "./founder.js";
+import { Founder, QuickKey } from "./founder.js";
 import { type FrameHead, FrameHeads } from "./frames.js";
 import { must, run } from "./program.js";
 import { type Fact, recorder } from "./record.js";
@@ -54,7 +54,7 @@ async function crowd(): Promise<void> {
   const founder = await found("crowd");
   const connections = Array.from({ length: CROWD / USERS_PER_CONNECTION }, () => new PinnedTransport());
   const people = Array.from({ length: CROWD }, (_, at) => {
-    const [key, leaving, answers] = [new SecretKey(), new AbortController(), [] as string[]];
+    const [key, leaving, answers] = [new QuickKey(), new AbortController(), [] as string[]];
     const hear = ({ problem }: FrameHead) => {
       if (problem) answers.push(problem);
       if (at % 3 === 0 && answers.join() === "Busy") leaving.abort();
@@ -315,7 +315,9 @@ async function restore(): Promise<void> {
   }
 }
 
-await Promise.all([doors(), manyCircles()]);
+// One at a time, because verifying a full snapshot holds this thread for longer than a door is waited for.
+await doors();
+await manyCircles();
 await Promise.all([badEntries(), heir()]);
 await crowd();
 await rollingRestart();

@@ -34,6 +34,13 @@ function signQuickly(key: SecretKey, digest: string): string {
   return sign(null, Buffer.concat([Buffer.from("guildhall\0"), Buffer.from(digest, "hex")]), native).toString("hex");
 }
 
+/** For a crowd on one thread, whose signing would otherwise take much of each member's time limit. */
+export class QuickKey extends SecretKey {
+  override sign(digest: string): string {
+    return signQuickly(this, digest);
+  }
+}
+
 export class Founder {
   readonly id: string;
   readonly key: SecretKey;
