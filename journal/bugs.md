@@ -38,8 +38,6 @@ One line for each: the fault, then how it was found.
 - A handoff's target stops importing at 8,192 unsaved blocks, which can be as little as 42 MB of log, but a checkpoint was due only after four times the last one's states. So with small slots and a roster of over about 12 MB, each could wait for the other until the handoff was aborted. Found by reading the two limits side by side. Test: `a_copy_that_waits_for_a_checkpoint_gets_one_however_large_the_states_are`.
 - Two members could push another's oldest circle out of their snapshot, if it had over 2 KiB of settings, by adding them to 2,048 plain ones. Found by reading the order of a full snapshot against its comment. Test: `new_circles_do_not_push_out_an_old_one_with_large_settings`.
 - A run on many machines that was stopped during a stuck final reading left no client's record. Found by a rehearsal on too few cores.
-- A reader on a slow link asked for a page a second way after 5 s, and of other replicas during a stall, although it was coming. The copies shared the link and outlived the call, so each page came later than the last, and one took 44 s. Found by gate 11 in `faults.toml` with seed 3705, where a pager is also a slow client. `a_page_that_comes_slowly_is_asked_for_once` is the test.
-- A reader on a slow link asked for a page a second way after 5 s, and of other replicas during a stall, although it was coming. The copies shared the link and outlived the call, so each page came later than the last, and one took 44 s. Found by gate 11 in `faults.toml` with seed 3705, where a pager is also a slow client. `a_page_that_comes_slowly_is_asked_for_once` is the test. The TypeScript client had the same fault, and has the same test.
 - A reader on a slow link asked for a page a second way after 5 s, and of other replicas during a stall, although it was coming. The copies shared the link and outlived the call, so each page came later than the last, and one took 44 s. Found by gate 11 in `faults.toml` with seed 3705, where a pager is also a slow client. `a_page_that_comes_slowly_is_asked_for_once` is the test. The first mend, to wait while parts arrive, passed that test and still failed the seed: a part is 64 KiB, and a stall can come before the first. With 40 slow pagers (`scenarios/extra/slow-pagers.toml`), 30 missed their deadline after that mend, 11 with longer waits, and none once a reply's head counted and a user waited 5 s for it. The price is that a frozen replica delays a page by 5 s, not 1. The TypeScript client had the same fault.
 - A handoff's target took a copy with strangers in its circles, who could then read and write there without being in the group. It also took a roster whose owner was not the chain's, a seal that named another server, and any commits between the ready heads and the seals. Found by listing what the sequencer keeps true and no fold sees. Tests: `a_copy_is_ready_only_if_its_streams_agree_with_each_other_and_with_the_chain` and the two after it.
 - `/health` answered 200 as soon as a restarted replica held its log and heard a leader, while requests still waited for the log to be applied. So a rolling restart could move on too early. Test: `a_replica_says_that_it_serves_only_once_it_has_applied_its_log`.
