@@ -248,3 +248,24 @@ fn a_replica_says_that_it_serves_only_once_it_has_applied_its_log() {
         assert!(site.status(1).logs[0].applied_index >= applied);
     });
 }
+
+#[test]
+fn a_replica_that_falls_seconds_behind_its_log_stops_saying_that_it_serves() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let site = &scene.first;
+        let follower = (site.leader() + 1) % 3;
+        site.settle().await;
+        // It takes entries, but applies none until they are synced.
+        site.node(follower).set_disk_delay(ms(4500), ms(4500));
+        scene.say("slow").await;
+        let took = within(seconds(4), "it stops serving", || !site.status(follower).serving).await;
+        let log = &site.status(follower).logs[0];
+        assert!(took >= ms(1900) && log.applied_index < log.last_index, "{took:?}: {log:?}");
+        assert_eq!(log.phase, Phase::CatchingUp);
+        assert_eq!(site.statuses().iter().filter(|status| status.serving).count(), 2);
+
+        site.node(follower).set_disk_delay(ms(0), ms(0));
+        site.settle().await;
+    });
+}
