@@ -52,6 +52,7 @@ pub struct Scenario {
     pub name: String,
     #[serde(default)]
     pub seed: u64,
+    /// For whoever reads the file. It changes nothing in a run.
     #[serde(default)]
     pub tier: Tier,
     pub max_machines: Option<u32>,
