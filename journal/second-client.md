@@ -46,7 +46,9 @@ asynchronous and needs this path as its fallback. It was not tried. A page of hi
 
 **One race for all of failover.** The home's replicas and the authority's are one list of routes,
 and an attempt includes its verification. A dead replica, a silent one and a lying home are then the
-same case.
+same case. `Busy` was that case too at first, which gave an overloaded server one request for each of
+its replicas, and then sent the home's users direct. It now ends the race. That would have left every
+client waiting at the first address, so each begins at a random one.
 
 **Only the tail moves the held heads while it is open.** If a page's newer head were stored, the
 tail could go on along another branch with nothing to compare it to. Heads from pages and receipts

@@ -314,7 +314,13 @@ test("a home that only repeats old heartbeats is left", limit, async ({ signal }
 
 test("a tail outlives a frozen home and then a killed replica", limit, async ({ signal }) => {
   const link = await cluster.found("Faults");
-  const { group, session } = await (await atHome()).join(link, { signal });
+  const ember = parseHint(cluster.ember).server;
+  let lastAddress = "";
+  const transport = meddling((call, body) => {
+    if (call.server === ember) lastAddress = call.address;
+    return body;
+  });
+  const { group, session } = await (await atHome({ transport })).join(link, { signal });
   const watch = new Watch(session);
   await watch.until("CaughtUp");
 
@@ -323,7 +329,8 @@ test("a tail outlives a frozen home and then a killed replica", limit, async ({ 
     await group.sendText(group.id, "past the home");
     await watch.until({ text: "past the home" });
     assert.equal(watch.count("Reconnecting"), 1);
-    process.kill(cluster.emberProcesses[0] ?? assert.fail(), "SIGKILL");
+    const inUse = parseHint(cluster.ember).addresses.indexOf(lastAddress);
+    process.kill(cluster.emberProcesses[inUse] ?? assert.fail(), "SIGKILL");
     await group.sendText(group.id, "past the replica");
     await watch.until({ text: "past the replica" });
   } finally {

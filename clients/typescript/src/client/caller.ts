@@ -15,6 +15,8 @@ const HEDGE_MS = { live: 400, history: 5000 };
 const PAGE_STALL_MS = 10_000;
 /** How long an address that failed is asked last. */
 const DEMOTION_MS = 30_000;
+/** A server cannot make a client wait longer than this between tries. */
+const BUSY_WAIT_MAX_MS = 5000;
 
 /** One way to get an answer. `via` is set if the server is asked as the user's home. */
 export interface Route {
@@ -31,7 +33,9 @@ export interface Round<T> {
   readonly lane: Lane;
   readonly limitMs: number;
   readonly signal: AbortSignal;
-  /** Asks and verifies. If it throws, the next route is tried. */
+  /** A home that is busy beyond this time is gone around. By default it never is. */
+  readonly homeAwaitedUntil?: number;
+  /** Asks and verifies. If it throws anything but `Busy`, the next route is tried. */
   attempt(send: Send, route: Route): Promise<T>;
 }
 
@@ -44,11 +48,15 @@ export interface Won<T> {
 
 export class Caller {
   private readonly demotedUntil = new Map<string, number>();
+  /** Which of a server's replicas comes first. A client stays with a busy one, so clients must not all begin alike. */
+  private readonly turn = Math.random();
 
   constructor(private readonly transport: Transport) {}
 
   routes(server: Server, via: Key | null): Route[] {
-    return this.transport.addresses(server).map((address) => ({ server: server.server, address, via }));
+    const routes = this.transport.addresses(server).map((address) => ({ server: server.server, address, via }));
+    const first = Math.floor(this.turn * routes.length);
+    return [...routes.slice(first), ...routes.slice(0, first)];
   }
 
   demote(route: Route): void {
@@ -57,11 +65,14 @@ export class Caller {
     this.demotedUntil.set(nameOf(route), now + DEMOTION_MS);
   }
 
-  /** Tries the routes in order, without waiting on a silent one. Throws `Unreachable` if none succeeds. */
-  async race<T>({ routes, lane, limitMs, signal, attempt }: Round<T>): Promise<Won<T>> {
+  /**
+   * Tries the routes in order, without waiting on a silent one. Throws `Unreachable` if none succeeds, or once one
+   * is busy: asking on would add to the load, and that replica may hold a place for the next round.
+   */
+  async race<T>({ routes, lane, limitMs, signal, homeAwaitedUntil = Infinity, attempt }: Round<T>): Promise<Won<T>> {
     const rank = (route: Route) => Math.max(this.demotedUntil.get(nameOf(route)) ?? 0, start);
     const start = Date.now();
-    const waiting = routes.toSorted((a, b) => rank(a) - rank(b));
+    let waiting = routes.toSorted((a, b) => rank(a) - rank(b));
     const running = new Map<
       Route,
       { hangUp(): void; outcome: Promise<{ route: Route } & ({ value: T } | { error: unknown })> }
@@ -69,7 +80,7 @@ export class Caller {
     const errors: Error[] = [];
     const failed = (route: Route, cause: unknown) => {
       this.demote(route);
-      errors.push(new Error(`${route.address}: ${cause instanceof Error ? cause.message : cause}`, { cause }));
+      errors.push(failureOf(route, cause));
     };
     const deadline = performance.now() + limitMs;
     let flowedAt = Number.NEGATIVE_INFINITY;
@@ -101,7 +112,18 @@ export class Caller {
           return { ...done, hangUp: call.hangUp };
         }
         call.hangUp();
-        failed(done.route, done.error);
+        const askedMs = askedWaitMs(done.error);
+        if (askedMs === null) {
+          failed(done.route, done.error);
+        } else if (done.route.via && performance.now() + askedMs > homeAwaitedUntil) {
+          for (const route of routes) if (route.via) this.demote(route);
+          waiting = waiting.filter(({ via }) => !via);
+          errors.push(failureOf(done.route, done.error));
+        } else {
+          for (const route of overtaken) failed(route, "no answer");
+          this.demotedUntil.delete(nameOf(done.route));
+          throw new Unreachable([...errors, failureOf(done.route, done.error)]);
+        }
       }
       for (const route of running.keys()) failed(route, "no answer");
       throw new Unreachable(errors);
@@ -126,6 +148,21 @@ export class Caller {
 
 function nameOf({ server, address, via }: Route): string {
   return `${server} ${address} ${via}`;
+}
+
+function failureOf({ address }: Route, cause: unknown): Error {
+  return new Error(`${address}: ${cause instanceof Error ? cause.message : cause}`, { cause });
+}
+
+function askedWaitMs(error: unknown): number | null {
+  if (!(error instanceof Declined) || error.problem.kind !== "Busy") return null;
+  return Math.min(error.problem.retry_after_ms, BUSY_WAIT_MAX_MS);
+}
+
+/** The longest wait that a server asked for in a failed round, or null if none was busy. */
+export function busyMs(error: Unreachable): number | null {
+  const asked = declines(error).flatMap((declined) => askedWaitMs(declined) ?? []);
+  return asked.length > 0 ? Math.max(...asked) : null;
 }
 
 /** The servers' own answers, among the reasons why a round failed. */

@@ -6,12 +6,13 @@ import { fits, LIMITS } from "../rules/limits.js";
 import { parseLink } from "../rules/link.js";
 import type { Hint } from "../wire/records.js";
 import type { Hash } from "../wire/state.js";
-import { Caller, declines } from "./caller.js";
+import { busyMs, Caller, declines } from "./caller.js";
 import type { User } from "./directory.js";
 import { Unreachable } from "./errors.js";
 import { Group } from "./group.js";
+import { retryPauseMs } from "./outage.js";
 import type { Session, View } from "./session.js";
-import { never } from "./timing.js";
+import { never, sleep } from "./timing.js";
 
 export interface Options {
   readonly key: SecretKey;
@@ -39,18 +40,26 @@ export class Client {
     const { key, home, caller, timeLimitMs } = this.user;
     if (!home) throw new RangeError("the client has no home");
     const value = key.signed(hash.registration, { user: key.public, home: home.server, handle });
-    try {
-      const { hangUp } = await caller.race({
-        routes: caller.routes(home, home.server),
-        lane: "live",
-        limitMs: timeLimitMs,
-        signal: never(),
-        attempt: async (send) => check((await send({ kind: "Register", value })).first.kind === "Done", "Shape"),
-      });
-      hangUp();
-    } catch (error) {
-      const refusals = error instanceof Unreachable ? declines(error) : [];
-      throw refusals.find(({ problem }) => problem.kind !== "Unavailable") ?? error;
+    const began = performance.now();
+    for (;;) {
+      try {
+        const { hangUp } = await caller.race({
+          routes: caller.routes(home, home.server),
+          lane: "live",
+          limitMs: began + timeLimitMs - performance.now(),
+          signal: never(),
+          attempt: async (send) => check((await send({ kind: "Register", value })).first.kind === "Done", "Shape"),
+        });
+        return hangUp();
+      } catch (error) {
+        if (!(error instanceof Unreachable)) throw error;
+        const [spentMs, askedMs] = [performance.now() - began, busyMs(error)];
+        const pauseMs = retryPauseMs(spentMs, timeLimitMs, askedMs);
+        if (askedMs === null || spentMs + pauseMs >= timeLimitMs) {
+          throw declines(error).find(({ problem }) => problem.kind !== "Unavailable") ?? error;
+        }
+        await sleep(pauseMs, never());
+      }
     }
   }
 

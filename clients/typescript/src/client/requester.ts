@@ -9,15 +9,19 @@ import { type Answer, verifyReceipts, verifyVerdict } from "../verify/statement.
 import type { Addressed } from "../wire/entries.js";
 import type { Frame, Refusal } from "../wire/frames.js";
 import type { Ask, Operation, Request } from "../wire/requests.js";
-import { declines, type Route, type Send, type Won } from "./caller.js";
+import { busyMs, declines, type Route, type Send, type Won } from "./caller.js";
 import type { Directory, User } from "./directory.js";
 import { Declined, Refused, Stopped, Unreachable } from "./errors.js";
 import { Ledger } from "./ledger.js";
-import { backoffMs, sleep } from "./timing.js";
+import { Outage, retryPauseMs } from "./outage.js";
+import { sleep } from "./timing.js";
 
 /** How far ahead deadlines lie: well inside the authority's 300 s, whichever way the estimate of its time errs. */
 const LIFETIME_S = 120;
-const BUSY_WAIT_MAX_MS = 5000;
+/** How long `Busy` is taken at its word. After that a home is gone around, and the authority is looked for again. */
+const BUSY_PATIENCE_MS = 8000;
+/** The least wait before a failing request asks the chain's sources again. It grows with the time spent. */
+const LOCATE_AGAIN_MS = 500;
 /** The clock is set by the first refusal, so more of them are the authority's own fault. */
 const CLOCK_RETRIES = 2;
 
@@ -39,6 +43,7 @@ export function isAboutTime(refusal: Refusal | null): boolean {
 
 export class Requester {
   readonly ledger = new Ledger();
+  private readonly outage = new Outage();
   /** The authority's signed time less this machine's, once it is known. */
   private clockOffsetS: number | null = null;
 
@@ -111,8 +116,9 @@ export class Requester {
     prepare: (chain: Chain, route: Route) => Exchange<T>,
   ): Promise<Won<Reply<T>>> {
     const { caller, timeLimitMs } = this.user;
-    const deadline = performance.now() + timeLimitMs;
-    for (let failures = 0; ; ) {
+    const began = performance.now();
+    const busyAwaitedUntil = began + Math.min(BUSY_PATIENCE_MS, timeLimitMs / 2);
+    for (let locateAt = began; ; ) {
       try {
         const chain = this.directory.usable ?? (await this.directory.locate(signal));
         const { value, ...call } = await caller.race({
@@ -121,17 +127,24 @@ export class Requester {
           signal,
           // Half, so that a round which hangs leaves time for another.
           limitMs: timeLimitMs / 2,
+          homeAwaitedUntil: busyAwaitedUntil,
           attempt: (send, route) => this.attempt(send, route, chain, prepare(chain, route)),
         });
+        this.outage.end();
         if (value) return this.accept({ ...call, value });
         call.hangUp();
       } catch (error) {
         if (!(error instanceof Unreachable)) throw error;
         if (await this.isStopped(error, signal)) throw new Stopped();
-        const pauseMs = Math.max(backoffMs(failures++), busyMs(error));
-        if (performance.now() + pauseMs >= deadline) throw error;
-        // The authority may have moved. A longer chain is picked up by a later round.
-        if (this.directory.usable) this.directory.locate(signal).catch(() => {});
+        const [now, askedMs] = [performance.now(), busyMs(error)];
+        const pauseMs = retryPauseMs(this.outage.failed(began), timeLimitMs, askedMs);
+        if (now + pauseMs >= began + timeLimitMs) throw error;
+        const isInLine = askedMs !== null && now + askedMs <= busyAwaitedUntil;
+        if (this.directory.usable && !isInLine && now >= locateAt) {
+          // The authority may have moved. A longer chain is picked up by a later round.
+          this.directory.locate(signal).catch(() => {});
+          locateAt = now + Math.max(LOCATE_AGAIN_MS, (now - began) / 4);
+        }
         await sleep(pauseMs, signal);
       }
     }
@@ -178,9 +191,4 @@ export class Requester {
 
 function addressTo(chain: Chain) {
   return { group: chain.group, tenure: chain.current.number, nonce: randomHex(16) };
-}
-
-function busyMs(error: Unreachable): number {
-  const asked = declines(error).map(({ problem }) => (problem.kind === "Busy" ? problem.retry_after_ms : 0));
-  return Math.min(Math.max(0, ...asked), BUSY_WAIT_MAX_MS) * (1 + Math.random() / 2);
 }

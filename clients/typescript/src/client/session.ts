@@ -10,9 +10,10 @@ import type { Hash, Key } from "../wire/state.js";
 import type { Won } from "./caller.js";
 import type { Directory, User } from "./directory.js";
 import { Declined, Forked, Refused, Stopped } from "./errors.js";
+import { retryPauseMs } from "./outage.js";
 import { type GroupReader, NO_SLOTS, newest, PAGE_SLOTS } from "./reader.js";
 import type { Reply, Requester } from "./requester.js";
-import { backoffMs, sleep, within } from "./timing.js";
+import { sleep, within } from "./timing.js";
 
 /** Three missed heartbeats, and a little. */
 const STALL_MS = 10_000;
@@ -122,7 +123,7 @@ export class Follower {
 
   private async *events(first: Opened): AsyncGenerator<Event, void> {
     let opened: Opened | null = first;
-    let quickEnds = 0;
+    let streak = { ends: 0, since: performance.now() };
     try {
       while (!this.signal.aborted) {
         const start = performance.now();
@@ -141,9 +142,11 @@ export class Follower {
         }
         opened?.hangUp();
         // A server that ends every tail at once must not be asked in a tight loop.
-        quickEnds = opened && performance.now() - start > 1000 ? 0 : quickEnds + 1;
+        const now = performance.now();
+        streak = opened && now - start > 1000 ? { ends: 0, since: now } : { ...streak, ends: streak.ends + 1 };
         opened = null;
-        if (quickEnds > 1) await sleep(backoffMs(quickEnds - 2), this.signal).catch(() => {});
+        const pauseMs = retryPauseMs(now - streak.since, this.parts.user.timeLimitMs);
+        if (streak.ends > 1) await sleep(pauseMs, this.signal).catch(() => {});
       }
     } finally {
       this.close();

@@ -21,11 +21,6 @@ export function within<T>(promise: Promise<T>, ms: number, signal: AbortSignal):
   });
 }
 
-/** The pause before a retry: it doubles up to 2 s, and is spread so that clients do not return together. */
-export function backoffMs(failures: number): number {
-  return Math.min(50 * 2 ** failures, 2000) * (1 + Math.random() / 2);
-}
-
 /** A new one each time, because Node warns of a leak once a signal has more than ten listeners. */
 export function never(): AbortSignal {
   return new AbortController().signal;
