@@ -18,6 +18,8 @@ mod answer;
 mod authority;
 mod config;
 mod dispatch;
+#[cfg(test)]
+mod fixture;
 mod handoff;
 mod history;
 mod home;

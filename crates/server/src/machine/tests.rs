@@ -7,33 +7,18 @@ use std::sync::atomic::Ordering;
 
 use guildhall_log::Machine as _;
 use guildhall_protocol::{
-    Addressed, Chain, Charter, Content, Entry, Facts, Genesis, Handoff, Hash, InviteTerms, Policy,
-    Profile, SecretKey, Slot, Slots, StreamId, Succession, Time, VERSION, encode,
+    Addressed, Chain, Content, Entry, Facts, Handoff, Hash, InviteTerms, Policy, Profile, Slot,
+    Slots, StreamId, Succession, Time, encode,
 };
 use guildhall_store::PackStore;
 use guildhall_testhost::{World, run};
 
 use super::*;
+use crate::fixture::*;
 use crate::history::{Archive, BLOCK_SLOTS, Reach, Reader, Stream};
 use crate::{Allow, Config};
 
 const NOW: Time = 1_000_000;
-const OWNER: u8 = 1;
-const GUEST: u8 = 2;
-const STRANGER: u8 = 3;
-const INVITE: u8 = 4;
-const TENURE: u8 = 8;
-const SERVER: u8 = 9;
-
-fn key(who: u8) -> SecretKey {
-    SecretKey::from_seed([who; 32])
-}
-
-fn chain() -> Arc<Chain> {
-    let (owner, server) = (key(OWNER).public(), key(SERVER).public());
-    let charter = key(OWNER).sign(Charter { version: VERSION, owner, server, salt: [0; 16] });
-    Arc::new(Chain::found(Genesis::sign(charter, key(TENURE).public(), &key(SERVER))).unwrap())
-}
 
 fn view_of(group: Group) -> View {
     View { groups: [(group.id(), Arc::new(group))].into_iter().collect(), ..View::default() }

@@ -1,28 +1,22 @@
 //! An import must take and refuse the same slots, whoever did the hashing.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use guildhall_protocol::{
-    Chain, Charter, Content, Entry, Genesis, Hash, Opening, Policy, Profile, SecretKey, Slot,
-    Slots, StreamId, Time, VERSION, encode,
+    Chain, Content, Entry, Hash, Opening, Policy, Profile, Slot, Slots, StreamId, Time, encode,
 };
 
 use super::Stream;
+use crate::fixture::*;
 use crate::history::block::stored_slot;
 use crate::history::{Block, Links};
 
 const THEN: Time = 1_000_000;
 const LONG_AFTER: Time = THEN + 10_000;
-const OWNER: u8 = 1;
-const GUEST: u8 = 2;
-const STRANGER: u8 = 3;
 const ADDED_AT: usize = 70;
 const KICKED_AT: usize = 100;
 const PURGED_AT: usize = 150;
-
-fn key(who: u8) -> SecretKey {
-    SecretKey::from_seed([who; 32])
-}
 
 fn message() -> Content {
     Content::Message { content_type: "text/plain".into(), body: "hello".into() }
@@ -30,7 +24,7 @@ fn message() -> Content {
 
 /// A circle of four blocks and a little more, in which a guest comes and goes.
 struct Story {
-    chain: Chain,
+    chain: Arc<Chain>,
     id: StreamId,
     slots: Vec<Slot>,
     openings: Vec<Opening>,
@@ -38,15 +32,7 @@ struct Story {
 
 impl Story {
     fn new() -> Self {
-        let (owner, server) = (key(OWNER), key(9));
-        let charter = Charter {
-            version: VERSION,
-            owner: owner.public(),
-            server: server.public(),
-            salt: [0; 16],
-        };
-        let chain =
-            Chain::found(Genesis::sign(owner.sign(charter), key(8).public(), &server)).unwrap();
+        let chain = chain();
         let (name, profile) = ("circle".into(), Profile::default());
         let create = Content::Create { name, history: Policy::Full, profile };
         let create = Entry::sign(&key(OWNER), chain.group(), StreamId::ZERO, [0; 16], THEN, create);
