@@ -43,3 +43,4 @@ One line for each: the fault, then how it was found.
 - `/health` answered 200 as soon as a restarted replica held its log and heard a leader, while requests still waited for the log to be applied. So a rolling restart could move on too early. Test: `a_replica_says_that_it_serves_only_once_it_has_applied_its_log`.
 - One burst of forged opens could fill a crowded group's line, so that joiners were put up to 30 s back after the burst had ended. Checking signatures first would not have helped, since keys cost nothing. A place over 2 s away now needs a live invite or a member's signature. Test: `strangers_and_forgers_cannot_push_a_joiner_or_a_member_far_down_the_line`.
 - Only the limit on open calls bounded the pieces that a handoff's source had waiting at its target, and the large snapshots that a member left unread. Tests: `a_source_may_have_only_so_many_pieces_of_a_copy_under_way` and `large_snapshots_that_nobody_reads_are_capped_and_hold_up_no_small_one`.
+- `guildhall evidence check` read only a profile's JSON, so it could not check the proof that the TypeScript client makes. Found by running the manual's commands on the vectors. Test: `evidence_in_the_protocols_encoding_is_judged_as_the_vectors_say`.

@@ -11,15 +11,20 @@ use tempfile::NamedTempFile;
 
 use crate::failure::{Failure, OrFail, Outcome};
 
-const TEXT_BYTES_MAX: u64 = 16 << 20;
+const FILE_BYTES_MAX: u64 = 16 << 20;
+
+/// Reads to the end, unless that is further than any small file goes.
+pub fn read_bytes(source: impl Read) -> std::io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    if source.take(FILE_BYTES_MAX + 1).read_to_end(&mut bytes)? as u64 > FILE_BYTES_MAX {
+        return Err(std::io::Error::other("it is larger than 16 MiB"));
+    }
+    Ok(bytes)
+}
 
 /// Reads text as people save it: UTF-8, or whatever its byte-order mark says.
 pub fn read_text(source: impl Read) -> std::io::Result<String> {
-    let mut bytes = Vec::new();
-    if source.take(TEXT_BYTES_MAX + 1).read_to_end(&mut bytes)? as u64 > TEXT_BYTES_MAX {
-        return Err(std::io::Error::other("it is larger than 16 MiB"));
-    }
-    match encoding_rs::UTF_8.decode(&bytes) {
+    match encoding_rs::UTF_8.decode(&read_bytes(source)?) {
         (text, _, false) => Ok(text.into_owned()),
         (_, _, true) => Err(std::io::Error::other("it is not UTF-8 text; save it as UTF-8")),
     }

@@ -1,17 +1,20 @@
 //! Checking an authority's work: a whole stream, or proof of a fork.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::path::{Path, PathBuf};
 
 use guildhall_client::AuditProgress;
-use guildhall_protocol::{Evidence, Finding};
+use guildhall_protocol::{Evidence, Finding, decode};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 
 use crate::account::Account;
-use crate::failure::{Failure, Outcome};
+use crate::failure::{Failure, OrFail, Outcome};
 use crate::output::Output;
 use crate::visit::Place;
-use crate::{process, store};
+use crate::{files, process, store};
+
+const ASK_SENDER: &str = "ask its sender for the file as their client saved it";
 
 #[derive(clap::Args)]
 pub struct Audit {
@@ -58,10 +61,10 @@ pub enum EvidenceCommand {
 impl EvidenceCommand {
     pub fn run(self, output: Output) -> Outcome {
         let Self::Check { file } = self;
-        let evidence: Evidence = store::read(&file)?;
+        let evidence = read_evidence(&file)?;
         let Finding { stream, position, tenures } = evidence.check().map_err(|error| {
             Failure::local(format_args!("{} proves nothing: {error}", file.display()))
-                .next("ask its sender for the file as their client saved it")
+                .next(ASK_SENDER)
         })?;
         let chain = evidence.chain();
         let signers: Vec<_> = tenures.iter().filter_map(|number| chain.tenure(*number)).collect();
@@ -74,5 +77,14 @@ impl EvidenceCommand {
             json!({ "group": chain.group(), "stream": stream, "position": position, "signers": signers }),
             [found].into_iter().chain(place).chain(signed),
         )
+    }
+}
+
+/// Takes a profile's JSON, or the protocol's encoding, which starts with its variant's number.
+fn read_evidence(path: &Path) -> Outcome<Evidence> {
+    let bytes = File::open(path).and_then(files::read_bytes).at("read", path)?;
+    match bytes.first() {
+        Some(0 | 1) => decode(&bytes).at("read", path).map_err(|failure| failure.next(ASK_SENDER)),
+        _ => store::read(path),
     }
 }

@@ -57,6 +57,23 @@ fn errors_are_json_too_and_do_not_repeat_a_link() {
 }
 
 #[test]
+fn evidence_in_the_protocols_encoding_is_judged_as_the_vectors_say() {
+    let world = World::new();
+    let (ada, file) = (world.user("ada"), world.path().join("proof"));
+    let vectors = include_str!("../../../../vectors/evidence.json");
+    for vector in serde_json::from_str::<Value>(vectors).unwrap()["evidence"].as_array().unwrap() {
+        let bytes = hex::decode(vector["hex"].as_str().unwrap()).unwrap();
+        fs::write(&file, &bytes).unwrap();
+        match vector["finding"]["position"].as_u64() {
+            Some(at) => assert!(ada.ok("evidence check proof").contains(&format!("position {at}"))),
+            None => drop(ada.fails("evidence check proof", Kind::Local, "proves nothing")),
+        }
+        fs::write(&file, &bytes[..bytes.len() - 1]).unwrap();
+        ada.fails("evidence check proof", Kind::Local, "cannot read");
+    }
+}
+
+#[test]
 fn completions_name_the_commands() {
     let world = World::new();
     for shell in ["bash", "zsh", "fish"] {
