@@ -198,7 +198,7 @@ impl Client {
         // A request must get a few tries within its time limit, however long the outage.
         let mut pause = retry_pause(elapsed.min(self.options().time_limit / 2));
         if let Fault::Problem(Problem::Busy { retry_after_ms }) = *fault {
-            pause = Duration::from_millis(retry_after_ms.into()).clamp(pause, BUSY_WAIT_MAX);
+            pause = Duration::from_millis(retry_after_ms.into()).min(BUSY_WAIT_MAX).max(pause);
         }
         pause + Duration::from_micros(self.random().below(pause.as_micros() as u64 / 2))
     }

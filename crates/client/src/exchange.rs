@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use guildhall_host::Lane;
 use guildhall_protocol::verify::{Lie, Verifier};
-use guildhall_protocol::{Chain, Frame, Problem, Signed, Statement};
+use guildhall_protocol::{Chain, Frame, Problem, Request, Signed, Statement};
 use tokio::time::{Instant, sleep_until};
 
 use crate::question::{Connection, Manner, Question, Setback};
@@ -29,6 +29,9 @@ const HISTORY_SLOW: Duration = Duration::from_secs(8);
 const FLOWING_SLOW: Duration = Duration::from_secs(30);
 /// A home that says nothing but "busy" is gone around after this long.
 const BUSY_SLOW: Duration = Duration::from_secs(8);
+/// This long before it would be gone around, the home is asked whether the authority is crowded.
+/// If so it counts as busy: a connection from each of its users would only crowd the authority more.
+const INQUIRY_LEAD: Duration = Duration::from_millis(500);
 /// Stands for "no limit".
 const FOREVER: Duration = Duration::from_secs(365 * 24 * 3600);
 
@@ -51,6 +54,7 @@ enum Briefing {
 enum Happened {
     Leg(usize, Called),
     Source(usize, Called),
+    Inquiry(Called),
 }
 
 pub(crate) struct Exchange<'a, Q: Question> {
@@ -60,6 +64,8 @@ pub(crate) struct Exchange<'a, Q: Question> {
     chain: Option<Arc<Chain>>,
     legs: [Option<Leg<Q::Sent>>; 2],
     search: Search,
+    /// Made once for each tenure.
+    inquiry: Option<Channel>,
     began: Instant,
     /// When both legs and all sources come in.
     slow_at: Instant,
@@ -87,6 +93,7 @@ impl<'a, Q: Question> Exchange<'a, Q> {
             chain: None,
             legs: [None, None],
             search: Search::default(),
+            inquiry: None,
             began: now,
             slow_at: now + LOOKUP_SLOW,
             alive_at: now,
@@ -111,6 +118,7 @@ impl<'a, Q: Question> Exchange<'a, Q> {
             };
             match happened {
                 Happened::Source(index, called) => self.source_replied(index, called),
+                Happened::Inquiry(called) => self.inquiry_replied(called),
                 Happened::Leg(leg, called) => {
                     if let Some(answer) = self.leg_replied(leg, called).await? {
                         self.search.correct(self.group);
@@ -126,6 +134,9 @@ impl<'a, Q: Question> Exchange<'a, Q> {
             if let Some(called) = leg.as_mut().and_then(|leg| leg.channel.poll(context)) {
                 return Poll::Ready(Happened::Leg(index, called));
             }
+        }
+        if let Some(called) = self.inquiry.as_mut().and_then(|inquiry| inquiry.poll(context)) {
+            return Poll::Ready(Happened::Inquiry(called));
         }
         let replied = self.search.poll(context);
         replied
@@ -172,6 +183,9 @@ impl<'a, Q: Question> Exchange<'a, Q> {
                 wake = self.plan_leg(leg, link, tenure, now)?.map_or(wake, |due| due.min(wake));
             }
         }
+        if home_first && manner == Manner::Live && !slow {
+            wake = self.plan_inquiry(now).map_or(wake, |due| due.min(wake));
+        }
         let scope = if slow { Scope::Everyone } else { scope };
         wake = self.search.plan(self.group, scope, now).map_or(wake, |due| due.min(wake));
 
@@ -183,6 +197,28 @@ impl<'a, Q: Question> Exchange<'a, Q> {
         }
         let moments = [(!slow).then_some(self.slow_at), idle.then_some(outage_at)];
         Ok(moments.into_iter().flatten().fold(wake, Instant::min))
+    }
+
+    fn plan_inquiry(&mut self, now: Instant) -> Option<Instant> {
+        let home = self.legs[HOME].as_ref().filter(|_| self.inquiry.is_none())?;
+        if now + INQUIRY_LEAD < self.slow_at {
+            return Some(self.slow_at - INQUIRY_LEAD);
+        }
+        let inquiry = self.inquiry.insert(Channel::new(home.channel.link.clone(), now));
+        inquiry.start(
+            self.group,
+            Lane::Live,
+            Request::Crowded { group: self.group.id() }.to_bytes(),
+        );
+        None
+    }
+
+    fn inquiry_replied(&mut self, called: Called) {
+        let is_crowded =
+            matches!(first_frame(self.group, called), Err(Fault::Problem(Problem::Busy { .. })));
+        if is_crowded && Instant::now() < self.slow_at {
+            self.slow_at = self.slow_at.max(self.began + BUSY_SLOW);
+        }
     }
 
     /// A page that is coming over a slow link would only come later if it were asked for again.
@@ -206,6 +242,7 @@ impl<'a, Q: Question> Exchange<'a, Q> {
             return false;
         }
         self.abandon_legs();
+        self.inquiry = None;
         let home_silent = self.chain.is_none()
             && self.search.channels().any(|way| way.is_calling() && is_home(self.group, &way.link));
         self.slow_at = if home_silent && now >= self.slow_at { now } else { now + self.patience() };

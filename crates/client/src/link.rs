@@ -34,6 +34,8 @@ const PATIENCE_MAX: Duration = Duration::from_secs(8);
 const QUICK_FOR: Duration = Duration::from_secs(1);
 /// A replica that answers other callers gets this many times the patience.
 const WORKING_FACTOR: u32 = 4;
+/// Within one call, each silence makes the patience that many times longer too, up to this.
+const GROWN_MAX: Duration = Duration::from_secs(5);
 /// While one replica is silent, those that failed are asked again at least this often.
 const ROUND_PAUSE_MAX: Duration = Duration::from_secs(2);
 /// The first byte of a [`Frame::Problem`].
@@ -239,7 +241,7 @@ impl Link {
                                 self.note_delay((route, lane), began.elapsed());
                             }
                             // Two silent replicas point to load, which more copies would add to.
-                            if patience < PATIENCE_USER_PAGE { patience = (patience * WORKING_FACTOR).min(PATIENCE_USER_PAGE); }
+                            patience = (patience * WORKING_FACTOR).min(GROWN_MAX).max(patience);
                         }
                         (None, None) => {}
                     }

@@ -9,7 +9,7 @@ use guildhall_host::Task;
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::verify::{Commit, Follower, VerifiedSnapshot, VerifiedStream};
 use guildhall_protocol::{Entry, Head, Refusal, StreamId, TailMode, Window};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::anchors::rewind;
 use crate::open::{Opened, Opener};
@@ -22,6 +22,10 @@ const BRIEF: Duration = Duration::from_secs(1);
 const STREAK_FREE: u32 = 3;
 /// A home whose tails keep ending for this long is gone around.
 const STREAK_MAX: Duration = Duration::from_secs(10);
+/// A direct tail tries the home again after this and up to as long again, or after an outage the
+/// authority would carry every tail for good. Each try that fails doubles it.
+const DETOUR: Duration = Duration::from_secs(30);
+const DETOUR_MAX: Duration = Duration::from_secs(16 * 60);
 
 enum Done {
     Opened(Opened),
@@ -50,6 +54,8 @@ pub struct Session {
     streak: (u32, Instant),
     /// Since when nobody has been reading the tail.
     unread_since: Option<Instant>,
+    /// If the tail goes around the user's home: for how long at least, and until when.
+    detour: Option<(Duration, Instant)>,
 }
 
 impl Session {
@@ -75,7 +81,9 @@ impl Session {
             opened_at: now,
             streak: (0, now),
             unread_since: Some(now),
+            detour: None,
         };
+        session.plan_detour();
         session.absorb(pages, None);
         session
     }
@@ -130,7 +138,11 @@ impl Session {
                 return Ok(None);
             } else if let Some(tail) = &mut self.tail {
                 tail.excuse(self.unread_since.take().map_or(Duration::ZERO, |at| at.elapsed()));
-                let news = tail.next(&self.group).await;
+                let news = tail.next(&self.group);
+                let news = match self.detour {
+                    Some((_, until)) => timeout_at(until, news).await.unwrap_or(Err(End::Renew)),
+                    None => news.await,
+                };
                 self.unread_since = Some(Instant::now());
                 match news {
                     Ok(News::Advanced(head, commits)) => self.advanced(head, commits),
@@ -153,6 +165,7 @@ impl Session {
                 let previous = std::mem::replace(&mut self.snapshot, Arc::new(snapshot));
                 self.opened_at = Instant::now();
                 self.unread_since = Some(self.opened_at);
+                self.plan_detour();
                 self.announce_tenures();
                 self.absorb(pages, Some(&previous));
             }
@@ -166,6 +179,17 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    fn plan_detour(&mut self) {
+        let (client, now) = (self.group.client(), Instant::now());
+        let last = self.detour.take();
+        if client.home().is_some() && !self.is_via_home() {
+            let span = last.map_or(DETOUR, |(span, _)| (span * 2).min(DETOUR_MAX));
+            let until = self.group.knowledge().home_rests_until.unwrap_or(now).max(now + span);
+            let spread = Duration::from_millis(client.random().below(span.as_millis() as u64));
+            self.detour = Some((span, until + spread));
+        }
     }
 
     /// Turns a new snapshot into events and gaps.

@@ -34,7 +34,7 @@ impl Replica {
             return Vec::new();
         }
         self.clocks.lock().hear(peer, clock);
-        if !matches!(body, Request::Append(_)) {
+        if !matches!(body, Request::Append(_) | Request::Ping) {
             self.wake();
         }
         let mut attachment = Vec::new();
@@ -139,7 +139,7 @@ impl Replica {
         backlog < BACKLOG_ENTRIES_MAX
             && state.is_caught_up()
             && !state.has_resigned()
-            && !state.strain.is_felt()
+            && !state.strain.is_late()
             && state.checkpoint_error.is_none()
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use guildhall_host::{Call, Frames, Lane, NetError, Route};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::entry::Mark;
 use crate::replica::Replica;
@@ -48,8 +48,17 @@ impl Replica {
             let _ = rest.next().await;
             Ok(answer)
         };
+        let (is_short, began) = (limit <= SHORT_CALL, Instant::now());
         let limit = limit.max(self.state.lock().strain.stretch(SHORT_CALL));
-        timeout(limit, exchange).await.map_err(|_| CallError::Silent)?
+        let answer = timeout(limit, exchange).await.unwrap_or(Err(CallError::Silent));
+        let is_slow = || match answer {
+            Ok(_) => self.state.lock().strain.note_call(began.elapsed()),
+            Err(ref error) => matches!(error, CallError::Silent),
+        };
+        if is_short && is_slow() {
+            self.call_was_slow.notify_one();
+        }
+        answer
     }
 
     /// A peer's current manifest, and how far it had applied. The caller sets the time limit.

@@ -9,6 +9,7 @@
 //! | Callers' writes and reads | `proposals`, `reads` |
 //! | Driving the [`Machine`] | `applier`, `refill` |
 //! | When to campaign, hand over, trim or refuse | `watchman` and `rest`, with the figures in `timing` |
+//! | Longer waits under overload | `strain`, `soundings` |
 //! | Agreed time | `clocks` |
 //! | Messages between replicas | `wire`, `calls`, `answers` |
 //! | openraft's view of all that | `raft` |
@@ -30,6 +31,7 @@ mod reads;
 mod refill;
 mod replica;
 mod rest;
+mod soundings;
 mod start;
 mod status;
 mod strain;

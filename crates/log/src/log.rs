@@ -16,7 +16,7 @@ use crate::proposals::Proposals;
 use crate::reads::{READERS_MAX, Reader};
 use crate::replica::{Replica, Service};
 use crate::wal::{Opened, Wal};
-use crate::{Config, Machine, OpenError, Status, reads, refill, start, watchman};
+use crate::{Config, Machine, OpenError, Status, reads, refill, soundings, start, watchman};
 
 /// How long a shutdown waits for the disk.
 const SHUTDOWN_WAIT: Duration = Duration::from_secs(5);
@@ -64,6 +64,7 @@ impl<M: Machine> Log<M> {
             Task::spawn(proposals.clone().run(replica.clone())),
             Task::spawn(reads::run(replica.clone(), reader_queue)),
             Task::spawn(refill::run(replica.clone())),
+            Task::spawn(soundings::run(replica.clone())),
         ]);
         Ok(Self(Arc::new(Inner { replica, proposals, readers, tasks, disk_tasks })))
     }
@@ -94,6 +95,12 @@ impl<M: Machine> Log<M> {
     /// Whether this replica believes that it leads. Two may believe so for a moment.
     pub fn leads(&self) -> watch::Receiver<bool> {
         self.0.replica.leads.subscribe()
+    }
+
+    /// How long work or packets are waiting in this replica's queues. Near zero unless its machine
+    /// or its link is overloaded.
+    pub fn lag(&self) -> Duration {
+        self.0.replica.state.lock().strain.lag()
     }
 
     /// For the operator only, since indexes reveal how active a server is.

@@ -41,6 +41,8 @@ pub struct Replica {
     pub peer_started: [Notify; 3],
     /// Tells the watchman that its plans are out of date.
     pub reconsider: Notify,
+    /// Starts the soundings.
+    pub call_was_slow: Notify,
     service: watch::Sender<Service>,
     orders: mpsc::UnboundedSender<Order>,
 }
@@ -167,6 +169,7 @@ impl Replica {
             installing: tokio::sync::Mutex::new(()),
             peer_started: Default::default(),
             reconsider: Notify::new(),
+            call_was_slow: Notify::new(),
             service: watch::Sender::new(Service::Waiting),
             orders,
         }

@@ -1,33 +1,68 @@
-//! Lengthens a replica's waits while its own timers run late.
+//! Lengthens a replica's waits while its own timers run late, or its peers are slow to reach.
 //!
-//! On a machine that is short of processor time, a leader is late without being lost. Replacing
-//! it, and turning callers away meanwhile, would add to the load and make the next one late too.
+//! On a machine that is short of processor time, or whose link is full, a leader is late without
+//! being lost. Replacing it, and turning callers away meanwhile, would add to the load and make
+//! the next one late too.
 
 use std::time::Duration;
 
 /// Timers that are usually this late leave the waits as they are. Twice as late doubles them.
 const LATENESS_FREE: Duration = Duration::from_millis(25);
+/// The same for round trips.
+const ROUND_TRIP_FREE: Duration = Duration::from_millis(100);
 const STRETCH_MAX: f64 = 12.0;
 /// The inverse of one timer's weight in the average.
 const SPAN: u32 = 8;
 
-/// A moving average of how late the timers were.
 #[derive(Default)]
-pub struct Strain(Duration);
+pub struct Strain {
+    /// A moving average of how late the timers were.
+    lateness: Duration,
+    /// To the nearer peer. Zero unless calls have been slow.
+    round_trip: Duration,
+    /// The quickest call ever, which is what distance alone costs.
+    quickest: Option<Duration>,
+}
 
 impl Strain {
     /// One pause, however long, counts for no more than [`LATENESS_FREE`].
-    pub fn note(&mut self, lateness: Duration) {
-        let lateness = lateness.min(self.stretch(LATENESS_FREE * SPAN));
-        self.0 = ((self.0 * (SPAN - 1) + lateness) / SPAN).min(LATENESS_FREE.mul_f64(STRETCH_MAX));
+    pub fn note_timer(&mut self, lateness: Duration) {
+        let lateness = lateness.min(self.lateness.max(LATENESS_FREE) * SPAN);
+        let average = (self.lateness * (SPAN - 1) + lateness) / SPAN;
+        self.lateness = average.min(LATENESS_FREE.mul_f64(STRETCH_MAX));
     }
 
-    pub fn is_felt(&self) -> bool {
-        self.0 > LATENESS_FREE
+    /// Notes an answered call that waited for no disk. Says whether it was slow.
+    pub fn note_call(&mut self, took: Duration) -> bool {
+        let quickest = self.quickest.map_or(took, |quickest| quickest.min(took));
+        self.quickest = Some(quickest);
+        took > (quickest + LATENESS_FREE).min(ROUND_TRIP_FREE)
+    }
+
+    /// One pause counts for no more than [`ROUND_TRIP_FREE`]. Says whether trips are still slow.
+    pub fn note_round_trip(&mut self, took: Duration) -> bool {
+        self.round_trip =
+            took.clamp(self.round_trip * 3 / 4, self.round_trip * 2 + ROUND_TRIP_FREE);
+        self.lag() > LATENESS_FREE || self.round_trip > ROUND_TRIP_FREE
+    }
+
+    pub fn forget_round_trip(&mut self) {
+        self.round_trip = Duration::ZERO;
+    }
+
+    pub fn is_late(&self) -> bool {
+        self.lateness > LATENESS_FREE
+    }
+
+    /// How long work or packets are waiting in queues.
+    pub fn lag(&self) -> Duration {
+        self.round_trip.saturating_sub(self.quickest.unwrap_or_default()).max(self.lateness)
     }
 
     pub fn stretch(&self, wait: Duration) -> Duration {
-        if self.is_felt() { wait.mul_f64(self.0.div_duration_f64(LATENESS_FREE)) } else { wait }
+        let by_timers = self.lateness.div_duration_f64(LATENESS_FREE);
+        let by_network = self.round_trip.div_duration_f64(ROUND_TRIP_FREE);
+        wait.mul_f64(by_timers.max(by_network).clamp(1.0, STRETCH_MAX))
     }
 }
 
@@ -40,11 +75,24 @@ mod tests {
     #[test]
     fn one_pause_stretches_nothing_and_lasting_lateness_only_so_far_and_so_long() {
         let mut strain = Strain::default();
-        strain.note(Duration::from_secs(60));
+        strain.note_timer(Duration::from_secs(60));
         assert_eq!(strain.stretch(WAIT), WAIT);
-        (0..20).for_each(|_| strain.note(Duration::from_secs(60)));
+        (0..20).for_each(|_| strain.note_timer(Duration::from_secs(60)));
         assert_eq!(strain.stretch(WAIT).as_millis(), 1200);
-        (0..20).for_each(|_| strain.note(Duration::ZERO));
+        (0..20).for_each(|_| strain.note_timer(Duration::ZERO));
         assert_eq!(strain.stretch(WAIT), WAIT);
+    }
+
+    #[test]
+    fn one_slow_round_trip_stretches_nothing_and_distance_is_no_lag() {
+        let (mut strain, distance) = (Strain::default(), Duration::from_millis(40));
+        assert!(!strain.note_call(distance));
+        assert!(!strain.note_round_trip(distance));
+        assert_eq!(strain.lag(), Duration::ZERO);
+        strain.forget_round_trip();
+        assert!(strain.note_round_trip(Duration::from_secs(3)));
+        assert_eq!(strain.stretch(WAIT), WAIT);
+        (0..5).for_each(|_| _ = strain.note_round_trip(Duration::from_millis(500)));
+        assert_eq!((strain.stretch(WAIT).as_millis(), strain.lag().as_millis()), (500, 460));
     }
 }

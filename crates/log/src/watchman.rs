@@ -39,7 +39,7 @@ pub async fn run(replica: Arc<Replica>) {
         let _ = timeout_at(wake_at, watchman.replica.reconsider.notified()).await;
         let mut state = watchman.replica.state.lock();
         if let Some(lateness) = Instant::now().checked_duration_since(wake_at) {
-            state.strain.note(lateness);
+            state.strain.note_timer(lateness);
         }
         if wake_at.elapsed() > OVERSLEPT && watchman.excused != state.contact_at {
             watchman.excused = state.contact_at;

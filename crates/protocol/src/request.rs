@@ -33,6 +33,8 @@ pub enum Request {
     Found(Signed<Charter>),
     /// To a server that seems to be behind: a longer chain, or a head that it signed and lacks.
     Witness { group: GroupId, chain: ChainPart, statement: Option<Signed<Statement>> },
+    /// To the user's home: whether the authority is slow for everyone, so that going direct is no use.
+    Crowded { group: GroupId },
 }
 
 /// A user's request that their home find a group.

@@ -72,6 +72,7 @@ impl Server {
             }
             Request::Chain { group, known } => self.chain(group, known).await?,
             Request::Lookup(lookup) => self.lookup(lookup).await?,
+            Request::Crowded { group } => self.crowded(group)?,
             Request::Register(registration) => Box::pin(self.register(registration)).await?,
             Request::Found(charter) => Box::pin(self.found(charter)).await?,
             Request::Witness { group, chain, statement } => {

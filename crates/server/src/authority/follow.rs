@@ -52,17 +52,16 @@ impl Seat {
         let receiver = hub.notices_for(home);
         self.current().await?;
         let first = one(PeerFrame::Listening(self.server.card()).to_bytes());
-        let held = (hub.presence(), hub);
-        let next = |(seat, held, mut receiver): (Self, _, tokio::sync::mpsc::Receiver<Notice>)| async move {
+        let next = |(seat, hub, mut receiver): (Self, _, tokio::sync::mpsc::Receiver<Notice>)| async move {
             let mut notices = Vec::new();
             match timeout(HEARTBEAT, receiver.recv_many(&mut notices, 1024)).await {
                 Ok(0) => return None,
                 Ok(_) => {}
                 Err(_) => drop(seat.current().await.ok()?),
             }
-            Some((PeerFrame::Notices(notices).to_bytes(), (seat, held, receiver)))
+            Some((PeerFrame::Notices(notices).to_bytes(), (seat, hub, receiver)))
         };
-        Ok(first.chain(stream::unfold((self, held, receiver), next)).boxed())
+        Ok(first.chain(stream::unfold((self, hub, receiver), next)).boxed())
     }
 
     /// The streams of those of `users` who are members, and whose home is `home`.

@@ -16,10 +16,10 @@ use crate::tail::{BACKFILL_SLOTS_MAX, BATCH_BYTES_MAX, Batch, Close, Feed, Hub, 
 /// A busy stream publishes at multiples of this on the wall clock, so that the batches of all busy
 /// streams reach a reader in one write.
 const TICK_MS: u64 = 50;
-/// Each tick costs a packet to every replica of a home, so it is longer by `TICK_MS` for so many.
-const HOMES_PER_TICK: usize = 200;
-const TICK_MS_MAX: u64 = 150;
-/// The first commit after a lull this long does not wait for a tick.
+/// Each tick costs a packet to every replica of every home, so it doubles up to this while the log
+/// lags by half a tick. Otherwise a full link would starve the log's own calls.
+const TICK_MS_MAX: u64 = 400;
+/// The first commit after a lull this long does not wait for a tick, unless the log lags.
 const LULL: Duration = Duration::from_secs(1);
 pub const HEARTBEAT: Duration = Duration::from_secs(HEARTBEAT_S);
 
@@ -111,9 +111,22 @@ impl Seat {
             .ok()?
     }
 
+    fn tick_ms(&self) -> u64 {
+        let ticks = (2 * self.shard().log.lag().as_millis() as u64).div_ceil(TICK_MS);
+        (TICK_MS * ticks.next_power_of_two()).min(TICK_MS_MAX)
+    }
+
+    /// A group's streams beat together, to reach a reader in one write. Other groups beat apart.
+    fn next_beat(&self) -> Instant {
+        let [low, high, ..] = self.id.group.0;
+        let phase_ms = u128::from(u16::from_le_bytes([low, high]));
+        let now_ms = self.server.host.clock.wall().as_millis() + phase_ms;
+        Instant::now() + HEARTBEAT - Duration::from_millis((now_ms % HEARTBEAT.as_millis()) as u64)
+    }
+
     /// The wait for the last tick within `pace`, or else for the next.
-    fn until_tick(&self, hub: &Hub, pace: Duration) -> Duration {
-        let tick_ms = TICK_MS_MAX.min(TICK_MS * (1 + hub.homes() / HOMES_PER_TICK) as u64);
+    fn until_tick(&self, pace: Duration) -> Duration {
+        let tick_ms = self.tick_ms();
         let next_ms = tick_ms - self.server.host.clock.wall().as_millis() as u64 % tick_ms;
         let more_ms = (pace.as_millis() as u64).saturating_sub(next_ms) / tick_ms * tick_ms;
         Duration::from_millis(next_ms + more_ms)
@@ -121,7 +134,7 @@ impl Seat {
 
     /// Fills `feed` until nobody reads it, or returns how it ends.
     async fn publish(&self, hub: &Hub, feed: &Feed) -> Option<Close> {
-        let (mut beat_due, mut busy_until) = (Instant::now() + HEARTBEAT, Instant::now());
+        let (mut beat_due, mut busy_until) = (self.next_beat(), Instant::now());
         let mut tip = None;
         while !hub.retire(feed) {
             let beating = Instant::now() >= beat_due;
@@ -150,7 +163,7 @@ impl Seat {
                 return if is_sealed { ended() } else { Some(Close::Renew) };
             }
             if beating {
-                beat_due = Instant::now() + HEARTBEAT;
+                beat_due = self.next_beat();
                 let statement = cut.sign(None, vec![stream.head().head()], Vec::new());
                 feed.push(Batch::new(stream.size(), Slots::default(), statement, None, None));
             }
@@ -161,11 +174,12 @@ impl Seat {
             if is_behind {
                 busy_until = Instant::now() + LULL;
             }
-            let _ = timeout_at(beat_due, feed.stirred.notified()).await;
-            if Instant::now() < busy_until
+            let is_stirred = timeout_at(beat_due, feed.stirred.notified()).await.is_ok();
+            if is_stirred
+                && (Instant::now() < busy_until || self.tick_ms() > TICK_MS)
                 && self.glance().is_some_and(|cut| cut.group.charge.governs())
             {
-                sleep(self.until_tick(hub, feed.pace())).await;
+                sleep(self.until_tick(feed.pace())).await;
             }
         }
         None

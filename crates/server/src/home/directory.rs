@@ -16,6 +16,7 @@ use crate::peer::Heard;
 
 /// How long a lookup waits for its hints.
 const LOOKUP_WAIT: Duration = Duration::from_secs(1);
+const CROWDED_WAIT_MS: u32 = 5000;
 
 impl Server {
     pub(crate) fn known(&self, group: GroupId) -> Option<Arc<Known>> {
@@ -62,6 +63,15 @@ impl Server {
             }
         }
         Ok(Frame::Chain(self.chain_part(&*self.known(group).ok_or(Problem::UnknownGroup)?, had)))
+    }
+
+    /// `Busy` if the group's authority has lately answered this home, but slowly.
+    pub(crate) fn crowded(&self, group: GroupId) -> Answer<Frame> {
+        let authority = self.known(group).ok_or(Problem::UnknownGroup)?.chain.current().server;
+        match self.home.links.is_crowded(authority) {
+            true => Err(Problem::Busy { retry_after_ms: CROWDED_WAIT_MS }.into()),
+            false => Ok(Frame::Done),
+        }
     }
 
     /// Whether a user of this home can get anywhere with `known`.

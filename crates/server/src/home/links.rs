@@ -16,8 +16,10 @@ use crate::Server;
 
 /// A link leaves a replica that fails and does not go back, so links are made afresh this often.
 const LINK_AGE: Duration = Duration::from_secs(5);
-/// How long a server that could not be reached counts as failing.
-const FAILURE_AGE: Duration = Duration::from_secs(5);
+/// How long a server counts as failing or as crowded after a call that showed it.
+const NEWS_AGE: Duration = Duration::from_secs(5);
+/// A live call that is answered later than this shows a crowded server.
+const CROWDED_AFTER: Duration = Duration::from_millis(500);
 
 /// So many calls in each `LINK_AGE` go to one replica, always the same. Each further connection
 /// costs two round trips to open, which only a busy caller earns back.
@@ -45,18 +47,39 @@ impl Spread {
     }
 }
 
+/// The servers of which something was noted within [`NEWS_AGE`].
+#[derive(Default)]
+struct Lately(Mutex<BTreeMap<PublicKey, Instant>>);
+
+impl Lately {
+    fn note(&self, server: PublicKey) {
+        let mut noted = self.0.lock();
+        noted.retain(|_, at| at.elapsed() < NEWS_AGE);
+        noted.insert(server, Instant::now());
+    }
+
+    fn has(&self, server: PublicKey) -> bool {
+        self.0.lock().get(&server).is_some_and(|at| at.elapsed() < NEWS_AGE)
+    }
+}
+
 #[derive(Default)]
 pub struct Links {
     spreads: Mutex<BTreeMap<PublicKey, Arc<Spread>>>,
     delay: Arc<Delay>,
-    failures: Mutex<BTreeMap<PublicKey, Instant>>,
+    failed: Lately,
+    slow: Lately,
     /// By server and user, the replica at which they have a place in line.
     refused: Mutex<HashMap<(PublicKey, PublicKey), usize>>,
 }
 
 impl Links {
     pub fn is_failing(&self, server: PublicKey) -> bool {
-        self.failures.lock().get(&server).is_some_and(|failed| failed.elapsed() < FAILURE_AGE)
+        self.failed.has(server) && !self.is_crowded(server)
+    }
+
+    pub fn is_crowded(&self, server: PublicKey) -> bool {
+        self.slow.has(server)
     }
 }
 
@@ -111,6 +134,7 @@ impl Server {
             _ => spread.choose(replica),
         };
         let link = link.ok_or(Problem::Unavailable)?;
+        let began = Instant::now();
         let answer = tokio::time::timeout(limit, link.call(route, lane, body))
             .await
             .ok()
@@ -124,12 +148,14 @@ impl Server {
             }
             refused.insert(opener, link.replica());
         }
-        let mut failures = self.home.links.failures.lock();
-        if answer.is_some() {
-            failures.remove(&hint.server);
+        let Links { failed, slow, .. } = &self.home.links;
+        if answer.is_none() {
+            failed.note(hint.server);
         } else {
-            failures.retain(|_, failed| failed.elapsed() < FAILURE_AGE);
-            failures.insert(hint.server, Instant::now());
+            failed.0.lock().remove(&hint.server);
+            if lane == Lane::Live && began.elapsed() > CROWDED_AFTER {
+                slow.note(hint.server);
+            }
         }
         answer.ok_or(Problem::Unavailable)
     }

@@ -62,8 +62,6 @@ impl Listener {
 }
 
 pub struct Hub {
-    /// Each replica of a home that listens for notices holds a clone.
-    presence: Arc<()>,
     pub(super) source: Box<dyn Source>,
     state: Mutex<State>,
     wakes: Wakes,
@@ -149,16 +147,6 @@ impl Hub {
         self.stir_all();
     }
 
-    /// Counts one replica of a home among [`Self::homes`] until it is dropped.
-    pub fn presence(&self) -> Arc<()> {
-        self.presence.clone()
-    }
-
-    /// How many replicas of homes are listening here.
-    pub fn homes(&self) -> usize {
-        Arc::strong_count(&self.presence) - 1
-    }
-
     /// The notices for the members of `home`, from now until the receiver is cut off.
     pub fn notices_for(&self, home: PublicKey) -> mpsc::Receiver<Notice> {
         let (sender, receiver) = mpsc::channel(HOME_NOTICES_MAX);
@@ -214,7 +202,6 @@ impl<K: Ord> Hubs<K> {
             hubs.retain(|_, hub| hub.strong_count() > 0);
         }
         let hub = Arc::new(Hub {
-            presence: Arc::default(),
             source: Box::new(source()),
             state: Mutex::default(),
             wakes: Wakes::default(),

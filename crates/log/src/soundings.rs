@@ -1,0 +1,40 @@
+//! Times the round trip to the nearer peer, for as long as calls are slow.
+//!
+//! Both peers are asked, so one that is slow by itself stretches nobody's waits and loses its lead.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::select_ok;
+use tokio::time::{Instant, sleep_until};
+
+use crate::replica::Replica;
+use crate::timing::{REST_AFTER, ROUND_TRIP_MAX};
+use crate::wire::Request;
+
+const EVERY: Duration = Duration::from_millis(250);
+
+pub async fn run(replica: Arc<Replica>) {
+    loop {
+        replica.call_was_slow.notified().await;
+        while is_worth_asking(&replica) {
+            let began = Instant::now();
+            let ping = |peer| replica.call(peer, Request::Ping, ROUND_TRIP_MAX).boxed();
+            let is_answered = select_ok(replica.config.peers().map(ping)).await.is_ok();
+            let took = if is_answered { began.elapsed() } else { Duration::ZERO };
+            let is_slow = replica.state.lock().strain.note_round_trip(took);
+            sleep_until(began + EVERY).await;
+            if !is_slow {
+                break;
+            }
+        }
+        replica.state.lock().strain.forget_round_trip();
+    }
+}
+
+/// Nobody waits for an idle log, and a machine that runs late has no time for more calls.
+fn is_worth_asking(replica: &Replica) -> bool {
+    let state = replica.state.lock();
+    state.wanted_at.elapsed() < REST_AFTER + ROUND_TRIP_MAX && !state.strain.is_late()
+}
