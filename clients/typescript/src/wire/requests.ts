@@ -51,5 +51,6 @@ export const Request = variants({
   Register: { value: signed(Registration) },
   Found: { value: signed(Charter) },
   Witness: { group: Hash, chain: ChainPart, statement: option(signed(Statement)) },
+  Crowded: { group: Hash },
 });
 export type Request = Infer<typeof Request>;

@@ -69,6 +69,7 @@ fn no_changed_byte_in_a_request_goes_unanswered_or_commits_anything() {
                 Operation::HandOff { order: order.clone(), target: home.hint() },
             ),
             Request::Chain { group: client.group, known: 0 },
+            Request::Crowded { group: client.group },
             Request::Witness { group: client.group, chain: chain.part(0, None), statement },
         ];
         server.via = Some(home.key());

@@ -34,6 +34,7 @@ pub fn requests() -> Vec<Request> {
         Request::Register(key("ada").sign(Registration { user, home, handle: "ada".into() })),
         Request::Found(genesis.charter.clone()),
         Request::Witness { group, chain, statement: Some(moved.statement(None, vec![], vec![])) },
+        Request::Crowded { group },
     ];
     let sent = [
         "submit: receipts and a refusal",
