@@ -11,6 +11,7 @@ use crate::applier::Order;
 use crate::entry::count_through;
 use crate::gate::Standing;
 use crate::replica::Replica;
+use crate::timing::HEARTBEAT;
 use crate::wal::Progress;
 use crate::wire::{Answer, Append, Letter, Purpose, Request, frame_prefix};
 
@@ -140,6 +141,7 @@ impl Replica {
             && state.is_caught_up()
             && !state.has_resigned()
             && !state.strain.is_late()
+            && state.strain.lag() < HEARTBEAT
             && state.checkpoint_error.is_none()
     }
 }

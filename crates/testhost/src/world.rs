@@ -24,6 +24,7 @@ pub(crate) struct WorldState {
     pub links: watch::Sender<Links>,
     nodes: Mutex<BTreeMap<Arc<str>, Arc<NodeState>>>,
     delay: Mutex<(Duration, Duration)>,
+    queues: Mutex<BTreeMap<String, Duration>>,
 }
 
 /// What holds messages up. As with TCP, a held message arrives once its link is whole again,
@@ -51,6 +52,7 @@ impl World {
             links: watch::Sender::default(),
             nodes: Mutex::default(),
             delay: Mutex::default(),
+            queues: Mutex::default(),
         }))
     }
 
@@ -69,6 +71,11 @@ impl World {
     /// Delays each message one way by a random time in this range, so calls overtake each other.
     pub fn set_delay(&self, least: Duration, most: Duration) {
         *self.0.delay.lock() = (least, most.max(least));
+    }
+
+    /// Makes each message to or from a node wait this much longer, as on a link that is full.
+    pub fn set_queue(&self, address: &str, wait: Duration) {
+        self.0.queues.lock().insert(address.into(), wait);
     }
 
     /// Holds up all that `from` sends to `to`, responses included.
@@ -102,7 +109,9 @@ impl World {
     /// Takes as long as one message does.
     pub(crate) async fn travel(&self, from: &str, to: &str) {
         let (least, most) = *self.0.delay.lock();
-        self.delay(least, most).await;
+        let queued: Duration =
+            [from, to].iter().filter_map(|end| self.0.queues.lock().get(*end).copied()).sum();
+        self.delay(least + queued, most + queued).await;
         self.until(|links| links.carries(from, to)).await;
     }
 

@@ -4,6 +4,7 @@ mod federation;
 mod history;
 mod joins;
 mod lies;
+mod outages;
 mod sessions;
 mod tamper;
 mod witness;

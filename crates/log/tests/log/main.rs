@@ -5,6 +5,7 @@ mod checkpoints;
 mod cluster;
 mod disks;
 mod failover;
+mod full_links;
 mod ledger;
 mod service;
 mod starts;

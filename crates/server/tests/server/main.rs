@@ -3,6 +3,7 @@
 mod access;
 mod backups;
 mod bad_input;
+mod crowding;
 mod erasure;
 mod handoffs;
 mod harness;

@@ -1,29 +1,44 @@
 //! A user's network, which keeps every byte received and can break replies off.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
 use guildhall_host::{Call, Net, NetError, Reply};
-use guildhall_protocol::Request;
+use guildhall_protocol::{PublicKey, Request};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::contains;
 
 pub struct Tap {
     net: Arc<dyn Net>,
     received: Arc<Mutex<Vec<u8>>>,
+    /// When anything came.
+    arrivals: Arc<Mutex<BTreeSet<Instant>>>,
+    called: Mutex<BTreeSet<[u8; 32]>>,
     cuts: Mutex<VecDeque<usize>>,
 }
 
 impl Tap {
     pub fn new(net: Arc<dyn Net>) -> Self {
-        Self { net, received: Arc::default(), cuts: Mutex::default() }
+        let (received, arrivals, called, cuts) = Default::default();
+        Self { net, received, arrivals, called, cuts }
     }
 
     pub fn has_seen(&self, marker: &str) -> bool {
         contains(&self.received.lock(), marker.as_bytes())
+    }
+
+    pub fn has_called(&self, server: PublicKey) -> bool {
+        self.called.lock().contains(&server.0)
+    }
+
+    /// In how many bursts anything has come since `began`. A pause of 10 ms ends one.
+    pub fn bursts_since(&self, began: Instant) -> usize {
+        let times = Vec::from_iter(self.arrivals.lock().range(began..).copied());
+        times.chunk_by(|one, next| *next - *one < super::ms(10)).count()
     }
 
     /// The replies to the next asks each break off after so many bytes of their first frame.
@@ -40,9 +55,12 @@ impl Net for Tap {
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
         let is_ask = matches!(Request::from_bytes(&call.body), Ok(Request::Ask(_)));
         let cut = is_ask.then(|| self.cuts.lock().pop_front()).flatten();
-        let (reply, received) = (self.net.call(call), self.received.clone());
+        self.called.lock().insert(call.server);
+        let (received, arrivals) = (self.received.clone(), self.arrivals.clone());
+        let reply = self.net.call(call);
         Box::pin(async move {
             let keep = move |chunk: &Result<bytes::Bytes, _>| {
+                arrivals.lock().insert(Instant::now());
                 chunk.iter().for_each(|chunk| received.lock().extend_from_slice(chunk));
             };
             let reply = reply.await?.inspect(keep);

@@ -1,0 +1,63 @@
+//! Replicas whose messages wait in long queues.
+
+use std::time::Duration;
+
+use guildhall_testhost::run;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{Cluster, ms, seconds};
+
+fn set_queue(cluster: &Cluster, replica: usize, wait: Duration) {
+    cluster.world.set_queue(cluster.node(replica).address(), wait);
+}
+
+#[test]
+fn replicas_a_second_apart_go_on_serving_and_afterwards_replace_a_leader_as_quickly() {
+    for seed in 0..20 {
+        run(async {
+            let cluster = Cluster::running(seed).await;
+            let _load = cluster.load(ms(50));
+            sleep(seconds(1)).await;
+            if seed % 2 == 0 {
+                cluster.kill(2);
+            }
+            cluster.replicas().for_each(|replica| set_queue(&cluster, replica, ms(250)));
+            sleep(seconds(15)).await;
+            let term = cluster.status(1).term;
+            tokio::join!(cluster.write(0, 15), cluster.write(1, 15));
+            assert_eq!(cluster.status(1).term, term, "seed {seed}");
+            assert!(cluster.log(1).lag() > ms(900), "seed {seed}");
+
+            cluster.replicas().for_each(|replica| set_queue(&cluster, replica, ms(0)));
+            if seed % 2 == 0 {
+                cluster.start(2).await;
+            }
+            sleep(seconds(10)).await;
+            assert!(cluster.log(1).lag() < ms(5), "seed {seed}");
+            let (leader, began) = (cluster.leader().await, Instant::now());
+            cluster.node(leader).pause();
+            cluster.write((leader + 1) % 3, 1).await;
+            assert!(began.elapsed() < ms(500), "seed {seed}: {:?}", began.elapsed());
+        });
+    }
+}
+
+#[test]
+fn a_leader_whose_link_alone_is_full_does_not_keep_the_others_slow() {
+    for seed in 0..20 {
+        run(async {
+            let cluster = Cluster::running(seed).await;
+            let _load = cluster.load(ms(50));
+            sleep(seconds(1)).await;
+            let slow = cluster.leader().await;
+            set_queue(&cluster, slow, ms(400));
+            sleep(seconds(2)).await;
+            for _ in 0..200 {
+                let began = Instant::now();
+                cluster.write((slow + 1) % 3, 1).await;
+                assert!(began.elapsed() < ms(100), "seed {seed}: {:?}", began.elapsed());
+                sleep(ms(100)).await;
+            }
+        });
+    }
+}
