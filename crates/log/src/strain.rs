@@ -43,7 +43,7 @@ impl Strain {
     pub fn note_round_trip(&mut self, took: Duration) -> bool {
         self.round_trip =
             took.clamp(self.round_trip * 3 / 4, self.round_trip * 2 + ROUND_TRIP_FREE);
-        self.lag() > LATENESS_FREE || self.round_trip > ROUND_TRIP_FREE
+        self.lag() > LATENESS_FREE || self.round_trip.max(took) > ROUND_TRIP_FREE
     }
 
     pub fn forget_round_trip(&mut self) {
@@ -94,5 +94,13 @@ mod tests {
         assert_eq!(strain.stretch(WAIT), WAIT);
         (0..5).for_each(|_| _ = strain.note_round_trip(Duration::from_millis(500)));
         assert_eq!((strain.stretch(WAIT).as_millis(), strain.lag().as_millis()), (500, 460));
+    }
+
+    #[test]
+    fn trips_are_slow_even_if_none_was_ever_quicker() {
+        let (mut strain, distance) = (Strain::default(), Duration::from_millis(300));
+        assert!(strain.note_call(distance));
+        assert!((0..3).all(|_| strain.note_round_trip(distance)));
+        assert_eq!(strain.stretch(WAIT).as_millis(), 300);
     }
 }
