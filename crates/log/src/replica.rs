@@ -116,10 +116,11 @@ impl State {
         Some(self.contact_at? + self.strain.stretch(timing::CAMPAIGN_AFTER))
     }
 
-    /// An election syncs up to four ballots in turn, so on a slow disk it gets longer.
+    /// An election syncs up to four ballots in turn, so on a slow disk it gets longer. It also
+    /// takes a whole round trip, and if it got no more than that the next would cut it short.
     pub fn leave_time_for_election(&mut self) {
-        let end =
-            Instant::now() + self.strain.stretch(timing::ELECTION) + 4 * self.ballot_sync_time;
+        let spare = self.strain.stretch(timing::ELECTION) + self.strain.round_trip();
+        let end = Instant::now() + spare + 4 * self.ballot_sync_time;
         self.campaign_after = self.campaign_after.max(end);
     }
 }

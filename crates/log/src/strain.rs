@@ -46,6 +46,11 @@ impl Strain {
         self.lag() > LATENESS_FREE || self.round_trip.max(took) > ROUND_TRIP_FREE
     }
 
+    /// What a call takes now, by distance or by queues.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip.max(self.quickest.unwrap_or_default())
+    }
+
     pub fn forget_round_trip(&mut self) {
         self.round_trip = Duration::ZERO;
     }

@@ -109,8 +109,11 @@ impl Watchman {
         let ahead = others.take_while(|peer| *peer != config.replica).count() as u32;
         let rank = if state.has_resigned() { 2 } else { ahead };
         let silence = state.strain.stretch(CAMPAIGN_AFTER + rank * CAMPAIGN_STAGGER);
-        let due = (config.is_alone() || state.contact_at.is_none_or(|at| now >= at + silence))
-            && now >= state.campaign_after
+        // Whoever is ahead in line must be heard first, or the votes would split again and again.
+        let turn = rank * state.strain.round_trip();
+        let is_overdue = state.contact_at.is_none_or(|at| now >= at + silence + turn);
+        let due = (config.is_alone() || is_overdue)
+            && now >= state.campaign_after + turn
             && state.is_caught_up()
             && !state.is_saving_ballot
             && state.ballot.leader() != Some(config.replica);

@@ -1,5 +1,6 @@
 //! The log's promises, on a simulated network, disk and clock.
 
+mod aftermath;
 mod chaos;
 mod checkpoints;
 mod cluster;
