@@ -217,8 +217,13 @@ impl<'a, Q: Question> Exchange<'a, Q> {
         let is_crowded =
             matches!(first_frame(self.group, called), Err(Fault::Problem(Problem::Busy { .. })));
         if is_crowded && Instant::now() < self.slow_at {
-            self.slow_at = self.slow_at.max(self.began + BUSY_SLOW);
+            self.slow_at = self.slow_at.max(self.busy_until());
         }
+    }
+
+    /// Half of the time limit is kept for going direct.
+    fn busy_until(&self) -> Instant {
+        self.began + BUSY_SLOW.min(self.group.client().options().time_limit / 2)
     }
 
     /// A page that is coming over a slow link would only come later if it were asked for again.
@@ -308,7 +313,7 @@ impl<'a, Q: Question> Exchange<'a, Q> {
         match fault {
             Fault::Problem(Problem::Busy { .. }) => {
                 self.alive_at = due.unwrap_or(now);
-                let put_off = (self.alive_at + LIVE_SLOW).min(self.began + BUSY_SLOW);
+                let put_off = (self.alive_at + LIVE_SLOW).min(self.busy_until());
                 if now < self.slow_at {
                     self.slow_at = self.slow_at.max(put_off);
                 }

@@ -243,6 +243,24 @@ fn a_busy_home_is_obeyed_and_not_gone_around() {
 }
 
 #[test]
+fn a_home_that_pleads_a_crowd_cannot_use_up_a_short_time_limit() {
+    for is_silent in [true, false] {
+        run(async {
+            let world = Federation::new(Policy::SinceJoin).await;
+            let (home, time_limit) = (Some(world.home.clone()), Duration::from_secs(5));
+            let user = world.user_with(Options { home, time_limit, ..Options::default() });
+            user.client.register("hasty").await.unwrap();
+            user.net.rewrite(&world.home, move |request, frame| match request {
+                Request::Lookup(_) => vec![frame],
+                Request::Ask(_) if is_silent => Vec::new(),
+                _ => vec![Frame::Problem(Problem::Busy { retry_after_ms: 900 })],
+            });
+            assert!(!user.client.join(&world.link, &View::default()).await.unwrap().is_via_home());
+        });
+    }
+}
+
+#[test]
 fn a_diagnosis_says_what_each_source_did() {
     run(async {
         let world = Federation::new(Policy::SinceJoin).await;
