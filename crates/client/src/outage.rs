@@ -19,20 +19,26 @@ pub(crate) fn retry_pause(elapsed: Duration) -> Duration {
 /// A run of failures with no answer between. All of a group's requests share it, or each new one
 /// would begin with quick tries again.
 #[derive(Default)]
-pub(crate) struct Outage(Option<(Instant, Instant)>);
+pub(crate) struct Outage {
+    /// When the run began, and its last failure.
+    run: Option<(Instant, Instant)>,
+    answered_at: Option<Instant>,
+}
 
 impl Outage {
-    /// Notes a failure of a request that `began` then. Returns how long the outage has lasted.
+    /// Notes a failure of a request that `began` then. Returns how long it has lasted, or the
+    /// outage if that is longer.
     pub fn failed(&mut self, began: Instant) -> Duration {
         let is_current = |(since, last): &(Instant, Instant)| {
             began < *last + BRIEF + retry_pause(*last - *since) * 2
         };
-        let since = self.0.filter(is_current).map_or(began, |(since, _)| since.min(began));
-        self.0 = Some((since, Instant::now()));
-        since.elapsed()
+        let start = self.answered_at.map_or(began, |answered_at| answered_at.max(began));
+        let since = self.run.filter(is_current).map_or(start, |(since, _)| since.min(start));
+        self.run = Some((since, Instant::now()));
+        since.min(began).elapsed()
     }
 
     pub fn end(&mut self) {
-        self.0 = None;
+        (self.run, self.answered_at) = (None, Some(Instant::now()));
     }
 }

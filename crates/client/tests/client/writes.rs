@@ -11,7 +11,7 @@ use guildhall_protocol::{
     SecretKey, Window,
 };
 use guildhall_testhost::{Node, run};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::federation::*;
 
@@ -166,4 +166,29 @@ fn a_shared_author_check_never_remembers_a_forgery() {
         assert!(!shared.check(&[claim(1), forged]));
         assert!(shared.check(&[claim(1), claim(2)]));
     }
+}
+
+#[test]
+fn a_request_that_keeps_failing_does_not_slow_the_retries_of_those_that_are_answered() {
+    run(async {
+        let world = Federation::new(Policy::SinceJoin).await;
+        let (user, session) = world.member(false).await;
+        let (group, mut submits) = (session.group(), 0);
+        user.net.rewrite(&world.first, move |request, frame| {
+            submits += u32::from(matches!(request, Request::Submit(_)));
+            match request {
+                Request::Submit(_) if submits % 2 == 0 => vec![frame],
+                _ => vec![Frame::Problem(Problem::Busy { retry_after_ms: 20 })],
+            }
+        });
+        let writes = async {
+            for _ in 0..15 {
+                let began = Instant::now();
+                group.send_text(world.stream, "soon").await.unwrap();
+                assert!(began.elapsed() < Duration::from_secs(1), "{:?}", began.elapsed());
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        assert!(tokio::join!(group.snapshot(), writes).0.is_err());
+    });
 }
