@@ -12,6 +12,7 @@ use guildhall_protocol::{Hint, Problem, PublicKey};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::proxy::HANDOFF_WAIT;
 use crate::Server;
 
 /// A link leaves a replica that fails and does not go back, so links are made afresh this often.
@@ -153,7 +154,8 @@ impl Server {
             failed.note(hint.server);
         } else {
             failed.0.lock().remove(&hint.server);
-            if lane == Lane::Live && began.elapsed() > CROWDED_AFTER {
+            // A handoff takes long by nature, and the longer the more its hidden circles hold.
+            if lane == Lane::Live && limit < HANDOFF_WAIT && began.elapsed() > CROWDED_AFTER {
                 slow.note(hint.server);
             }
         }

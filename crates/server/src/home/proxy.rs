@@ -17,7 +17,7 @@ use crate::tail::Tail;
 const LIVE_WAIT: Duration = Duration::from_secs(6);
 const HISTORY_WAIT: Duration = Duration::from_secs(30);
 /// The owner asks again after this, and goes on waiting for the same attempt.
-const HANDOFF_WAIT: Duration = Duration::from_secs(600);
+pub(super) const HANDOFF_WAIT: Duration = Duration::from_secs(600);
 
 impl Server {
     pub(crate) async fn forward_submit(self: &Arc<Self>, submit: &Submit, body: Bytes) -> Answer {

@@ -16,4 +16,5 @@ mod overload;
 mod paging;
 mod privacy;
 mod recovery;
+mod slowness;
 mod timing;
