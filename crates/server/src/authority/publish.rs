@@ -22,6 +22,8 @@ const TICK_MS_MAX: u64 = 400;
 /// The first commit after a lull this long does not wait for a tick, unless the log lags.
 const LULL: Duration = Duration::from_secs(1);
 pub const HEARTBEAT: Duration = Duration::from_secs(HEARTBEAT_S);
+/// By a wall clock that stands still, the next beat could always be just about due.
+const BEAT_GAP_MIN: Duration = Duration::from_secs(1);
 
 /// Tells the hubs of a log what a new view changed.
 pub fn wake_tails(hubs: &Hubs<TenureId>, view: &View, changes: &Changes) {
@@ -163,7 +165,7 @@ impl Seat {
                 return if is_sealed { ended() } else { Some(Close::Renew) };
             }
             if beating {
-                beat_due = self.next_beat();
+                beat_due = self.next_beat().max(Instant::now() + BEAT_GAP_MIN);
                 let statement = cut.sign(None, vec![stream.head().head()], Vec::new());
                 feed.push(Batch::new(stream.size(), Slots::default(), statement, None, None));
             }

@@ -1,6 +1,10 @@
 //! A request that is slow by nature, or a clock that stands still, misleads nobody.
 
-use guildhall_protocol::{Frame, Operation, Policy, Request};
+use std::sync::Arc;
+
+use guildhall_host::{Clock, Frames, Host};
+use guildhall_protocol::{Frame, Operation, Policy, Request, TailMode};
+use guildhall_server::{Config, Server};
 
 use crate::harness::*;
 
@@ -22,4 +26,39 @@ fn a_long_handoff_does_not_make_a_home_call_the_authority_crowded() {
         let inquiry = Request::Crowded { group: scene.owner.id() };
         assert_eq!(stranger.call((&home, 0), &inquiry).await, Frame::Done);
     });
+}
+
+struct Stuck(Duration);
+
+impl Clock for Stuck {
+    fn wall(&self) -> Duration {
+        self.0
+    }
+}
+
+/// A system clock that is set before 1970 reads as a constant.
+#[test]
+fn a_clock_that_stands_still_does_not_make_a_tail_beat_in_a_loop() {
+    for stuck_ms in (0..3000).step_by(300) {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            scene.first.crash(2);
+            let (node, clock) = (scene.first.node(2), Arc::new(Stuck(ms(stuck_ms))));
+            let host = Host { clock, ..node.start(Some(scene.first.key().0)) };
+            let config = Config { replica: 2, ..scene.first.config.clone() };
+            node.serve(Server::open(host, config).await.unwrap());
+            sleep(seconds(2)).await;
+            let wire = scene.wire(None);
+            let ask = wire.ask(&key_of("owner"), open(Vec::new(), Some(TailMode::Full)));
+            let reply = wire.begin((&scene.first, 2), &ask).await;
+            let (mut frames, mut count) = (Frames::new(reply, 1 << 20), 0);
+            let counting = async {
+                while frames.next().await.unwrap().is_some() {
+                    count += 1;
+                }
+            };
+            assert!(timeout(seconds(30), counting).await.is_err());
+            assert!((10..=32).contains(&count), "{stuck_ms}: {count}");
+        });
+    }
 }
