@@ -143,6 +143,12 @@ export const DOCTORS: Record<RuleName, Doctor> = {
   aRollingRestartFailsNoJoin(facts) {
     mistrial(facts, "a join", "Unavailable");
   },
+  crowdedIsSaidOnlyOfALateAuthority(facts) {
+    mistrial(facts, "a quick authority", "Busy");
+  },
+  crowdedShowsNoCircle(facts) {
+    mistrial(facts, "a hidden circle's id and an absent one", "Done and UnknownGroup");
+  },
   restoredGroupsStop(facts) {
     mistrial(facts, "a read of the group");
   },

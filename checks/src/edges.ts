@@ -19,6 +19,7 @@ import { restartAll, startServer } from "./cluster.js";
 import { backUp, rollBack } from "./faults.js";
 import { Founder, QuickKey } from "./founder.js";
 import { type FrameHead, FrameHeads } from "./frames.js";
+import { inquiries } from "./inquiries.js";
 import { must, run } from "./program.js";
 import { type Fact, recorder } from "./record.js";
 import { message } from "./user.js";
@@ -317,6 +318,7 @@ async function restore(): Promise<void> {
 
 // One at a time, because verifying a full snapshot holds this thread for longer than a door is waited for.
 await doors();
+await inquiries(root, note);
 await manyCircles();
 await Promise.all([badEntries(), heir()]);
 await crowd();

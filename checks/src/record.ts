@@ -83,7 +83,11 @@ interface EdgeKinds {
   fullSnapshot: { bytes: number; circles: number; listed: number[]; readable: number[] };
   /** What each of one reader's requests for a snapshot of `bytes` got, while none of them was read. */
   hoard: { bytes: number; answers: string[] };
-  trial: { story: "restore" | "door" | "entry" | "heir" | "hoard" | "restart"; setting: string; outcome: string };
+  trial: {
+    story: "restore" | "door" | "entry" | "heir" | "hoard" | "restart" | "inquiry" | "secret";
+    setting: string;
+    outcome: string;
+  };
 }
 
 interface Kinds extends LargeKinds, EdgeKinds {

@@ -66,6 +66,22 @@ export const EDGE_RULES = {
     "a join": ["served"],
     "a replica that says it serves": ["served"],
   }),
+  crowdedIsSaidOnlyOfALateAuthority: outcomes("inquiry", {
+    "a quick authority": ["Done"],
+    "the authority itself": ["Done"],
+    "a late answer": ["Busy"],
+    "3 s after a late answer": ["Busy"],
+    "6 s after a late answer": ["Done"],
+    "a dead authority": ["Done"],
+    "an unknown group": ["UnknownGroup"],
+    "no id": ["BadRequest"],
+    "a short id": ["BadRequest"],
+    "a byte too many": ["BadRequest"],
+  }),
+  crowdedShowsNoCircle: outcomes("secret", {
+    "a hidden circle's id and an absent one": ["the same UnknownGroup"],
+    "a group with a busy hidden circle and one with none": ["the same Done", "the same Busy"],
+  }),
   restoredGroupsStop: outcomes("restore", {
     // The older history is a lie until the server has taken in the proof.
     "the member who shows the lost head": ["exit 5", "exit 6"],
