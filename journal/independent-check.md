@@ -124,6 +124,34 @@ The same seeds then passed on the same build, so the stall is put down to the ma
 It showed two faults of the check, both mended: a run too thin to doctor (122) ended the report, and an upgrade
 passed though its kill had met no copy (231). Both now fail by name.
 
+## The third round
+
+It followed the changes for starved machines and full links. Five runs (seeds 300 and 302 to 305, 60 or 120 s
+of faults) had 130 completed handoffs, 45 faults of the home, and 132 of an authority, 44 of them in a handoff.
+Three ran on `a5f8eb9`, and 304 and 305 with the fixes below. Every rule held, in 5.8 million cases. So did two
+upgrades from `e99eaf7` (seeds 301 and 306). Two rules for `Crowded` are new, and had 54 cases in seeds 303 to 305.
+
+The changed code was also read, and each suspicion was tried on simulated time. These were mended:
+
+| Fault | Shown by |
+|---|---|
+| With round trips of about 95 ms or more between replicas, votes could split for ever | No leader 60 s after a kill, and up to 239 terms |
+| A replica that had never made a quick call never stretched its waits | At a round trip of 240 ms, a leader refused callers for good |
+| A home could use up a time limit of 8 s or less | A join failed, though the authority was well |
+| One request that kept failing slowed the retries of the others | A write waited over 1 s after one `Busy` |
+| A long handoff made a home call the authority crowded | A stranger got `Busy` |
+| Under a wall clock that stood still, a tail beat too often | Over once a second, and as often as the group's id happened to give |
+
+A failover 1 s after a pause or a partition, or 4 s after one slow link, still took under 500 ms, and the log
+rested again. These are open:
+
+- An idle log forgets the round trip. At 300 or 500 ms it went through 22 terms in two idle minutes.
+- A home makes its links afresh every 5 s, and a new one goes by the delays of all servers. After slow writes
+  to one server, it took 2.5 s instead of 0.36 s to get past a silent replica of another.
+- A group's streams beat together, so a member's own beat comes later if many hidden circles have readers.
+  With 0, 30 and 300 of them it was 5.3, 5.4 and 6.2 ms late at the median, and 6.8, 10.1 and 19.2 ms at the
+  90th percentile. That is one run on a busy machine, with 63 beats each.
+
 ## What it does not cover
 
 | Promise | Why not |
@@ -137,8 +165,10 @@ passed though its kill had met no copy (231). Both now fail by name.
 | The line's order and spacing; every other limit of load | It sees only that the crowd got in. A slow reader is never dropped. |
 | Recovery when many replicas overload one machine | It runs at most 11 replicas, under a light load. |
 | A full snapshot drops large circles first; 2,048 streams | All of its circles are large. |
-| Passing ownership, renewing a key, changing an address, a restart with no failed join | Not in the load |
-| Deadlines; forged entries; limits of size; private addresses | It sends nothing malformed or late. |
+| Longer waits and ticks on a full link | It cannot slow a link. |
+| When the Rust client goes around a home, returns to it, and retries | It sees what the command line prints, and not its calls. |
+| Changing an address; passing ownership or renewing a key during faults | Not in the load |
+| Private addresses; limits of size, but for a message's | Its servers are all on loopback, and it sends few bad requests. |
 | The web listener and page; systemd; every figure of speed | Not run |
 
 The clients' wait for a slow page changed after that. The check ran again on `dcf1163`, with seeds 141 to 143, and every rule held.
