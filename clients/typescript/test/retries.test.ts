@@ -36,20 +36,27 @@ function virtualTime(context: TestContext) {
   };
 }
 
+type Answer = (address: string, kind: Request["kind"]) => Frame | null | Promise<Frame>;
+
+const after = (ms: number, frame: Frame) => new Promise<Frame>((resolve) => setTimeout(resolve, ms, frame));
+
 /** Servers that give the chain to anyone, and `answer` to all else. Null is silence. */
-async function scene(context: TestContext, answer: (address: string) => Frame | null, options?: Partial<Options>) {
+async function scene(context: TestContext, answer: Answer, options?: Partial<Options>) {
   const settled = virtualTime(context);
   const asked: { address: string; atMs: number }[] = [];
   const located: number[] = [];
+  const inquired: number[] = [];
   const transport: Transport = {
     addresses: ({ addresses }) => addresses ?? [],
     async *call({ address, body }) {
-      const wantsChain = ["Chain", "Lookup"].includes(decode(Request, body.subarray(1)).kind);
+      const { kind } = decode(Request, body.subarray(1));
+      const wantsChain = ["Chain", "Lookup"].includes(kind);
       if (wantsChain) located.push(Date.now());
+      else if (kind === "Crowded") inquired.push(Date.now());
       else asked.push({ address, atMs: Date.now() });
       const frame: Frame | null = wantsChain
         ? { kind: "Chain", value: { skipped: 0, records, card: null } }
-        : answer(address);
+        : await answer(address, kind);
       const bytes = encode(Frame, frame ?? (await new Promise<never>(() => {})));
       yield new Uint8Array(Uint32Array.of(bytes.length).buffer);
       yield bytes;
@@ -61,7 +68,7 @@ async function scene(context: TestContext, answer: (address: string) => Frame | 
   located.length = 0;
   const times = (address: string) => asked.filter((it) => it.address === address).map(({ atMs }) => atMs);
   const addresses = () => asked.map(({ address }) => address);
-  return { client, group, settled, times, addresses, located };
+  return { client, group, settled, times, addresses, located, inquired };
 }
 
 test("the pause grows with the outage, within the time limit and never below what was asked", (context) => {
@@ -133,6 +140,43 @@ for (const [timeLimitMs, atHome] of [
     assert.deepEqual(new Set(addresses()), new Set(["h0", "a0"]));
   });
 }
+
+for (const [name, reply, directAtMs] of [
+  ["Busy", () => busy(5000), 8000],
+  ["Busy too late", () => after(600, busy(5000)), 1500],
+  ["Done", () => ({ kind: "Done" }), 1500],
+  ["an error", () => UNAVAILABLE, 1500],
+  ["nothing", () => null, 1500],
+] satisfies [string, Answer, number][]) {
+  for (const addresses of [["h0"], home.addresses]) {
+    test(`a slow home at ${addresses} that says ${name} to Crowded is left after ${directAtMs} ms`, async (context) => {
+      const answer: Answer = (_, kind) => (kind === "Crowded" ? reply() : null);
+      const { group, settled, times, inquired } = await scene(context, answer, { home: { ...home, addresses } });
+      await settled(group.snapshot());
+      assert.deepEqual([inquired[0], times("a0")[0]], [1000, directAtMs]);
+    });
+  }
+}
+
+test("a home that gives up on a crowded authority is asked again", async (context) => {
+  const answer: Answer = (_, kind) => (kind === "Crowded" ? busy(5000) : after(2000, UNAVAILABLE));
+  const options = { home: { ...home, addresses: ["h0"] } };
+  const { group, settled, times, inquired, located } = await scene(context, answer, options);
+  await settled(group.snapshot());
+  assert.deepEqual([times("h0").slice(0, 2), inquired], [[0, 2250], [1000]]);
+  const directAtMs = Math.min(...times("a0"), ...located);
+  assert.ok(directAtMs >= 8000 && directAtMs < 11_000, `${directAtMs}`);
+});
+
+test("Crowded is not sent for a page, nor to a home that has answered", async (context) => {
+  let answer: Frame | null = null;
+  const { group, settled, inquired } = await scene(context, () => answer, { home });
+  await settled(group.read(group.id, { kind: "From", start: 0n, count: 1 }));
+  context.mock.timers.tick(30_000);
+  answer = busy(3000);
+  await settled(group.snapshot());
+  assert.deepEqual(inquired, []);
+});
 
 test("a registration waits for a busy home, up to the time limit", async (context) => {
   let freeAtMs = 1000;

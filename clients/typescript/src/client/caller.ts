@@ -5,12 +5,15 @@ import { type Frames, framesOf, type Lane, type Server, type Transport } from ".
 import { encode } from "../wire/bcs.js";
 import type { Frame } from "../wire/frames.js";
 import { Request } from "../wire/requests.js";
-import { type Key, VERSION } from "../wire/state.js";
+import { type Hash, type Key, VERSION } from "../wire/state.js";
 import { Declined, Unreachable } from "./errors.js";
 import { within } from "./timing.js";
 
 /** How long an address may be silent before the next is asked too. */
 const HEDGE_MS = { live: 400, history: 5000 };
+/** How long a silent home has a live request to itself, and how long before the end of that it is sent `Crowded`. */
+const HOME_ALONE_MS = 1500;
+const INQUIRY_LEAD_MS = 500;
 /** A page that has begun to come may stand still this long. A second copy would share the reader's link. */
 const PAGE_STALL_MS = 10_000;
 /** How long an address that failed is asked last. */
@@ -28,6 +31,12 @@ export interface Route {
 /** Sends a request along a route. It gives the first frame, and throws `Declined` for a `Problem`. */
 export type Send = (request: Request) => Promise<{ first: Frame; rest: Frames }>;
 
+/** Whether the home has called the group's authority crowded. All rounds of a request share it. */
+export interface Inquiry {
+  readonly group: Hash;
+  isCrowded: boolean;
+}
+
 export interface Round<T> {
   readonly routes: readonly Route[];
   readonly lane: Lane;
@@ -35,6 +44,8 @@ export interface Round<T> {
   readonly signal: AbortSignal;
   /** A home that is busy beyond this time is gone around. By default it never is. */
   readonly homeAwaitedUntil?: number;
+  /** With this a slow home is asked before it is gone around, and if the authority is crowded it counts as busy. */
+  readonly inquiry?: Inquiry | null;
   /** Asks and verifies. If it throws anything but `Busy`, the next route is tried. */
   attempt(send: Send, route: Route): Promise<T>;
 }
@@ -69,7 +80,8 @@ export class Caller {
    * Tries the routes in order, without waiting on a silent one. Throws `Unreachable` if none succeeds, or once one
    * is busy: asking on would add to the load, and that replica may hold a place for the next round.
    */
-  async race<T>({ routes, lane, limitMs, signal, homeAwaitedUntil = Infinity, attempt }: Round<T>): Promise<Won<T>> {
+  async race<T>(round: Round<T>): Promise<Won<T>> {
+    const { routes, lane, limitMs, signal, homeAwaitedUntil = Infinity, inquiry, attempt } = round;
     const rank = (route: Route) => Math.max(this.demotedUntil.get(nameOf(route)) ?? 0, start);
     const start = Date.now();
     let waiting = routes.toSorted((a, b) => rank(a) - rank(b));
@@ -89,9 +101,29 @@ export class Caller {
     };
     // A server that only drips a page is gone around once half the time is up.
     const isFlowing = () => performance.now() < Math.min(flowedAt + PAGE_STALL_MS, deadline - limitMs / 2);
+    const aloneMs = inquiry && waiting[0]?.via ? Math.min(HOME_ALONE_MS, limitMs / 2) : 0;
+    const aloneUntil = Math.min(performance.now() + aloneMs, homeAwaitedUntil);
+    /** For how much longer the next route must wait, because it goes around the home. */
+    const heldMs = () =>
+      aloneMs > 0 && waiting[0]?.via === null && [...running.keys()].every(({ via }) => via)
+        ? (inquiry?.isCrowded ? homeAwaitedUntil : aloneUntil) - performance.now()
+        : 0;
+    let asking: AbortController | undefined;
+    const inquire = async (inquiry: Inquiry) => {
+      const [slow] = running.keys();
+      if (!slow?.via || inquiry.isCrowded || waiting.every(({ via }) => via)) return;
+      asking = new AbortController();
+      const request = { kind: "Crowded", group: inquiry.group } as const;
+      const answer = await this.send(slow, request, { lane, signal: asking.signal, flowed }).catch((error) => error);
+      if (askedWaitMs(answer) !== null && performance.now() < aloneUntil) inquiry.isCrowded = true;
+    };
+    const leadMs = Math.min(INQUIRY_LEAD_MS, aloneMs / 2);
+    const timer =
+      inquiry && performance.now() < aloneUntil ? setTimeout(inquire, aloneMs - leadMs, inquiry) : undefined;
     try {
       while (waiting.length + running.size > 0 && performance.now() < deadline) {
-        const next = running.size > 0 && isFlowing() ? undefined : waiting.shift();
+        const isHeld = running.size > 0 && heldMs() > 0;
+        const next = isHeld || (running.size > 0 && isFlowing()) ? undefined : waiting.shift();
         if (next) {
           const controller = new AbortController();
           const call = { lane, signal: controller.signal, flowed };
@@ -101,7 +133,8 @@ export class Caller {
           );
           running.set(next, { hangUp: () => controller.abort(), outcome });
         }
-        const waitMs = Math.min(waiting.length > 0 ? HEDGE_MS[lane] : limitMs, deadline - performance.now());
+        const hedgeMs = Math.max(heldMs(), isHeld ? 0 : HEDGE_MS[lane]);
+        const waitMs = Math.min(waiting.length > 0 ? hedgeMs : limitMs, deadline - performance.now());
         const done = await within(Promise.race([...running.values()].map(({ outcome }) => outcome)), waitMs, signal);
         const call = done && running.get(done.route);
         if (!done || !call) continue;
@@ -112,6 +145,11 @@ export class Caller {
           return { ...done, hangUp: call.hangUp };
         }
         call.hangUp();
+        // A home gives up on a crowded authority sooner than the user should give up on the home.
+        const gaveUp = done.error instanceof Declined && done.error.problem.kind === "Unavailable";
+        if (gaveUp && done.route.via && inquiry?.isCrowded && running.size === 0 && heldMs() > 0) {
+          done.error = new Declined({ kind: "Busy", retry_after_ms: 0 });
+        }
         const askedMs = askedWaitMs(done.error);
         if (askedMs === null) {
           failed(done.route, done.error);
@@ -128,6 +166,8 @@ export class Caller {
       for (const route of running.keys()) failed(route, "no answer");
       throw new Unreachable(errors);
     } finally {
+      clearTimeout(timer);
+      asking?.abort();
       for (const call of running.values()) call.hangUp();
     }
   }

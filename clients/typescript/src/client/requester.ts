@@ -118,6 +118,7 @@ export class Requester {
     const { caller, timeLimitMs } = this.user;
     const began = performance.now();
     const busyAwaitedUntil = began + Math.min(BUSY_PATIENCE_MS, timeLimitMs / 2);
+    const inquiry = lane === "live" ? { group: this.directory.group, isCrowded: false } : null;
     for (let locateAt = began; ; ) {
       try {
         const chain = this.directory.usable ?? (await this.directory.locate(signal));
@@ -128,6 +129,7 @@ export class Requester {
           // Half, so that a round which hangs leaves time for another.
           limitMs: timeLimitMs / 2,
           homeAwaitedUntil: busyAwaitedUntil,
+          inquiry,
           attempt: (send, route) => this.attempt(send, route, chain, prepare(chain, route)),
         });
         this.outage.end();
