@@ -312,6 +312,54 @@ test("a home that only repeats old heartbeats is left", limit, async ({ signal }
   await watch.until({ text: "meanwhile" });
 });
 
+test("a direct tail tries its home ever more rarely, and returns with no gap", limit, async ({ signal, mock }) => {
+  const link = await cluster.found("Detour");
+  const home = parseHint(cluster.hearth).server;
+  let [isDown, skippedMs, lastServer] = [false, 0, ""];
+  for (const clock of [Date, performance]) {
+    const now = clock.now.bind(clock);
+    mock.method(clock, "now", () => now() + skippedMs);
+  }
+  mock.method(Math, "random", () => 0.5);
+  const transport = meddling(async function* (call, body) {
+    if (isDown && call.server === home) throw new Error("the home is down");
+    lastServer = call.server;
+    yield* body;
+  });
+  const client = await atHome({ transport });
+  isDown = true;
+  const { group, session } = await client.join(link, { signal });
+  const writer = (await direct().join(link, { signal })).group;
+  const watch = new Watch(session);
+  await watch.until("CaughtUp");
+
+  /** How often the tail is reopened once that much time has passed, with a message on its way. */
+  async function reopenedAfter(seconds: number): Promise<number> {
+    const [before, text] = [watch.count("Snapshot"), `at ${skippedMs}`];
+    // Sets the writer's clock.
+    await writer.snapshot();
+    await writer.sendText(group.id, text);
+    skippedMs += seconds * 1000;
+    await watch.until({ text });
+    if (watch.count("CaughtUp") < watch.count("Snapshot")) await watch.until("CaughtUp");
+    return watch.count("Snapshot") - before;
+  }
+  for (const seconds of [45, 90, 180, 360, 720, 1440, 1440]) {
+    assert.deepEqual([await reopenedAfter(seconds - 10), await reopenedAfter(10)], [0, 1], `${seconds} s`);
+  }
+
+  // The time may also run out while the tail is quiet.
+  skippedMs += 1_439_000;
+  await watch.until("CaughtUp");
+
+  // Another request finds the home down just before the next try, so it rests for 30 s.
+  assert.equal(await reopenedAfter(1430), 0);
+  await group.snapshot();
+  isDown = false;
+  assert.deepEqual([await reopenedAfter(20), await reopenedAfter(10), lastServer], [0, 1, home]);
+  assert.deepEqual([await reopenedAfter(10_000), watch.count("Reconnecting")], [0, 0]);
+});
+
 test("a tail outlives a frozen home and then a killed replica", limit, async ({ signal }) => {
   const link = await cluster.found("Faults");
   const ember = parseHint(cluster.ember).server;

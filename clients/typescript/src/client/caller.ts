@@ -76,6 +76,12 @@ export class Caller {
     this.demotedUntil.set(nameOf(route), now + DEMOTION_MS);
   }
 
+  /** How long it is until one of the home's addresses is asked first again. For ever, if none can be called. */
+  restMs(home: Server): number {
+    const ends = this.routes(home, home.server).map((route) => this.demotedUntil.get(nameOf(route)) ?? 0);
+    return Math.min(...ends) - Date.now();
+  }
+
   /**
    * Tries the routes in order, without waiting on a silent one. Throws `Unreachable` if none succeeds, or once one
    * is busy: asking on would add to the load, and that replica may hold a place for the next round.

@@ -7,7 +7,7 @@ import { type TailUpdate, verifyTail } from "../verify/tail.js";
 import type { Addressed } from "../wire/entries.js";
 import type { TailMode, Window } from "../wire/requests.js";
 import type { Hash, Key } from "../wire/state.js";
-import type { Won } from "./caller.js";
+import type { Route, Won } from "./caller.js";
 import type { Directory, User } from "./directory.js";
 import { Declined, Forked, Refused, Stopped } from "./errors.js";
 import { retryPauseMs } from "./outage.js";
@@ -17,6 +17,12 @@ import { sleep, within } from "./timing.js";
 
 /** Three missed heartbeats, and a little. */
 const STALL_MS = 10_000;
+/**
+ * A direct tail tries the home again after this and up to as long again, or after an outage the authority would
+ * carry every tail for good. Each try that fails doubles it.
+ */
+const DETOUR_MS = 30_000;
+const DETOUR_MAX_MS = 16 * 60_000;
 
 export type Event =
   /** First, and after each reconnect: all of the user's streams. */
@@ -71,6 +77,8 @@ export class Follower {
   private readonly followed = new Map<Hash, StreamState>();
   private opened: Opened | null = null;
   private announcedTenure: number | null = null;
+  /** If the tail goes around the user's home: for how long at least, and until when. */
+  private detour: { readonly spanMs: number; readonly until: number } | null = null;
 
   constructor(
     private readonly parts: GroupParts,
@@ -129,6 +137,7 @@ export class Follower {
         const start = performance.now();
         try {
           opened ??= await this.open();
+          this.planDetour(opened.route);
           yield* this.catchUp(opened.value.answer);
           if (this.followed.size === 0) return;
           yield* this.tail(opened);
@@ -151,6 +160,17 @@ export class Follower {
     } finally {
       this.close();
     }
+  }
+
+  private planDetour({ via }: Route): void {
+    const spanMs = this.detour ? Math.min(this.detour.spanMs * 2, DETOUR_MAX_MS) : DETOUR_MS;
+    this.detour = via ? null : { spanMs, until: performance.now() + spanMs * (1 + Math.random()) };
+  }
+
+  /** While the home rests, a new tail would only go direct again. */
+  private detourLeftMs(): number {
+    const { home, caller } = this.parts.user;
+    return home && this.detour ? Math.max(this.detour.until - performance.now(), caller.restMs(home)) : Infinity;
   }
 
   private *announce(): Generator<Event> {
@@ -201,7 +221,9 @@ export class Follower {
     const { directory, requester, reader, user } = this.parts;
     const pulse = new Pulse(answer.statement.value.time);
     while (this.followed.size > 0) {
-      const next = await pulse.watch(rest.next(), this.followed.keys(), this.signal);
+      const leftMs = this.detourLeftMs();
+      const next = leftMs > 0 && (await pulse.watch(rest.next(), this.followed.keys(), leftMs, this.signal));
+      if (!next) return;
       const chain = directory.chain ?? openedUnder;
       if (next.done && chain.current.number > openedUnder.current.number) return;
       if (next.done) throw new Error("the server ended the tail");
@@ -248,12 +270,13 @@ class Pulse {
     if (time > (this.beats.get(stream)?.time ?? this.startTime)) this.beats.set(stream, { time, atMs: this.waitedMs });
   }
 
-  async watch<T>(next: Promise<T>, streams: Iterable<Hash>, signal: AbortSignal): Promise<T> {
+  /** Null if `limitMs` is up before the tail counts as stalled. */
+  async watch<T>(next: Promise<T>, streams: Iterable<Hash>, limitMs: number, signal: AbortSignal): Promise<T | null> {
     const oldestMs = Math.min(...Array.from(streams, (stream) => this.beats.get(stream)?.atMs ?? 0));
     const start = performance.now();
-    const value = await within(next, oldestMs + STALL_MS - this.waitedMs, signal);
-    const overdue = this.waitedMs > oldestMs + STALL_MS;
-    if (value === null || overdue) throw new Error("the tail stalled");
+    const stallMs = oldestMs + STALL_MS - this.waitedMs;
+    const value = await within(next, Math.min(stallMs, limitMs), signal);
+    if (stallMs < 0 || (value === null && stallMs <= limitMs)) throw new Error("the tail stalled");
     this.waitedMs += performance.now() - start;
     return value;
   }
