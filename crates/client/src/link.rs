@@ -87,6 +87,8 @@ struct Health {
     heard: [Option<Instant>; ADDRESSES_MAX],
     /// When a live call was last answered within [`PATIENCE`].
     quick_at: Option<Instant>,
+    /// When a replica last refused a call, and how long that took.
+    refusal: Option<(Instant, Duration)>,
     last_page: Duration,
     sent: u64,
 }
@@ -117,7 +119,14 @@ impl Link {
         let addresses = server.addresses.iter().take(ADDRESSES_MAX);
         let addresses = addresses.map(|address| address.as_str().into()).collect();
         let last_page = Duration::ZERO;
-        let health = Health { preferred, heard: [None; _], quick_at: None, last_page, sent: 0 };
+        let health = Health {
+            preferred,
+            heard: [None; _],
+            quick_at: None,
+            refusal: None,
+            last_page,
+            sent: 0,
+        };
         Self {
             server: server.server,
             addresses,
@@ -154,6 +163,11 @@ impl Link {
     /// The replica that calls go to first. Just after a call, the one that answered it.
     pub fn replica(&self) -> usize {
         self.health.lock().preferred
+    }
+
+    /// How long the latest refusal took to come, if it came after `since`.
+    pub fn refusal_delay(&self, since: Instant) -> Option<Duration> {
+        self.health.lock().refusal.filter(|(at, _)| *at > since).map(|(_, took)| took)
     }
 
     /// Until when a page that was asked for at `asked` may be taken to be on its way.
@@ -218,6 +232,9 @@ impl Link {
                         return Ok(answer);
                     }
                     Err(error) => {
+                        if error == CallError::Unavailable {
+                            self.health.lock().refusal = Some((Instant::now(), sent.elapsed()));
+                        }
                         asked[replica] = Asked::Failed;
                         self.avoid(replica);
                         // Its refusal is no sign that an answer is on its way.

@@ -150,14 +150,16 @@ impl Server {
             refused.insert(opener, link.replica());
         }
         let Links { failed, slow, .. } = &self.home.links;
-        if answer.is_none() {
-            failed.note(hint.server);
-        } else {
+        let delay = if answer.is_some() {
             failed.0.lock().remove(&hint.server);
-            // A handoff takes long by nature, and the longer the more its hidden circles hold.
-            if lane == Lane::Live && limit < HANDOFF_WAIT && began.elapsed() > CROWDED_AFTER {
-                slow.note(hint.server);
-            }
+            Some(began.elapsed())
+        } else {
+            failed.note(hint.server);
+            link.refusal_delay(began)
+        };
+        // A handoff takes long by nature, and the longer the more its hidden circles hold.
+        if lane == Lane::Live && limit < HANDOFF_WAIT && delay > Some(CROWDED_AFTER) {
+            slow.note(hint.server);
         }
         answer.ok_or(Problem::Unavailable)
     }
