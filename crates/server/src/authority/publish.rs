@@ -22,6 +22,9 @@ const TICK_MS_MAX: u64 = 400;
 /// The first commit after a lull this long does not wait for a tick, unless the log lags.
 const LULL: Duration = Duration::from_secs(1);
 pub const HEARTBEAT: Duration = Duration::from_secs(HEARTBEAT_S);
+/// Streams beat at one of so many moments, so that many beats reach a home in one write. All groups
+/// share those moments, or a beat's delay would count the hidden circles of its own.
+const BEAT_PHASES: u64 = 6;
 /// By a wall clock that stands still, the next beat could always be just about due.
 const BEAT_GAP_MIN: Duration = Duration::from_secs(1);
 
@@ -118,12 +121,11 @@ impl Seat {
         (TICK_MS * ticks.next_power_of_two()).min(TICK_MS_MAX)
     }
 
-    /// A group's streams beat together, to reach a reader in one write. Other groups beat apart.
-    fn next_beat(&self) -> Instant {
-        let [low, high, ..] = self.id.group.0;
-        let phase_ms = u128::from(u16::from_le_bytes([low, high]));
-        let now_ms = self.server.host.clock.wall().as_millis() + phase_ms;
-        Instant::now() + HEARTBEAT - Duration::from_millis((now_ms % HEARTBEAT.as_millis()) as u64)
+    fn next_beat(&self, stream: StreamId) -> Instant {
+        let period_ms = HEARTBEAT.as_millis() as u64;
+        let phase_ms = u64::from(stream.0[0]) % BEAT_PHASES * period_ms / BEAT_PHASES;
+        let now_ms = self.server.host.clock.wall().as_millis() as u64 + phase_ms;
+        Instant::now() + Duration::from_millis(period_ms - now_ms % period_ms)
     }
 
     /// The wait for the last tick within `pace`, or else for the next.
@@ -136,7 +138,7 @@ impl Seat {
 
     /// Fills `feed` until nobody reads it, or returns how it ends.
     async fn publish(&self, hub: &Hub, feed: &Feed) -> Option<Close> {
-        let (mut beat_due, mut busy_until) = (self.next_beat(), Instant::now());
+        let (mut beat_due, mut busy_until) = (self.next_beat(feed.stream), Instant::now());
         let mut tip = None;
         while !hub.retire(feed) {
             let beating = Instant::now() >= beat_due;
@@ -165,7 +167,7 @@ impl Seat {
                 return if is_sealed { ended() } else { Some(Close::Renew) };
             }
             if beating {
-                beat_due = self.next_beat().max(Instant::now() + BEAT_GAP_MIN);
+                beat_due = self.next_beat(feed.stream).max(Instant::now() + BEAT_GAP_MIN);
                 let statement = cut.sign(None, vec![stream.head().head()], Vec::new());
                 feed.push(Batch::new(stream.size(), Slots::default(), statement, None, None));
             }

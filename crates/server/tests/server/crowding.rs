@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use guildhall_host::Task;
-use guildhall_protocol::Policy;
+use guildhall_protocol::{Policy, Request};
 
 use crate::harness::*;
 
@@ -43,6 +43,24 @@ fn users_stay_with_a_home_whose_authority_is_slow_for_everyone() {
 }
 
 #[test]
+fn a_refusal_shows_a_crowded_authority_only_if_it_is_slow() {
+    run(async {
+        let scene = Scene::new(Policy::SinceJoin).await;
+        let (home, wire) = (scene.home("home").await, scene.wire(None));
+        let user = scene.resident(&home).await;
+        scene.join(&user).await;
+        (1..3).for_each(|replica| scene.first.crash(replica));
+        sleep(seconds(2)).await;
+        for (wait, is_crowded) in [(ms(0), false), (ms(300), true)] {
+            fill_links(&scene, wait);
+            let _ = timeout(seconds(4), user.group.snapshot()).await;
+            let answer = wire.call((&home, 0), &Request::Crowded { group: wire.group }).await;
+            assert_eq!(is_busy(&answer), is_crowded, "{answer:?}");
+        }
+    });
+}
+
+#[test]
 fn a_home_that_is_cut_off_from_the_authority_is_gone_around_as_soon_as_ever() {
     run(async {
         let scene = Scene::new(Policy::SinceJoin).await;
@@ -77,13 +95,13 @@ fn a_tail_is_sent_less_often_while_the_log_lags() {
 }
 
 #[test]
-fn idle_streams_beat_together() {
+fn thirty_idle_streams_beat_at_six_moments() {
     run(async {
         let scene = Scene::new(Policy::SinceJoin).await;
         let first = scene.member().await;
         let mut sessions = Vec::new();
         // Each circle's feed begins at another time, with its own first reader.
-        for _ in 0..10 {
+        for _ in 0..30 {
             let reader = scene.member().await;
             scene.circle(&[&first, &reader]).await;
             sessions.push(reader.group.resume(&Default::default()).await.unwrap());
@@ -93,7 +111,7 @@ fn idle_streams_beat_together() {
         catch_up(&mut session).await;
         let began = Instant::now() + ms(1);
         assert!(timeout(seconds(9), session.next()).await.is_err());
-        assert_eq!(first.tap.bursts_since(began), 3);
+        assert_eq!(first.tap.bursts_since(began), 3 * 6);
     });
 }
 
