@@ -91,6 +91,14 @@ test("an outage ends with an answer, or when nobody has tried for a while", (con
   assert.equal(failAfter(10), 0);
 });
 
+test("a request that keeps failing while others are answered slows only itself", (context) => {
+  virtualTime(context);
+  const [outage, began] = [new Outage(), Date.now()];
+  context.mock.timers.tick(10_000);
+  outage.end();
+  assert.deepEqual([outage.failed(began), outage.failed(Date.now())], [10_000, 0]);
+});
+
 test("tries thin out in a lasting outage, and the next request does not begin with quick ones", async (context) => {
   const { group, settled, times, located } = await scene(context, () => UNAVAILABLE);
   assert.ok((await settled(group.snapshot())) instanceof Unreachable);

@@ -25,16 +25,19 @@ export function retryPauseMs(lastedMs: number, timeLimitMs: number, askedMs: num
  */
 export class Outage {
   private run: { readonly since: number; readonly last: number } | null = null;
+  private answeredAt = Number.NEGATIVE_INFINITY;
 
-  /** Notes a failure of a request that `began` then. Returns how long the outage has lasted. */
+  /** Notes a failure of a request that `began` then. Returns how long it has lasted, or the outage if that is longer. */
   failed(began: number): number {
     const { run } = this;
     const goesOn = run && began < run.last + BRIEF_MS + growingPauseMs(run.last - run.since) * 2;
-    this.run = { since: goesOn ? Math.min(run.since, began) : began, last: performance.now() };
-    return this.run.last - this.run.since;
+    const start = Math.max(began, this.answeredAt);
+    this.run = { since: goesOn ? Math.min(run.since, start) : start, last: performance.now() };
+    return this.run.last - Math.min(this.run.since, began);
   }
 
   end(): void {
     this.run = null;
+    this.answeredAt = performance.now();
   }
 }
