@@ -15,6 +15,20 @@ follower was refused, and each took one election.
 A follower's read needs one round trip, not two: it and the leader are a quorum, so the leader has
 only to check that their terms agree.
 
+## Waits that stretch
+
+Those waits suit a healthy machine. On a starved one, every replica is late and none is lost, and each election
+adds load. So the waits grow with the lateness of the replica's own timers, and with the round trip to its
+[nearer peer](full-links.md), up to twelve times. One pause stretches nothing.
+
+That was not enough at first: openraft uses one lease both to refuse votes and to refuse writes, so a leader took no
+write once a round trip passed 240 ms. Its lease is now 3 s, and ours decides votes. That in turn let a leader that
+could send but not hear go on appending, which put off its own replacement. It now takes no write while unanswered.
+
+An independent review then found that votes could split for ever at round trips over 95 ms, in older builds too: 239
+terms, and no leader after a minute. The second in line now waits a round trip longer. In simulation a failover takes
+0.8 s at a round trip of 120 ms, and 6.5 s at one second.
+
 ## Rest
 
 The guess was that heartbeats every 75 ms would be cheap. An idle replica with three logs took 2.5 to

@@ -61,7 +61,7 @@ is on the one machine that reads the large group back.
 skew where there was none: a reading that had been held up one way passed for proof that the clock was wrong.
 Mended, it reported 1.4 ms. No run on separate machines has reported on the new clock yet.
 
-## The large run was not made
+## A rehearsal on too few cores
 
 Machines could not be had for four attempts, of 260, 50, 24 and 18. The fifth got 46, with 150 cores, which
 was under half of what the last full run had, and all that was left for rehearsing. Setup took 195 s, of which
@@ -80,7 +80,7 @@ saved under 90 entries in each.
 The lab made this worse to learn from. A machine wrote its record only after the final reading, which waits out a
 deadline for each group that does not answer. When the machines had to go, no client's record existed, so not
 even the gates on safety could be judged. A record is now written before the reading as well. Without a
-finished rehearsal, the large run was called off.
+finished rehearsal, the large run was put off.
 
 ### Looking for what kept it down
 
@@ -98,33 +98,50 @@ takes, which is some forty times the calls of one that rests, and would account 
 A pause that grew to between half a second and a second made no difference that showed, in six trials, and was
 left out. Not tried: a longer wait before a leader is given up on a machine that runs late, and fewer connections
 opened by callers who ask a second and third replica. So slow recovery is reproduced and is older than the
-latest changes. Staying down is not explained.
+latest changes. [overload.md](overload.md#homes-that-are-short-of-processor-time) has what came of those two.
 
-### What a later run needs
+## The run on 1,000 machines
 
-A rehearsal on at least the 322 cores that have carried the scenario. Then, for 1,000 machines: eight cores for
-each of the six governing replicas, two to six for 33 machines with the largest homes, 520 machines of one
-core for the other replicas, and 441 for clients. That is about two replicas a core, where about six held and
-sixteen did not. No run so far has had more than 48 separate machines.
+Its figures are in [the manual](../docs/performance.md#lanternfall-on-1000-machines), and the mends in
+[full-links.md](full-links.md). There were no machines left for a second rehearsal, so only a smaller scenario on
+50 loopback hosts came before it. That was a mistake of kind: loopback has no limit on packets, which is what failed.
+
+- The layout held. At about two replicas a core no home was starved, and the largest used 0.7 cores a replica.
+- The cut was meant for the leader of the group's log, and hit a follower. Which replica led was guessed, not asked.
+- Three machines had broken links to some peers.
+- A second, shorter run began on the same machines with commit `629caf2`: ten million commits, 240 s, the same rates,
+  and the same replica cut at 64 s. Before the cut, the leader's link carried 27,000 to 39,000 packets a second
+  where it had carried about 45,000. At 86 to 94 s all three replicas served, the log had had no election, and
+  the copy was at 10.1 of 10.3 million. Then the machine that directed the run was shut down. **It was never
+  judged, and is no evidence that the fault was mended:** on one machine that commit later failed just as the first did.
+- The first run's records and plot were on that machine, outside the repository, and went with it. The figures had
+  been written down. A plot should be committed before anything else is tried.
+
+A repeat needs about 28 minutes of 1,102 cores, ten of them for the machines to start.
 
 ## What would break first at ten times the size
 
-This is reckoned from the loads of the run on 48 machines, for 4,000 servers and a group with ten times the
+This is reckoned from the runs on 48 and 1,000 machines, for 4,000 servers and a group with ten times the
 members, traffic and history. None of it was run.
 
-1. **The handoff's copy.** It had the least room: 382 s of its 400. At that rate 500 million commits take over an
-   hour, and at the 410,000 a second since reached on one machine, twenty minutes. The rush would be over
-   before the switch, and each of six replicas would need 110 GB.
-2. **The authority's tails to homes.** Its three replicas used 3.8 cores, and one group is never spread over
-   more than those three. Ten times the commits to ten times the homes is up to a hundred times the bytes. In
-   `fanout.toml`, a hundred times the tails cost the authority only a quarter more, but there the number of homes
-   stayed the same. On these machines the tunnel would go first: its one thread was at 80 to 95% on the
-   authority's replicas in the failed run.
-3. **The largest homes.** The largest, with 8% of the users, used 1.8 cores over three replicas. In `fanout.toml`
+1. **The packets of the authority's three replicas.** They broke at this size already. Every replica of every
+   home follows the authority itself, so each tick costs a packet and its acknowledgement for each of them.
+   With 12,000, and one replica down, that is 240,000 packets a second on each of the others at a tick of 50 ms.
+   At 400 ms it is 30,000, but 20,000 commits a second, each a request and an answer, add at least 20,000 more,
+   and up to twice that with acknowledgements. The tunnels carried 90,000. Bytes would go before that: ten times the
+   commits to ten times the homes is up to a hundred times the 800 Mbit/s that was seen at the peak. One group is never
+   spread over more than three replicas, so this needs a new design. A home could follow once for its three
+   replicas, and homes could relay for each other, since frames are signed.
+2. **Users who go around their homes.** In an outage each costs the authority three handshakes. At this size
+   that nearly fills a link [by itself](full-links.md#left), and ten times as many would pass the 200,000
+   connections that a replica takes.
+3. **The handoff's copy.** It took 382 s of its 400. At that rate 500 million commits take over an hour, and at the
+   410,000 a second since reached on one machine, twenty minutes. The rush would be over before the switch, and each
+   of six replicas would need 110 GB.
+4. **The largest homes.** The largest, with 8% of the users, used about 2 cores over three replicas. In `fanout.toml`
    the homes fell seconds behind at five million deliveries a second, and Lanternfall peaked at 2.6 million.
-4. **Connections between servers.** Small groups tie almost every home to almost every authority. A first
+5. **Connections between servers.** Small groups tie almost every home to almost every authority. A first
    connection is the likely reason that calm joins missed their 350 ms, and with a hundred times the pairs more
    joins would pay for one. A server keeps at most 8,192 outgoing connections, and there would be 12,000 replicas.
 
-Memory would come later: no replica passed 857 MiB. Whichever of these fills a machine first may not fail
-gently, as the run on too few cores showed.
+Memory would come later: no authority's replica passed 1.5 GiB, even while it was down.

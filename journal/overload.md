@@ -43,8 +43,36 @@ the cause. It now starts at most 256 joins in each round of its own scheduler, a
 the wait counts in the join's time and voids the run as before. A link's first delay also counts in full towards its
 patience, since a joiner makes only two calls. With both, that machine finished 6,964 to 7,768 a second and held every gate.
 
-**Left.** The line protects the authority. Nothing protects a home that is short of processor time: its silence brings
-second connections and direct calls. A run beside several compilers showed 7 attempts a join at only 400 joins a second,
-and missed 39 deadlines. A place in line is given before the request's signature is checked, since that check is what
+A place in line is given before the request's signature is checked, since that check is what
 is being rationed, and a fresh key passes it. So only the first 2 s of a line are open to anyone. Beyond that a joiner shows
 a live invite, which is one lookup, and a member a signature. Asking that of every member would slow the resumes after a handoff.
+
+## Homes that are short of processor time
+
+The line protects only the authority. A run beside several compilers showed 7 attempts a join at 400 joins a second,
+and missed 39 deadlines. Then a [rehearsal](many-machines.md#a-rehearsal-on-too-few-cores) stayed down after its load had gone.
+
+To find out why, 292 replicas of 100 homes, which needed 9 to 11 cores, were squeezed onto three or four at 10 s.
+The load ended at 30 s. Two guesses were wrong. It was no regression: `d1ea1d5` and `e99eaf7` used the same processor
+time. Nor was it the homes' questions about cards, which were 180 of some 11,000 requests a second.
+
+| One change, on three cores | Outcome, in one run each |
+|---|---|
+| None | Not recovered, with 70,000 connections and up to 86 new leaders a second |
+| Twelve times the patience before a second replica is asked | Recovered at about 55 s, with 25 violations |
+| Twelve times the log's waits; eight times the pause before a retry; ten times the wait before a connection counts as dead | None had recovered by 70 s |
+| Three of those together | Every gate held |
+
+Fixed waits that long would spoil failover, so each now follows a measurement. Links share what they learn of delays,
+since a home calls most servers too seldom to learn it from each. The log [stretches its waits](log-timing.md#waits-that-stretch).
+Two plain faults turned up as well. Writers went on sending batches that every caller had given up, 2,100 a second after
+the load had ended, and idle connections woke to be checked.
+
+| Cores | Before | After |
+|---|---|---|
+| 4 | 11 and 238 missed deadlines, 51,000 to 55,000 connections | None in two runs, about 36,000 |
+| 3 | Not recovered 70 s after the load | `2d5ad10` recovered in 25 to 35 s, with 6 and 84 missed |
+
+**Left.** The shared delay cannot tell one slow server from a slow home. After slow writes to one, getting past
+another's silent replica took 2.5 s instead of 0.36. A link that has just had a quick answer ignores the shared
+delay, but a home makes its links afresh every 5 s.
