@@ -111,7 +111,7 @@ Its figures are in [the manual](../docs/performance.md#lanternfall-on-1000-machi
 - Three machines had broken links to some peers.
 - A second, shorter run began on the same machines with commit `629caf2`: ten million commits, 240 s, the same rates,
   and the same replica cut at 64 s. Before the cut, the leader's link carried 27,000 to 39,000 packets a second
-  where it had carried about 45,000. At 86 to 94 s all three replicas served, the log had had no election, and
+  where it had been near its limit of 45,000. At 86 to 94 s all three replicas served, the log had had no election, and
   the copy was at 10.1 of 10.3 million. Then the machine that directed the run was shut down. **It was never
   judged, and is no evidence that the fault was mended:** on one machine that commit later failed just as the first did.
 - The first run's records and plot were on that machine, outside the repository, and went with it. The figures had
