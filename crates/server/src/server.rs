@@ -15,6 +15,7 @@ use crate::authority::{Admission, Signatures};
 use crate::home::Home;
 use crate::open::open_shard;
 use crate::shard::Shard;
+use crate::tail::Wakes;
 use crate::{Config, OpenError, handoff, upkeep};
 
 /// How long requests that are under way get to finish at a shutdown.
@@ -30,6 +31,7 @@ pub struct Server {
     pub(crate) home: Home,
     pub(crate) draining: AtomicBool,
     pub(crate) open_tails: Arc<AtomicUsize>,
+    pub(crate) wakes: Arc<Wakes>,
     card: Mutex<Signed<Card>>,
     /// Shared tasks run here even when a history thread starts them.
     live: Handle,
@@ -65,6 +67,7 @@ impl Server {
             home: Home::default(),
             draining: AtomicBool::new(false),
             open_tails: Arc::default(),
+            wakes: Arc::default(),
             card: Mutex::new(card),
             live: Handle::current(),
             stop: CancellationToken::new(),

@@ -91,7 +91,7 @@ fn build(
 
 impl Seat {
     pub fn hub(&self) -> Arc<Hub> {
-        self.shard().holdings.hubs.get_or_make(self.id, || self.clone()).0
+        self.shard().holdings.hubs.get_or_make(self.id, &self.server.wakes, || self.clone()).0
     }
 
     /// See [`build`]. Also `None` if `from` is not before the head, or is too far behind it.

@@ -40,7 +40,7 @@ enum Ended {
 impl Server {
     pub(super) fn relay(self: &Arc<Self>, group: GroupId) -> Arc<Hub> {
         let relay = || Relay { server: self.clone(), group };
-        let (hub, is_new) = self.home.relays.get_or_make(group, relay);
+        let (hub, is_new) = self.home.relays.get_or_make(group, &self.wakes, relay);
         if is_new {
             self.spawn(relay().carry_notices(Arc::downgrade(&hub)));
         }

@@ -50,7 +50,7 @@ pub struct Feed {
     /// Rises with every change, so that an idle cursor need not take the lock.
     version: AtomicU64,
     state: RwLock<State>,
-    wakes: Wakes,
+    wakes: Arc<Wakes>,
 }
 
 struct State {
@@ -74,7 +74,7 @@ struct Subscriber {
 }
 
 impl Feed {
-    pub(super) fn new(stream: StreamId, end: u64, wakes: Wakes) -> Self {
+    pub(super) fn new(stream: StreamId, end: u64, wakes: Arc<Wakes>) -> Self {
         let state = State {
             ring: VecDeque::new(),
             ring_bytes: 0,

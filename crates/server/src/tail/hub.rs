@@ -64,7 +64,7 @@ impl Listener {
 pub struct Hub {
     pub(super) source: Box<dyn Source>,
     state: Mutex<State>,
-    wakes: Wakes,
+    wakes: Arc<Wakes>,
 }
 
 #[derive(Default)]
@@ -72,14 +72,12 @@ struct State {
     feeds: BTreeMap<StreamId, Arc<Feed>>,
     listeners: BTreeMap<(PublicKey, u64), Arc<Listener>>,
     homes: BTreeMap<PublicKey, Vec<mpsc::Sender<Notice>>>,
-    listeners_made: u64,
 }
 
 impl Hub {
     pub(super) fn listen(&self, user: PublicKey) -> Arc<Listener> {
         let mut state = self.state.lock();
-        state.listeners_made += 1;
-        let (number, woken) = (state.listeners_made, Notify::new());
+        let (number, woken) = (self.wakes.number_listener(), Notify::new());
         let listener =
             Listener { number, user, woken, must_renew: false.into(), notices: Mutex::default() };
         state.listeners.entry((user, number)).or_insert(Arc::new(listener)).clone()
@@ -193,7 +191,12 @@ impl<K: Ord> Hubs<K> {
     }
 
     /// Also returns whether the hub is new.
-    pub fn get_or_make<S: Source>(&self, key: K, source: impl FnOnce() -> S) -> (Arc<Hub>, bool) {
+    pub fn get_or_make<S: Source>(
+        &self,
+        key: K,
+        wakes: &Arc<Wakes>,
+        source: impl FnOnce() -> S,
+    ) -> (Arc<Hub>, bool) {
         let mut hubs = self.0.lock();
         if let Some(hub) = hubs.get(&key).and_then(Weak::upgrade) {
             return (hub, false);
@@ -204,7 +207,7 @@ impl<K: Ord> Hubs<K> {
         let hub = Arc::new(Hub {
             source: Box::new(source()),
             state: Mutex::default(),
-            wakes: Wakes::default(),
+            wakes: wakes.clone(),
         });
         hubs.insert(key, Arc::downgrade(&hub));
         (hub, true)
@@ -245,7 +248,7 @@ mod tests {
     }
 
     fn hub() -> Arc<Hub> {
-        Hubs::default().get_or_make((), || Silent).0
+        Hubs::default().get_or_make((), &Arc::default(), || Silent).0
     }
 
     fn key(number: u16) -> PublicKey {

@@ -14,3 +14,4 @@ pub use feed::{Close, Feed};
 pub use gather::Gather;
 pub use hub::{Hub, Hubs, Source};
 pub use reader::{BACKFILL_SLOTS_MAX, Tail};
+pub use wakes::Wakes;

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -32,17 +33,25 @@ impl Pending {
     }
 }
 
-/// Shared by the feeds of one hub.
-#[derive(Clone, Default)]
-pub(super) struct Wakes(Arc<Mutex<Option<Pending>>>);
+/// Shared by all groups of a replica, or a reader's wait would count the readers of the hidden
+/// circles of their own.
+#[derive(Default)]
+pub struct Wakes {
+    pending: Mutex<Option<Pending>>,
+    listeners_made: AtomicU64,
+}
 
 impl Wakes {
-    pub fn soon<'a>(&self, listeners: impl Iterator<Item = &'a Arc<Listener>>) {
+    pub(super) fn number_listener(&self) -> u64 {
+        self.listeners_made.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub(super) fn soon<'a>(self: &Arc<Self>, listeners: impl Iterator<Item = &'a Arc<Listener>>) {
         let mut listeners = listeners.peekable();
         if listeners.peek().is_none() {
             return;
         }
-        let (now, mut pending) = (Instant::now(), self.0.lock());
+        let (now, mut pending) = (Instant::now(), self.pending.lock());
         let pending = pending.get_or_insert_with(|| {
             tokio::spawn(self.clone().wake_when_due());
             Pending { listeners: BTreeMap::new(), first: now, last: now }
@@ -53,10 +62,10 @@ impl Wakes {
         }
     }
 
-    async fn wake_when_due(self) {
+    async fn wake_when_due(self: Arc<Self>) {
         let pending = loop {
             let due = {
-                let mut pending = self.0.lock();
+                let mut pending = self.pending.lock();
                 match pending.as_ref().map(Pending::due).filter(|due| *due > Instant::now()) {
                     Some(due) => due,
                     None => break pending.take(),

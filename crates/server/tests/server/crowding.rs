@@ -1,8 +1,9 @@
 //! An authority whose link is full gets less to carry, not more.
 
+use futures::StreamExt;
 use futures::future::join_all;
 use guildhall_host::Task;
-use guildhall_protocol::{Policy, Request};
+use guildhall_protocol::{Policy, Request, TailMode};
 
 use crate::harness::*;
 
@@ -112,6 +113,33 @@ fn thirty_idle_streams_beat_at_six_moments() {
         let began = Instant::now() + ms(1);
         assert!(timeout(seconds(9), session.next()).await.is_err());
         assert_eq!(first.tap.bursts_since(began), 3 * 6);
+    });
+}
+
+#[test]
+fn a_beat_waits_as_long_for_another_groups_readers_as_for_those_of_hidden_circles() {
+    run(async {
+        let scene = Scene::new(Policy::SinceJoin).await;
+        scene.world.set_delay(ms(1), ms(1));
+        let (outsider, mut wire) = (scene.member().await, scene.wire(None));
+        scene.circle(&[&outsider]).await;
+        let (at, follow) = ((&scene.first, 0), || open(Vec::new(), Some(TailMode::Full)));
+        let mut tail = wire.begin(at, &wire.ask(&outsider.key, follow())).await;
+        let (founder, server) = (scene.owner.client(), scene.first.hint());
+        let other = founder.found(&server, "Other", Policy::Full).await.unwrap();
+        let (began, mut beats_ms) = (Instant::now(), Vec::new());
+        for group in [&scene.owner, &other] {
+            for _ in 0..40 {
+                group.create_circle("hidden", Policy::Full).await.unwrap();
+            }
+            wire.group = group.id();
+            let request = wire.ask(&key_of("owner"), follow());
+            let _readers = join_all((0..10).map(|_| wire.begin(at, &request))).await;
+            let _ = timeout(seconds(7), async { while tail.next().await.is_some() {} }).await;
+            tail.next().await.unwrap().unwrap();
+            beats_ms.push(began.elapsed().as_millis() % 500);
+        }
+        assert_eq!(beats_ms[0], beats_ms[1]);
     });
 }
 
