@@ -143,14 +143,69 @@ The changed code was also read, and each suspicion was tried on simulated time. 
 | Under a wall clock that stood still, a tail beat too often | Over once a second, and as often as the group's id happened to give |
 
 A failover 1 s after a pause or a partition, or 4 s after one slow link, still took under 500 ms, and the log
-rested again. These are open:
+rested again.
+
+One finding was left for later. A group's streams beat together, so a member's own beat came later if many
+hidden circles had readers. With 0, 30 and 300 of them it was 5.3, 5.4 and 6.2 ms late at the median, and 6.8,
+10.1 and 19.2 ms at the 90th percentile. That is one run on a busy machine, with 63 beats each.
+
+## The fourth round
+
+| Build | Seeds, 60 s of faults each | Handoffs | Faults of the home; of an authority; of those, in a handoff | Cases of 48 rules | Upgrade from `e99eaf7` | Broken |
+|---|---|---|---|---|---|---|
+| `436be78` | 400 to 403 | 75 | 24; 75; 25 | 3,198,143 | Seed 404 | 0 |
+| `51368fd` | 405, 406 | 33 | 14; 33; 11 | 1,247,359 | Seed 407 | 0 |
+
+The simulation's seeds 2000 to 3999 passed on both builds.
+
+### What a beat's lateness tells
+
+Streams now beat at six moments that all groups share. That was not enough. A reader of two or more streams is
+woken after a wait of 0.4 ms for each reader who waits with them, until 3 ms pass with no batch, and each group
+kept a wait of its own. So an outsider with one circle could tell whether 300 readers of hidden circles were in
+their group or in another: of two beats, one from each case, their own group's was the later nine times in ten.
+All groups of a replica now share the wait, and it is five times in ten. The price is that such a reader in a
+quiet group waits with those of a busy one, for 20 ms at most. That was not measured under load.
+
+These are release builds over TLS on loopback, on 12 cores that also ran the check and the compiler. Two groups
+shared a log and a moment, and took turns to have 300 hidden circles followed. Each had as many readers online
+in all three cases, all at the outsiders' replica. The cases alternated, for five turns of 18 s each.
+A cell is the median and the 90th percentile of 60 beats, in ms after the moment.
+
+| Build | Readers of the 300 | The outsider | None followed | In their own group | In the other |
+|---|---|---|---|---|---|
+| `436be78` | 300 | No circle | 6.2 / 17.1 | 4.4 / 10.9 | 5.1 / 12.7 |
+| `436be78` | 300 | One circle; the group-wide beat | 9.2 / 17.5 | 11.2 / 20.9 | 6.7 / 15.6 |
+| `436be78` | 300 | One circle; its beat | 5.1 / 6.2 | 8.5 / 11.5 | 5.3 / 9.0 |
+| `436be78` | 1 | One circle; its beat | 4.9 / 9.5 | 5.1 / 12.2 | 5.7 / 13.9 |
+| `51368fd` | 300 | No circle | 4.6 / 13.9 | 3.7 / 11.8 | 4.0 / 12.2 |
+| `51368fd` | 300 | One circle; the group-wide beat | 5.9 / 16.2 | 8.8 / 15.1 | 8.6 / 13.4 |
+| `51368fd` | 300 | One circle; its beat | 4.9 / 7.9 | 7.9 / 11.9 | 8.1 / 12.7 |
+| `51368fd` | 1 | One circle; its beat | 4.9 / 9.2 | 5.4 / 12.1 | 5.3 / 12.2 |
+
+### Findings
+
+Mended since the third round:
+
+- A beat's lateness counted a group's hidden circles (`95af6ab` and `51368fd`).
+- In TypeScript, one request that kept failing slowed the retries of the others (`436be78`).
+- The TypeScript client did not send `Crowded`, and its direct tails did not return to the home (`c73218d`, `4cdbf22`).
+
+Open, from the third round, and not tried again:
 
 - An idle log forgets the round trip. At 300 or 500 ms it went through 22 terms in two idle minutes.
 - A home makes its links afresh every 5 s, and a new one goes by the delays of all servers. After slow writes
   to one server, it took 2.5 s instead of 0.36 s to get past a silent replica of another.
-- A group's streams beat together, so a member's own beat comes later if many hidden circles have readers.
-  With 0, 30 and 300 of them it was 5.3, 5.4 and 6.2 ms late at the median, and 6.8, 10.1 and 19.2 ms at the
-  90th percentile. That is one run on a busy machine, with 63 beats each.
+
+Open, from reading only:
+
+- A link remembers only its latest refusal, whichever call met it. So a home can count the slow refusal of a
+  page or a handoff against a live call that failed at the same time, and call the authority crowded for 5 s.
+  A quick refusal that follows a slow one hides it.
+- A direct TypeScript tail waits for the later of its own time and the end of the home's rest. Unlike the Rust
+  client, it adds no random spread to the second.
+
+Not measured: beats through a home, and the lateness of commits, which share the same wait.
 
 ## What it does not cover
 
