@@ -73,6 +73,6 @@ the load had ended, and idle connections woke to be checked.
 | 4 | 11 and 238 missed deadlines, 51,000 to 55,000 connections | None in two runs, about 36,000 |
 | 3 | Not recovered 70 s after the load | `2d5ad10` recovered in 25 to 35 s, with 6 and 84 missed |
 
-**Left.** The shared delay cannot tell one slow server from a slow home. After slow writes to one, getting past
-another's silent replica took 2.5 s instead of 0.36. A link that has just had a quick answer ignores the shared
-delay, but a home makes its links afresh every 5 s.
+At first the shared delay could not tell one slow server from a slow home. After slow writes to one, getting past
+another's silent replica took 2.5 s instead of 0.36. Now a link that has just had a quick answer ignores it, and a home
+applies it to other servers only while two have been slow. The squeeze was not repeated after those two changes.

@@ -61,7 +61,7 @@ pub use error::{Error, Fault, Incident};
 pub use event::{Event, Origin};
 pub use group::{Counts, Group};
 pub use history::{Direction, Pages, Reading};
-pub use link::{CallError, Link, problem};
+pub use link::{CROWDED_AFTER, CallError, Link, problem};
 pub use listing::{Listings, Roster};
 pub use open::View;
 pub use session::Session;

@@ -38,6 +38,8 @@ const WORKING_FACTOR: u32 = 4;
 const GROWN_MAX: Duration = Duration::from_secs(5);
 /// While one replica is silent, those that failed are asked again at least this often.
 const ROUND_PAUSE_MAX: Duration = Duration::from_secs(2);
+/// A live call that is answered or refused later than this shows a crowded server.
+pub const CROWDED_AFTER: Duration = Duration::from_millis(500);
 /// The first byte of a [`Frame::Problem`].
 const PROBLEM_TAG: u8 = 7;
 const PREFIX_BYTES: usize = 4;
@@ -87,8 +89,8 @@ struct Health {
     heard: [Option<Instant>; ADDRESSES_MAX],
     /// When a live call was last answered within [`PATIENCE`].
     quick_at: Option<Instant>,
-    /// When a replica last refused a call, and how long that took.
-    refusal: Option<(Instant, Duration)>,
+    /// When the refusal of a live call last took over [`CROWDED_AFTER`].
+    refused_late_at: Option<Instant>,
     last_page: Duration,
     sent: u64,
 }
@@ -123,7 +125,7 @@ impl Link {
             preferred,
             heard: [None; _],
             quick_at: None,
-            refusal: None,
+            refused_late_at: None,
             last_page,
             sent: 0,
         };
@@ -165,9 +167,9 @@ impl Link {
         self.health.lock().preferred
     }
 
-    /// How long the latest refusal took to come, if it came after `since`.
-    pub fn refusal_delay(&self, since: Instant) -> Option<Duration> {
-        self.health.lock().refusal.filter(|(at, _)| *at > since).map(|(_, took)| took)
+    /// Whether the refusal of a live call has come after `since`, and later than [`CROWDED_AFTER`].
+    pub fn has_refused_late(&self, since: Instant) -> bool {
+        self.health.lock().refused_late_at > Some(since)
     }
 
     /// Until when a page that was asked for at `asked` may be taken to be on its way.
@@ -232,8 +234,9 @@ impl Link {
                         return Ok(answer);
                     }
                     Err(error) => {
-                        if error == CallError::Unavailable {
-                            self.health.lock().refusal = Some((Instant::now(), sent.elapsed()));
+                        let is_late = lane == Lane::Live && sent.elapsed() > CROWDED_AFTER;
+                        if is_late && error == CallError::Unavailable {
+                            self.health.lock().refused_late_at = Some(Instant::now());
                         }
                         asked[replica] = Asked::Failed;
                         self.avoid(replica);
@@ -279,7 +282,7 @@ impl Link {
         };
         let is_quick = health.quick_at.is_some_and(|at| at.elapsed() < QUICK_FOR);
         let delays = if is_quick { &self.delays[..1] } else { &self.delays[..] };
-        let usual = delays.iter().map(|delay| delay.usual()).max();
+        let usual = delays.iter().map(|delay| delay.usual(self.server)).max();
         (usual.unwrap_or_default() * 2).clamp(least, PATIENCE_MAX)
     }
 
@@ -324,7 +327,7 @@ impl Link {
     fn note_delay(&self, (route, lane): (Route, Lane), took: Duration) {
         if lane == Lane::Live {
             let took = took.min(self.patience(route, lane) * WORKING_FACTOR);
-            self.delays.iter().for_each(|delay| delay.note(took));
+            self.delays.iter().for_each(|delay| delay.note(self.server, took));
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use guildhall_client::{Delay, Link, problem};
+use guildhall_client::{CROWDED_AFTER, Delay, Link, problem};
 use guildhall_host::{Frames, Lane, Route};
 use guildhall_protocol::{Hint, Problem, PublicKey};
 use parking_lot::Mutex;
@@ -19,8 +19,6 @@ use crate::Server;
 const LINK_AGE: Duration = Duration::from_secs(5);
 /// How long a server counts as failing or as crowded after a call that showed it.
 const NEWS_AGE: Duration = Duration::from_secs(5);
-/// A live call that is answered later than this shows a crowded server.
-const CROWDED_AFTER: Duration = Duration::from_millis(500);
 
 /// So many calls in each `LINK_AGE` go to one replica, always the same. Each further connection
 /// costs two round trips to open, which only a busy caller earns back.
@@ -64,7 +62,6 @@ impl Lately {
     }
 }
 
-#[derive(Default)]
 pub struct Links {
     spreads: Mutex<BTreeMap<PublicKey, Arc<Spread>>>,
     delay: Arc<Delay>,
@@ -72,6 +69,13 @@ pub struct Links {
     slow: Lately,
     /// By server and user, the replica at which they have a place in line.
     refused: Mutex<HashMap<(PublicKey, PublicKey), usize>>,
+}
+
+impl Default for Links {
+    fn default() -> Self {
+        let (spreads, failed, slow, refused) = Default::default();
+        Self { spreads, delay: Arc::new(Delay::of_many()), failed, slow, refused }
+    }
 }
 
 impl Links {
@@ -150,15 +154,15 @@ impl Server {
             refused.insert(opener, link.replica());
         }
         let Links { failed, slow, .. } = &self.home.links;
-        let delay = if answer.is_some() {
+        let is_late = if answer.is_some() {
             failed.0.lock().remove(&hint.server);
-            Some(began.elapsed())
+            began.elapsed() > CROWDED_AFTER
         } else {
             failed.note(hint.server);
-            link.refusal_delay(began)
+            link.has_refused_late(began)
         };
         // A handoff takes long by nature, and the longer the more its hidden circles hold.
-        if lane == Lane::Live && limit < HANDOFF_WAIT && delay > Some(CROWDED_AFTER) {
+        if lane == Lane::Live && limit < HANDOFF_WAIT && is_late {
             slow.note(hint.server);
         }
         answer.ok_or(Problem::Unavailable)

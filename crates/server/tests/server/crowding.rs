@@ -76,6 +76,30 @@ fn a_home_that_is_cut_off_from_the_authority_is_gone_around_as_soon_as_ever() {
 }
 
 #[test]
+fn a_slow_authority_does_not_delay_a_homes_failover_at_another() {
+    for paused in 0..3 {
+        run(async {
+            let scene = Scene::new(Policy::SinceJoin).await;
+            let (home, other) = (scene.home("home").await, scene.site("other").await);
+            let user = scene.resident(&home).await;
+            scene.join(&user).await;
+            let client = user.group.client();
+            let club = client.found(&other.hint(), "Club", Policy::Full).await.unwrap();
+            club.send_text(club.id().stream(), "first").await.unwrap();
+            fill_links(&scene, ms(250));
+            sleep(seconds(10)).await;
+            other.node(paused).pause();
+            for _ in 0..20 {
+                user.group.send_text(scene.stream, "slow").await.unwrap();
+            }
+            let began = Instant::now();
+            club.send_text(club.id().stream(), "quick").await.unwrap();
+            assert!(began.elapsed() < ms(450), "replica {paused}: {:?}", began.elapsed());
+        });
+    }
+}
+
+#[test]
 fn a_tail_is_sent_less_often_while_the_log_lags() {
     run(async {
         let scene = Scene::new(Policy::SinceJoin).await;
