@@ -98,6 +98,9 @@ or pauses of the home, and 135 faults of an authority, 45 of them in a handoff. 
 Three more runs, of commit `c869595` (seeds 131 to 133), had 79 handoffs, 23 faults of the home and 81 of an
 authority. All 41 rules held, as did one more upgrade (seed 241).
 
+The clients' wait for a slow page changed after that. The check ran again on `dcf1163`, with seeds 141 to 143,
+and every rule held.
+
 ### Upgrades
 
 With `--upgrade-from`, a build of `ad44c66` writes 97,000 commits and hands them on once. All six replicas
@@ -191,21 +194,60 @@ Mended since the third round:
 - In TypeScript, one request that kept failing slowed the retries of the others (`436be78`).
 - The TypeScript client did not send `Crowded`, and its direct tails did not return to the home (`c73218d`, `4cdbf22`).
 
-Open, from the third round, and not tried again:
-
-- An idle log forgets the round trip. At 300 or 500 ms it went through 22 terms in two idle minutes.
-- A home makes its links afresh every 5 s, and a new one goes by the delays of all servers. After slow writes
-  to one server, it took 2.5 s instead of 0.36 s to get past a silent replica of another.
-
-Open, from reading only:
-
-- A link remembers only its latest refusal, whichever call met it. So a home can count the slow refusal of a
-  page or a handoff against a live call that failed at the same time, and call the authority crowded for 5 s.
-  A quick refusal that follows a slow one hides it.
-- A direct TypeScript tail waits for the later of its own time and the end of the home's rest. Unlike the Rust
-  client, it adds no random spread to the second.
+Four were left open, two from the third round and two from reading. The fifth round judges them.
 
 Not measured: beats through a home, and the lateness of commits, which share the same wait.
+
+## The fifth round
+
+| Build | Seeds, 60 s of faults each | Handoffs | Faults of the home; of an authority; of those, in a handoff | Cases of 48 rules | Upgrade from `e99eaf7` | Broken |
+|---|---|---|---|---|---|---|
+| `e031363` | 500 to 502 | 48 | 20; 54; 18 | 2,454,024 | Seed 503 | 0 |
+
+Each seed ran once. The upgrade's kill met a copy of 73,820 commits, and the target had them all again.
+The simulation was not run. `51368fd` was read, and no fault was found in it.
+
+### The four findings
+
+| Finding | Now |
+|---|---|
+| An idle log forgets the round trip. At 300 or 500 ms it went through 22 terms in two idle minutes. | Not mended, and not tried again. It is a [stated limit](../docs/operating.md): from 300 ms idle logs keep electing. |
+| A home's fresh links go by the delays of all servers, so one slow server slowed its failover at another. | Mended for one slow server. For two it is a stated limit, which is worded too narrowly. |
+| A link remembers only its latest refusal, whichever call met it. | Mended for pages, and a quick refusal no longer hides a slow one. Open for handoffs. |
+| A direct TypeScript tail adds no random spread to the end of the home's rest. | Open, and now shown. The manual does not state it. |
+
+**A home's failover.** This is a write that meets a paused replica, through a home, on simulated time:
+
+| Another server is slow | One late answer, 6 s before | The write took |
+|---|---|---|
+| Yes | None | 0.37 s |
+| No | 0.26 s, from the paused replica's server or from a third | 0.36 s |
+| Yes | 0.52 s, from a third server | 1.77 s |
+| Yes | 0.52 s, from the paused replica's own server | 1.76 s |
+
+One answer that takes over 250 ms makes a server count as slow for 10 s, and it is then given the average of all
+servers. The [limit](../docs/promises.md#where-the-promises-end) speaks of two slow servers and a replica of a third.
+But a single late answer is enough to make the second, and the replica may be that server's own. By reading,
+a handoff that the home passes on counts as such an answer too.
+
+**A handoff's refusal.** This is from reading only. A link now notes late refusals of the live lane alone, but
+a handoff's order travels in that lane. If one is refused late while another live call on the same link is under
+way, and that call fails too, the home calls the authority crowded for 5 s.
+
+**TypeScript tails can come back in step.** A tail's own time is spread over 30 to 60 s. But a client's first request
+after the home's rest tries the home, and if it is still down, begins another 30 s. For busy clients that ends just
+after 60 s, which is later than any tail's own time. In one run against real servers, the clients' transport
+cut 120 of them off from their home at one moment. Each case is 20 clients:
+
+| The home was out for | A request about every | Tails came back, in s after the cut |
+|---|---|---|
+| 10 s | Never; 1 s; 10 s | 31 to 60, spread in each |
+| 40 s | Never | 13 from 41 to 58, and 7 from 99 to 123 |
+| 40 s | 10 s | 14 from 60 to 68, and 6 from 50 to 126 |
+| 40 s | 1 s | 18 from 60.0 to 61.5, and 2 at 119 and 144 |
+
+So it takes an outage of over 30 s, and clients that keep making requests. They are then spread only by the gaps
+between their requests. Every tail came back. What such a burst costs a home with many users was not measured.
 
 ## What it does not cover
 
@@ -225,5 +267,3 @@ Not measured: beats through a home, and the lateness of commits, which share the
 | Changing an address; passing ownership or renewing a key during faults | Not in the load |
 | Private addresses; limits of size, but for a message's | Its servers are all on loopback, and it sends few bad requests. |
 | The web listener and page; systemd; every figure of speed | Not run |
-
-The clients' wait for a slow page changed after that. The check ran again on `dcf1163`, with seeds 141 to 143, and every rule held.
