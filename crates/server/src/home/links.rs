@@ -12,7 +12,6 @@ use guildhall_protocol::{Hint, Problem, PublicKey};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::proxy::HANDOFF_WAIT;
 use crate::Server;
 
 /// A link leaves a replica that fails and does not go back, so links are made afresh this often.
@@ -120,6 +119,18 @@ impl Server {
         self.call_for(None, hint, route, lane, body, limit).await
     }
 
+    /// As [`Self::call`], for a request that is slow by nature. Nothing is learned from its delay.
+    pub(super) async fn call_apart(
+        &self,
+        hint: &Hint,
+        body: Bytes,
+        limit: Duration,
+    ) -> Result<Bytes, Problem> {
+        let link = Link::new(hint, self.host.net.clone(), &*self.host.random);
+        let answer = tokio::time::timeout(limit, link.call(Route::Client, Lane::Live, body)).await;
+        Ok(answer.ok().and_then(Result::ok).ok_or(Problem::Unavailable)?.0)
+    }
+
     /// As [`Self::call`]. An `opener` who was told to wait goes back to the replica that said so.
     pub(super) async fn call_for(
         &self,
@@ -161,8 +172,7 @@ impl Server {
             failed.note(hint.server);
             link.has_refused_late(began)
         };
-        // A handoff takes long by nature, and the longer the more its hidden circles hold.
-        if lane == Lane::Live && limit < HANDOFF_WAIT && is_late {
+        if lane == Lane::Live && is_late {
             slow.note(hint.server);
         }
         answer.ok_or(Problem::Unavailable)

@@ -17,7 +17,7 @@ use crate::tail::Tail;
 const LIVE_WAIT: Duration = Duration::from_secs(6);
 const HISTORY_WAIT: Duration = Duration::from_secs(30);
 /// The owner asks again after this, and goes on waiting for the same attempt.
-pub(super) const HANDOFF_WAIT: Duration = Duration::from_secs(600);
+const HANDOFF_WAIT: Duration = Duration::from_secs(600);
 
 impl Server {
     pub(crate) async fn forward_submit(self: &Arc<Self>, submit: &Submit, body: Bytes) -> Answer {
@@ -32,7 +32,13 @@ impl Server {
         self.check_registered([ask.user].into_iter()).await?;
         let (lane, limit, mode) = match &ask.operation {
             Operation::Open(open) => (Lane::Live, LIVE_WAIT, open.tail),
-            Operation::HandOff { .. } => (Lane::Live, HANDOFF_WAIT, None),
+            // It takes the longer the more the hidden circles hold, which must not show to others.
+            Operation::HandOff { .. } => {
+                let known = self.known(ask.group).ok_or(Problem::UnknownGroup)?;
+                let hint = known.hint().ok_or(Problem::UnknownGroup)?;
+                let answer = self.call_apart(hint, body, HANDOFF_WAIT).await?;
+                return Ok(one(self.heed_redirect(ask.group, answer)));
+            }
             Operation::List { .. } => (Lane::History, HISTORY_WAIT, None),
             Operation::Read(want) => {
                 return Ok(one(self.forward_read(ask.group, want, body).await?));
@@ -100,11 +106,15 @@ impl Server {
         self.freshen(&known);
         let hint = known.hint().ok_or(Problem::UnknownGroup)?;
         let (answer, _) = self.call_for(opener, hint, route, lane, body, limit).await?;
+        Ok(self.heed_redirect(group, answer))
+    }
+
+    fn heed_redirect(self: &Arc<Self>, group: GroupId, answer: Bytes) -> Bytes {
         if Frame::is_chain(&answer)
             && let Some(Heard::Client(Frame::Chain(part))) = Heard::from_prefixed(&answer)
         {
             self.learn(group, &part);
         }
-        Ok(answer)
+        answer
     }
 }
