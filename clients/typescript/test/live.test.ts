@@ -352,11 +352,12 @@ test("a direct tail tries its home ever more rarely, and returns with no gap", l
   skippedMs += 1_439_000;
   await watch.until("CaughtUp");
 
-  // Another request finds the home down just before the next try, so it rests for 30 s.
+  // Another request finds the home down just before the next try, so it rests for 30 s. The spread adds 15.
   assert.equal(await reopenedAfter(1430), 0);
   await group.snapshot();
   isDown = false;
-  assert.deepEqual([await reopenedAfter(20), await reopenedAfter(10), lastServer], [0, 1, home]);
+  assert.deepEqual([await reopenedAfter(20), await reopenedAfter(15), await reopenedAfter(10)], [0, 0, 1]);
+  assert.equal(lastServer, home);
   assert.deepEqual([await reopenedAfter(10_000), watch.count("Reconnecting")], [0, 0]);
 });
 

@@ -78,7 +78,7 @@ export class Follower {
   private opened: Opened | null = null;
   private announcedTenure: number | null = null;
   /** If the tail goes around the user's home: for how long at least, and until when. */
-  private detour: { readonly spanMs: number; readonly until: number } | null = null;
+  private detour: { readonly spanMs: number; until: number } | null = null;
 
   constructor(
     private readonly parts: GroupParts,
@@ -167,10 +167,13 @@ export class Follower {
     this.detour = via ? null : { spanMs, until: performance.now() + spanMs * (1 + Math.random()) };
   }
 
-  /** While the home rests, a new tail would only go direct again. */
+  /** While the home rests, a new tail would only go direct again. Many clients' rests end together. */
   private detourLeftMs(): number {
     const { home, caller } = this.parts.user;
-    return home && this.detour ? Math.max(this.detour.until - performance.now(), caller.restMs(home)) : Infinity;
+    if (!home || !this.detour) return Infinity;
+    const [now, restMs] = [performance.now(), caller.restMs(home)];
+    if (restMs > 0 && now + restMs > this.detour.until) this.detour.until = now + restMs + DETOUR_MS * Math.random();
+    return this.detour.until - now;
   }
 
   private *announce(): Generator<Event> {
