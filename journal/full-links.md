@@ -53,7 +53,7 @@ queue cleanly. What was built follows from that:
   cost lag on good networks too.
 - A user asks their home whether the authority is slow for everyone, before going around it. Simply waiting longer would have
   slowed every user whose home is cut off. Putting the answer in `Lookup` would have refused ordinary lookups.
-- Streams beat at six shared moments. Idle tails had cost a replica about 1,200 packets a second, and then 800. One moment for
+- Streams beat at six shared moments. Idle tails had cost the two busier replicas about 1,200 packets a second, and then 660 to 940. One moment for
   each group was tried first, and [showed its hidden circles](independent-check.md).
 - Tails that went direct return to their home. Otherwise one outage left the authority with all of them for good.
 

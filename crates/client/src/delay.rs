@@ -10,12 +10,14 @@ use tokio::time::Instant;
 const SLOW: Duration = Duration::from_millis(250);
 const SLOW_FOR: Duration = Duration::from_secs(10);
 
+/// The last two servers to be slow, the latest first, and when they were.
+type LastSlow = [Option<(PublicKey, Instant)>; 2];
+
 /// A moving average of the time that a replica takes to answer.
 #[derive(Default)]
 pub struct Delay {
     usual: Mutex<Option<Duration>>,
-    /// The last two servers to be slow, the latest first, and when they were.
-    slow: Option<Mutex<[Option<(PublicKey, Instant)>; 2]>>,
+    slow: Option<Mutex<LastSlow>>,
 }
 
 impl Delay {
