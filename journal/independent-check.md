@@ -209,7 +209,7 @@ The simulation was not run. `51368fd` was read, and no fault was found in it.
 
 ### The four findings
 
-| Finding | Now |
+| Finding | At `e031363` |
 |---|---|
 | An idle log forgets the round trip. At 300 or 500 ms it went through 22 terms in two idle minutes. | Not mended, and not tried again. It is a [stated limit](../docs/operating.md): from 300 ms idle logs keep electing. |
 | A home's fresh links go by the delays of all servers, so one slow server slowed its failover at another. | Mended for one slow server. For two it is a stated limit, which is worded too narrowly. |
@@ -226,7 +226,7 @@ The simulation was not run. `51368fd` was read, and no fault was found in it.
 | Yes | 0.52 s, from the paused replica's own server | 1.76 s |
 
 One answer that takes over 250 ms makes a server count as slow for 10 s, and it is then given the average of all
-servers. The [limit](../docs/promises.md#where-the-promises-end) speaks of two slow servers and a replica of a third.
+servers. The [limit](../docs/promises.md#where-the-promises-end) spoke of two slow servers and a replica of a third.
 But a single late answer is enough to make the second, and the replica may be that server's own. By reading,
 a handoff that the home passes on counts as such an answer too.
 
@@ -248,6 +248,41 @@ cut 120 of them off from their home at one moment. Each case is 20 clients:
 
 So it takes an outage of over 30 s, and clients that keep making requests. They are then spread only by the gaps
 between their requests. Every tail came back. What such a burst costs a home with many users was not measured.
+
+## The sixth round
+
+| Build | Seeds, 60 s of faults each | Handoffs | Faults of the home; of an authority; of those, in a handoff | Cases of 48 rules | Upgrade from `e99eaf7` | Broken |
+|---|---|---|---|---|---|---|
+| `4cf3c98` | 600 to 602 | 69 | 19; 69; 23 | 2,153,729 | Seed 603 | 0 |
+
+Each seed ran once. The upgrade's kill met a copy of 21,027 commits, and the target had at least as many again.
+The simulation was not run. The fifth round's three findings are closed, and idle logs' elections remain a stated limit.
+
+**A handoff's refusal** (`1865b73`). The order has a link of its own, which shares no delay or refusal with other calls.
+On simulated time, an order through a home completed. Another was refused after 1.9 s, and the home did not call the
+authority crowded. The case with a second call under way is judged by reading only, and the change added no test of it.
+
+**The limit's wording** now fits the code and the fifth round's trials. Its "250 ms late" means that the answer took
+250 ms. By reading, a call that meets two silent replicas counts as such an answer too.
+
+**TypeScript tails** (`4cf3c98`) no longer come back in step. This is one more run of the same trial, in which all 120 came back:
+
+| The home was out for | A request about every | Tails came back, in s after the cut |
+|---|---|---|
+| 10 s | Never; 1 s; 10 s | 30 to 60, spread in each |
+| 40 s | Never | 12 from 42 to 60, and 8 from 96 to 152 |
+| 40 s | 10 s | 14 from 51 to 95, and 6 from 106 to 148 |
+| 40 s | 1 s | All 20 from 62 to 91, and at most 3 in any 1.5 s, where there had been 18 |
+
+The test that changed with it is as strict as before. It still pins the return to a window of 10 s, and has one more
+step at which the tail must stay. It fails with the old code, with the rest ignored, and with twice the spread.
+
+Three small things are open:
+
+- That test fixes the random number, so it also passes with a constant 15 s in place of the spread.
+- The manual does not say that a TypeScript tail may wait up to 30 s more after the home's rest.
+- By reading, an order no longer makes a home refresh the authority's addresses, or note that they fail. That
+  matters only if they are stale, the owner cannot go direct, and no other request reaches that authority through the home.
 
 ## What it does not cover
 
