@@ -284,6 +284,9 @@ Three small things are open:
 - By reading, an order no longer makes a home refresh the authority's addresses, or note that they fail. That
   matters only if they are stale, the owner cannot go direct, and no other request reaches that authority through the home.
 
+The manual now says so, and an order refreshes the addresses again. That one line came after this round. Its author ran
+the check on it, with seeds 700 and 701, and every rule held.
+
 ## What it does not cover
 
 | Promise | Why not |

@@ -35,6 +35,7 @@ impl Server {
             // It takes the longer the more the hidden circles hold, which must not show to others.
             Operation::HandOff { .. } => {
                 let known = self.known(ask.group).ok_or(Problem::UnknownGroup)?;
+                self.freshen(&known);
                 let hint = known.hint().ok_or(Problem::UnknownGroup)?;
                 let answer = self.call_apart(hint, body, HANDOFF_WAIT).await?;
                 return Ok(one(self.heed_redirect(ask.group, answer)));
