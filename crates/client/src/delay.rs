@@ -6,8 +6,9 @@ use guildhall_protocol::PublicKey;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// A link would have asked a second replica by then.
-const SLOW: Duration = Duration::from_millis(250);
+use crate::link::PATIENCE;
+
+/// How long a server counts as slow after an answer that outlasted a link's [`PATIENCE`].
 const SLOW_FOR: Duration = Duration::from_secs(10);
 
 /// The last two servers to be slow, the latest first, and when they were.
@@ -38,7 +39,7 @@ impl Delay {
 
     /// A joiner makes two calls, so the first must count in full.
     pub(crate) fn note(&self, server: PublicKey, took: Duration) {
-        if let Some(slow) = self.slow.as_ref().filter(|_| took > SLOW) {
+        if let Some(slow) = self.slow.as_ref().filter(|_| took > PATIENCE) {
             let [latest, other] = &mut *slow.lock();
             let before = latest.replace((server, Instant::now()));
             *other = before.filter(|(before, _)| *before != server).or(*other);
@@ -57,7 +58,7 @@ mod tests {
         guildhall_testhost::run(async {
             let (delay, long) = (Delay::of_many(), Duration::from_secs(2));
             let servers = [1, 2, 3].map(|byte| PublicKey([byte; 32]));
-            let is_slow = || servers.map(|server| delay.usual(server) > SLOW);
+            let is_slow = || servers.map(|server| delay.usual(server) > PATIENCE);
             (0..3).for_each(|_| delay.note(servers[0], long));
             delay.note(servers[1], Duration::ZERO);
             assert_eq!(is_slow(), [true, false, false]);

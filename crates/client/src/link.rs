@@ -17,7 +17,7 @@ use crate::Delay;
 use crate::outage::retry_pause;
 
 /// How long a replica may be silent before the next one is asked too.
-const PATIENCE: Duration = Duration::from_millis(250);
+pub(crate) const PATIENCE: Duration = Duration::from_millis(250);
 /// A first call also pays for two handshakes: three round trips in all, 240 ms on an 80 ms link.
 const PATIENCE_FIRST: Duration = Duration::from_millis(350);
 /// Pages are served at low priority and a copy's parts wait their turn, so silence says less.

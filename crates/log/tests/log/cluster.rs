@@ -197,6 +197,14 @@ impl Cluster {
         }
     }
 
+    /// Pauses the leader, and times a write on the next replica, which must not be refused.
+    pub async fn time_failover(&self) -> Duration {
+        let (leader, began) = (self.leader().await, Instant::now());
+        self.node(leader).pause();
+        self.write((leader + 1) % 3, 1).await;
+        began.elapsed()
+    }
+
     /// A writer and a reader on each replica, which go on until the tasks are dropped.
     pub fn load(self: &Arc<Self>, pause: Duration) -> Vec<Task> {
         let caller = |(replica, writes): (usize, bool)| {

@@ -226,10 +226,8 @@ fn starved_replicas_go_on_serving_under_one_leader_and_afterwards_replace_one_as
             assert_eq!(cluster.status(1).term, term, "seed {seed}");
 
             sleep(seconds(20)).await;
-            let (leader, began) = (cluster.leader().await, Instant::now());
-            cluster.node(leader).pause();
-            cluster.write((leader + 1) % 3, 1).await;
-            assert!(began.elapsed() < ms(500), "seed {seed}: {:?}", began.elapsed());
+            let took = cluster.time_failover().await;
+            assert!(took < ms(500), "seed {seed}: {took:?}");
         });
     }
 }

@@ -34,10 +34,8 @@ fn replicas_a_second_apart_go_on_serving_and_afterwards_replace_a_leader_as_quic
             }
             sleep(seconds(10)).await;
             assert!(cluster.log(1).lag() < ms(5), "seed {seed}");
-            let (leader, began) = (cluster.leader().await, Instant::now());
-            cluster.node(leader).pause();
-            cluster.write((leader + 1) % 3, 1).await;
-            assert!(began.elapsed() < ms(500), "seed {seed}: {:?}", began.elapsed());
+            let took = cluster.time_failover().await;
+            assert!(took < ms(500), "seed {seed}: {took:?}");
         });
     }
 }

@@ -124,14 +124,18 @@ impl Seat {
     fn next_beat(&self, stream: StreamId) -> Instant {
         let period_ms = HEARTBEAT.as_millis() as u64;
         let phase_ms = u64::from(stream.0[0]) % BEAT_PHASES * period_ms / BEAT_PHASES;
-        let now_ms = self.server.host.clock.wall().as_millis() as u64 + phase_ms;
-        Instant::now() + Duration::from_millis(period_ms - now_ms % period_ms)
+        Instant::now() + Duration::from_millis(self.ms_to_next(period_ms, phase_ms))
+    }
+
+    /// The wait until the wall clock, put forward by `phase_ms`, next shows a multiple of the period.
+    fn ms_to_next(&self, period_ms: u64, phase_ms: u64) -> u64 {
+        period_ms - (self.server.host.clock.wall().as_millis() as u64 + phase_ms) % period_ms
     }
 
     /// The wait for the last tick within `pace`, or else for the next.
     fn until_tick(&self, pace: Duration) -> Duration {
         let tick_ms = self.tick_ms();
-        let next_ms = tick_ms - self.server.host.clock.wall().as_millis() as u64 % tick_ms;
+        let next_ms = self.ms_to_next(tick_ms, 0);
         let more_ms = (pace.as_millis() as u64).saturating_sub(next_ms) / tick_ms * tick_ms;
         Duration::from_millis(next_ms + more_ms)
     }

@@ -52,8 +52,13 @@ struct Lately(Mutex<BTreeMap<PublicKey, Instant>>);
 impl Lately {
     fn note(&self, server: PublicKey) {
         let mut noted = self.0.lock();
-        noted.retain(|_, at| at.elapsed() < NEWS_AGE);
-        noted.insert(server, Instant::now());
+        if noted.insert(server, Instant::now()).is_none() {
+            noted.retain(|_, at| at.elapsed() < NEWS_AGE);
+        }
+    }
+
+    fn forget(&self, server: PublicKey) {
+        self.0.lock().remove(&server);
     }
 
     fn has(&self, server: PublicKey) -> bool {
@@ -166,7 +171,7 @@ impl Server {
         }
         let Links { failed, slow, .. } = &self.home.links;
         let is_late = if answer.is_some() {
-            failed.0.lock().remove(&hint.server);
+            failed.forget(hint.server);
             began.elapsed() > CROWDED_AFTER
         } else {
             failed.note(hint.server);

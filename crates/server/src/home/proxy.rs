@@ -11,6 +11,7 @@ use guildhall_protocol::{Ask, Frame, GroupId, Operation, Problem, PublicKey, Sub
 use super::cache;
 use crate::Server;
 use crate::answer::{Answer, one};
+use crate::machine::Known;
 use crate::peer::{Heard, PeerFrame, PeerRequest};
 use crate::tail::Tail;
 
@@ -34,8 +35,7 @@ impl Server {
             Operation::Open(open) => (Lane::Live, LIVE_WAIT, open.tail),
             // It takes the longer the more the hidden circles hold, which must not show to others.
             Operation::HandOff { .. } => {
-                let known = self.known(ask.group).ok_or(Problem::UnknownGroup)?;
-                self.freshen(&known);
+                let known = self.freshened(ask.group)?;
                 let hint = known.hint().ok_or(Problem::UnknownGroup)?;
                 let answer = self.call_apart(hint, body, HANDOFF_WAIT).await?;
                 return Ok(one(self.heed_redirect(ask.group, answer)));
@@ -103,11 +103,15 @@ impl Server {
         body: Bytes,
         limit: Duration,
     ) -> Answer<Bytes> {
-        let known = self.known(group).ok_or(Problem::UnknownGroup)?;
-        self.freshen(&known);
+        let known = self.freshened(group)?;
         let hint = known.hint().ok_or(Problem::UnknownGroup)?;
         let (answer, _) = self.call_for(opener, hint, route, lane, body, limit).await?;
         Ok(self.heed_redirect(group, answer))
+    }
+
+    /// What is known of a group whose authority is about to be called.
+    fn freshened(self: &Arc<Self>, group: GroupId) -> Result<Arc<Known>, Problem> {
+        self.known(group).inspect(|known| self.freshen(known)).ok_or(Problem::UnknownGroup)
     }
 
     fn heed_redirect(self: &Arc<Self>, group: GroupId, answer: Bytes) -> Bytes {
