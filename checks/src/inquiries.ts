@@ -12,7 +12,7 @@ import type { Note } from "./record.js";
 import { message } from "./user.js";
 
 /** The version, and the variant. */
-const CROWDED = "0107";
+const CROWDED = "0207";
 const WHOLE_ANSWERS = { Done: /^0100000006$/, Busy: /^060000000700(?!0{8}).{8}$/, UnknownGroup: /^020000000702$/ };
 
 /** The whole response, in hex. */

@@ -1,7 +1,7 @@
 //! Fills `corpus/` from the vectors.
 
 use guildhall_fuzz::{bytes, items, vectors};
-use guildhall_protocol::{InviteLink, VERSION, encode};
+use guildhall_protocol::{InviteLink, WIRE_VERSION, encode};
 
 fn write(target: &str, inputs: impl Iterator<Item = Vec<u8>>) {
     let directory = format!("{}/corpus/{target}", env!("CARGO_MANIFEST_DIR"));
@@ -19,7 +19,7 @@ fn main() {
     });
     write("answer", last_frames);
     let requests = items(&encodings["valid"]).iter().filter(|vector| vector["type"] == "Request");
-    write("request", requests.map(|vector| [vec![VERSION], bytes(&vector["hex"])].concat()));
+    write("request", requests.map(|vector| [vec![WIRE_VERSION], bytes(&vector["hex"])].concat()));
     write("evidence", items(&evidence["evidence"]).iter().map(|vector| bytes(&vector["hex"])));
     write("history", items(&histories["streams"]).iter().map(|stream| bytes(&stream["slots"])));
     let link: InviteLink = links["text"].as_str().unwrap().parse().unwrap();

@@ -3,7 +3,8 @@
 use std::sync::OnceLock;
 
 use guildhall_protocol::{
-    Chain, Charter, Genesis, Handoff, Profile, PublicKey, Record, SecretKey, Succession, VERSION,
+    Chain, Charter, FORMAT_VERSION, Genesis, Handoff, Profile, PublicKey, Record, SecretKey,
+    Succession,
 };
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -96,8 +97,12 @@ impl Keys {
         let servers = &plan.group(group).tenures;
         let founder = &self.servers[servers[0]];
         let salt = salt(self.seed, "charter", group.into());
-        let charter =
-            Charter { version: VERSION, owner: owner.public(), server: founder.public(), salt };
+        let charter = Charter {
+            version: FORMAT_VERSION,
+            owner: owner.public(),
+            server: founder.public(),
+            salt,
+        };
         let genesis = Genesis::sign(owner.sign(charter), self.tenure(group, 0).public(), founder);
         let mut chain = Chain::found(genesis)?;
         for (tenure, server) in (1..).zip(&servers[1..]) {

@@ -5,8 +5,12 @@ use serde::{Deserialize, Serialize};
 use crate::Hash;
 use crate::sha256::Sha256;
 
-/// The format version of everything in this crate.
-pub const VERSION: u8 = 1;
+/// The version of what is signed into history: entries and chain records. Those bytes stay for
+/// good, so every earlier version stays readable.
+pub const FORMAT_VERSION: u8 = 1;
+
+/// The version of requests and frames, among clients, servers and replicas. A release speaks one.
+pub const WIRE_VERSION: u8 = 2;
 
 /// No format nests deeper than this.
 const DEPTH_MAX: usize = 16;
@@ -18,7 +22,7 @@ pub enum DecodeError {
     #[error("malformed bytes: {0}")]
     Malformed(String),
     /// The bytes are in another release's format.
-    #[error("format version {0} is not supported; this release speaks version {VERSION}")]
+    #[error("format version {0} is not one that this release reads")]
     Version(u8),
 }
 
@@ -44,10 +48,10 @@ pub(crate) fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T
     T::deserialize(&mut bcs::Deserializer::new(bytes, DEPTH_MAX)).ok()
 }
 
-/// Decodes a value that is preceded by its format version.
+/// Decodes a value that is preceded by [`WIRE_VERSION`].
 pub fn decode_versioned<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     match bytes.split_first() {
-        Some((&VERSION, rest)) => decode(rest),
+        Some((&WIRE_VERSION, rest)) => decode(rest),
         Some((&version, _)) => Err(DecodeError::Version(version)),
         None => Err(DecodeError::Malformed("no bytes".into())),
     }

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Claim, CommitId, GroupId, Hash, InviteTerms, OwnerChange, Policy, Profile, PublicKey, Role,
-    SecretKey, Setting, Signature, Signed, StreamId, Tag, Time, VERSION, hash,
+    Claim, CommitId, FORMAT_VERSION, GroupId, Hash, InviteTerms, OwnerChange, Policy, Profile,
+    PublicKey, Role, SecretKey, Setting, Signature, Signed, StreamId, Tag, Time, hash,
 };
 
 /// Random bytes that make an entry unique, and its hash unguessable once it is purged.
@@ -187,7 +187,7 @@ impl Entry {
         content: Content,
     ) -> Self {
         let mut entry = Self {
-            version: VERSION,
+            version: FORMAT_VERSION,
             author: author.public(),
             salt,
             deadline,

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::*;
 use crate::{
-    Class, Content, Entry, Hash, InviteTerms, Member, Policy, Positions, Profile, PublicKey,
-    Refusal, Role, Settings, State, Tenure, Time, Tip, VERSION,
+    Class, Content, Entry, FORMAT_VERSION, Hash, InviteTerms, Member, Policy, Positions, Profile,
+    PublicKey, Refusal, Role, Settings, State, Tenure, Time, Tip,
 };
 
 /// A change to one of a stream's [`Settings`].
@@ -117,7 +117,7 @@ impl Content {
 impl Entry {
     /// The checks that come before any look at a stream, so that they reveal nothing about it.
     pub fn check_form(&self, time: Time) -> Result<(), Refusal> {
-        require(self.version == VERSION, Refusal::Misplaced)?;
+        require(self.version == FORMAT_VERSION, Refusal::Misplaced)?;
         self.content.check_size()?;
         crate::request::check_deadline(self.deadline, time)
     }

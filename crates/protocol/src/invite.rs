@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::decode_prefix;
 use crate::limits::{ADDRESS_BYTES_MAX, ADDRESSES_MAX, ENTRIES_MAX, HINTS_MAX};
-use crate::{
-    DecodeError, GroupId, PublicKey, SecretKey, StreamId, Tag, VERSION, bounded, encode, hash,
-};
+use crate::{DecodeError, GroupId, PublicKey, SecretKey, StreamId, Tag, bounded, encode, hash};
 
+/// The version of invite links, which outlive releases.
+const LINK_VERSION: u8 = 1;
 const SCHEME: &str = "guildhall:";
 const CHECK_BYTES: usize = 4;
 const LINK_BYTES_MAX: usize = 64 << 10;
@@ -101,12 +101,12 @@ fn check(bytes: &[u8]) -> [u8; CHECK_BYTES] {
 fn other_version(digits: &str) -> Option<u8> {
     let bytes = BASE64URL_NOPAD.decode(digits.as_bytes()).ok()?;
     let (body, sum) = bytes.split_last_chunk()?;
-    body.first().copied().filter(|&version| version != VERSION && check(body) == *sum)
+    body.first().copied().filter(|&version| version != LINK_VERSION && check(body) == *sum)
 }
 
 impl InviteLink {
     fn digits(&self) -> String {
-        let mut bytes = encode(&(VERSION, self));
+        let mut bytes = encode(&(LINK_VERSION, self));
         bytes.extend(check(&bytes));
         BASE64URL_NOPAD.encode(&bytes)
     }

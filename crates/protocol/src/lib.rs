@@ -32,7 +32,9 @@ pub use chain::{
     Card, Chain, ChainError, ChainPart, Charter, Genesis, Handoff, Order, OwnerChange, Record,
     Succession, Tenure,
 };
-pub use codec::{DecodeError, Tag, Tagged, VERSION, decode, decode_versioned, encode, hash};
+pub use codec::{
+    DecodeError, FORMAT_VERSION, Tag, Tagged, WIRE_VERSION, decode, decode_versioned, encode, hash,
+};
 pub use entry::{Addressed, Class, Content, Entry, EntryHashes, Positions, Salt};
 pub use evidence::{Evidence, EvidenceError, Finding};
 pub use fold::{Facts, Setting};

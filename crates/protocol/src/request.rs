@@ -9,7 +9,7 @@ use crate::codec::{decode_versioned, tagged};
 use crate::limits::*;
 use crate::{
     Addressed, ChainPart, Charter, Content, DecodeError, GroupId, Hash, Hint, Order, Positions,
-    PublicKey, Refusal, Signed, Statement, StreamId, Time, VERSION, encode,
+    PublicKey, Refusal, Signed, Statement, StreamId, Time, WIRE_VERSION, encode,
 };
 
 /// Random bytes that tie an answer to one request.
@@ -206,7 +206,7 @@ impl Ask {
 impl Request {
     /// The body of the call.
     pub fn to_bytes(&self) -> Bytes {
-        encode(&(VERSION, self)).into()
+        encode(&(WIRE_VERSION, self)).into()
     }
 
     /// Decodes a body, and checks the limits on its counts and shapes.

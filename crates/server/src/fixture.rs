@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::{Chain, Charter, Genesis, SecretKey, VERSION};
+use guildhall_protocol::{Chain, Charter, FORMAT_VERSION, Genesis, SecretKey};
 
 pub const OWNER: u8 = 1;
 pub const GUEST: u8 = 2;
@@ -17,6 +17,7 @@ pub fn key(who: u8) -> SecretKey {
 
 pub fn chain() -> Arc<Chain> {
     let (owner, server) = (key(OWNER).public(), key(SERVER).public());
-    let charter = key(OWNER).sign(Charter { version: VERSION, owner, server, salt: [0; 16] });
+    let charter =
+        key(OWNER).sign(Charter { version: FORMAT_VERSION, owner, server, salt: [0; 16] });
     Arc::new(Chain::found(Genesis::sign(charter, key(TENURE).public(), &key(SERVER))).unwrap())
 }

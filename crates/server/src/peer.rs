@@ -7,7 +7,7 @@ use guildhall_host::{Call, Frames, Host, Lane, Route};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
     Card, DecodeError, Frame, Hash, Hint, Opening, Order, Positions, PublicKey, Record, Signature,
-    Signed, Slots, Statement, StreamId, StreamSnapshot, Succession, VERSION, decode,
+    Signed, Slots, Statement, StreamId, StreamSnapshot, Succession, WIRE_VERSION, decode,
     decode_versioned, encode,
 };
 use serde::{Deserialize, Serialize};
@@ -49,7 +49,7 @@ pub enum PeerRequest {
 #[doc(hidden)]
 impl PeerRequest {
     pub fn to_bytes(&self) -> Bytes {
-        encode(&(VERSION, self)).into()
+        encode(&(WIRE_VERSION, self)).into()
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {

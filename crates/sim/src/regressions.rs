@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use guildhall_client::{Event, View};
 use guildhall_host::{Call, Lane, Route};
-use guildhall_protocol::{Charter, Frame, Policy, Profile, Request, VERSION, decode};
+use guildhall_protocol::{Charter, FORMAT_VERSION, Frame, Policy, Profile, Request, decode};
 use tokio::time::{sleep, timeout};
 
 use crate::dice::{Dice, ms, seconds};
@@ -165,8 +165,12 @@ fn a_charter_sent_to_all_replicas_at_once_founds_one_group() {
         let cast = Cast::new(&Stage::new(dice, plan));
         settle::servers(&cast).await.unwrap();
         let (owner, hint) = (cast.stage.dice.key(), cast.operators[0].hint());
-        let charter =
-            Charter { version: VERSION, owner: owner.public(), server: hint.server, salt: [0; _] };
+        let charter = Charter {
+            version: FORMAT_VERSION,
+            owner: owner.public(),
+            server: hint.server,
+            salt: [0; _],
+        };
         let body = Request::Found(owner.sign(charter)).to_bytes();
         let host = cast.stage.world.node("owner:1").start(None);
         let found = async |address: &String| {

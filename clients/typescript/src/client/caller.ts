@@ -5,7 +5,7 @@ import { type Frames, framesOf, type Lane, type Server, type Transport } from ".
 import { encode } from "../wire/bcs.js";
 import type { Frame } from "../wire/frames.js";
 import { Request } from "../wire/requests.js";
-import { type Hash, type Key, VERSION } from "../wire/state.js";
+import { type Hash, type Key, WIRE_VERSION } from "../wire/state.js";
 import { Declined, Unreachable } from "./errors.js";
 import { within } from "./timing.js";
 
@@ -183,7 +183,7 @@ export class Caller {
     request: Request,
     { lane, signal, flowed }: { lane: Lane; signal: AbortSignal; flowed(): void },
   ): ReturnType<Send> {
-    const body = concatBytes(Uint8Array.of(VERSION), encode(Request, request));
+    const body = concatBytes(Uint8Array.of(WIRE_VERSION), encode(Request, request));
     const rest = framesOf(this.transport.call({ server, address, lane, body, signal }), flowed);
     const { value: first } = await rest.next();
     if (!first) throw new Error("the response was empty");

@@ -1,5 +1,5 @@
 import type { Addressed, Class, Content, Entry } from "../wire/entries.js";
-import { type Hash, VERSION, ZERO } from "../wire/state.js";
+import { FORMAT_VERSION, type Hash, ZERO } from "../wire/state.js";
 import { hash } from "./hashes.js";
 import { randomHex, type SecretKey } from "./keys.js";
 import { contentFits, LIMITS } from "./limits.js";
@@ -19,7 +19,7 @@ export function authorHash(entry: Entry): Hash {
 }
 
 export function signEntry(key: SecretKey, group: Hash, stream: Hash, content: Content, deadline: number): Addressed {
-  const unsigned = { version: VERSION, author: key.public, salt: randomHex(16), deadline, content };
+  const unsigned = { version: FORMAT_VERSION, author: key.public, salt: randomHex(16), deadline, content };
   return { stream, entry: { ...unsigned, signature: key.sign(entryDigest(group, stream, unsigned)) } };
 }
 

@@ -4,7 +4,7 @@ import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { base64urlnopad } from "@scure/base";
 import { encode, type Infer, list, pair, Reader, struct, u8, u32 } from "../wire/bcs.js";
 import { Hint } from "../wire/records.js";
-import { Hash, VERSION } from "../wire/state.js";
+import { Hash } from "../wire/state.js";
 import { hash } from "./hashes.js";
 import { fits, LIMITS } from "./limits.js";
 
@@ -14,6 +14,7 @@ const InviteLink = struct({ group: Hash, tenure: u32, hints: list(Hint), invites
 export type InviteLink = Infer<typeof InviteLink>;
 
 const Body = pair(u8, InviteLink);
+const LINK_VERSION = 1;
 const SCHEME = "guildhall:";
 const CHECKSUM_BYTES = 4;
 
@@ -37,7 +38,7 @@ function digitsOf(body: Uint8Array): string {
 }
 
 export function formatLink(link: InviteLink): string {
-  return SCHEME + digitsOf(encode(Body, [VERSION, link]));
+  return SCHEME + digitsOf(encode(Body, [LINK_VERSION, link]));
 }
 
 /** Finds the link in pasted text, which may be wrapped, quoted or part of a URL. */
@@ -50,7 +51,7 @@ export function parseLink(text: string): InviteLink {
   const padded = base64urlnopad.decode(digits.padEnd(4 * Math.ceil(digits.length / 4), "A"));
   const bytes = padded.subarray(0, Math.floor((digits.length * 6) / 8));
   const wholeBody = bytes.subarray(0, -CHECKSUM_BYTES);
-  if (wholeBody.length > 0 && wholeBody[0] !== VERSION && digitsOf(wholeBody) === digits)
+  if (wholeBody.length > 0 && wholeBody[0] !== LINK_VERSION && digitsOf(wholeBody) === digits)
     throw new LinkError("Version");
 
   const link = linkAtStart(bytes);

@@ -17,7 +17,10 @@ import {
   variants,
 } from "./bcs.js";
 
-export const VERSION = 1;
+/** Of entries and chain records. */
+export const FORMAT_VERSION = 1;
+/** Of requests and frames. */
+export const WIRE_VERSION = 2;
 
 export const Hash = fixed(32);
 export type Hash = Infer<typeof Hash>;

@@ -4,8 +4,8 @@ use super::{Lie, Verifier, ensure};
 use crate::fold::ascending;
 use crate::limits::PAGE_SLOTS_MAX;
 use crate::{
-    Claim, CommitId, Content, Entry, Header, Page, Slot, Slots, Span, StreamId, Tenure, Tip,
-    VERSION,
+    Claim, CommitId, Content, Entry, FORMAT_VERSION, Header, Page, Slot, Slots, Span, StreamId,
+    Tenure, Tip,
 };
 
 /// Checks the signatures of entries' authors.
@@ -123,7 +123,7 @@ impl Verifier<'_> {
     }
 
     fn check_entry(&self, entry: &Entry, header: &Header, tenure: &Tenure) -> Result<(), Lie> {
-        ensure(entry.version == VERSION, crate::DecodeError::Version(entry.version).into())?;
+        ensure(entry.version == FORMAT_VERSION, crate::DecodeError::Version(entry.version).into())?;
         let group = self.chain.group();
         let possible = match &entry.content {
             // A circle's creation is signed for no stream, so only its hash ties it to this one.

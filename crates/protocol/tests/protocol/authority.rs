@@ -160,8 +160,12 @@ pub struct Authority {
 
 impl Authority {
     pub fn found(owner: &str) -> Self {
-        let charter =
-            Charter { version: VERSION, owner: id(owner), server: id("server 0"), salt: [7; 16] };
+        let charter = Charter {
+            version: FORMAT_VERSION,
+            owner: id(owner),
+            server: id("server 0"),
+            salt: [7; 16],
+        };
         let first = tenure_key(0).public();
         let genesis = Genesis::sign(key(owner).sign(charter), first, &key("server 0"));
         let chain = Chain::found(genesis).unwrap();

@@ -6,7 +6,7 @@ use guildhall_host::Route;
 use guildhall_protocol::limits::CHAIN_RECORDS_MAX;
 use guildhall_protocol::{
     ChainPart, Content, Frame, HandoffOutcome, Lookup, Operation, Policy, Problem, Record, Refusal,
-    Registration, Request, Signature, VERSION, decode,
+    Registration, Request, Signature, WIRE_VERSION, decode,
 };
 use guildhall_server::{Allow, Config};
 
@@ -25,12 +25,12 @@ fn oversized_and_malformed_requests_are_refused() {
         let good = wire.submit(vec![entry.clone()]).to_bytes();
         let bodies = [
             Vec::new(),
-            [&[VERSION + 1], &good[1..]].concat(),
+            [&[WIRE_VERSION + 1], &good[1..]].concat(),
             [&good[..], &[0]].concat(),
             good[..good.len() - 1].to_vec(),
             // A count of two thousand million entries, and a variant number spelt with two bytes.
             [&good[..54], &[0xff, 0xff, 0xff, 0xff, 0x07]].concat(),
-            [&[VERSION, 0x82, 0][..], &good[2..]].concat(),
+            [&[WIRE_VERSION, 0x82, 0][..], &good[2..]].concat(),
             wire.submit(vec![entry; 257]).to_bytes().to_vec(),
             wire.ask(&owner, open(vec![whole(scene.stream); 2], None)).to_bytes().to_vec(),
             vec![0xff; 1 << 20],

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use guildhall_host::Route;
 use guildhall_protocol::{
-    Charter, Content, Frame, Hash, InviteTerms, Lookup, Open, Operation, Profile, Registration,
-    Request, Role, SecretKey, Setting, StreamId, TailMode, VERSION, Verdict, decode,
+    Charter, Content, FORMAT_VERSION, Frame, Hash, InviteTerms, Lookup, Open, Operation, Profile,
+    Registration, Request, Role, SecretKey, Setting, StreamId, TailMode, Verdict, decode,
 };
 
 use super::twin::{OBSERVERS, SHARED, Twin, insider};
@@ -149,7 +149,7 @@ impl Twin {
             Request::Lookup(key.sign(lookup)),
             Request::Register(key.sign(Registration { user, home: server, handle: name.into() })),
             Request::Found(key.sign(Charter {
-                version: VERSION,
+                version: FORMAT_VERSION,
                 owner: user,
                 server,
                 salt: [0; 16],
