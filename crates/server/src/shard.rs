@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use guildhall_host::Host;
 use guildhall_log::{Log, Phase, Status, Unavailable};
-use guildhall_protocol::{Time, encode};
+use guildhall_protocol::Time;
 use guildhall_store::{Space, StoreError};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -210,6 +210,6 @@ impl Shard {
     }
 
     pub async fn propose(&self, command: &Command) -> Result<Outcome, Unavailable> {
-        self.log.propose(encode(command).into()).await
+        self.log.propose(command.encode()).await
     }
 }

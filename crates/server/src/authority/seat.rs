@@ -3,8 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use guildhall_protocol::{Ask, Hash, Problem, Refusal, Signed, encode};
+use guildhall_protocol::{Ask, Hash, Problem, Refusal, Signed};
 
 use super::Cut;
 use crate::Server;
@@ -89,7 +88,7 @@ impl Seat {
             return Ok((self.current().await?, Vec::new()));
         }
         let salt = self.server.host.random.bytes();
-        let command = Bytes::from(encode(&Command::Write { tenure: self.id, writes, salt }));
+        let command = Command::Write { tenure: self.id, writes, salt }.encode();
         loop {
             self.glance_when(Charge::takes_writes).await?.ok_or(Problem::UnknownGroup)?;
             if let Outcome::Written(written) = self.shard().log.propose(command.clone()).await? {

@@ -14,4 +14,4 @@ pub use block::{BLOCK_SLOTS, Block, stored_slot, subtree};
 pub use links::Links;
 pub use page::PAGE_BYTES_MAX;
 pub use reader::{Reach, Reader};
-pub use stream::Stream;
+pub use stream::{SavedStream, Stream};

@@ -3,17 +3,16 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use guildhall_protocol::{GroupId, Head, Owed, StreamId, Time, decode, encode};
 use guildhall_store::{Batch, Key, Life, Space, StoreError};
 use imbl::OrdMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Accounts, Charge, Group, Known, View};
-use crate::history::{Archive, Reach, Reader, Stream};
+use super::{Accounts, Charge, FORMAT, Group, Known, View, format1};
+use crate::history::{Archive, Reach, Reader, SavedStream, Stream};
 
-/// The version of everything that this crate puts in a store or a log.
-const FORMAT: u32 = 1;
 const ROOT: Key = Key { space: [0; 16], index: 0 };
 const ACCOUNTS: Key = Key { space: [0; 16], index: 1 };
 
@@ -57,7 +56,7 @@ impl Outline {
             directory: self.directory,
             offers: self.offers,
             accounts,
-            erasures: 0,
+            ..View::default()
         }
     }
 
@@ -106,6 +105,9 @@ pub fn save(
     mark: Vec<u8>,
     rewrite: bool,
 ) -> Result<usize, StoreError> {
+    // The first checkpoint over one of format 1 replaces all of it.
+    let is_old = |root: Bytes| format_of(&root) == Some(1);
+    let rewrite = rewrite || archive.store.get(ROOT).map_or(true, |root| root.is_some_and(is_old));
     let mut writer = archive.writer();
     let mut states = Vec::new();
     for (id, group) in &view.groups {
@@ -122,7 +124,7 @@ pub fn save(
     if rewrite || !Arc::ptr_eq(&view.accounts, &saved.accounts) || saved.accounts.len() == 0 {
         states.push((ACCOUNTS, encode(&view.accounts)));
     }
-    states.push((ROOT, encode(&(FORMAT, mark, Outline::of(view)))));
+    states.push((ROOT, encode(&(u32::from(FORMAT), mark, Outline::of(view)))));
     let bytes = states.iter().map(|(_, state)| state.len()).sum();
     writer
         .batch
@@ -160,28 +162,44 @@ pub fn remove_unused(archive: &Archive, view: &View) -> Result<(), StoreError> {
     }
 }
 
+pub(super) fn damaged(error: impl ToString) -> StoreError {
+    StoreError::Damaged(error.to_string())
+}
+
+pub(super) fn get<T: DeserializeOwned>(archive: &Archive, key: Key) -> Result<T, StoreError> {
+    decode(&archive.store.get(key)?.ok_or(StoreError::DamagedValue(key))?).map_err(damaged)
+}
+
+/// A saved stream, with the retries that are live at `time`.
+pub(super) fn restore(
+    archive: &Archive,
+    charge: &Charge,
+    saved: SavedStream,
+    time: Time,
+) -> Result<Stream, StoreError> {
+    let space = charge.space(saved.head.stream);
+    let stream = Stream::restore(space, charge.id.group, saved).map_err(damaged)?;
+    stream.recall_retries(&Reader::new(&stream, archive, Reach::Bulk), time).map_err(damaged)?;
+    Ok(stream)
+}
+
+fn format_of(root: &[u8]) -> Option<u32> {
+    root.first_chunk().map(|format| u32::from_le_bytes(*format))
+}
+
 fn load_from(archive: &Archive, root: &[u8]) -> Result<(View, Vec<u8>), StoreError> {
-    fn damaged(error: impl ToString) -> StoreError {
-        StoreError::Damaged(error.to_string())
-    }
-    fn get<T: DeserializeOwned>(archive: &Archive, key: Key) -> Result<T, StoreError> {
-        decode(&archive.store.get(key)?.ok_or(StoreError::DamagedValue(key))?).map_err(damaged)
-    }
-    match root.first_chunk().map(|format| u32::from_le_bytes(*format)) {
-        Some(format) if format != FORMAT => return Err(StoreError::Version(format)),
+    match format_of(root) {
+        Some(1) => return format1::load(archive, root),
+        Some(format) if format != u32::from(FORMAT) => return Err(StoreError::Version(format)),
         _ => {}
     }
     let (_, mark, outline): (u32, Vec<u8>, Outline) = decode(root).map_err(damaged)?;
     let stream = |(charge, head): (&Arc<Charge>, &Head)| {
-        let space = charge.space(head.stream);
-        let saved = get(archive, state_key(space))?;
-        let stream = Stream::restore(space, charge.id.group, saved).map_err(damaged)?;
+        let saved = get(archive, state_key(charge.space(head.stream)))?;
+        let stream = restore(archive, charge, saved, outline.time)?;
         if stream.tip().previous() != head.id {
             return Err(damaged("a stream's state is not the checkpoint's"));
         }
-        stream
-            .recall_retries(&Reader::new(&stream, archive, Reach::Bulk), outline.time)
-            .map_err(damaged)?;
         Ok(stream)
     };
     let streams = outline.streams().map(stream).collect::<Result<_, _>>()?;

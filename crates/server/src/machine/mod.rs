@@ -5,6 +5,8 @@ mod checked;
 mod checkpoint;
 mod command;
 mod directory;
+mod format;
+mod format1;
 mod group;
 mod refusals;
 mod sequence;
@@ -22,13 +24,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use guildhall_protocol::{Time, decode, encode};
+use guildhall_protocol::{Time, encode};
 use tokio::time::Instant;
 
 pub use checked::{Checked, Hashed};
 pub use checkpoint::{Manifest, load, remove_unused, save, unused};
 pub use command::{Command, Outcome, Run, SourceStep, TargetStep, Then, Write, Written};
 pub use directory::{Accounts, Known};
+pub use format::FORMAT;
 pub use group::{Attempt, Charge, Group, Halt, Incoming, Phase, TenureId};
 pub use view::{Changes, Notice, View};
 
@@ -82,7 +85,8 @@ impl guildhall_log::Machine for Machine {
     fn apply(&mut self, time: Time, command: Bytes) -> Outcome {
         self.holdings.applied.fetch_add(1, Ordering::SeqCst);
         self.bytes_since += command.len();
-        let command = decode(&command).expect("a replica of this release proposed the command");
+        let (format, command) = Command::decode(&command).expect("a replica proposed the command");
+        self.view.replays_format1 = format == 1;
         if let Command::Target { tenure, .. } = command {
             self.copies_since.insert(tenure);
         }

@@ -64,12 +64,12 @@ impl Clone for Memo {
 /// A stream in a checkpoint, whose full blocks are all stored and purged.
 #[derive(Serialize, Deserialize)]
 pub struct SavedStream {
-    state: State,
-    open: Block,
-    head: Header,
-    expired: u64,
-    owed: Owed,
-    retries_from: u64,
+    pub state: State,
+    pub open: Block,
+    pub head: Header,
+    pub expired: u64,
+    pub owed: Owed,
+    pub retries_from: u64,
 }
 
 impl Stream {
