@@ -44,5 +44,5 @@ pub use status::{GroupStatus, Status};
 #[doc(hidden)]
 pub mod peers {
     pub use crate::machine::{TenureId, Then};
-    pub use crate::peer::PeerRequest;
+    pub use crate::peer::{Heard, PeerFrame, PeerRequest};
 }

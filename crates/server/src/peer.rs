@@ -87,6 +87,7 @@ pub enum ReplicaRequest {
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[doc(hidden)]
 pub enum PeerFrame {
     Yes,
     No,
@@ -123,6 +124,7 @@ pub enum PeerFrame {
     Block(Block),
 }
 
+#[doc(hidden)]
 impl PeerFrame {
     pub fn to_bytes(&self) -> Bytes {
         let slots = match self {
@@ -140,11 +142,13 @@ impl From<PeerFrame> for crate::answer::Early {
 }
 
 /// A frame from another server.
+#[doc(hidden)]
 pub enum Heard {
     Peer(PeerFrame),
     Client(Frame),
 }
 
+#[doc(hidden)]
 impl Heard {
     pub fn from_prefixed(frame: &[u8]) -> Option<Self> {
         match frame.get(4..)? {

@@ -143,7 +143,7 @@ impl<'a> Actor<'a> {
             Action::WakeUp => {
                 let handle = &handle.client().restore(self.guild.at_founding.clone());
                 let mut device = Actor { handle, streams: Vec::new(), posted: Vec::new(), ..*self };
-                self.cast.stage.record.vet(handle, device.snapshot().await.map(drop))
+                self.cast.stage.vet(handle, device.snapshot().await.map(drop))
             }
             Action::Page => self.page(stream, size).await,
             Action::Roster => self.roster(stream).await,
@@ -163,7 +163,7 @@ impl<'a> Actor<'a> {
             }
             _ => self.write(action, stream).await,
         };
-        self.cast.stage.record.vet(handle, result)
+        self.cast.stage.vet(handle, result)
     }
 
     /// The actions that are one entry.

@@ -8,6 +8,7 @@
 //! ```
 
 mod actions;
+mod blame;
 mod cast;
 mod check;
 mod dice;

@@ -5,7 +5,7 @@ use std::hash::{DefaultHasher, Hash as _, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_client::{Error, Fault, Group};
+use guildhall_client::Group;
 use guildhall_protocol::verify::{Commit, VerifiedStream};
 use guildhall_protocol::{
     Addressed, Chain, GroupId, Hash, Head, Header, Member, PublicKey, Refusal, StreamId, TailMode,
@@ -143,28 +143,6 @@ impl Record {
     pub fn violate(&self, rule: Rule, detail: String) {
         tracing::error!("{rule:?}: {detail}");
         self.notes().report.violations.push(Violation { rule, detail });
-    }
-
-    /// Passes `result` on. No server here lies, so a client that catches one has found a bug, also
-    /// if it got its answer another way.
-    pub fn vet<T>(&self, group: &Group, result: Result<T, Error>) -> Result<T, Error> {
-        let (user, at) = (group.client().user(), self.elapsed());
-        for incident in group.take_incidents() {
-            if matches!(incident.fault, Fault::Lied(_)) {
-                self.violate(Rule::Honest, format!("{at:?}: user {user:.6}: {incident}"));
-            }
-        }
-        let Err(error) = &result else { return result };
-        tracing::debug!("user {user:.6} in {:.6}: {error}", group.id());
-        let cause = if let Error::OutcomeUnknown { cause, .. } = error { cause } else { error };
-        let rule = match cause {
-            Error::Forked(_) => Rule::OneHistory,
-            Error::AuditFailed { .. } => Rule::Whole,
-            Error::Lied { .. } => Rule::Honest,
-            _ => return result,
-        };
-        self.violate(rule, format!("{at:?}: user {user:.6}: {error}"));
-        result
     }
 
     pub fn report(&self) -> Report {

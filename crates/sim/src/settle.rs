@@ -50,7 +50,7 @@ fn works<T>(cast: &Cast, handle: &Group, what: &str, result: Result<T, Error>) -
     let failed = |error| {
         (Rule::Live, format!("{at:?}: user {user:.6} cannot {what} in {:.6}: {error}", handle.id()))
     };
-    cast.stage.record.vet(handle, result).map_err(failed)
+    cast.stage.vet(handle, result).map_err(failed)
 }
 
 /// Every replica serves, no handoff is left unfinished, and each group has one authority.
@@ -213,7 +213,6 @@ pub async fn reprise(cast: &Cast) -> Settled {
     for group in (0..cast.groups.len()).cycle().take(20) {
         let _ = cast
             .stage
-            .record
             .vet(&cast.groups[group].handles[0], Actor::new(cast, group, 0).resend().await);
     }
     Ok(())

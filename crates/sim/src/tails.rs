@@ -41,7 +41,7 @@ pub async fn run(cast: Arc<Cast>, group: usize, user: usize, progress: Progress)
             true => app.handle.join(link, &view).await,
             false => app.handle.resume(&view).await,
         };
-        match record.vet(&app.handle, session) {
+        match cast.stage.vet(&app.handle, session) {
             Ok(session) => {
                 let way = if session.is_via_home() { "via a home" } else { "direct" };
                 record.count(&format!("session: {}, {way}", if joins { "join" } else { "resume" }));
@@ -70,7 +70,7 @@ impl App {
                 until += seconds(3600);
                 continue;
             };
-            match stage.record.vet(&self.handle, next) {
+            match stage.vet(&self.handle, next) {
                 Ok(Some(event @ Event::Handoff(_))) => self.take(event, &session, mode, began),
                 Ok(Some(event)) => {
                     self.take(event, &session, mode, began);
