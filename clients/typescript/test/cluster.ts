@@ -8,15 +8,19 @@ import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
-/** `GUILDHALL_PROGRAM`, or else a fresh build, so that the tests never run against an old one. */
-function findProgram(): string {
-  if (process.env.GUILDHALL_PROGRAM) return process.env.GUILDHALL_PROGRAM;
+/** Runs `cargo build`, and gives the path of the last program that it made. */
+export function build(...targets: string[]): string {
   const cwd = fileURLToPath(new URL("../../..", import.meta.url));
-  const build = ["build", "--quiet", "--locked", "--message-format=json-render-diagnostics"];
-  const messages = execFileSync("cargo", build, { cwd, encoding: "utf8", maxBuffer: 64 << 20 })
+  const command = ["build", "--quiet", "--locked", "--message-format=json-render-diagnostics", ...targets];
+  const messages = execFileSync("cargo", command, { cwd, encoding: "utf8", maxBuffer: 64 << 20 })
     .trim()
     .split("\n");
   return messages.map((line) => JSON.parse(line).executable).findLast(Boolean);
+}
+
+/** `GUILDHALL_PROGRAM`, or else a fresh build, so that the tests never run against an old one. */
+export function findProgram(): string {
+  return process.env.GUILDHALL_PROGRAM || build();
 }
 
 export type Cluster = Awaited<ReturnType<typeof startCluster>>;

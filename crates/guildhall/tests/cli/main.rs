@@ -2,6 +2,7 @@
 
 mod demo;
 mod fixture;
+mod format_1;
 mod governance;
 mod members;
 mod offline;

@@ -1,0 +1,186 @@
+//! What release 0.1.0 wrote opens whole. `fixtures/format-1/README.md` says what it holds.
+
+mod servers;
+
+use std::fs;
+
+use guildhall::failure::Kind;
+use guildhall::local::LocalServer;
+use guildhall_client::{Client, Environment, Event, GroupState, Options, View};
+use guildhall_net::{NetOptions, system_host};
+use guildhall_protocol::decode;
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::fixture::{PROGRAM, World, assert_consecutive, start, stop_all};
+
+const PLACES: [&str; 4] = ["Guild", "Guild/Staff", "Guild/Fleeting", "Guild/Orphaned"];
+
+struct Released {
+    ember: LocalServer,
+    frost: LocalServer,
+    hearth: LocalServer,
+    world: World,
+}
+
+impl Released {
+    /// The servers are up, and the members have been told their new addresses.
+    fn start() -> Self {
+        let world = World::new();
+        let [ember, frost, hearth] = servers::start(PROGRAM.as_ref(), world.path());
+        for name in ["ada", "bob", "dee"] {
+            world.user(name).ok(&format!("--direct group show Guild --server {}", frost.hint));
+        }
+        for group in ["Stays", "Leaving"] {
+            world.user("ada").ok(&format!("group show {group} --server {}", ember.hint));
+        }
+        Self { ember, frost, hearth, world }
+    }
+
+    fn read(&self, file: &str) -> String {
+        fs::read_to_string(self.world.path().join(file)).unwrap()
+    }
+
+    /// The recorded commands: who ran each, its words, and its lines of JSON.
+    fn recorded(&self) -> Vec<(String, String, Vec<Value>)> {
+        let parse = |line| {
+            let Ok(Value::Object(row)) = serde_json::from_str(line) else { panic!("{line}") };
+            let text = |name: &str| row[name].as_str().unwrap().to_owned();
+            (text("user"), text("command"), row["lines"].as_array().unwrap().clone())
+        };
+        self.read("recorded/answers.jsonl").lines().map(parse).collect()
+    }
+
+    /// Repeats the recorded commands that start with `prefix`. A history may have grown.
+    fn assert_as_recorded(&self, prefix: &str) {
+        let mut recorded = self.recorded();
+        recorded.retain(|(_, command, _)| command.starts_with(prefix));
+        assert!(!recorded.is_empty());
+        for (user, command, then) in recorded {
+            let mut now = self.world.user(&user).json(&format!("--direct {command}"));
+            if command.starts_with("history") {
+                now.truncate(then.len());
+            }
+            assert_eq!(now.len(), then.len(), "{user}: {command}");
+            for (now, then) in now.iter().zip(&then) {
+                assert!(includes(now, then), "{user}: {command}\nnow  {now}\nthen {then}");
+            }
+        }
+    }
+
+    /// The recorded ids of the group-wide stream's commits from `start` on.
+    fn ids_from(&self, start: usize) -> Vec<Value> {
+        let is_wanted = |(_, command, _): &(_, String, _)| command == "history Guild";
+        let (.., lines) = self.recorded().into_iter().find(is_wanted).unwrap();
+        lines[start..].iter().map(|line| line["id"].clone()).collect()
+    }
+
+    fn audit(&self) {
+        for place in PLACES.into_iter().chain(["Stays", "Leaving"]) {
+            self.world.user("ada").ok(&format!("audit {place}"));
+        }
+    }
+}
+
+/// Whether `now` has every field of `then`, with the same value. Output may gain fields.
+fn includes(now: &Value, then: &Value) -> bool {
+    match then.as_object() {
+        Some(fields) => fields.iter().all(|(name, value)| includes(&now[name], value)),
+        None => now == then,
+    }
+}
+
+#[test]
+fn servers_hold_every_commit_and_state_also_after_a_restart() {
+    let mut released = Released::start();
+    released.assert_as_recorded("");
+    released.audit();
+    let then: Value = serde_json::from_str(&released.read("recorded/group.json")).unwrap();
+    let now = released.world.user("ada").json("group show Guild").remove(0);
+    assert_eq!(
+        (&now["owner"], &now["tenures"][1]["key"]),
+        (&then["owner"], &then["tenures"][1]["key"])
+    );
+
+    for server in [&mut released.ember, &mut released.frost] {
+        stop_all(server, Signal::KILL);
+        start(server);
+    }
+    released.assert_as_recorded("");
+}
+
+#[test]
+fn profiles_accounts_and_links_go_on_working() {
+    let released = Released::start();
+    let Released { world, frost, hearth, .. } = &released;
+    let resumed = world.user("dee").json("tail Guild --resume --no-follow");
+    assert_consecutive(&resumed);
+    assert_eq!(resumed[0]["kind"], "ownership", "the first commit after dee's last tail");
+    let ids: Vec<_> = resumed.iter().filter_map(|line| line.get("id").cloned()).collect();
+    assert!(ids.starts_with(&released.ids_from(resumed[0]["position"].as_u64().unwrap() as usize)));
+
+    let register = format!("register {} bob", hearth.hint);
+    world.user("thief").fails(&register, Kind::Refused, "handle is taken");
+    world.user("bob").ok(&register);
+    world.user("bob").ok("send Guild/Staff through the old home");
+
+    // Every address in the links is stale, so the newcomers' home must know the way.
+    let join = |name: &str, link: &str| {
+        let user = world.user(name);
+        user.ok(&format!("register {} {name}", frost.hint));
+        (user, format!("join {}", released.read(&format!("links/{link}"))))
+    };
+    for link in ["before-handoff", "after-handoff", "circle"] {
+        let (user, command) = join(link, link);
+        user.ok(&command);
+        assert!(user.messages("Guild").contains(&"message 1".into()));
+    }
+    assert_eq!(world.user("circle").messages("Guild/Staff")[0], "staff, before the handoff");
+    let (spam, command) = join("spam", "after-handoff");
+    spam.fails(&command, Kind::Refused, "banned");
+}
+
+#[tokio::test]
+async fn the_library_resumes_from_its_saved_state() {
+    let released = Released::start();
+    let bytes = fs::read(released.world.path().join("libraries/rust.bcs")).unwrap();
+    let json = serde_json::from_str(&released.read("libraries/rust.json")).unwrap();
+    let states: [GroupState; 2] = [json, decode(&bytes).unwrap()];
+    for state in states {
+        let key = servers::read_key(&released.world.user("rusty").profile.join("user.key"));
+        let host = system_host(NetOptions::user());
+        let client = Client::new(key, Environment::from(&host), Options::default());
+        let read_through = state.heads().next().unwrap().position as usize;
+        let group = client.restore(state);
+        group.add_hint(released.frost.hint.clone());
+        let mut session = group.resume(&View { tail: None, ..View::default() }).await.unwrap();
+        let mut ids = Vec::new();
+        while let Some(event) = session.next().await.unwrap() {
+            if let Event::Commits { commits, .. } = event {
+                ids.extend(commits.iter().map(|commit| Value::from(commit.id().to_string())));
+            }
+        }
+        assert!(ids.starts_with(&released.ids_from(read_through + 1)), "{ids:?}");
+        group.send_text(group.id().stream(), "back again").await.unwrap();
+    }
+}
+
+#[test]
+fn old_history_takes_new_writes_and_is_handed_off() {
+    let released = Released::start();
+    let (ada, bob) = (released.world.user("ada"), released.world.user("bob"));
+    for place in ["Guild", "Guild/Staff", "Guild/Orphaned", "Stays", "Leaving"] {
+        ada.ok(&format!("send {place} before"));
+    }
+    let newer = released.world.server("newer", 3);
+    assert_eq!(bob.column(&format!("--direct handoff Guild {}", newer.hint), "tenure"), [2]);
+    assert_eq!(ada.column(&format!("handoff Stays {}", released.frost.hint), "tenure"), [1]);
+    released.assert_as_recorded("history");
+
+    ada.ok("purge Guild 30");
+    bob.ok("--direct retract Guild 31");
+    ada.ok("send Guild/Staff after");
+    assert!(ada.messages("Guild/Staff").ends_with(&["before".into(), "after".into()]));
+    assert_eq!(ada.column("history Guild --from 30 --to 31", "kind"), ["withheld"; 2]);
+    released.audit();
+}

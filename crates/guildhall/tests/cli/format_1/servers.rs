@@ -1,0 +1,54 @@
+//! Starts the servers of `fixtures/format-1`, for the Rust tests and the TypeScript ones.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use guildhall::config::{Config, FILE_NAME};
+use guildhall::local::LocalServer;
+use guildhall_protocol::{Hash, SecretKey};
+
+const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/format-1/data.tar.gz");
+/// Only a hang takes this long.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Unpacks the fixture into `directory`, and returns once ember, frost and hearth serve their old
+/// data on free ports.
+pub fn start(program: &Path, directory: &Path) -> [LocalServer; 3] {
+    let mut tar = Command::new("tar");
+    assert!(tar.args(["-xzf", ARCHIVE, "-C"]).arg(directory).status().unwrap().success());
+    let mut servers = ["ember", "frost", "hearth"].map(|name| adopt(program, directory, name));
+    servers.iter_mut().for_each(|server| server.start_all().unwrap());
+    let began = Instant::now();
+    while !servers.iter_mut().all(|server| server.is_ready().unwrap()) {
+        assert!(began.elapsed() < PATIENCE, "the fixture's servers never served");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    servers
+}
+
+/// A server with the fixture's key, data and config file, in which only the addresses are new.
+fn adopt(program: &Path, directory: &Path, name: &str) -> LocalServer {
+    let (old, new) = (directory.join("servers").join(name), directory.join(name));
+    let config = Config::load(&old.join(FILE_NAME)).unwrap();
+    let mut server = LocalServer::create(program, directory, name, config.replicas.len()).unwrap();
+    let mut text = fs::read_to_string(old.join(FILE_NAME)).unwrap();
+    for replicas in config.replicas.iter().zip(&server.config.replicas) {
+        let [before, after] = <[_; 2]>::from(replicas).map(|replica| {
+            [replica.listener(), replica.operator.as_ref().unwrap().0].map(|at| format!("\"{at}\""))
+        });
+        text = text.replace(&before[0], &after[0]).replace(&before[1], &after[1]);
+    }
+    fs::write(server.config_file(), text).unwrap();
+    for file in ["server.key", "data"] {
+        fs::rename(old.join(file), new.join(file)).unwrap();
+    }
+    server.hint.server = read_key(&new.join("server.key")).public();
+    server
+}
+
+pub fn read_key(file: &Path) -> SecretKey {
+    let seed: Hash = fs::read_to_string(file).unwrap().trim().parse().unwrap();
+    SecretKey::from_seed(seed.0)
+}
