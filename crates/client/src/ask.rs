@@ -64,12 +64,10 @@ fn sign(
     operation: Operation,
 ) -> (Bytes, Ask) {
     let client = group.client();
-    let (user, nonce) = (client.user(), client.random().bytes());
+    let (user, secret) = (client.user(), client.random().bytes());
+    let nonce = Ask::nonce_of(&secret);
     let ask = Ask { group: group.id(), tenure, user, via, nonce, expires, operation };
-    let request = Request::Ask(client.key().sign(ask));
-    let body = request.to_bytes();
-    let Request::Ask(signed) = request else { unreachable!("it was made as an ask") };
-    (body, signed.value)
+    (Request::for_ask(client.key().sign(ask.clone()), secret).to_bytes(), ask)
 }
 
 /// The fault in a frame of the wrong kind. A chain that got this far brought no later tenure.

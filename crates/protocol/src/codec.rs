@@ -93,6 +93,7 @@ pub enum Tag {
     Witness = 30,
     /// Used between and inside servers, and never seen by a client.
     Server = 31,
+    Nonce = 32,
 }
 
 /// SHA-256 of `tag` followed by the encoding of `value`.

@@ -50,8 +50,8 @@ pub use map::{MapProof, MapProofError, MerkleMap, Token};
 pub use owed::Owed;
 pub use refusal::Refusal;
 pub use request::{
-    Ask, Lookup, MapName, Nonce, Open, Operation, Registration, Request, Submit, TailMode, Want,
-    Window,
+    Ask, Lookup, MapName, Nonce, Open, Operation, Registration, Request, Secret, Submit, TailMode,
+    Want, Window,
 };
 pub use slot::{Header, Slot, Slots};
 pub use state::{InviteTerms, Member, Policy, Profile, Role, RootChange, Roots, Settings, State};

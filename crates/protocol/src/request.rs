@@ -9,11 +9,15 @@ use crate::codec::{decode_versioned, tagged};
 use crate::limits::*;
 use crate::{
     Addressed, ChainPart, Charter, Content, DecodeError, GroupId, Hash, Hint, Order, Positions,
-    PublicKey, Refusal, Signed, Statement, StreamId, Time, WIRE_VERSION, encode,
+    PublicKey, Refusal, Signed, Statement, StreamId, Tag, Time, WIRE_VERSION, encode, hash,
 };
 
 /// Random bytes that tie an answer to one request.
 pub type Nonce = [u8; 16];
+
+/// Random bytes whose hash is an [`Ask`]'s nonce. An authority sees the user's signature, so only
+/// these, which a home gets and never passes on, show the home that the caller is the user.
+pub type Secret = [u8; 16];
 
 /// The body of a call.
 #[allow(missing_docs)]
@@ -25,7 +29,7 @@ pub enum Request {
     Lookup(Signed<Lookup>),
     /// To the authority, directly or through a home: entries to commit.
     Submit(Submit),
-    /// To the authority, directly or through a home: anything that depends on who asks.
+    /// To the authority, from the user or their home: anything that depends on who asks.
     Ask(Signed<Ask>),
     /// To a home: claims a handle.
     Register(Signed<Registration>),
@@ -35,6 +39,8 @@ pub enum Request {
     Witness { group: GroupId, chain: ChainPart, statement: Option<Signed<Statement>> },
     /// To the user's home: whether the authority is slow for everyone, so that going direct is no use.
     Crowded { group: GroupId },
+    /// To the user's home: an ask to pass on, without the secret.
+    ViaHome { ask: Signed<Ask>, secret: Secret },
 }
 
 /// A user's request that their home find a group.
@@ -84,7 +90,7 @@ pub struct Ask {
     pub user: PublicKey,
     /// The home that passes it on, if any.
     pub via: Option<PublicKey>,
-    /// See [`Nonce`].
+    /// See [`Ask::nonce_of`].
     pub nonce: Nonce,
     /// The last time, by the authority's clock, at which it may be answered.
     pub expires: Time,
@@ -197,13 +203,57 @@ pub(crate) fn check_deadline(deadline: Time, now: Time) -> Result<(), Refusal> {
 }
 
 impl Ask {
+    /// The nonce that `secret` opens.
+    pub fn nonce_of(secret: &Secret) -> Nonce {
+        let digest = hash(Tag::Nonce, secret);
+        std::array::from_fn(|index| digest.0[index])
+    }
+
     /// Whether the request may be answered at `now`.
     pub fn check_expiry(&self, now: Time) -> Result<(), Refusal> {
         check_deadline(self.expires, now)
     }
+
+    fn broken_rule(&self) -> Option<String> {
+        let open = match &self.operation {
+            Operation::Open(open) => open,
+            Operation::HandOff { target, .. } => return broken_hint(std::slice::from_ref(target)),
+            _ => return None,
+        };
+        let own_join = |Addressed { entry, .. }: &Addressed| {
+            entry.author == self.user && matches!(entry.content, Content::Join { .. })
+        };
+        over(open.joins.len(), ENTRIES_MAX, "joins")
+            .or_else(|| over(open.wants.len(), SNAPSHOT_STREAMS_MAX, "wanted streams"))
+            .or_else(|| {
+                let mut named = BTreeSet::new();
+                let twice = !open.wants.iter().all(|want| named.insert(want.stream));
+                twice.then(|| "a stream that is wanted twice".to_owned())
+            })
+            .or_else(|| {
+                let foreign = !open.joins.iter().all(own_join);
+                foreign.then(|| "an entry that is not the asker's own join".to_owned())
+            })
+    }
 }
 
 impl Request {
+    /// The request in which a user sends `ask`. Only a home is given the `secret` of its nonce.
+    pub fn for_ask(ask: Signed<Ask>, secret: Secret) -> Self {
+        match ask.value.via {
+            Some(_) => Self::ViaHome { ask, secret },
+            None => Self::Ask(ask),
+        }
+    }
+
+    /// The ask in it, whichever way that goes.
+    pub fn ask(&self) -> Option<&Signed<Ask>> {
+        match self {
+            Self::Ask(ask) | Self::ViaHome { ask, .. } => Some(ask),
+            _ => None,
+        }
+    }
+
     /// The body of the call.
     pub fn to_bytes(&self) -> Bytes {
         encode(&(WIRE_VERSION, self)).into()
@@ -219,43 +269,23 @@ impl Request {
     }
 
     fn broken_rule(&self) -> Option<String> {
-        let over = |count: usize, most: usize, what: &str| {
-            (count > most).then(|| format!("{count} {what}, but the limit is {most}"))
-        };
-        let addresses = |hints: &[Hint]| {
-            (!hints.iter().all(Hint::within_limits)).then(|| "a hint's addresses".to_owned())
-        };
         match self {
             Self::Lookup(Signed { value: Lookup { hints, .. }, .. }) => {
-                over(hints.len(), HINTS_MAX, "hints").or_else(|| addresses(hints))
+                over(hints.len(), HINTS_MAX, "hints").or_else(|| broken_hint(hints))
             }
             Self::Submit(submit) => over(submit.entries.len(), ENTRIES_MAX, "entries"),
             Self::Register(Signed { value, .. }) => {
                 over(value.handle.len(), LABEL_BYTES_MAX, "bytes of handle")
             }
-            Self::Ask(Signed {
-                value: Ask { operation: Operation::Open(open), user, .. }, ..
-            }) => {
-                let own_join = |Addressed { entry, .. }: &Addressed| {
-                    entry.author == *user && matches!(entry.content, Content::Join { .. })
-                };
-                over(open.joins.len(), ENTRIES_MAX, "joins")
-                    .or_else(|| over(open.wants.len(), SNAPSHOT_STREAMS_MAX, "wanted streams"))
-                    .or_else(|| {
-                        let mut named = BTreeSet::new();
-                        let twice = !open.wants.iter().all(|want| named.insert(want.stream));
-                        twice.then(|| "a stream that is wanted twice".to_owned())
-                    })
-                    .or_else(|| {
-                        let foreign = !open.joins.iter().all(own_join);
-                        foreign.then(|| "an entry that is not the asker's own join".to_owned())
-                    })
-            }
-            Self::Ask(Signed {
-                value: Ask { operation: Operation::HandOff { target, .. }, .. },
-                ..
-            }) => addresses(std::slice::from_ref(target)),
-            _ => None,
+            _ => self.ask()?.value.broken_rule(),
         }
     }
+}
+
+fn over(count: usize, most: usize, what: &str) -> Option<String> {
+    (count > most).then(|| format!("{count} {what}, but the limit is {most}"))
+}
+
+fn broken_hint(hints: &[Hint]) -> Option<String> {
+    (!hints.iter().all(Hint::within_limits)).then(|| "a hint's addresses".to_owned())
 }

@@ -6,11 +6,12 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use guildhall_host::{Handler, Incoming, Response, Route};
 use guildhall_protocol::{
-    Frame, GroupId, Operation, Positions, Problem, PublicKey, Request, decode,
+    Ask, Frame, GroupId, Operation, Positions, Problem, PublicKey, Request, Signed, decode,
 };
 
 use crate::answer::{Answer, Early, bad_request, respond};
 use crate::authority::Seat;
+use crate::home::OwnAsk;
 use crate::machine::TenureId;
 use crate::peer::{PeerRequest, REPLICA_TAG};
 use crate::{Server, handoff, upkeep};
@@ -36,6 +37,21 @@ impl Handler for Server {
     }
 }
 
+impl Seat {
+    async fn answer(
+        self,
+        ask: Signed<Ask>,
+        home: Option<PublicKey>,
+        held: Vec<Positions>,
+    ) -> Answer {
+        match ask.value.operation {
+            Operation::Open(_) => self.open(ask, home).await,
+            Operation::HandOff { .. } => Box::pin(handoff::order(self, ask, home)).await,
+            _ => self.server.clone().host.threads.history(self.read(ask, home, held)).await,
+        }
+    }
+}
+
 impl Server {
     /// `held` is what a calling home already has of the page that it asks for.
     async fn client(
@@ -55,19 +71,20 @@ impl Server {
             }
             Request::Ask(ask) => {
                 let id = TenureId { group: ask.value.group, number: ask.value.tenure };
-                let at_home = ask.value.via == Some(own) && caller.is_none();
-                let Some(seat) = self.seat_or_forward(id, at_home).await? else {
-                    return self.forward_ask(&ask.value, body).await;
-                };
-                if !at_home && ask.value.via != caller {
+                self.redirect(id)?;
+                if ask.value.via != caller {
                     return Err(bad_request(
                         "the request names another home than the one that sent it",
                     ));
                 }
-                return match ask.value.operation {
-                    Operation::Open(_) => seat.open(ask, caller).await,
-                    Operation::HandOff { .. } => Box::pin(handoff::order(seat, ask, caller)).await,
-                    _ => self.host.threads.history(seat.read(ask, caller, held)).await,
+                return self.seat(id).answer(ask, caller, held).await;
+            }
+            Request::ViaHome { ask, secret } => {
+                let id = TenureId { group: ask.value.group, number: ask.value.tenure };
+                let ask = OwnAsk::new(ask, &secret, own)?;
+                return match self.seat_or_forward(id, true).await? {
+                    Some(seat) => seat.answer(ask.into_ask(), None, held).await,
+                    None => self.forward_ask(ask).await,
                 };
             }
             Request::Chain { group, known } => self.chain(group, known).await?,

@@ -73,9 +73,13 @@ export class Requester {
         lane,
         signal,
         (chain, { via }) => {
-          const ask = { ...addressTo(chain), user: key.public, via, expires: this.deadline(), operation };
+          // Only the home gets the secret, so an authority cannot send the ask there as the user.
+          const secret = randomHex(16);
+          const nonce = hash.nonce(secret).slice(0, 32);
+          const ask = { ...addressTo(chain), nonce, user: key.public, via, expires: this.deadline(), operation };
+          const signed = key.signed(hash.ask, ask);
           return {
-            request: { kind: "Ask", value: key.signed(hash.ask, ask) },
+            request: via ? { kind: "ViaHome", ask: signed, secret } : { kind: "Ask", value: signed },
             verify(frame) {
               if (frame.kind !== "Verdicts") {
                 const value = verify(chain, ask, frame);
@@ -103,7 +107,7 @@ export class Requester {
 
   async submit(entries: readonly Addressed[], signal: AbortSignal) {
     const { value, hangUp } = await this.exchange("live", signal, (chain) => {
-      const submit = { ...addressTo(chain), entries };
+      const submit = { ...addressTo(chain), nonce: randomHex(16), entries };
       return { request: { kind: "Submit", value: submit }, verify: (frame) => verifyReceipts(chain, submit, frame) };
     });
     hangUp();
@@ -192,5 +196,5 @@ export class Requester {
 }
 
 function addressTo(chain: Chain) {
-  return { group: chain.group, tenure: chain.current.number, nonce: randomHex(16) };
+  return { group: chain.group, tenure: chain.current.number };
 }

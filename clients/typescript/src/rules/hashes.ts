@@ -56,4 +56,5 @@ export const hash = {
   registration: tagged(27, Registration),
   link: tagged(28, bytes),
   witness: tagged(30, signed(OwnerChange)),
+  nonce: tagged(32, Salt),
 };

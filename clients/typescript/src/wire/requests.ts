@@ -52,5 +52,6 @@ export const Request = variants({
   Found: { value: signed(Charter) },
   Witness: { group: Hash, chain: ChainPart, statement: option(signed(Statement)) },
   Crowded: { group: Hash },
+  ViaHome: { ask: signed(Ask), secret: Salt },
 });
 export type Request = Infer<typeof Request>;

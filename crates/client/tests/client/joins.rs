@@ -252,7 +252,7 @@ fn a_home_that_pleads_a_crowd_cannot_use_up_a_short_time_limit() {
             user.client.register("hasty").await.unwrap();
             user.net.rewrite(&world.home, move |request, frame| match request {
                 Request::Lookup(_) => vec![frame],
-                Request::Ask(_) if is_silent => Vec::new(),
+                Request::ViaHome { .. } if is_silent => Vec::new(),
                 _ => vec![Frame::Problem(Problem::Busy { retry_after_ms: 900 })],
             });
             assert!(!user.client.join(&world.link, &View::default()).await.unwrap().is_via_home());

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use guildhall_client::{Error, Event, Options, Session, View};
-use guildhall_protocol::{Frame, Policy, Problem, Request};
+use guildhall_protocol::{Frame, Policy, Problem};
 use guildhall_testhost::{Node, run};
 use tokio::time::{Instant, timeout};
 
@@ -40,7 +40,7 @@ fn later_requests_in_an_outage_do_not_begin_with_quick_tries_again() {
             let before = user.net.sent_to(&world.first).len();
             assert!(session.group().snapshot().await.is_err());
             let sent = user.net.sent_to(&world.first).split_off(before);
-            tries.push(sent.iter().filter(|sent| matches!(sent, Request::Ask(_))).count());
+            tries.push(sent.iter().filter(|sent| sent.ask().is_some()).count());
         }
         assert!(
             tries[0] < 120 && tries[1..].iter().all(|later| (6..=18).contains(later)),

@@ -94,7 +94,7 @@ impl Mock {
         let (group, known) = match request {
             Request::Chain { group, known } => (group, *known),
             Request::Lookup(lookup) => (&lookup.value.group, lookup.value.known),
-            Request::Ask(ask) => (&ask.value.group, 0),
+            Request::Ask(ask) | Request::ViaHome { ask, .. } => (&ask.value.group, 0),
             Request::Submit(submit) => (&submit.group, 0),
             _ => return None,
         };

@@ -52,19 +52,21 @@ impl<'a> Line<'a> {
 
     pub fn request(&self, operation: Operation) -> Request {
         let (world, key) = (self.world, self.world.keys.user(self.user));
-        Request::Ask(key.sign(Ask {
+        let secret = rand::random();
+        let ask = key.sign(Ask {
             group: world.group_id(self.group),
             tenure: self.tenure,
             user: key.public(),
             via: self.as_home.then(|| self.link.server()),
-            nonce: rand::random(),
+            nonce: Ask::nonce_of(&secret),
             expires: world.clock.wall(world.clock.now()) + VALID_S,
             operation,
-        }))
+        });
+        Request::for_ask(ask, secret)
     }
 
     pub async fn send_once(&self, request: &Request) -> Result<(Bytes, Frames), CallError> {
-        let is_bulk = matches!(request, Request::Ask(ask)
+        let is_bulk = matches!(request.ask(), Some(ask)
             if matches!(ask.value.operation, Operation::Read(_) | Operation::List { .. }));
         let lane = if is_bulk { Lane::History } else { Lane::Live };
         self.link.call(Route::Client, lane, request.to_bytes()).await

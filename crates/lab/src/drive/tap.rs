@@ -41,7 +41,8 @@ pub struct Tap {
 impl Net for Tap {
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
         if call.lane == Lane::Live
-            && let Ok(Request::Ask(ask)) = Request::from_bytes(&call.body)
+            && let Ok(request) = Request::from_bytes(&call.body)
+            && let Some(ask) = request.ask()
             && matches!(ask.value.operation, Operation::Open(_))
         {
             self.seen.opens.lock().push((ask.value.digest(), self.world.clock.now()));

@@ -9,7 +9,7 @@ use guildhall_host::{Lane, Route};
 use guildhall_protocol::{ChainPart, Frame, GroupId, Hint, Lookup, Problem, Request, Signed};
 
 use crate::Server;
-use crate::answer::{Answer, bad_request};
+use crate::answer::Answer;
 use crate::authority::Load;
 use crate::machine::{Command, Known};
 use crate::peer::Heard;
@@ -82,19 +82,14 @@ impl Server {
     }
 
     pub(crate) async fn lookup(self: &Arc<Self>, lookup: Signed<Lookup>) -> Answer<Frame> {
-        let Lookup { user, home, group, known: had, tenure, ref hints } = lookup.value;
+        let Lookup { group, known: had, tenure, ref hints, .. } = lookup.value;
         let usable = || self.known(group).filter(|known| self.leads_somewhere(known, tenure));
         if let Some(known) = usable() {
             // The chain is public, so only a lookup that makes this server call out is checked.
             return Ok(Frame::Chain(self.chain_part(&known, had)));
         }
         let _ticket = self.admission.admit(vec![Load::Errands])?;
-        self.check_registered([user].into_iter()).await?;
-        if home != self.config.key.public()
-            || !self.signatures.holds(group, lookup.claim(user)).await
-        {
-            return Err(bad_request("the lookup is not signed for this server"));
-        }
+        self.caller_of_lookup(&lookup).await?;
         let stored = self.known(group).and_then(|known| known.hint().cloned());
         let mut answers: FuturesUnordered<_> =
             hints.iter().chain(&stored).map(|hint| self.ask_chain(hint, group)).collect();

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod cache;
+mod caller;
 mod cards;
 mod directory;
 mod links;
@@ -15,6 +16,7 @@ use guildhall_protocol::GroupId;
 use parking_lot::RwLock;
 
 pub use cache::thin;
+pub use caller::OwnAsk;
 
 use crate::machine::Known;
 use crate::tail::Hubs;

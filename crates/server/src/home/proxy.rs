@@ -1,4 +1,4 @@
-//! Passes users' requests to the authority, unchanged, and its answers back.
+//! Passes users' requests to the authority, and its answers back.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,9 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use guildhall_host::{Lane, Route};
-use guildhall_protocol::{Ask, Frame, GroupId, Operation, Problem, PublicKey, Submit, Want};
+use guildhall_protocol::{Frame, GroupId, Operation, Problem, PublicKey, Request, Submit, Want};
 
-use super::cache;
+use super::{OwnAsk, cache};
 use crate::Server;
 use crate::answer::{Answer, one};
 use crate::machine::Known;
@@ -29,8 +29,11 @@ impl Server {
             .await?))
     }
 
-    pub(crate) async fn forward_ask(self: &Arc<Self>, ask: &Ask, body: Bytes) -> Answer {
-        self.check_registered([ask.user].into_iter()).await?;
+    pub(crate) async fn forward_ask(self: &Arc<Self>, ask: OwnAsk) -> Answer {
+        let user = self.caller_of_ask(&ask).await?.user();
+        let signed = ask.into_ask();
+        let ask = signed.value.clone();
+        let body = Request::Ask(signed).to_bytes();
         let (lane, limit, mode) = match &ask.operation {
             Operation::Open(open) => (Lane::Live, LIVE_WAIT, open.tail),
             // It takes the longer the more the hidden circles hold, which must not show to others.
@@ -46,14 +49,12 @@ impl Server {
             }
         };
         let tail =
-            mode.map(|mode| (Tail::new(self.relay(ask.group), ask.user, &self.open_tails), mode));
-        let opener = matches!(ask.operation, Operation::Open(_)).then_some(ask.user);
+            mode.map(|mode| (Tail::new(self.relay(ask.group), user, &self.open_tails), mode));
+        let opener = matches!(ask.operation, Operation::Open(_)).then_some(user);
         let answer = self.forward((ask.group, opener), Route::Client, lane, body, limit).await?;
         // Not `Busy`, which would say that nothing was done.
-        let answer =
-            self.admission.hold_snapshot(ask.user, answer).or(Err(Problem::Unavailable))?;
-        // The authority has checked the user's signature, and its snapshot says where each of
-        // their streams starts. The user gets nothing from before that.
+        let answer = self.admission.hold_snapshot(user, answer).or(Err(Problem::Unavailable))?;
+        // The snapshot is this tenure's grant of each stream, from its head on.
         Ok(match tail.and_then(|tail| Some((tail, Frame::snapshot_heads(&answer)?))) {
             Some(((tail, mode), heads)) => {
                 one(answer).chain(tail.for_client(heads, ask.tenure, mode)).boxed()

@@ -10,7 +10,7 @@ use guildhall_protocol::{ChainPart, Frame, GroupId, PublicKey, StreamId, Tip};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Server;
-use crate::machine::TenureId;
+use crate::machine::{Notice, TenureId};
 use crate::peer::{Heard, MEMBERSHIPS_USERS_MAX, PeerFrame, PeerRequest};
 use crate::tail::{Batch, Close, Feed, Gather, Hub, Source};
 
@@ -248,6 +248,21 @@ impl Source for Relay {
                     Some(Batch::new(start, slots, statement, removed, None))
                 }
                 _ => None,
+            }
+        })
+    }
+
+    fn grants(&self, tenure: u32, user: PublicKey) -> BoxFuture<'static, Vec<Notice>> {
+        let relay = self.clone();
+        Box::pin(async move {
+            let mut asked = None;
+            let request = |tenure: TenureId| {
+                asked = Some(tenure.number);
+                PeerRequest::Memberships { tenure, users: vec![user] }
+            };
+            match (relay.call(request).await, asked == Some(tenure)) {
+                (Ok((Heard::Peer(PeerFrame::Notices(grants)), _)), true) => grants,
+                _ => Vec::new(),
             }
         })
     }

@@ -37,6 +37,11 @@ pub trait Source: Send + Sync + 'static {
         None
     }
 
+    /// The streams that `tenure` itself says `user` is in. None, if it cannot be asked.
+    fn grants(&self, _tenure: u32, _user: PublicKey) -> BoxFuture<'static, Vec<Notice>> {
+        Box::pin(async { Vec::new() })
+    }
+
     /// The chain after the start of `tenure`.
     fn chain_after(&self, tenure: u32) -> Option<ChainPart>;
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use guildhall_host::Response;
-use guildhall_protocol::{Frame, Head, PublicKey, StreamId, TailMode};
+use guildhall_protocol::{Frame, Head, PublicKey, Statement, StreamId, TailMode};
 
 use super::feed::Next;
 use super::hub::Listener;
@@ -63,6 +63,9 @@ impl Tail {
             };
             let mut frames = Vec::with_capacity(1);
             if batch.statement.value.tenure > tenure {
+                if !tail.is_granted_by_signer_of(&batch).await {
+                    return (vec![Frame::Renew.to_bytes()], None);
+                }
                 frames.extend(
                     tail.hub.source.chain_after(tenure).map(|part| Frame::Chain(part).to_bytes()),
                 );
@@ -89,6 +92,17 @@ impl Tail {
             )
         };
         stream::once(begin).flatten().flat_map(stream::iter::<Vec<Bytes>>).boxed()
+    }
+
+    /// Whether the tenure that signed `batch` has had the reader in each of their streams since
+    /// before where they stand in it. What an earlier tenure granted counts for nothing.
+    async fn is_granted_by_signer_of(&self, batch: &Batch) -> bool {
+        let Statement { tenure, heads, .. } = &batch.statement.value;
+        let grants = self.hub.source.grants(*tenure, self.listener.user).await;
+        let joined = BTreeMap::from_iter(grants.iter().map(|grant| (grant.stream, grant.joined)));
+        let places = self.cursors.iter().map(|cursor| (cursor.feed.stream, cursor.position));
+        let mut places = places.chain(heads.iter().map(|head| (head.stream, batch.start)));
+        places.all(|(stream, position)| joined.get(&stream).is_some_and(|at| *at < position))
     }
 
     /// One stream from `from`, for a home, while `allowed` says so.

@@ -5,6 +5,7 @@ mod backups;
 mod bad_input;
 mod crowding;
 mod erasure;
+mod former_authority;
 mod handoffs;
 mod harness;
 mod homes;

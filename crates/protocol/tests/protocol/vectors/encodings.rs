@@ -30,11 +30,12 @@ pub fn requests() -> Vec<Request> {
     let made = [
         Request::Chain { group, known: 2 },
         Request::Lookup(key("ada").sign(lookup)),
-        Request::Ask(key("ada").sign(ask)),
+        Request::Ask(key("ada").sign(ask.clone())),
         Request::Register(key("ada").sign(Registration { user, home, handle: "ada".into() })),
         Request::Found(genesis.charter.clone()),
         Request::Witness { group, chain, statement: Some(moved.statement(None, vec![], vec![])) },
         Request::Crowded { group },
+        Request::ViaHome { ask: key("ada").sign(ask), secret: [3; 16] },
     ];
     let sent = [
         "submit: receipts and a refusal",

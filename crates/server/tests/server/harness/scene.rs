@@ -154,7 +154,9 @@ impl Scene {
     /// A caller that builds its own requests. With a key, it calls as that server.
     pub fn wire(&self, server: Option<PublicKey>) -> Wire {
         let node = self.world.node(&format!("{}:0", self.name()));
-        Wire::new(node.start(server.map(|key| key.0)), self.owner.id())
+        let mut wire = Wire::new(node.start(server.map(|key| key.0)), self.owner.id());
+        wire.is_server = server.is_some();
+        wire
     }
 
     /// Replays all of the group-wide stream, and returns how many slots are withheld.

@@ -53,7 +53,7 @@ impl Tap {
 
 impl Net for Tap {
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
-        let is_ask = matches!(Request::from_bytes(&call.body), Ok(Request::Ask(_)));
+        let is_ask = Request::from_bytes(&call.body).is_ok_and(|request| request.ask().is_some());
         let cut = is_ask.then(|| self.cuts.lock().pop_front()).flatten();
         self.called.lock().insert(call.server);
         let (received, arrivals) = (self.received.clone(), self.arrivals.clone());

@@ -15,6 +15,8 @@ use guildhall_server::peers::{PeerRequest, TenureId, Then};
 
 use super::{Duration, Site, timeout};
 
+const SECRET: [u8; 16] = [0; 16];
+
 /// One replica of a server.
 pub type At<'a> = (&'a Site, usize);
 
@@ -25,6 +27,8 @@ pub struct Wire {
     pub tenure: u32,
     /// The home that its asks name.
     pub via: Option<PublicKey>,
+    /// Whether it sends asks as a home does, without their secret.
+    pub is_server: bool,
     salts: AtomicU64,
 }
 
@@ -47,7 +51,7 @@ pub fn every_read(stream: StreamId) -> Vec<Operation> {
 
 impl Wire {
     pub fn new(host: Host, group: GroupId) -> Self {
-        Self { host, group, tenure: 0, via: None, salts: 0.into() }
+        Self { host, group, tenure: 0, via: None, is_server: false, salts: 0.into() }
     }
 
     pub fn now(&self) -> Time {
@@ -78,9 +82,12 @@ impl Wire {
 
     pub fn ask(&self, user: &SecretKey, operation: Operation) -> Request {
         let Self { group, tenure, via, .. } = *self;
-        let (nonce, expires) = ([0; 16], self.now() + 120);
+        let (nonce, expires) = (Ask::nonce_of(&SECRET), self.now() + 120);
         let ask = Ask { group, tenure, user: user.public(), via, nonce, expires, operation };
-        Request::Ask(user.sign(ask))
+        match self.is_server {
+            true => Request::Ask(user.sign(ask)),
+            false => Request::for_ask(user.sign(ask), SECRET),
+        }
     }
 
     fn id(&self) -> TenureId {

@@ -1,0 +1,63 @@
+//! Who is calling. A home reads, follows, caches and files for a user only on behalf of a [`Caller`].
+//!
+//! The authority's check of a signature is no substitute: it may be a former one that lies, and it
+//! has seen every ask that the user sent through this home.
+
+use guildhall_protocol::{Ask, Claim, GroupId, Lookup, PublicKey, Secret, Signed};
+
+use crate::Server;
+use crate::answer::{Answer, bad_request};
+use crate::authority::Load;
+
+/// A user of this home, who is known to have made the present call.
+#[derive(Clone, Copy)]
+pub struct Caller(PublicKey);
+
+impl Caller {
+    pub fn user(self) -> PublicKey {
+        self.0
+    }
+}
+
+/// An ask that names this home, and came with the secret that only its signer could give.
+pub struct OwnAsk(Signed<Ask>);
+
+impl OwnAsk {
+    pub fn new(ask: Signed<Ask>, secret: &Secret, home: PublicKey) -> Answer<Self> {
+        if ask.value.via != Some(home) {
+            return Err(bad_request("the request names another home"));
+        }
+        if ask.value.nonce != Ask::nonce_of(secret) {
+            return Err(bad_request("the request's nonce is not the hash of its secret"));
+        }
+        Ok(Self(ask))
+    }
+
+    /// All of it that may leave the home.
+    pub fn into_ask(self) -> Signed<Ask> {
+        self.0
+    }
+}
+
+impl Server {
+    pub(super) async fn caller_of_ask(&self, OwnAsk(ask): &OwnAsk) -> Answer<Caller> {
+        self.caller(ask.value.group, ask.claim(ask.value.user)).await
+    }
+
+    /// A lookup needs no secret, because no other server ever sees it.
+    pub(super) async fn caller_of_lookup(&self, lookup: &Signed<Lookup>) -> Answer<Caller> {
+        if lookup.value.home != self.config.key.public() {
+            return Err(bad_request("the lookup names another home"));
+        }
+        self.caller(lookup.value.group, lookup.claim(lookup.value.user)).await
+    }
+
+    async fn caller(&self, group: GroupId, claim: Claim) -> Answer<Caller> {
+        let (user, _ticket) = (claim.key, self.admission.admit(vec![Load::Replica])?);
+        self.check_registered([user].into_iter()).await?;
+        match self.signatures.holds(group, claim).await {
+            true => Ok(Caller(user)),
+            false => Err(bad_request("the request is not signed by its user")),
+        }
+    }
+}
