@@ -64,6 +64,16 @@ function describe(
       return [author, " joined"];
     case "Add":
       return [author, " added ", people.label(content.user)];
+    case "Offer":
+      return [author, " offered a place to ", people.label(content.user)];
+    case "Accept":
+      return [author, " joined"];
+    case "Decline":
+      return [author, " declined a place"];
+    case "Upgrade":
+      return ["The server moved this stream to a newer format"];
+    case "Close":
+      return ["This circle is empty, and closed"];
     case "Leave":
       return [author, " left"];
     case "Kick":

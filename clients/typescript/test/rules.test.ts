@@ -180,6 +180,7 @@ test("histories", () => {
       commits.map((commit) => commit.id),
       ids,
     );
+    settings = { ...settings, format: commits[0]?.entry?.version ?? 0 };
     for (const { entry, position } of commits) if (entry) settings = settingsAfter(settings, entry.content, position);
     assert.deepEqual(shown(settings), state.settings);
     assert.deepEqual([tip.roots.settings, tip.roots.members], [hash.settings(settings), BigInt(state.roster.length)]);

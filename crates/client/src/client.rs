@@ -6,8 +6,8 @@ use std::time::Duration;
 use guildhall_host::{Clock, Host, Lane, Net, Random, Route};
 use guildhall_protocol::verify::{AuthorCheck, CheckAll, Lie};
 use guildhall_protocol::{
-    Chain, Charter, Content, FORMAT_VERSION, Frame, GroupId, Hint, InviteLink, Policy, Problem,
-    Profile, PublicKey, Record, Registration, Request, SecretKey,
+    Chain, Charter, Content, Frame, GroupId, Hint, InviteLink, Policy, Problem, Profile, PublicKey,
+    RECORD_VERSION, Record, Registration, Request, SecretKey,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -122,7 +122,7 @@ impl Client {
         let content = Content::Create { name: name.into(), history, profile: self.profile() };
         content.check_size()?;
         let (owner, salt) = (self.user(), self.random().bytes());
-        let charter = Charter { version: FORMAT_VERSION, owner, server: server.server, salt };
+        let charter = Charter { version: RECORD_VERSION, owner, server: server.server, salt };
         let charter = self.0.key.sign(charter);
         let link = self.link(server);
         let lied = |lie| Error::Lied { server: server.server, lie };

@@ -187,13 +187,18 @@ fn repeat(members: &mut MerkleMap<Member>, settings: &mut Settings, commit: &Com
     if let Some(user) = entry.admits() {
         let (joined_at, floor) = (commit.header().time, settings.full_since.unwrap_or(joined));
         let profile = Profile::default();
-        members.insert(user, Member { role: Role::Member, joined, joined_at, floor, profile });
+        members.insert(
+            user,
+            Member { role: Role::Member, joined, joined_at, floor, profile, demoted: None },
+        );
     }
     match &entry.content {
         Content::Join { profile, .. } | Content::SetProfile(profile) => {
             members.update(&entry.author, |member| member.profile = profile.clone());
         }
-        Content::SetRole { user, role } => members.update(user, |member| member.role = *role),
+        Content::SetRole { user, role } => {
+            members.update(user, |member| member.set_role(*role, entry, joined))
+        }
         Content::PassOwnership { user, .. } => {
             members.update(&entry.author, |member| member.role = Role::Moderator);
             members.update(user, |member| member.role = Role::Owner);

@@ -95,6 +95,11 @@ fn content_json(content: &Content) -> (&'static str, Value) {
         }
         Content::Seal { server, .. } => ("seal", json!({ "server": server })),
         Content::HandoffAborted { server } => ("handoff_aborted", json!({ "server": server })),
+        Content::Upgrade => ("upgrade", json!({})),
+        Content::Offer { user } => about("offer", user),
+        Content::Accept => ("accept", json!({})),
+        Content::Decline => ("decline", json!({})),
+        Content::Close(closing) => about("close", &closing.user),
     }
 }
 
@@ -177,6 +182,11 @@ impl Names {
             Content::Create { name, .. } => format!("created {}", quoted(name)),
             Content::Join { .. } => "joined".into(),
             Content::Add { user } => format!("added {}", self.of(user)),
+            Content::Offer { user } => format!("offered a place to {}", self.of(user)),
+            Content::Accept => "accepted a place".into(),
+            Content::Decline => "declined a place".into(),
+            Content::Upgrade => "moved the stream to format 2".into(),
+            Content::Close(_) => "closed the empty circle".into(),
             Content::Leave => "left".into(),
             Content::Kick { user } => format!("kicked {}", self.of(user)),
             Content::Ban { user } => format!("banned {}", self.of(user)),

@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 
 use guildhall_protocol::{
-    Chain, Charter, FORMAT_VERSION, Genesis, Handoff, Profile, PublicKey, Record, SecretKey,
+    Chain, Charter, Genesis, Handoff, Profile, PublicKey, RECORD_VERSION, Record, SecretKey,
     Succession,
 };
 use rayon::prelude::*;
@@ -98,7 +98,7 @@ impl Keys {
         let founder = &self.servers[servers[0]];
         let salt = salt(self.seed, "charter", group.into());
         let charter = Charter {
-            version: FORMAT_VERSION,
+            version: RECORD_VERSION,
             owner: owner.public(),
             server: founder.public(),
             salt,

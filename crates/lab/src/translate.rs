@@ -48,7 +48,7 @@ pub fn fact(keys: &Keys, entry: Option<&Entry>) -> Fact {
         }
         Content::Set(Setting::KeysOpen(open)) => set(item(" open", [u8::from(*open)])),
         Content::Set(Setting::Key { name, value: Some(value) }) => set(item(name, value)),
-        Content::Join { .. } => Fact::Join(author()),
+        Content::Join { .. } | Content::Accept => Fact::Join(author()),
         Content::Add { user } => Fact::Join(keys.user_number(user)),
         Content::Leave => Fact::Remove(author()),
         Content::Kick { user } | Content::Removal { user } => Fact::Remove(keys.user_number(user)),

@@ -5,9 +5,11 @@ use serde::{Deserialize, Serialize};
 use crate::codec::tagged;
 use crate::limits::{ADDRESS_BYTES_MAX, CHAIN_RECORDS_MAX, LABEL_BYTES_MAX};
 use crate::{
-    Claim, FORMAT_VERSION, GroupId, Hash, Hint, PublicKey, Salt, SecretKey, Signature, Signed, Tag,
-    Tagged, hash,
+    Claim, GroupId, Hash, Hint, PublicKey, Salt, SecretKey, Signature, Signed, Tag, Tagged, hash,
 };
+
+/// The format of chain records. It is not the streams': a new kind of record is a new variant.
+pub const RECORD_VERSION: u8 = 1;
 
 /// An owner's request that `server` found a group.
 #[allow(missing_docs)]
@@ -282,7 +284,7 @@ impl Chain {
             }
             _ => return Err(ChainError::Link(index)),
         };
-        if version != FORMAT_VERSION {
+        if version != RECORD_VERSION {
             return Err(ChainError::Version(version));
         }
         let (owner, records) = (self.owner, index + 1);
@@ -339,12 +341,12 @@ impl Chain {
     /// The order that would hand the group to `server` next.
     pub fn order(&self, server: PublicKey) -> Order {
         let tenure = self.tenures.len() as u32;
-        Order { version: FORMAT_VERSION, group: self.group, previous: self.last, tenure, server }
+        Order { version: RECORD_VERSION, group: self.group, previous: self.last, tenure, server }
     }
 
     /// The change that would make `owner` the owner next.
     pub fn owner_change(&self, owner: PublicKey) -> OwnerChange {
-        OwnerChange { version: FORMAT_VERSION, group: self.group, previous: self.last, owner }
+        OwnerChange { version: RECORD_VERSION, group: self.group, previous: self.last, owner }
     }
 
     /// The records after the first `known`, to send.

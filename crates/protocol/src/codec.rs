@@ -5,9 +5,11 @@ use serde::{Deserialize, Serialize};
 use crate::Hash;
 use crate::sha256::Sha256;
 
-/// The version of what is signed into history: entries and chain records. Those bytes stay for
-/// good, so every earlier version stays readable.
-pub const FORMAT_VERSION: u8 = 1;
+/// The format of new entries and streams. History is hashed, so every earlier one stays readable.
+pub const FORMAT_VERSION: u8 = 2;
+
+/// The first format of entries and streams.
+pub const FORMAT_1: u8 = 1;
 
 /// The version of requests and frames, among clients, servers and replicas. A release speaks one.
 pub const WIRE_VERSION: u8 = 2;

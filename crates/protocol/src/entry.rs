@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Claim, CommitId, FORMAT_VERSION, GroupId, Hash, InviteTerms, OwnerChange, Policy, Profile,
-    PublicKey, Role, SecretKey, Setting, Signature, Signed, StreamId, Tag, Time, hash,
+    Claim, Closing, CommitId, FORMAT_VERSION, GroupId, Hash, InviteTerms, OwnerChange, Policy,
+    Profile, PublicKey, Role, SecretKey, Setting, Signature, Signed, StreamId, Tag, Time, hash,
 };
 
 /// Random bytes that make an entry unique, and its hash unguessable once it is purged.
@@ -60,6 +60,17 @@ pub enum Content {
     Seal { position: u64, previous: CommitId, server: PublicKey },
     /// By the authority: a handoff was abandoned after `server` may have received a copy.
     HandoffAborted { server: PublicKey },
+    /// By the authority: the stream moves from format 1 to format 2. Each invite that is still
+    /// live by the new rules gains its maker, and the others go.
+    Upgrade,
+    /// A circle's moderator offers a place to a member of the group.
+    Offer { user: PublicKey },
+    /// The author takes the place that they were offered.
+    Accept,
+    /// The author turns it down.
+    Decline,
+    /// By the authority: the circle is empty for good, and will be erased.
+    Close(Closing),
 }
 
 /// The part of an entry's kind that its commit id shows even after a purge.
@@ -101,6 +112,8 @@ impl Content {
                 | Self::Expire { .. }
                 | Self::Seal { .. }
                 | Self::HandoffAborted { .. }
+                | Self::Upgrade
+                | Self::Close(_)
         )
     }
 
@@ -151,7 +164,7 @@ fn admission(group: GroupId, stream: StreamId, joiner: PublicKey) -> Hash {
 /// A signed entry. Its group and stream are signed too, but travel beside it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
-    /// The format version.
+    /// The format. Only an [upgrade](Content::Upgrade) has another than its stream's.
     pub version: u8,
     /// A member, or a tenure key.
     pub author: PublicKey,
@@ -186,8 +199,21 @@ impl Entry {
         deadline: Time,
         content: Content,
     ) -> Self {
+        Self::sign_in(FORMAT_VERSION, author, group, stream, salt, deadline, content)
+    }
+
+    /// As [`Self::sign`], for a stream in the format `version`.
+    pub fn sign_in(
+        version: u8,
+        author: &SecretKey,
+        group: GroupId,
+        stream: StreamId,
+        salt: Salt,
+        deadline: Time,
+        content: Content,
+    ) -> Self {
         let mut entry = Self {
-            version: FORMAT_VERSION,
+            version,
             author: author.public(),
             salt,
             deadline,
@@ -267,9 +293,18 @@ impl Entry {
     /// Who this entry puts into its stream.
     pub fn admits(&self) -> Option<PublicKey> {
         match self.content {
-            Content::Create { .. } | Content::Join { .. } => Some(self.author),
+            Content::Create { .. } | Content::Join { .. } | Content::Accept => Some(self.author),
             Content::Add { user } => Some(user),
             _ => None,
+        }
+    }
+
+    /// Whose offer this entry ends, if they have one.
+    pub(crate) fn ends_offer(&self) -> Option<PublicKey> {
+        match self.content {
+            Content::Decline => Some(self.author),
+            Content::Ban { user } => Some(user),
+            _ => self.admits(),
         }
     }
 }

@@ -2,30 +2,12 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::*;
 use crate::{
-    Class, Content, Entry, FORMAT_VERSION, Hash, InviteTerms, Member, Policy, Positions, Profile,
-    PublicKey, Refusal, Role, Settings, State, Tenure, Time, Tip,
+    Authorship, Class, Content, Entry, Hash, Invite, MerkleMap, Positions, Profile, PublicKey,
+    Refusal, Role, Setting, Settings, State, Tenure, Time, Tip,
 };
-
-/// A change to one of a stream's [`Settings`].
-#[allow(missing_docs)]
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Setting {
-    Name(String),
-    Topic(String),
-    History(Policy),
-    RetentionS(Option<u32>),
-    KeysOpen(bool),
-    /// Sets an application key, or removes it.
-    Key {
-        name: String,
-        value: Option<Bytes>,
-    },
-}
 
 /// What stays known of a slot after a purge. See [`Content::cites`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,79 +30,8 @@ pub(crate) struct Place<'a> {
     pub cited: Option<Facts>,
 }
 
-fn require(condition: bool, refusal: Refusal) -> Result<(), Refusal> {
+pub(crate) fn require(condition: bool, refusal: Refusal) -> Result<(), Refusal> {
     if condition { Ok(()) } else { Err(refusal) }
-}
-
-impl Settings {
-    /// The settings after `content` at `position`, or `None` if it leaves them alone.
-    pub fn after(&self, content: &Content, position: u64) -> Option<Self> {
-        let full_since =
-            |policy| (policy == Policy::Full).then(|| self.full_since.unwrap_or(position));
-        let changed = |change: &dyn Fn(&mut Self)| {
-            let mut settings = self.clone();
-            change(&mut settings);
-            Some(settings)
-        };
-        match content {
-            Content::Create { name, history, .. } => changed(&|settings| {
-                settings.name = name.clone();
-                settings.full_since = full_since(*history);
-            }),
-            Content::Seal { .. } => changed(&|settings| settings.seal = Some(position)),
-            Content::Set(setting) => changed(&|settings| match setting {
-                Setting::Name(name) => settings.name = name.clone(),
-                Setting::Topic(topic) => settings.topic = topic.clone(),
-                Setting::History(policy) => settings.full_since = full_since(*policy),
-                Setting::RetentionS(seconds) => settings.retention_s = *seconds,
-                Setting::KeysOpen(open) => settings.keys_open = *open,
-                Setting::Key { name, value: Some(value) } => {
-                    settings.keys.insert(name.clone(), value.clone());
-                }
-                Setting::Key { name, value: None } => drop(settings.keys.remove(name)),
-            }),
-            _ => None,
-        }
-    }
-
-    pub(crate) fn within_limits(&self) -> bool {
-        let keys_bytes: usize =
-            self.keys.iter().map(|(name, value)| name.len() + value.len()).sum();
-        self.keys.len() <= KEYS_MAX && keys_bytes <= KEYS_BYTES_MAX
-    }
-}
-
-impl Content {
-    /// Checks the limits that do not depend on any state.
-    pub fn check_size(&self) -> Result<(), Refusal> {
-        let label = |text: &str| text.len() <= LABEL_BYTES_MAX;
-        let fits = match self {
-            Self::Message { content_type, body } => {
-                label(content_type) && body.len() <= MESSAGE_BYTES_MAX
-            }
-            Self::Create { name, profile, .. } => {
-                name.len() <= NAME_BYTES_MAX && label(&profile.name)
-            }
-            Self::Join { profile, .. } | Self::SetProfile(profile) => label(&profile.name),
-            Self::Set(Setting::Name(name)) => name.len() <= NAME_BYTES_MAX,
-            Self::Set(Setting::Topic(topic)) => topic.len() <= VALUE_BYTES_MAX,
-            Self::Set(Setting::Key { name, value }) => {
-                label(name) && value.as_ref().is_none_or(|value| value.len() <= VALUE_BYTES_MAX)
-            }
-            Self::Purge { ranges } => ranges.len() <= PURGE_RANGES_MAX,
-            _ => true,
-        };
-        require(fits, Refusal::TooLarge)
-    }
-}
-
-impl Entry {
-    /// The checks that come before any look at a stream, so that they reveal nothing about it.
-    pub fn check_form(&self, time: Time) -> Result<(), Refusal> {
-        require(self.version == FORMAT_VERSION, Refusal::Misplaced)?;
-        self.content.check_size()?;
-        crate::request::check_deadline(self.deadline, time)
-    }
 }
 
 impl State {
@@ -128,7 +39,14 @@ impl State {
     pub(crate) fn fold(&mut self, entry: &Entry, place: &Place<'_>) -> Result<(), Refusal> {
         entry.check_form(place.time)?;
         self.authorize(entry, place)?;
-        if let Some(settings) = self.settings.after(&entry.content, place.position) {
+        // After the author's rights, or the refusal would tell a stranger that the circle exists.
+        let fits = match entry.content {
+            Content::Create { .. } => true,
+            Content::Upgrade => entry.version == self.settings.format + 1,
+            _ => entry.version == self.settings.format,
+        };
+        require(fits, Refusal::Misplaced)?;
+        if let Some(settings) = self.settings_after(entry, place.position) {
             require(settings.within_limits(), Refusal::TooLarge)?;
             self.settings = Arc::new(settings);
         }
@@ -144,7 +62,7 @@ impl State {
     pub fn skim<'a>(&mut self, entries: impl Iterator<Item = (u64, Time, &'a Entry)>) {
         let mut admitted = Vec::new();
         for (position, time, entry) in entries {
-            let settings = self.settings.after(&entry.content, position);
+            let settings = self.settings_after(entry, position);
             if let Some(settings) = settings.filter(Settings::within_limits) {
                 self.settings = Arc::new(settings);
             }
@@ -162,8 +80,17 @@ impl State {
 
     /// [`Self::fold`] for messages whose form has been checked: any member may write one, and it
     /// changes nothing.
-    pub(crate) fn fold_messages(&self, authors: &[PublicKey]) -> Result<(), Refusal> {
-        require(self.roster.contains_all(authors), Refusal::NoAccess)
+    pub(crate) fn fold_messages(&self, messages: &[Authorship]) -> Result<(), Refusal> {
+        let authors = messages.iter().map(|message| (&self.roster, &message.author));
+        require(MerkleMap::count_found(authors) == messages.len(), Refusal::NoAccess)?;
+        let format = self.settings.format;
+        require(messages.iter().all(|message| message.version == format), Refusal::Misplaced)
+    }
+
+    fn settings_after(&self, entry: &Entry, position: u64) -> Option<Settings> {
+        let settings = self.settings.after(&entry.content, position)?;
+        let creates = matches!(entry.content, Content::Create { .. });
+        Some(if creates { Settings { format: entry.version, ..settings } } else { settings })
     }
 
     fn role(&self, user: &PublicKey) -> Option<Role> {
@@ -186,16 +113,18 @@ impl State {
             }
             Content::Join { invite, profile, .. } => {
                 require(self.role(&entry.author).is_none(), Refusal::AlreadyMember)?;
-                let terms = self.invites.get(invite);
-                require(
-                    terms.is_some_and(|terms| place.time <= terms.expires),
-                    Refusal::InviteInvalid,
-                )?;
+                let invite = self.live_invite(invite, place.time);
+                require(invite.is_some_and(|it| !it.is_offer()), Refusal::InviteInvalid)?;
                 let banned =
                     if tip.is_group_wide() { Refusal::Banned } else { Refusal::InviteInvalid };
                 require(self.bans.get(&entry.author).is_none(), banned)?;
                 // Last, or the refusal would tell a stranger that the circle exists.
                 profile_fits(profile)
+            }
+            Content::Accept | Content::Decline => {
+                require(self.role(&entry.author).is_none(), Refusal::AlreadyMember)?;
+                let offer = self.live_invite(&entry.author, place.time);
+                require(offer.is_some_and(Invite::is_offer), Refusal::InviteInvalid)
             }
             content if content.is_by_authority() => {
                 require(entry.author == place.tenure.key && place.position > 0, Refusal::NoAccess)?;
@@ -235,7 +164,7 @@ impl State {
             outranks(user)
         };
         match &entry.content {
-            Content::Add { user } => {
+            Content::Add { user } | Content::Offer { user } => {
                 require(!group_wide, Misplaced)?;
                 require(self.role(user).is_none(), AlreadyMember)?;
                 require(self.bans.get(user).is_none(), Banned)
@@ -284,63 +213,15 @@ impl State {
             Content::Seal { position, previous, .. } => {
                 [place.position, tip.size()] == [position; 2] && previous == tip.previous()
             }
+            Content::Upgrade => true,
+            Content::Close(closing) => {
+                self.roster.is_empty()
+                    && self.settings.closed.is_none()
+                    && closing.time == place.time
+            }
             _ => tip.is_group_wide(),
         };
         require(fits, Refusal::Misplaced)
-    }
-
-    /// Returns the row of whoever `entry` admits, for the caller to insert.
-    fn update_maps(
-        &mut self,
-        entry: &Entry,
-        position: u64,
-        time: Time,
-    ) -> Option<(PublicKey, Member)> {
-        let floor = self.settings.full_since.unwrap_or(position);
-        let member = |role, profile: &Profile| Member {
-            role,
-            joined: position,
-            joined_at: time,
-            floor,
-            profile: profile.clone(),
-        };
-        if let Some(user) = entry.removes() {
-            self.roster.remove(&user);
-        }
-        match &entry.content {
-            Content::Create { profile, .. } => {
-                return Some((entry.author, member(Role::Owner, profile)));
-            }
-            Content::Join { invite, profile, .. } => {
-                match self.invites.get(invite).copied() {
-                    Some(InviteTerms { uses: Some(..=1), .. }) => self.invites.remove(invite),
-                    Some(InviteTerms { uses: Some(uses), expires }) => {
-                        self.invites.insert(*invite, InviteTerms { uses: Some(uses - 1), expires });
-                    }
-                    _ => {}
-                }
-                return Some((entry.author, member(Role::Member, profile)));
-            }
-            Content::Add { user } => {
-                return Some((*user, member(Role::Member, &Profile::default())));
-            }
-            Content::Ban { user } => self.bans.insert(*user, position),
-            Content::Unban { user } => self.bans.remove(user),
-            Content::SetRole { user, role } => {
-                self.roster.update(user, |member| member.role = *role)
-            }
-            Content::SetProfile(profile) => {
-                self.roster.update(&entry.author, |member| member.profile = profile.clone());
-            }
-            Content::Invite { key, terms } => self.invites.insert(*key, *terms),
-            Content::Revoke { key } => self.invites.remove(key),
-            Content::PassOwnership { user, .. } => {
-                self.roster.update(&entry.author, |member| member.role = Role::Moderator);
-                self.roster.update(user, |member| member.role = Role::Owner);
-            }
-            _ => {}
-        }
-        None
     }
 }
 

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{encode_into, tagged};
 use crate::limits::{ENTRIES_MAX, SNAPSHOT_STREAMS_MAX, TAIL_STEPS_MAX};
 use crate::{
-    ChainPart, CommitId, GroupId, Hash, Header, InviteTerms, MapProof, Member, Opening, Refusal,
-    Roots, Settings, Signed, Slots, StreamId, Time, bounded,
+    ChainPart, CommitId, GroupId, Hash, Header, Invite, MapProof, Member, Opening, Refusal, Roots,
+    Settings, Signed, Slots, StreamId, Time, bounded,
 };
 
 const CHAIN_TAG: u8 = 0;
@@ -257,7 +257,7 @@ pub struct StreamSnapshot {
 pub enum Listing {
     Roster(MapProof<Member>),
     Bans(MapProof<u64>),
-    Invites(MapProof<InviteTerms>),
+    Invites(MapProof<Invite>),
 }
 
 /// The next commits of a stream, under a head that is signed once for all readers. With no

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use crate::fold::Place;
 use crate::{
-    Chain, Class, Entry, EntryHashes, Facts, GroupId, Header, LinkFault, PublicKey, Refusal, Roots,
-    Slot, State, StreamId, Tagged, Time, Tip,
+    Authorship, Chain, Class, Entry, EntryHashes, Facts, GroupId, Header, LinkFault, Makers,
+    Refusal, Roots, Slot, State, StreamId, Tagged, Time, Tip,
 };
 
 /// A recorded slot is not what the fold makes of its entry.
@@ -36,12 +36,12 @@ pub struct Refold<'a> {
     chain: &'a Chain,
     end: (u64, Roots),
     /// Of the messages since the state last changed, which are judged together.
-    authors: Vec<PublicKey>,
+    authors: Vec<Authorship>,
 }
 
 impl Refold<'_> {
     /// Takes a message by `author`, which need not be decoded. See [`Slot::message_author`].
-    pub fn message(&mut self, author: PublicKey) {
+    pub fn message(&mut self, author: Authorship) {
         self.authors.push(author);
         self.end.0 += 1;
     }
@@ -51,7 +51,7 @@ impl Refold<'_> {
         match slot {
             Slot::Withheld { .. } => {}
             Slot::Full { entry, .. } if entry.content.class() == Class::Message => {
-                self.authors.push(entry.author);
+                self.authors.push(Authorship { version: entry.version, author: entry.author });
             }
             Slot::Full { time, entry, changes } => {
                 self.judge_messages()?;
@@ -103,6 +103,11 @@ impl Ledger {
     /// Pairs a stored tip with a stored state, if they belong together.
     pub fn restore(tip: Tip, state: State) -> Result<Self, LinkFault> {
         (*tip.roots() == state.roots()).then_some(Self { tip, state }).ok_or(LinkFault::Roots)
+    }
+
+    /// Completes a restored state that [needs it](State::needs_makers).
+    pub fn recall(&mut self, makers: Makers) {
+        self.state.makers = makers;
     }
 
     /// The tip.

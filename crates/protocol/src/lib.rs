@@ -8,19 +8,25 @@
 mod bounded;
 mod chain;
 mod codec;
+mod effects;
 mod entry;
 mod evidence;
+mod extension;
 mod fold;
+mod form;
 mod frame;
 mod ids;
 mod invite;
 mod keys;
 mod ledger;
 pub mod limits;
+mod makers;
 mod map;
 mod owed;
 mod refusal;
 mod request;
+mod rows;
+mod settings;
 mod sha256;
 mod slot;
 mod state;
@@ -29,15 +35,16 @@ pub mod tree;
 pub mod verify;
 
 pub use chain::{
-    Card, Chain, ChainError, ChainPart, Charter, Genesis, Handoff, Order, OwnerChange, Record,
-    Succession, Tenure,
+    Card, Chain, ChainError, ChainPart, Charter, Genesis, Handoff, Order, OwnerChange,
+    RECORD_VERSION, Record, Succession, Tenure,
 };
 pub use codec::{
-    DecodeError, FORMAT_VERSION, Tag, Tagged, WIRE_VERSION, decode, decode_versioned, encode, hash,
+    DecodeError, FORMAT_1, FORMAT_VERSION, Tag, Tagged, WIRE_VERSION, decode, decode_versioned,
+    encode, hash,
 };
 pub use entry::{Addressed, Class, Content, Entry, EntryHashes, Positions, Salt};
 pub use evidence::{Evidence, EvidenceError, Finding};
-pub use fold::{Facts, Setting};
+pub use fold::Facts;
 pub use frame::{
     Frame, HandoffOutcome, Head, HeadProof, Inclusion, Listing, Page, Problem, Span, Statement,
     Step, StreamSnapshot, TailFrame, Verdict,
@@ -46,6 +53,7 @@ pub use ids::{CommitId, GroupId, Hash, ParseIdError, PublicKey, Signature, Strea
 pub use invite::{Hint, InviteLink, LinkError};
 pub use keys::{Claim, SecretKey, Signed};
 pub use ledger::{Ledger, Refold, ReplayError};
+pub use makers::Makers;
 pub use map::{MapProof, MapProofError, MerkleMap, Token};
 pub use owed::Owed;
 pub use refusal::Refusal;
@@ -53,6 +61,8 @@ pub use request::{
     Ask, Lookup, MapName, Nonce, Open, Operation, Registration, Request, Secret, Submit, TailMode,
     Want, Window,
 };
-pub use slot::{Header, Slot, Slots};
-pub use state::{InviteTerms, Member, Policy, Profile, Role, RootChange, Roots, Settings, State};
+pub use rows::{Invite, InviteTerms, Member, Origin, Profile, Role};
+pub use settings::{Closing, Policy, Setting, Settings};
+pub use slot::{Authorship, Header, Slot, Slots};
+pub use state::{RootChange, Roots, State};
 pub use tip::{LinkFault, Opening, Tip};

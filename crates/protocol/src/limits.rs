@@ -3,7 +3,11 @@
 /// How far past the authority's time an entry's deadline or a request's expiry may lie.
 pub const DEADLINE_S_MAX: u32 = 300;
 /// A message's body.
-pub const MESSAGE_BYTES_MAX: usize = 32 << 10;
+pub const MESSAGE_BYTES_MAX: usize = 60 << 10;
+/// The same, in a stream of format 1.
+pub const FORMAT_1_MESSAGE_BYTES_MAX: usize = 32 << 10;
+/// How long an offer of a place in a circle stands: 30 days.
+pub const OFFER_S: u32 = 30 * 24 * 3600;
 /// A content type, a member's or server's name, a handle, or an application key.
 pub const LABEL_BYTES_MAX: usize = 64;
 /// A stream's name.

@@ -34,6 +34,15 @@ pub enum Slot {
     },
 }
 
+/// All that the fold needs of a message whose form is right.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Authorship {
+    /// Its entry's format.
+    pub version: u8,
+    /// Its author.
+    pub author: PublicKey,
+}
+
 impl Slot {
     /// When it was committed.
     pub fn time(&self) -> Time {
@@ -87,9 +96,11 @@ impl Slot {
 
     /// The author of a well-formed encoded slot, if it holds a message that is not withheld.
     #[inline]
-    pub fn message_author(encoded: &[u8]) -> Option<PublicKey> {
-        let author = encoded.get(AUTHOR_OFFSET..)?.first_chunk();
-        author.filter(|_| holds(encoded, MESSAGE)).map(|key| PublicKey(*key))
+    pub fn message_author(encoded: &[u8]) -> Option<Authorship> {
+        let author =
+            encoded.get(AUTHOR_OFFSET..)?.first_chunk().filter(|_| holds(encoded, MESSAGE));
+        author
+            .map(|key| Authorship { version: encoded[AUTHOR_OFFSET - 1], author: PublicKey(*key) })
     }
 
     /// The purge that an encoded slot names, if it is withheld. Cheaper than decoding it.

@@ -1,110 +1,11 @@
 //! What a stream's entries add up to, and the roots that commit to it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use crate::codec::tagged;
-use crate::{Hash, MerkleMap, PublicKey, Tagged, Time};
-
-/// A member's rank in one stream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Role {
-    /// Writes messages, and purges their own.
-    Member,
-    /// Also invites, adds, kicks, bans, purges and changes settings.
-    Moderator,
-    /// Also sets roles and passes ownership on. The group's owner orders handoffs.
-    Owner,
-}
-
-/// How much history a new member may read.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Policy {
-    /// From their own join.
-    #[default]
-    SinceJoin,
-    /// From the commit that began the present unbroken run of this policy.
-    Full,
-}
-
-/// What a member says about themselves in the group-wide stream. Empty in circles.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Profile {
-    /// A label, not unique.
-    pub name: String,
-    /// The one server that may read on the member's behalf.
-    pub home: Option<PublicKey>,
-}
-
-/// A row of a roster.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Member {
-    /// Their rank.
-    pub role: Role,
-    /// The position of the commit that admitted them.
-    pub joined: u64,
-    /// The time of that commit.
-    pub joined_at: Time,
-    /// The first position that they may read.
-    pub floor: u64,
-    /// Their name and home.
-    pub profile: Profile,
-}
-
-/// What is left of an invite.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct InviteTerms {
-    /// The last time at which it admits anyone.
-    pub expires: Time,
-    /// Uses left, or no limit.
-    pub uses: Option<u32>,
-}
-
-/// The small part of a stream's state, which is always sent whole.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Settings {
-    /// A label, not unique.
-    pub name: String,
-    /// Free text.
-    pub topic: String,
-    /// Where the present run of [`Policy::Full`] began, or `None` under [`Policy::SinceJoin`].
-    pub full_since: Option<u64>,
-    /// Messages older than this are purged.
-    pub retention_s: Option<u32>,
-    /// Whether plain members may set application keys.
-    pub keys_open: bool,
-    /// The application's own values.
-    #[serde(serialize_with = "serialize_keys", deserialize_with = "crate::bounded::keys")]
-    pub keys: BTreeMap<String, Bytes>,
-    /// The position of the latest seal.
-    pub seal: Option<u64>,
-}
-
-/// BCS orders a map by encoding every key and value apart. Here that is the order of the names'
-/// lengths and then their bytes, so a list in that order gives the same bytes at far less cost.
-fn serialize_keys<S: Serializer>(
-    keys: &BTreeMap<String, Bytes>,
-    serializer: S,
-) -> Result<S::Ok, S::Error> {
-    /// Longer names, which no valid settings have, take two bytes to state their length.
-    const SHORT_BYTES_MAX: usize = 127;
-    if serializer.is_human_readable() || keys.keys().any(|name| name.len() > SHORT_BYTES_MAX) {
-        return keys.serialize(serializer);
-    }
-    let mut rows = Vec::from_iter(keys);
-    rows.sort_by_key(|(name, _)| name.len());
-    rows.serialize(serializer)
-}
-
-impl Settings {
-    /// The policy for members who join now.
-    pub fn policy(&self) -> Policy {
-        self.full_since.map_or(Policy::SinceJoin, |_| Policy::Full)
-    }
-}
+use crate::{FORMAT_1, Hash, Invite, Makers, Member, MerkleMap, PublicKey, Settings, Tagged, Time};
 
 /// The parts of a state root.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -171,11 +72,36 @@ pub struct State {
     pub roster: MerkleMap<Member>,
     /// Banned users, each with the position of the ban.
     pub bans: MerkleMap<u64>,
-    /// Invites that are neither revoked nor used up.
-    pub invites: MerkleMap<InviteTerms>,
+    /// Invites that are neither revoked nor used up. Not all of them are [live](Invite::is_live).
+    pub invites: MerkleMap<Invite>,
+    /// Not stored: see [`Self::needs_makers`].
+    #[serde(skip)]
+    pub(crate) makers: Makers,
 }
 
 impl State {
+    /// A state from its stored parts. See [`Self::needs_makers`].
+    pub fn decoded(
+        settings: Arc<Settings>,
+        roster: MerkleMap<Member>,
+        bans: MerkleMap<u64>,
+        invites: MerkleMap<Invite>,
+    ) -> Self {
+        Self { settings, roster, bans, invites, makers: Makers::default() }
+    }
+
+    /// The invite under `key`, if it admits anyone at `time`.
+    pub fn live_invite(&self, key: &PublicKey, time: Time) -> Option<&Invite> {
+        let maker = |invite: &Invite| self.roster.get(&invite.origin?.maker);
+        self.invites.get(key).filter(|invite| invite.is_live(time, maker(invite)))
+    }
+
+    /// Whether a state that was decoded must be given the [`Makers`] of its whole stream, by
+    /// [`crate::Ledger::recall`], before it folds anything.
+    pub fn needs_makers(&self) -> bool {
+        self.settings.format == FORMAT_1 && !self.invites.is_empty()
+    }
+
     /// The roots of this state.
     pub fn roots(&self) -> Roots {
         self.roots_with(self.settings.digest())
@@ -189,27 +115,6 @@ impl State {
             members: self.roster.len(),
             bans: self.bans.root(),
             invites: self.invites.root(),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::*;
-
-    #[derive(Serialize)]
-    struct Listed(#[serde(serialize_with = "serialize_keys")] BTreeMap<String, Bytes>);
-
-    proptest! {
-        #[test]
-        fn keys_encode_as_any_other_map(
-            names in prop::collection::vec("[abé]{0,4}|[ab]{120,135}|[ab]{255,257}", 0..8),
-        ) {
-            let row = |name: String| (name.clone(), Bytes::from(name));
-            let keys = BTreeMap::from_iter(names.into_iter().map(row));
-            prop_assert_eq!(crate::encode(&keys), crate::encode(&Listed(keys.clone())));
         }
     }
 }

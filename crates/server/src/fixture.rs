@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::{Chain, Charter, FORMAT_VERSION, Genesis, SecretKey};
+use guildhall_protocol::{Chain, Charter, Genesis, RECORD_VERSION, SecretKey};
 
 pub const OWNER: u8 = 1;
 pub const GUEST: u8 = 2;
@@ -18,6 +18,6 @@ pub fn key(who: u8) -> SecretKey {
 pub fn chain() -> Arc<Chain> {
     let (owner, server) = (key(OWNER).public(), key(SERVER).public());
     let charter =
-        key(OWNER).sign(Charter { version: FORMAT_VERSION, owner, server, salt: [0; 16] });
+        key(OWNER).sign(Charter { version: RECORD_VERSION, owner, server, salt: [0; 16] });
     Arc::new(Chain::found(Genesis::sign(charter, key(TENURE).public(), &key(SERVER))).unwrap())
 }

@@ -91,6 +91,7 @@ fn covered(content: &Content) -> Vec<Range<u64>> {
 impl State {
     fn apply(&mut self, entry: &Entry, position: u64, time: u32) {
         if let Content::Create { name, history, .. } = &entry.content {
+            self.settings.format = entry.version;
             self.set(&Setting::Name(name.clone()), position);
             self.set(&Setting::History(*history), position);
         }
@@ -101,6 +102,7 @@ impl State {
             joined_at: time,
             floor,
             profile: profile.clone(),
+            demoted: None,
         };
         let (roster, author) = (&mut self.roster, entry.author);
         match &entry.content {
@@ -113,12 +115,20 @@ impl State {
             Content::Add { user } => {
                 drop(roster.insert(*user, member(Role::Member, &Profile::default())))
             }
+            Content::Accept => {
+                drop(roster.insert(author, member(Role::Member, &Profile::default())))
+            }
             Content::Leave => drop(roster.remove(&author)),
             Content::Kick { user } | Content::Ban { user } | Content::Removal { user } => {
                 drop(roster.remove(user))
             }
             Content::SetRole { user, role } => {
-                roster.entry(*user).and_modify(|it| it.role = *role);
+                roster.entry(*user).and_modify(|it| {
+                    it.role = *role;
+                    if *role == Role::Member && entry.version > 1 {
+                        it.demoted = Some(position);
+                    }
+                });
             }
             Content::SetProfile(profile) => {
                 roster.entry(author).and_modify(|it| it.profile = profile.clone());
@@ -128,6 +138,8 @@ impl State {
                 roster.entry(*user).and_modify(|it| it.role = Role::Owner);
             }
             Content::Set(setting) => self.set(setting, position),
+            Content::Upgrade => self.settings.format = entry.version,
+            Content::Close(closing) => self.settings.closed = Some(*closing),
             Content::Seal { .. } => self.settings.seal = Some(position),
             _ => {}
         }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use guildhall_client::{Event, View};
 use guildhall_host::{Call, Lane, Route};
-use guildhall_protocol::{Charter, FORMAT_VERSION, Frame, Policy, Profile, Request, decode};
+use guildhall_protocol::{Charter, Frame, Policy, Profile, RECORD_VERSION, Request, decode};
 use tokio::time::{sleep, timeout};
 
 use crate::dice::{Dice, ms, seconds};
@@ -166,7 +166,7 @@ fn a_charter_sent_to_all_replicas_at_once_founds_one_group() {
         settle::servers(&cast).await.unwrap();
         let (owner, hint) = (cast.stage.dice.key(), cast.operators[0].hint());
         let charter = Charter {
-            version: FORMAT_VERSION,
+            version: RECORD_VERSION,
             owner: owner.public(),
             server: hint.server,
             salt: [0; _],

@@ -1,5 +1,5 @@
 import type { Addressed, Class, Content, Entry } from "../wire/entries.js";
-import { FORMAT_VERSION, type Hash, ZERO } from "../wire/state.js";
+import { FORMAT_1, FORMAT_VERSION, type Hash, ZERO } from "../wire/state.js";
 import { hash } from "./hashes.js";
 import { randomHex, type SecretKey } from "./keys.js";
 import { contentFits, LIMITS } from "./limits.js";
@@ -29,13 +29,18 @@ export function classOf({ kind }: Content): Class {
 }
 
 export function isByAuthority({ kind }: Content): boolean {
-  return kind === "Removal" || kind === "Expire" || kind === "Seal" || kind === "HandoffAborted";
+  return ["Removal", "Expire", "Seal", "HandoffAborted", "Upgrade", "Close"].includes(kind);
+}
+
+function isInFormat({ version, content: { kind } }: Entry): boolean {
+  return version > FORMAT_1 || !["Upgrade", "Offer", "Accept", "Decline", "Close"].includes(kind);
 }
 
 /** Whether the fold could have taken this entry here and then, as far as that shows without the state. */
 export function isWellFormed(group: Hash, entry: Entry, at: { stream: Hash; position: bigint; time: number }): boolean {
   const { content, deadline } = entry;
-  if (!contentFits(content) || deadline < at.time || deadline > at.time + LIMITS.deadlineS) return false;
+  if (!isInFormat(entry) || !contentFits(content, entry.version)) return false;
+  if (deadline < at.time || deadline > at.time + LIMITS.deadlineS) return false;
   if (content.kind === "Purge") {
     const { ranges } = content;
     return (

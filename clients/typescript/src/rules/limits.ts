@@ -1,12 +1,13 @@
 import { utf8 } from "../wire/bcs.js";
 import type { Content, Setting } from "../wire/entries.js";
-import type { Settings } from "../wire/state.js";
+import { FORMAT_1, FORMAT_VERSION, type Settings } from "../wire/state.js";
 
 /** The protocol's limits. Text is measured in UTF-8 bytes. */
 export const LIMITS = {
   frameBytes: 48 << 20,
   deadlineS: 300,
-  bodyBytes: 32 << 10,
+  bodyBytes: 60 << 10,
+  format1BodyBytes: 32 << 10,
   labelBytes: 64,
   streamNameBytes: 200,
   valueBytes: 1024,
@@ -28,10 +29,11 @@ export function fits(text: string, bytes: number): boolean {
   return text.length <= bytes && utf8(text).length <= bytes;
 }
 
-export function contentFits(content: Content): boolean {
+export function contentFits(content: Content, format = FORMAT_VERSION): boolean {
+  const bodyBytes = format === FORMAT_1 ? LIMITS.format1BodyBytes : LIMITS.bodyBytes;
   switch (content.kind) {
     case "Message":
-      return fits(content.content_type, LIMITS.labelBytes) && content.body.length <= LIMITS.bodyBytes;
+      return fits(content.content_type, LIMITS.labelBytes) && content.body.length <= bodyBytes;
     case "Create":
       return fits(content.name, LIMITS.streamNameBytes) && fits(content.profile.name, LIMITS.labelBytes);
     case "Join":

@@ -2,7 +2,7 @@
 
 import { check } from "../lie.js";
 import type { Content, Setting } from "../wire/entries.js";
-import type { Settings } from "../wire/state.js";
+import { FORMAT_VERSION, type Settings } from "../wire/state.js";
 import { keysFit } from "./limits.js";
 
 export function settingsAfter(settings: Settings, content: Content, position: bigint): Settings {
@@ -13,6 +13,10 @@ export function settingsAfter(settings: Settings, content: Content, position: bi
       return withSetting(settings, content.value, position);
     case "Seal":
       return { ...settings, seal: position };
+    case "Upgrade":
+      return { ...settings, format: FORMAT_VERSION };
+    case "Close":
+      return { ...settings, closed: content.value };
     default:
       return settings;
   }

@@ -4,7 +4,7 @@ import { signatureHolds, signedBy } from "../rules/keys.js";
 import { fits, LIMITS } from "../rules/limits.js";
 import { isValidHint } from "../rules/link.js";
 import type { Card, ChainPart, ChainRecord } from "../wire/records.js";
-import { FORMAT_VERSION, type Hash, type Key, type Signed } from "../wire/state.js";
+import { type Hash, type Key, RECORD_VERSION, type Signed } from "../wire/state.js";
 import { type Verified, verified } from "./verified.js";
 
 /** One server's term as the authority. `key` signs its statements. */
@@ -34,7 +34,7 @@ export class Chain {
     check(genesis?.kind === "Genesis" && hash.record(genesis) === group, "Chain.Genesis");
     const { charter, key, signature } = genesis;
     const { version, owner, server } = charter.value;
-    check(version === FORMAT_VERSION, "Chain.Version");
+    check(version === RECORD_VERSION, "Chain.Version");
     const first = { number: 0, server, key };
     return new Chain(group, [genesis], owner, [first], first, group).extend(later, [
       () => signedBy(owner, hash.charter, charter) && signatureHolds(server, hash.founding([charter, key]), signature),
@@ -90,7 +90,7 @@ export class Chain {
           signatureHolds(this.current.key, hash.witness(change), witness),
       );
     }
-    check(named.version === FORMAT_VERSION, "Chain.Version");
+    check(named.version === RECORD_VERSION, "Chain.Version");
     return new Chain(this.group, [...this.records, record], owner, tenures, current, hash.record(record));
   }
 }

@@ -6,7 +6,7 @@ import { u64 } from "../wire/bcs.js";
 import type { Head } from "../wire/entries.js";
 import type { Frame } from "../wire/frames.js";
 import type { Ask, MapName } from "../wire/requests.js";
-import { type Hash, InviteTerms, Member } from "../wire/state.js";
+import { type Hash, Invite, Member } from "../wire/state.js";
 import type { Chain } from "./chain.js";
 import { type Answer, verifyAnswers } from "./statement.js";
 import { type Verified, verified } from "./verified.js";
@@ -15,7 +15,7 @@ import { type Verified, verified } from "./verified.js";
 export interface MapValues {
   Roster: Member;
   Bans: bigint;
-  Invites: InviteTerms;
+  Invites: Invite;
 }
 
 /** Every row in a range of paths. `next` is where the next range starts, or null after the last. */
@@ -39,7 +39,7 @@ export function verifyListing<Name extends MapName>(chain: Chain, ask: Ask, map:
       ? provenRows(Member, proof.value, roots.roster, range)
       : proof.kind === "Bans"
         ? provenRows(u64, proof.value, roots.bans, range)
-        : provenRows(InviteTerms, proof.value, roots.invites, range);
+        : provenRows(Invite, proof.value, roots.invites, range);
   check(rows, "Rows");
   check(rows.length > 0 || through === LAST_PATH, "Range");
   return verified({ statement, head, rows: rows as Row<MapValues[Name]>[], next: pathAfter(through) });

@@ -9,7 +9,7 @@ import { append, headOf, openTip, type Tip } from "../rules/tip.js";
 import { decode, Reader } from "../wire/bcs.js";
 import { type Entry, type Head, type Header, Slot } from "../wire/entries.js";
 import type { Page, Span } from "../wire/frames.js";
-import { FORMAT_VERSION } from "../wire/state.js";
+import { FORMAT_1, FORMAT_VERSION } from "../wire/state.js";
 import type { Chain } from "./chain.js";
 import { type Verified, verified } from "./verified.js";
 
@@ -60,7 +60,7 @@ export class Linker {
   private checkEntry(entry: Entry, header: Header): void {
     const { content } = entry;
     const { group, tenures } = this.chain;
-    check(entry.version === FORMAT_VERSION, "Malformed");
+    check(entry.version >= FORMAT_1 && entry.version <= FORMAT_VERSION, "Malformed");
     check(isWellFormed(group, entry, header), "Entry");
     check(!isByAuthority(content) || entry.author === tenures[header.tenure]?.key, "Author");
     if (content.kind !== "Seal") return;

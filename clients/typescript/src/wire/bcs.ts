@@ -238,6 +238,31 @@ type Variant<V extends Record<string, Fields>> = {
   [Kind in keyof V]: { readonly kind: Kind } & Struct<V[Kind]>;
 }[keyof V];
 
+/**
+ * An option that format 2 may extend. In place of its first byte, 2 is followed by the option and then the added
+ * value, which is `undefined` in format 1.
+ */
+export function ending<T, A>(last: Codec<T>, added: Codec<A>): Codec<readonly [T | null, A | undefined]> {
+  const [tag, optional] = [choice(0, 1, 2), option(last)];
+  return {
+    read(reader) {
+      const kind = tag.read(reader);
+      if (kind === 2) return [optional.read(reader), added.read(reader)];
+      return [kind === 1 ? last.read(reader) : null, undefined];
+    },
+    write(writer, [value, more]) {
+      if (more !== undefined) tag.write(writer, 2);
+      optional.write(writer, value);
+      if (more !== undefined) added.write(writer, more);
+    },
+  };
+}
+
+/** A value that is held in another shape than it is encoded in. */
+export function reshaped<P, T>(packed: Codec<P>, unpack: (packed: P) => T, pack: (value: T) => P): Codec<Readonly<T>> {
+  return { read: (reader) => unpack(packed.read(reader)), write: (writer, value) => packed.write(writer, pack(value)) };
+}
+
 /** Variants, numbered in the order written and told apart by `kind`. A lone unnamed field is called `value`. */
 export function variants<V extends Record<string, Fields>>(kinds: V): Codec<Variant<V>> {
   const all = Object.entries(kinds).map(([kind, fields]) => ({ kind, body: struct(fields) }));

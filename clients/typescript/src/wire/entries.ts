@@ -2,7 +2,20 @@
 
 import { bool, bytes, choice, type Infer, list, option, string, struct, u8, u32, u64, variants } from "./bcs.js";
 import { OwnerChange } from "./records.js";
-import { Hash, InviteTerms, Key, Policy, Profile, Role, RootChange, Roots, Salt, Signature, signed } from "./state.js";
+import {
+  Closing,
+  Hash,
+  InviteTerms,
+  Key,
+  Policy,
+  Profile,
+  Role,
+  RootChange,
+  Roots,
+  Salt,
+  Signature,
+  signed,
+} from "./state.js";
 
 export const Setting = variants({
   Name: { value: string },
@@ -35,6 +48,11 @@ export const Content = variants({
   Expire: { before: u64, retention_s: u32 },
   Seal: { position: u64, previous: Hash, server: Key },
   HandoffAborted: { server: Key },
+  Upgrade: {},
+  Offer: { user: Key },
+  Accept: {},
+  Decline: {},
+  Close: { value: Closing },
 });
 export type Content = Infer<typeof Content>;
 

@@ -3,7 +3,7 @@
 import { bytes, choice, type Infer, list, option, string, struct, u32, u64, variants } from "./bcs.js";
 import { Addressed, Head, Header, Opening } from "./entries.js";
 import { ChainPart, ChainRecord } from "./records.js";
-import { Hash, InviteTerms, Member, Roots, Settings, signed, token } from "./state.js";
+import { Hash, Invite, Member, Roots, Settings, signed, token } from "./state.js";
 
 export const Refusal = choice(
   "NoAccess",
@@ -62,7 +62,7 @@ const TOKENS_MAX = 524_288;
 const Listing = variants({
   Roster: { value: list(token(Member), TOKENS_MAX) },
   Bans: { value: list(token(u64), TOKENS_MAX) },
-  Invites: { value: list(token(InviteTerms), TOKENS_MAX) },
+  Invites: { value: list(token(Invite), TOKENS_MAX) },
 });
 
 export const Step = variants({

@@ -5,11 +5,13 @@ import {
   bytes,
   type Codec,
   choice,
+  ending,
   fixed,
   type Hex,
   type Infer,
   map,
   option,
+  reshaped,
   string,
   struct,
   u32,
@@ -17,8 +19,11 @@ import {
   variants,
 } from "./bcs.js";
 
-/** Of entries and chain records. */
-export const FORMAT_VERSION = 1;
+/** The format of new entries and streams, and the first one, which stays readable. */
+export const FORMAT_VERSION: number = 2;
+export const FORMAT_1: number = 1;
+/** The format of chain records. */
+export const RECORD_VERSION = 1;
 /** Of requests and frames. */
 export const WIRE_VERSION = 2;
 
@@ -50,21 +55,51 @@ export type Policy = Infer<typeof Policy>;
 export const Profile = struct({ name: string, home: option(Key) });
 export type Profile = Infer<typeof Profile>;
 
-export const Member = struct({ role: Role, joined: u64, joined_at: u32, floor: u64, profile: Profile });
+export const Member = reshaped(
+  struct({ role: Role, joined: u64, joined_at: u32, floor: u64, name: string, end: ending(Key, u64) }),
+  ({ name, end: [home, demoted], ...rest }) => ({ ...rest, profile: { name, home }, demoted: demoted ?? null }),
+  ({ profile, demoted, ...rest }) => ({
+    ...rest,
+    name: profile.name,
+    end: [profile.home, demoted ?? undefined] as const,
+  }),
+);
 export type Member = Infer<typeof Member>;
 
 export const InviteTerms = struct({ expires: u32, uses: option(u32) });
 export type InviteTerms = Infer<typeof InviteTerms>;
 
-export const Settings = struct({
-  name: string,
-  topic: string,
-  full_since: option(u64),
-  retention_s: option(u32),
-  keys_open: bool,
-  keys: map(bytes, 128),
-  seal: option(u64),
-});
+/** The commit that made an invite. The key of an offer is the user's, and not a link's. */
+const Origin = struct({ maker: Key, position: u64, is_offer: bool });
+
+/** A row of a stream's invites. It has no `origin` while the stream is in format 1. */
+export const Invite = reshaped(
+  struct({ expires: u32, end: ending(u32, Origin) }),
+  ({ expires, end: [uses, origin] }) => ({ expires, uses, origin: origin ?? null }),
+  ({ expires, uses, origin }) => ({ expires, end: [uses, origin ?? undefined] as const }),
+);
+export type Invite = Infer<typeof Invite>;
+
+export const Closing = struct({ user: Key, time: u32 });
+
+export const Settings = reshaped(
+  struct({
+    name: string,
+    topic: string,
+    full_since: option(u64),
+    retention_s: option(u32),
+    keys_open: bool,
+    keys: map(bytes, 128),
+    end: ending(u64, option(Closing)),
+  }),
+  ({ end: [seal, closed], ...rest }) => ({
+    ...rest,
+    seal,
+    format: closed === undefined ? FORMAT_1 : FORMAT_VERSION,
+    closed: closed ?? null,
+  }),
+  ({ seal, format, closed, ...rest }) => ({ ...rest, end: [seal, format === FORMAT_1 ? undefined : closed] as const }),
+);
 export type Settings = Infer<typeof Settings>;
 
 export const Roots = struct({ settings: Hash, roster: Hash, members: u64, bans: Hash, invites: Hash });

@@ -5,7 +5,7 @@ use std::time::Duration;
 use guildhall_client::{Diagnosis, Event, SourceReport, View};
 use guildhall_protocol::limits::LISTING_ROWS_MAX;
 use guildhall_protocol::verify::Rows;
-use guildhall_protocol::{InviteLink, InviteTerms, MapName};
+use guildhall_protocol::{Invite, InviteLink, MapName};
 use serde_json::json;
 
 use super::groups::{stream_json, stream_line};
@@ -145,7 +145,7 @@ async fn list(account: &mut Account, place: &Place) -> Outcome {
     let mut pages = visit.group.list(visit.stream, MapName::Invites, LISTING_ROWS_MAX);
     while let Some(page) = pages.next().await? {
         let Rows::Invites(rows) = page.rows() else { continue };
-        for &(key, InviteTerms { expires, uses }) in rows {
+        for &(key, Invite { expires, uses, .. }) in rows {
             let verb = if expires < visit.snapshot.time() { "expired" } else { "expires" };
             let left = uses.map_or("any number".into(), |uses| uses.to_string());
             account.output.emit(

@@ -9,8 +9,8 @@ use futures::{StreamExt, stream};
 use guildhall_host::{Handler, Incoming, InlineThreads, Response};
 use guildhall_net::{Identity, ServeOptions};
 use guildhall_protocol::{
-    Card, Chain, ChainPart, Charter, FORMAT_VERSION, Frame, Genesis, GroupId, Handoff, Hint, Open,
-    Operation, Problem, Record, Request, SecretKey, Signed, Succession,
+    Card, Chain, ChainPart, Charter, Frame, Genesis, GroupId, Handoff, Hint, Open, Operation,
+    Problem, RECORD_VERSION, Record, Request, SecretKey, Signed, Succession,
 };
 
 use super::World;
@@ -131,7 +131,7 @@ impl Mock {
     fn own_genesis(&self) -> Record {
         let (key, public) = (&self.key, self.key.public());
         let charter =
-            Charter { version: FORMAT_VERSION, owner: public, server: public, salt: [0; 16] };
+            Charter { version: RECORD_VERSION, owner: public, server: public, salt: [0; 16] };
         Record::Genesis(Genesis::sign(key.sign(charter), public, key))
     }
 

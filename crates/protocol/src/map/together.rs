@@ -6,11 +6,6 @@ use super::{Link, MerkleMap, bit, path_of};
 use crate::PublicKey;
 
 impl<V: Clone + Serialize> MerkleMap<V> {
-    /// Whether every key has a value.
-    pub fn contains_all(&self, keys: &[PublicKey]) -> bool {
-        Self::count_found(keys.iter().map(|key| (self, key))) == keys.len()
-    }
-
     /// How many of the keys have a value, each in its own map. The searches go down together, a
     /// level at a time, so that their waits for memory overlap.
     pub fn count_found<'a>(searches: impl Iterator<Item = (&'a Self, &'a PublicKey)>) -> usize

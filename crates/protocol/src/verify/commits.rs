@@ -4,8 +4,8 @@ use super::{Lie, Verifier, ensure};
 use crate::fold::ascending;
 use crate::limits::PAGE_SLOTS_MAX;
 use crate::{
-    Claim, CommitId, Content, Entry, FORMAT_VERSION, Header, Page, Slot, Slots, Span, StreamId,
-    Tenure, Tip,
+    Claim, CommitId, Content, Entry, FORMAT_1, FORMAT_VERSION, Header, Page, Slot, Slots, Span,
+    StreamId, Tenure, Tip,
 };
 
 /// Checks the signatures of entries' authors.
@@ -123,7 +123,8 @@ impl Verifier<'_> {
     }
 
     fn check_entry(&self, entry: &Entry, header: &Header, tenure: &Tenure) -> Result<(), Lie> {
-        ensure(entry.version == FORMAT_VERSION, crate::DecodeError::Version(entry.version).into())?;
+        let is_known = (FORMAT_1..=FORMAT_VERSION).contains(&entry.version);
+        ensure(is_known, crate::DecodeError::Version(entry.version).into())?;
         let group = self.chain.group();
         let possible = match &entry.content {
             // A circle's creation is signed for no stream, so only its hash ties it to this one.

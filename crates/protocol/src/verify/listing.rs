@@ -2,7 +2,7 @@
 
 use super::{Lie, Verifier, ensure};
 use crate::{
-    Ask, Frame, Hash, Head, InviteTerms, LinkFault, Listing, MapName, Member, Operation, PublicKey,
+    Ask, Frame, Hash, Head, Invite, LinkFault, Listing, MapName, Member, Operation, PublicKey,
     Roots, Tagged,
 };
 
@@ -12,7 +12,7 @@ use crate::{
 pub enum Rows {
     Roster(Vec<(PublicKey, Member)>),
     Bans(Vec<(PublicKey, u64)>),
-    Invites(Vec<(PublicKey, InviteTerms)>),
+    Invites(Vec<(PublicKey, Invite)>),
 }
 
 impl Rows {

@@ -156,12 +156,14 @@ pub struct Authority {
     pub streams: BTreeMap<StreamId, Stream>,
     /// Ten seconds pass with each commit.
     pub time: Time,
+    /// Of the entries that it makes.
+    pub format: u8,
 }
 
 impl Authority {
     pub fn found(owner: &str) -> Self {
         let charter = Charter {
-            version: FORMAT_VERSION,
+            version: RECORD_VERSION,
             owner: id(owner),
             server: id("server 0"),
             salt: [7; 16],
@@ -169,7 +171,7 @@ impl Authority {
         let first = tenure_key(0).public();
         let genesis = Genesis::sign(key(owner).sign(charter), first, &key("server 0"));
         let chain = Chain::found(genesis).unwrap();
-        Self { chain, streams: BTreeMap::new(), time: 1_800_000_000 }
+        Self { chain, streams: BTreeMap::new(), time: 1_800_000_000, format: FORMAT_VERSION }
     }
 
     pub fn group(&self) -> GroupId {
@@ -186,7 +188,7 @@ impl Authority {
 
     pub fn entry(&self, author: &SecretKey, stream: StreamId, content: Content) -> Entry {
         let salt = *hash(Tag::Server, &self.time).0.first_chunk().unwrap();
-        Entry::sign(author, self.group(), stream, salt, self.time + 60, content)
+        Entry::sign_in(self.format, author, self.group(), stream, salt, self.time + 60, content)
     }
 
     fn stream_or_empty(&self, stream: StreamId) -> Stream {

@@ -35,7 +35,7 @@ fn content(dice: &mut Dice, group: &Authority, stream: StreamId, author: &str) -
     let slots = &group.streams[&stream].slots;
     let position = (slots.len() as u64).saturating_sub(dice.below(6));
     let profile = dice.pick(&[Profile::default(), profile(author)]);
-    match dice.below(26) {
+    match dice.below(35) {
         0 => Content::Create { name: "again".into(), history: Policy::Full, profile },
         1..=4 => Content::join(group.group(), stream, &invite, id(author), profile),
         5 => Content::Add { user },
@@ -79,6 +79,11 @@ fn content(dice: &mut Dice, group: &Authority, stream: StreamId, author: &str) -
         }
         22 => dice.pick(&[Content::Removal { user }, Content::HandoffAborted { server: user }]),
         23 => Content::Expire { before: position, retention_s: dice.pick(&[30, 30, 31]) },
+        24 | 30 | 31 => Content::Offer { user },
+        25 | 26 => dice.pick(&[Content::Accept, Content::Accept, Content::Decline]),
+        27 => Content::SetRole { user, role: dice.pick(&[Role::Member, Role::Moderator]) },
+        28 => Content::Close(Closing { user, time: group.time + dice.pick(&[0, 0, 1]) }),
+        29 if slots.len() > 20 => Content::Upgrade,
         _ => message(author),
     }
 }
@@ -86,7 +91,7 @@ fn content(dice: &mut Dice, group: &Authority, stream: StreamId, author: &str) -
 /// Offers random entries to a stream and to its model, and returns how each kind fared.
 fn run(seed: u64) -> (Authority, StreamId, BTreeSet<(String, bool)>) {
     let (mut dice, mut seen) = (Dice::new(seed), BTreeSet::new());
-    let mut group = founded(dice.pick(&[Policy::SinceJoin, Policy::Full]));
+    let mut group = founded_in(1 + seed as u8 % 2, dice.pick(&[Policy::SinceJoin, Policy::Full]));
     let circle = group.create_circle("olga", dice.pick(&[Policy::SinceJoin, Policy::Full]));
     let stream = dice.pick(&[group.main(), circle]);
     let tenure = tenure_key(0).public();
@@ -94,15 +99,22 @@ fn run(seed: u64) -> (Authority, StreamId, BTreeSet<(String, bool)>) {
     for slot in &group.streams[&stream].slots {
         model = model.after(slot.entry().unwrap(), slot.time(), tenure).unwrap();
     }
-    for _ in 0..150 {
+    for _ in 0..250 {
         let author = dice.pick(&[&USERS[..], &["olga"]].concat());
         let content = content(&mut dice, &group, stream, author);
+        let is_offered = |user: &&str| model.invites.contains_key(&id(user));
+        let answers = matches!(content, Content::Accept | Content::Decline) && dice.below(4) > 0;
+        let author = USERS.into_iter().find(is_offered).filter(|_| answers).unwrap_or(author);
         let author =
             if content.is_by_authority() && dice.below(4) > 0 { "tenure 0" } else { author };
         let late = [-1, 301].get(dice.below(30) as usize).copied();
         let deadline = group.time.strict_add_signed(late.unwrap_or(dice.pick(&[0, 300])));
         let salt = [dice.below(256) as u8; 16];
-        let entry = Entry::sign(&key(author), group.group(), stream, salt, deadline, content);
+        let is_odd = dice.below(20) == 0;
+        let usual = if content == Content::Upgrade { 2 } else { model.settings.format };
+        let version = if is_odd { 3 - usual } else { usual };
+        let entry =
+            Entry::sign_in(version, &key(author), group.group(), stream, salt, deadline, content);
         let expected = model.after(&entry, group.time, tenure);
         let outcome = group.commit(stream, entry.clone());
         assert_eq!(outcome.err(), expected.as_ref().err().copied(), "seed {seed}: {entry:?}");
@@ -157,14 +169,14 @@ fn the_fold_follows_its_model_and_all_that_it_accepts_replays_and_verifies() {
         }
     }
     // Every content but a seal was refused, and every one but a second creation was accepted.
-    assert_eq!(seen.len(), 19 + 18, "{seen:?}");
+    assert_eq!(seen.len(), 24 + 23, "{seen:?}");
 }
 
 #[test]
 fn whatever_the_fold_accepts_verifies_in_a_tail_of_each_mode() {
     for seed in 0..30 {
         let (group, stream, _) = run(seed);
-        let start = founded(group.wide().states[1].settings.policy());
+        let start = founded_in(1 + seed as u8 % 2, group.wide().states[1].settings.policy());
         for mode in [TailMode::Full, TailMode::Messages, TailMode::Heads] {
             let mut start = start.clone();
             let policy = group.streams[&group.circle()].states[1].settings.policy();
@@ -183,8 +195,10 @@ fn whatever_the_fold_accepts_verifies_in_a_tail_of_each_mode() {
 #[test]
 fn an_entry_of_another_version_is_refused() {
     let mut group = early();
-    let entry = Entry { version: 2, ..group.entry(&key("ada"), group.main(), message("next")) };
-    assert_eq!(group.commit(group.main(), entry), Err(Refusal::Misplaced));
+    for version in [0, 1, 3] {
+        let entry = Entry { version, ..group.entry(&key("ada"), group.main(), message("next")) };
+        assert_eq!(group.commit(group.main(), entry), Err(Refusal::Misplaced));
+    }
 }
 
 #[test]

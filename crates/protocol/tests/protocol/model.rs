@@ -11,7 +11,7 @@ pub struct Model {
     pub circle: bool,
     pub roster: BTreeMap<PublicKey, Member>,
     pub bans: BTreeMap<PublicKey, u64>,
-    pub invites: BTreeMap<PublicKey, InviteTerms>,
+    pub invites: BTreeMap<PublicKey, Invite>,
     pub settings: Settings,
     /// Each commit's entry and time, and whether history was full after it.
     pub log: Vec<(Entry, Time, bool)>,
@@ -30,12 +30,55 @@ impl Model {
     fn admit(&mut self, user: PublicKey, role: Role, profile: &Profile, joined_at: Time) {
         let joined = self.log.len() as u64;
         let floor = joined - self.log.iter().rev().take_while(|commit| commit.2).count() as u64;
-        let member = Member { role, joined, joined_at, floor, profile: profile.clone() };
+        let member =
+            Member { role, joined, joined_at, floor, profile: profile.clone(), demoted: None };
+        self.end_offer(user);
         self.roster.insert(user, member);
+    }
+
+    fn end_offer(&mut self, user: PublicKey) {
+        self.invites.retain(|key, invite| *key != user || !invite.is_offer());
+    }
+
+    /// Who last made the invite `key`, if nothing since has taken their right away. Found by
+    /// looking back, as the rule is worded.
+    fn backing(&self, key: PublicKey) -> Option<Origin> {
+        let makes = |(entry, ..): &(Entry, Time, bool)| {
+            matches!(entry.content,
+                Content::Invite { key: made, .. } | Content::Offer { user: made } if made == key)
+        };
+        let at = self.log.iter().rposition(makes)?;
+        let (maker, content) = (self.log[at].0.author, &self.log[at].0.content);
+        let loses = |(entry, ..): &(Entry, Time, bool)| match entry.content {
+            Content::Leave => entry.author == maker,
+            Content::Kick { user }
+            | Content::Ban { user }
+            | Content::Removal { user }
+            | Content::SetRole { user, role: Role::Member } => user == maker,
+            _ => false,
+        };
+        let is_offer = matches!(content, Content::Offer { .. });
+        let origin = Origin { maker, position: at as u64, is_offer };
+        (!self.log[at..].iter().any(loses)).then_some(origin)
+    }
+
+    fn check_invite(&self, key: PublicKey, is_offer: bool, time: Time) -> Result<(), Refusal> {
+        let invite = self.invites.get(&key).ok_or(InviteInvalid)?;
+        let is_backed = self.settings.format == 1 || self.backing(key).is_some();
+        check(time <= invite.expires && is_backed && invite.is_offer() == is_offer, InviteInvalid)
     }
 
     /// The model after `entry`.
     pub fn after(&self, entry: &Entry, time: Time, tenure: PublicKey) -> Result<Self, Refusal> {
+        let is_there = match entry.content {
+            Content::Upgrade
+            | Content::Offer { .. }
+            | Content::Accept
+            | Content::Decline
+            | Content::Close(_) => entry.version == 2,
+            _ => true,
+        };
+        check(is_there, Misplaced)?;
         check(time <= entry.deadline, DeadlinePassed)?;
         check(entry.deadline <= time + 300, DeadlineTooFar)?;
         let (mut next, author) = (self.clone(), entry.author);
@@ -43,14 +86,14 @@ impl Model {
         match &entry.content {
             Content::Create { name, history, profile } => {
                 check(self.log.is_empty(), NoAccess)?;
-                next.settings.name = name.clone();
+                (next.settings.name, next.settings.format) = (name.clone(), entry.version);
                 next.settings.full_since = (*history == Policy::Full).then_some(0);
                 next.admit(author, Role::Owner, profile, time);
             }
             Content::Join { invite, profile, .. } => {
                 check(!self.roster.contains_key(&author), AlreadyMember)?;
-                let terms = next.invites.get_mut(invite).filter(|terms| time <= terms.expires);
-                let terms = terms.ok_or(InviteInvalid)?;
+                self.check_invite(*invite, false, time)?;
+                let terms = next.invites.get_mut(invite).unwrap();
                 check(
                     !self.bans.contains_key(&author),
                     if self.circle { InviteInvalid } else { Banned },
@@ -59,6 +102,28 @@ impl Model {
                 terms.uses = terms.uses.map(|uses| uses - 1);
                 next.invites.retain(|_, terms| terms.uses != Some(0));
                 next.admit(author, Role::Member, profile, time);
+            }
+            Content::Accept | Content::Decline => {
+                check(!self.roster.contains_key(&author), AlreadyMember)?;
+                self.check_invite(author, true, time)?;
+                next.end_offer(author);
+                if entry.content == Content::Accept {
+                    next.admit(author, Role::Member, &Profile::default(), time);
+                }
+            }
+            Content::Upgrade => {
+                check(author == tenure, NoAccess)?;
+                check(self.settings.format == 1, Misplaced)?;
+                next.settings.format = 2;
+                next.invites.retain(|key, invite| {
+                    invite.origin = self.backing(*key);
+                    invite.origin.is_some() && time <= invite.expires
+                });
+            }
+            Content::Close(closing) => {
+                check(author == tenure, NoAccess)?;
+                let is_first = next.settings.closed.replace(*closing).is_none();
+                check(self.roster.is_empty() && is_first && closing.time == time, Misplaced)?;
             }
             Content::Removal { user } => {
                 check(author == tenure, NoAccess)?;
@@ -76,6 +141,7 @@ impl Model {
             }
             _ => next.by_member(entry, time)?,
         }
+        check(entry.version == next.settings.format, Misplaced)?;
         next.log.push((entry.clone(), time, next.full()));
         Ok(next)
     }
@@ -86,23 +152,34 @@ impl Model {
         let (moderator, owner) =
             (check(role != Role::Member, NotAllowed), check(role == Role::Owner, NotAllowed));
         let roster = self.roster.clone();
+        let origin = |is_offer| {
+            (entry.version == 2).then_some(Origin { maker: author, position: size, is_offer })
+        };
         let outranks = |user| check(roster.get(user).ok_or(NoSuchTarget)?.role < role, NotAllowed);
         let mut set_role = |user, role| self.roster.get_mut(user).unwrap().role = role;
         match &entry.content {
             Content::SetRole { user, role } => {
                 owner.and(check(*role != Role::Owner, Misplaced)).and(outranks(user))?;
                 set_role(user, *role);
+                if (*role, entry.version) == (Role::Member, 2) {
+                    self.roster.get_mut(user).unwrap().demoted = Some(size);
+                }
             }
             Content::PassOwnership { user, record } => {
                 owner.and(check(record.is_none() == self.circle, Misplaced)).and(outranks(user))?;
                 set_role(user, Role::Owner);
                 set_role(&author, Role::Moderator);
             }
-            Content::Add { user } => {
+            Content::Add { user } | Content::Offer { user } => {
                 moderator.and(check(self.circle, Misplaced))?;
                 check(!roster.contains_key(user), AlreadyMember)?;
                 check(!self.bans.contains_key(user), Banned)?;
-                self.admit(*user, Role::Member, &Profile::default(), time);
+                if matches!(entry.content, Content::Add { .. }) {
+                    self.admit(*user, Role::Member, &Profile::default(), time);
+                } else {
+                    let (expires, origin) = (time + 30 * 86_400, origin(true));
+                    self.invites.insert(*user, Invite { expires, uses: Some(1), origin });
+                }
             }
             Content::Leave => {
                 check(self.circle || role != Role::Owner, OwnerMustStay)?;
@@ -115,6 +192,7 @@ impl Model {
             Content::Ban { user } => {
                 moderator.and(self.roster.remove(user).map_or(Ok(()), |_| outranks(user)))?;
                 self.bans.insert(*user, size);
+                self.end_offer(*user);
             }
             Content::Unban { user } => {
                 moderator.and(check(self.bans.remove(user).is_some(), NoSuchTarget))?
@@ -129,7 +207,8 @@ impl Model {
             Content::Set(setting) => moderator.and(self.set(setting))?,
             Content::Invite { key, terms } => {
                 moderator.and(check(terms.uses != Some(0), Misplaced))?;
-                self.invites.insert(*key, *terms);
+                let InviteTerms { expires, uses } = *terms;
+                self.invites.insert(*key, Invite { expires, uses, origin: origin(false) });
             }
             Content::Revoke { key } => {
                 moderator.and(check(self.invites.remove(key).is_some(), NoSuchTarget))?

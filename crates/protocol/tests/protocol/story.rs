@@ -67,7 +67,11 @@ impl Authority {
 
 /// A group with its creation and an invite.
 pub fn founded(history: Policy) -> Authority {
-    let mut group = Authority::found("olga");
+    founded_in(FORMAT_VERSION, history)
+}
+
+pub fn founded_in(format: u8, history: Policy) -> Authority {
+    let mut group = Authority { format, ..Authority::found("olga") };
     group.post("olga", Content::Create { name: "Hall".into(), history, profile: profile("olga") });
     let terms = InviteTerms { expires: group.time + 100_000, uses: Some(50) };
     group.post("olga", Content::Invite { key: id("invite"), terms });

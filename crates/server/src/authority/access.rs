@@ -74,14 +74,14 @@ impl Cut {
         grants
     }
 
-    /// Whether this is a join to the group that names one of its invites. Signatures are not checked.
+    /// Whether this is a join to the group that names a live invite. Signatures are not checked.
     pub fn is_invited(&self, Addressed { stream, entry }: &Addressed) -> bool {
         let Content::Join { invite, .. } = &entry.content else { return false };
         *stream == self.group.id().group.stream()
             && self
                 .group
                 .group_wide()
-                .is_some_and(|held| held.state().invites.get(invite).is_some())
+                .is_some_and(|held| held.state().live_invite(invite, self.time).is_some())
     }
 
     /// Whether the server `relay`, if there is one, may be sent what `user` may see.

@@ -155,7 +155,7 @@ fn judge_stranger(cut: &Cut, write: &Write) -> Option<Written> {
     let refusal = match &entry.content {
         _ if cut.is_invited(&write.addressed) => return None,
         _ if state.roster.get(&entry.author).is_some() => return None,
-        Content::Join { .. } => Refusal::InviteInvalid,
+        Content::Join { .. } | Content::Accept | Content::Decline => Refusal::InviteInvalid,
         _ => Refusal::NoAccess,
     };
     Some(Written::Refused(entry.check_form(cut.time).err().unwrap_or(refusal)))

@@ -178,7 +178,8 @@ pub(super) fn restore(
     time: Time,
 ) -> Result<Stream, StoreError> {
     let space = charge.space(saved.head.stream);
-    let stream = Stream::restore(space, charge.id.group, saved).map_err(damaged)?;
+    let mut stream = Stream::restore(space, charge.id.group, saved).map_err(damaged)?;
+    stream.recall_makers(archive).map_err(damaged)?;
     stream.recall_retries(&Reader::new(&stream, archive, Reach::Bulk), time).map_err(damaged)?;
     Ok(stream)
 }

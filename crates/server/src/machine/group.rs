@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use guildhall_protocol::{
-    Card, Chain, CommitId, Entry, GroupId, HandoffOutcome, Hash, Hint, Member, Order, PublicKey,
-    SecretKey, Signed, StreamId, Succession, Tag, Time, hash,
+    Card, Chain, CommitId, Content, Entry, GroupId, HandoffOutcome, Hash, Hint, Member, Order,
+    PublicKey, SecretKey, Signed, StreamId, Succession, Tag, Time, hash,
 };
 use guildhall_store::Space;
-use imbl::{HashMap, HashSet, OrdMap};
+use imbl::{HashSet, OrdMap};
 use serde::{Deserialize, Serialize};
 
+use super::circles::Circles;
 use super::refusals::Refusals;
 use crate::history::Stream;
 
@@ -155,8 +156,7 @@ impl Charge {
 pub struct Group {
     pub charge: Arc<Charge>,
     pub streams: OrdMap<StreamId, Arc<Stream>>,
-    /// Each member's circles, sorted. It follows from the rosters, and is never stored.
-    circles: HashMap<PublicKey, Arc<[StreamId]>>,
+    pub circles: Circles,
     /// Those who are in a circle of an incoming copy and not in its group, as some are while one
     /// stream is ahead of another. Kept as the copy comes, so that the pause needs no search.
     outsiders: HashSet<PublicKey>,
@@ -170,19 +170,12 @@ impl Group {
     }
 
     pub fn with_streams(charge: Arc<Charge>, streams: OrdMap<StreamId, Arc<Stream>>) -> Self {
-        let mut circles = std::collections::HashMap::<_, Vec<_>>::new();
-        for (id, stream) in streams.iter().filter(|(_, stream)| !stream.tip().is_group_wide()) {
-            stream
-                .state()
-                .roster
-                .iter()
-                .for_each(|(user, _)| circles.entry(*user).or_default().push(*id));
-        }
-        let circles = circles.into_iter().map(|(user, circles)| (user, Arc::<[_]>::from(circles)));
-        let (circles, outsiders) = (circles.collect(), HashSet::new());
+        let circles = streams.iter().filter(|(_, stream)| !stream.tip().is_group_wide());
+        let circles = Circles::new(circles.map(|(id, stream)| (*id, stream.state())));
+        let outsiders = HashSet::new();
         let mut group = Self { charge, streams, circles, outsiders, homes_mark: Arc::new(()) };
         if group.charge.incoming().is_some() {
-            group.circles.clone().keys().for_each(|user| group.note_standing(*user));
+            group.circles.clone().users().for_each(|user| group.note_standing(*user));
         }
         group
     }
@@ -201,7 +194,7 @@ impl Group {
     }
 
     pub fn circles_of(&self, user: &PublicKey) -> &[StreamId] {
-        self.circles.get(user).map_or(&[], |circles| circles)
+        self.circles.of(user)
     }
 
     /// The group's time when the log's is `time`. It does not fall across a handoff.
@@ -227,41 +220,39 @@ impl Group {
 
     /// Follows an imported change to any roster that `user` is in or was in.
     pub(super) fn note_standing(&mut self, user: PublicKey) {
-        if self.circles.contains_key(&user) && self.member(&user).is_none() {
+        if !self.circles_of(&user).is_empty() && self.member(&user).is_none() {
             self.outsiders.insert(user);
         } else if self.has_outsiders() {
             self.outsiders.remove(&user);
         }
     }
 
-    /// Keeps the index of circles in step with a roster change that `stream` has committed.
-    pub(super) fn index(&mut self, stream: StreamId, change: RosterChange) {
-        let RosterChange { user, enters } = change;
-        if stream == self.id().group.stream() {
-            return;
+    /// Keeps the index of circles in step with a change that `stream` has committed.
+    pub(super) fn index(&mut self, stream: StreamId, RosterChange { user }: RosterChange) {
+        if stream != self.id().group.stream()
+            && let Some(circle) = self.streams.get(&stream)
+        {
+            self.circles.update(stream, circle.state(), user);
         }
-        let mut circles = self.circles_of(&user).to_vec();
-        match circles.binary_search(&stream) {
-            Err(at) if enters => circles.insert(at, stream),
-            Ok(at) if !enters => drop(circles.remove(at)),
-            _ => return,
-        }
-        match circles.is_empty() {
-            true => self.circles.remove(&user),
-            false => self.circles.insert(user, circles.into()),
-        };
     }
 }
 
+/// An entry may have changed whether `user` is in its stream, has an offer there, or has closed it.
 #[derive(Clone, Copy)]
 pub(super) struct RosterChange {
     pub user: PublicKey,
-    pub enters: bool,
 }
 
 impl RosterChange {
     pub fn of(entry: &Entry) -> Option<Self> {
-        let enters = entry.admits().map(|user| Self { user, enters: true });
-        enters.or_else(|| entry.removes().map(|user| Self { user, enters: false }))
+        let user = match entry.content {
+            // Offers and invites share one map, so either can take the other's place.
+            Content::Offer { user } | Content::Invite { key: user, .. } => user,
+            Content::Revoke { key } => key,
+            Content::Decline => entry.author,
+            Content::Close(closing) => closing.user,
+            _ => entry.admits().or(entry.removes())?,
+        };
+        Some(Self { user })
     }
 }

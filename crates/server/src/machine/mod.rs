@@ -3,6 +3,7 @@
 
 mod checked;
 mod checkpoint;
+mod circles;
 mod command;
 mod directory;
 mod format;

@@ -4,10 +4,9 @@
 use std::hint::black_box;
 use std::sync::Arc;
 
-use guildhall_protocol::limits::CIRCLES_MAX;
 use guildhall_protocol::{
-    Addressed, Class, Content, Entry, Facts, Header, MerkleMap, PublicKey, Record, Refusal, Salt,
-    StreamId, Tag, Time, hash,
+    Addressed, Class, Closing, Content, Entry, FORMAT_1, FORMAT_VERSION, Facts, Header, MerkleMap,
+    PublicKey, Record, Refusal, Salt, StreamId, Tag, Time, hash,
 };
 
 use super::group::RosterChange;
@@ -36,6 +35,8 @@ pub(super) struct Sequencer<'a> {
     erasures: &'a mut u64,
     /// Who entered the group in this command. No tail of theirs is open yet.
     newcomer: Option<PublicKey>,
+    /// The format of members' entries: the latest, unless an earlier release logged the command.
+    format: u8,
 }
 
 impl View {
@@ -47,7 +48,9 @@ impl View {
     ) -> Option<Sequencer<'a>> {
         let group = Arc::make_mut(self.groups.get_mut(&id)?);
         let time = group.time(self.time);
-        Some(Sequencer { group, time, salt, changes, erasures: &mut self.erasures, newcomer: None })
+        let format = if self.replays_format1 { FORMAT_1 } else { FORMAT_VERSION };
+        let erasures = &mut self.erasures;
+        Some(Sequencer { group, time, salt, changes, erasures, newcomer: None, format })
     }
 
     pub(super) fn write(
@@ -122,10 +125,20 @@ impl Sequencer<'_> {
         if entry.content.is_by_authority() {
             return Err(Refusal::NoAccess);
         }
+        if entry.version != self.format {
+            return Err(Refusal::Misplaced);
+        }
         if *stream != self.group.id().group.stream() {
             self.check_circle_entry(*stream, entry)?;
-            return self.commit(write);
+            self.upgrade(*stream, entry)?;
+            let (circle, removed) = (*stream, entry.removes());
+            let header = self.commit(write)?;
+            if let Some(user) = removed {
+                self.close_if_empty(circle, user);
+            }
+            return Ok(header);
         }
+        self.upgrade(*stream, entry)?;
         if matches!(entry.content, Content::SetProfile(_)) {
             self.group.homes_mark = Arc::new(());
         }
@@ -136,31 +149,60 @@ impl Sequencer<'_> {
             Arc::make_mut(&mut self.group.charge).chain = Arc::new(chain);
         }
         if let Some(user) = removed {
-            for circle in self.group.circles_of(&user).to_vec() {
+            for &circle in self.group.circles.take(&user).iter() {
                 self.author(circle, Content::Removal { user }, None)
                     .expect("the index follows the rosters");
+                self.close_if_empty(circle, user);
             }
         }
         Ok(header)
+    }
+
+    /// Moves a stream to the format of `entry`, if that is the first of its format from a member or
+    /// the holder of an invite. So no stream's upgrade waits for another's, which would count them.
+    fn upgrade(&mut self, stream: StreamId, entry: &Entry) -> Result<(), Refusal> {
+        let is_due = |held: &Arc<Stream>| {
+            let state = held.state();
+            state.settings.format < entry.version
+                && match &entry.content {
+                    Content::Join { invite, .. } => state.invites.get(invite).is_some(),
+                    _ => state.roster.get(&entry.author).is_some(),
+                }
+        };
+        if self.group.streams.get(&stream).is_some_and(is_due) {
+            self.author(stream, Content::Upgrade, None)?;
+        }
+        Ok(())
+    }
+
+    /// Closes `circle` if `user`, who has just been removed from it, was its last member.
+    fn close_if_empty(&mut self, circle: StreamId, user: PublicKey) {
+        let held = &self.group.streams[&circle];
+        if held.state().roster.is_empty() && held.state().settings.format > FORMAT_1 {
+            let closing = Closing { user, time: held.tip().time() };
+            self.author(circle, Content::Close(closing), None).expect("it had a member until now");
+        }
     }
 
     /// Only members of the group are in circles. Nothing here depends on a circle that the author
     /// is not in, and what is let through gets the same answer from an absent circle as from a
     /// hidden one.
     fn check_circle_entry(&self, stream: StreamId, entry: &Entry) -> Result<(), Refusal> {
-        let circles = self.group.circles_of(&entry.author);
-        let inside = circles.binary_search(&stream).is_ok();
-        let joining = matches!(entry.content, Content::Join { .. });
+        let inside = self.group.circles_of(&entry.author).binary_search(&stream).is_ok();
+        let joining =
+            matches!(entry.content, Content::Join { .. } | Content::Accept | Content::Decline);
         if !inside && self.group.member(&entry.author).is_none() {
             return Err(if joining { Refusal::InviteInvalid } else { Refusal::NoAccess });
         }
         match entry.content {
-            Content::Create { .. } | Content::Join { .. }
-                if !inside && circles.len() >= CIRCLES_MAX =>
+            Content::Create { .. } | Content::Join { .. } | Content::Accept
+                if !inside && !self.group.circles.has_room(entry.author, self.time) =>
             {
                 Err(Refusal::TooLarge)
             }
-            Content::Add { user } if inside && self.group.member(&user).is_none() => {
+            Content::Add { user } | Content::Offer { user }
+                if inside && self.group.member(&user).is_none() =>
+            {
                 Err(Refusal::NoSuchTarget)
             }
             _ => Ok(()),
@@ -191,14 +233,15 @@ impl Sequencer<'_> {
         cited: Option<Facts>,
     ) -> Result<Header, Refusal> {
         let group = self.group.id().group;
-        let tip = self.group.streams.get(&stream).map(|stream| stream.tip());
+        let held = self.group.streams.get(&stream).ok_or(Refusal::NoAccess)?;
         // A copy from another server may hold a circle whose time is ahead of its group's.
-        let (size, time) =
-            tip.map_or((0, self.time), |tip| (tip.size(), tip.time().max(self.time)));
+        let (size, time) = (held.size(), held.tip().time().max(self.time));
+        let format = held.state().settings.format + u8::from(content == Content::Upgrade);
         // Entries of one command must not show, by their salts, that they belong together.
         let salt = hash(Tag::Server, &("salt", self.salt, stream, size));
         let salt = std::array::from_fn(|index| salt.0[index]);
-        let entry = Entry::sign(&self.group.charge.key, group, stream, salt, time, content);
+        let entry =
+            Entry::sign_in(format, &self.group.charge.key, group, stream, salt, time, content);
         let hashes = entry.hashes(group, stream);
         self.commit(Write { addressed: Addressed { stream, entry }, hashes, cited })
     }
@@ -206,6 +249,7 @@ impl Sequencer<'_> {
     fn commit(&mut self, write: Write) -> Result<Header, Refusal> {
         let Write { addressed: Addressed { stream: id, entry }, hashes, cited } = write;
         let (charge, change) = (&self.group.charge, RosterChange::of(&entry));
+        let admitted = entry.admits().filter(|user| self.newcomer != Some(*user));
         let commit =
             |stream: &mut Stream| stream.commit(&charge.chain, entry, &hashes, self.time, cited);
         let header = match self.group.streams.get_mut(&id) {
@@ -222,13 +266,13 @@ impl Sequencer<'_> {
         let tenure = self.group.id();
         self.changes.streams.insert((tenure, id));
         *self.erasures += u64::from(header.class == Class::Purge);
-        if let Some(change @ RosterChange { user, enters }) = change {
+        if let Some(change) = change {
             self.group.index(id, change);
-            if enters && self.newcomer != Some(user) {
-                self.changes
-                    .notices
-                    .push((tenure, Notice { user, stream: id, joined: header.position }));
-            }
+        }
+        if let Some(user) = admitted {
+            self.changes
+                .notices
+                .push((tenure, Notice { user, stream: id, joined: header.position }));
         }
         Ok(header)
     }

@@ -89,8 +89,8 @@ fn odd_entries_are_either_refused_or_verify_everywhere() {
         let (user, previous) = (owner.public(), guildhall_protocol::CommitId::ZERO);
         let cases = [
             (message("", 0), None),
-            (message("\0\u{202e}\r\n", 32 << 10), None),
-            (message("a", (32 << 10) + 1), Some(Refusal::TooLarge)),
+            (message("\0\u{202e}\r\n", 60 << 10), None),
+            (message("a", (60 << 10) + 1), Some(Refusal::TooLarge)),
             (message("a", 70_000), Some(Refusal::TooLarge)),
             (Content::Set(Setting::Name(String::new())), None),
             (Content::Set(Setting::Key { name: "absent".into(), value: None }), None),

@@ -98,6 +98,11 @@ fn contents(group: &Authority) -> Vec<Content> {
         Content::Expire { before: u64::MAX, retention_s: 30 },
         group.seal(group.main()),
         Content::HandoffAborted { server: id("server 1") },
+        Content::Upgrade,
+        Content::Offer { user },
+        Content::Accept,
+        Content::Decline,
+        Content::Close(Closing { user, time: group.time }),
     ];
     written.into_iter().map(|entry| entry.content.clone()).chain(others).collect()
 }
@@ -140,7 +145,7 @@ pub fn all() -> Value {
     let invalid = [
         content("no bytes", ""),
         content("a trailing byte", "04 00"),
-        content("an unknown variant", "14"),
+        content("an unknown variant", "7f"),
         content("a variant number in two bytes", "8400"),
         content("a length that is not in its shortest form", "0a 00 8100 61"),
         content("a length beyond the bytes", "0a 00 ffffffff07 61"),

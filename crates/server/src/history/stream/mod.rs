@@ -3,6 +3,7 @@
 mod import;
 #[cfg(test)]
 mod import_tests;
+mod makers;
 
 use std::sync::{Arc, OnceLock};
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use guildhall_protocol::{
-    Card, Chain, GroupId, HandoffOutcome, Hash, Head, Header, Hint, InviteTerms, Member, MerkleMap,
+    Card, Chain, GroupId, HandoffOutcome, Hash, Head, Header, Hint, Invite, Member, MerkleMap,
     Order, Owed, PublicKey, Refusal, SecretKey, Settings, Signed, Succession, Time, decode,
 };
 use guildhall_store::{Key, Space, StoreError};
@@ -174,11 +174,11 @@ struct State {
     settings: Arc<Settings>,
     roster: MerkleMap<Member>,
     bans: MerkleMap<u64>,
-    invites: MerkleMap<InviteTerms>,
+    invites: MerkleMap<Invite>,
 }
 
 impl From<State> for guildhall_protocol::State {
     fn from(State { settings, roster, bans, invites }: State) -> Self {
-        Self { settings, roster, bans, invites }
+        Self::decoded(settings, roster, bans, invites)
     }
 }

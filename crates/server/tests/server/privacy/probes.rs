@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use guildhall_host::Route;
 use guildhall_protocol::{
-    Charter, Content, FORMAT_VERSION, Frame, Hash, InviteTerms, Lookup, Open, Operation, Profile,
+    Charter, Content, Frame, Hash, InviteTerms, Lookup, Open, Operation, Profile, RECORD_VERSION,
     Registration, Request, Role, SecretKey, Setting, StreamId, TailMode, Verdict, decode,
 };
 
@@ -149,7 +149,7 @@ impl Twin {
             Request::Lookup(key.sign(lookup)),
             Request::Register(key.sign(Registration { user, home: server, handle: name.into() })),
             Request::Found(key.sign(Charter {
-                version: FORMAT_VERSION,
+                version: RECORD_VERSION,
                 owner: user,
                 server,
                 salt: [0; 16],

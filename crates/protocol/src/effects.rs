@@ -1,0 +1,96 @@
+//! The second half of the fold: what an entry that is allowed does to a stream's maps.
+
+use crate::limits::OFFER_S;
+use crate::{
+    Content, Entry, FORMAT_1, Invite, InviteTerms, Member, Origin, Profile, PublicKey, Role, State,
+    Time,
+};
+
+impl Member {
+    /// What `entry`, a [`Content::SetRole`] at `position`, does to the row. It does not depend on
+    /// the role before, so it can be repeated on a row that shows it already.
+    pub fn set_role(&mut self, role: Role, entry: &Entry, position: u64) {
+        self.role = role;
+        if role == Role::Member && entry.version > FORMAT_1 {
+            self.demoted = Some(position);
+        }
+    }
+}
+
+impl State {
+    /// Returns the row of whoever `entry` admits, for the caller to insert.
+    pub(crate) fn update_maps(
+        &mut self,
+        entry: &Entry,
+        position: u64,
+        time: Time,
+    ) -> Option<(PublicKey, Member)> {
+        let floor = self.settings.full_since.unwrap_or(position);
+        let member = |role, profile: &Profile| Member {
+            role,
+            joined: position,
+            joined_at: time,
+            floor,
+            profile: profile.clone(),
+            demoted: None,
+        };
+        let origin = |is_offer| {
+            (entry.version > FORMAT_1).then_some(Origin { maker: entry.author, position, is_offer })
+        };
+        if entry.version == FORMAT_1 {
+            self.makers.note(entry, position);
+        }
+        // A place is offered once: whoever has been in, or is banned, needs a new offer.
+        if let Some(user) = entry.ends_offer()
+            && self.invites.get(&user).is_some_and(Invite::is_offer)
+        {
+            self.invites.remove(&user);
+        }
+        if let Some(user) = entry.removes() {
+            self.roster.remove(&user);
+        }
+        match &entry.content {
+            Content::Create { profile, .. } => {
+                return Some((entry.author, member(Role::Owner, profile)));
+            }
+            Content::Join { invite, profile, .. } => {
+                match self.invites.get(invite).copied() {
+                    Some(Invite { uses: Some(..=1), .. }) => self.invites.remove(invite),
+                    Some(row @ Invite { uses: Some(uses), .. }) => {
+                        self.invites.insert(*invite, Invite { uses: Some(uses - 1), ..row });
+                    }
+                    _ => {}
+                }
+                return Some((entry.author, member(Role::Member, profile)));
+            }
+            Content::Add { .. } | Content::Accept => {
+                return Some((entry.admits()?, member(Role::Member, &Profile::default())));
+            }
+            Content::Ban { user } => self.bans.insert(*user, position),
+            Content::Unban { user } => self.bans.remove(user),
+            Content::SetRole { user, role } => {
+                self.roster.update(user, |member| member.set_role(*role, entry, position))
+            }
+            Content::SetProfile(profile) => {
+                self.roster.update(&entry.author, |member| member.profile = profile.clone());
+            }
+            &Content::Invite { key, terms: InviteTerms { expires, uses } } => {
+                self.invites.insert(key, Invite { expires, uses, origin: origin(false) });
+            }
+            Content::Offer { user } => {
+                let expires = time.saturating_add(OFFER_S);
+                self.invites.insert(*user, Invite { expires, uses: Some(1), origin: origin(true) });
+            }
+            Content::Upgrade => {
+                self.invites = std::mem::take(&mut self.makers).upgraded(&self.invites, time);
+            }
+            Content::Revoke { key } => self.invites.remove(key),
+            Content::PassOwnership { user, .. } => {
+                self.roster.update(&entry.author, |member| member.role = Role::Moderator);
+                self.roster.update(user, |member| member.role = Role::Owner);
+            }
+            _ => {}
+        }
+        None
+    }
+}

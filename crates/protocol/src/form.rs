@@ -1,0 +1,56 @@
+//! The checks of an entry that need no state.
+
+use std::ops::RangeInclusive;
+
+use crate::fold::require;
+use crate::limits::*;
+use crate::{Content, Entry, FORMAT_1, FORMAT_VERSION, Refusal, Setting, Time};
+
+impl Content {
+    /// Checks the limits that do not depend on any state.
+    pub fn check_size(&self) -> Result<(), Refusal> {
+        self.check_size_in(FORMAT_VERSION)
+    }
+
+    /// The formats that have this kind of content.
+    fn formats(&self) -> RangeInclusive<u8> {
+        match self {
+            Self::Upgrade | Self::Offer { .. } | Self::Accept | Self::Decline | Self::Close(_) => {
+                FORMAT_VERSION..=FORMAT_VERSION
+            }
+            _ => FORMAT_1..=FORMAT_VERSION,
+        }
+    }
+
+    fn check_size_in(&self, format: u8) -> Result<(), Refusal> {
+        let label = |text: &str| text.len() <= LABEL_BYTES_MAX;
+        let fits = match self {
+            Self::Message { content_type, body } => {
+                let most =
+                    if format == FORMAT_1 { FORMAT_1_MESSAGE_BYTES_MAX } else { MESSAGE_BYTES_MAX };
+                label(content_type) && body.len() <= most
+            }
+            Self::Create { name, profile, .. } => {
+                name.len() <= NAME_BYTES_MAX && label(&profile.name)
+            }
+            Self::Join { profile, .. } | Self::SetProfile(profile) => label(&profile.name),
+            Self::Set(Setting::Name(name)) => name.len() <= NAME_BYTES_MAX,
+            Self::Set(Setting::Topic(topic)) => topic.len() <= VALUE_BYTES_MAX,
+            Self::Set(Setting::Key { name, value }) => {
+                label(name) && value.as_ref().is_none_or(|value| value.len() <= VALUE_BYTES_MAX)
+            }
+            Self::Purge { ranges } => ranges.len() <= PURGE_RANGES_MAX,
+            _ => true,
+        };
+        require(fits, Refusal::TooLarge)
+    }
+}
+
+impl Entry {
+    /// The checks that come before any look at a stream, so that they reveal nothing about it.
+    pub fn check_form(&self, time: Time) -> Result<(), Refusal> {
+        require(self.content.formats().contains(&self.version), Refusal::Misplaced)?;
+        self.content.check_size_in(self.version)?;
+        crate::request::check_deadline(self.deadline, time)
+    }
+}

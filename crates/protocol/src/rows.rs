@@ -1,0 +1,120 @@
+//! The rows of a stream's roster and of its invites.
+
+use serde::{Deserialize, Serialize};
+
+use crate::extension::{Ending, extended};
+use crate::{PublicKey, Time};
+
+/// A member's rank in one stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Role {
+    /// Writes messages, and purges their own.
+    Member,
+    /// Also invites, kicks, bans, purges and changes settings.
+    Moderator,
+    /// Also sets roles and passes ownership on. The group's owner orders handoffs.
+    Owner,
+}
+
+/// What a member says about themselves in the group-wide stream. Empty in circles.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    /// A label, not unique.
+    pub name: String,
+    /// The one server that may read on the member's behalf.
+    pub home: Option<PublicKey>,
+}
+
+/// A row of a roster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Member {
+    /// Their rank.
+    pub role: Role,
+    /// The position of the commit that admitted them.
+    pub joined: u64,
+    /// The time of that commit.
+    pub joined_at: Time,
+    /// The first position that they may read.
+    pub floor: u64,
+    /// Their name and home.
+    pub profile: Profile,
+    /// The position of the last commit of format 2 that made them a plain member.
+    pub demoted: Option<u64>,
+}
+
+type PackedMember<Name> = (Role, u64, Time, u64, Name, Ending<PublicKey, u64>);
+
+impl Member {
+    /// Whether they have had the right to invite ever since they used it at `position`.
+    pub fn has_invited_since(&self, position: u64) -> bool {
+        self.role >= Role::Moderator && self.joined.max(self.demoted.unwrap_or(0)) < position
+    }
+
+    fn packed(&self) -> PackedMember<&str> {
+        let Self { role, joined, joined_at, floor, ref profile, demoted } = *self;
+        (role, joined, joined_at, floor, &profile.name, Ending::new(profile.home, demoted))
+    }
+
+    fn unpacked((role, joined, joined_at, floor, name, ending): PackedMember<String>) -> Self {
+        let (home, demoted) = ending.split();
+        Self { role, joined, joined_at, floor, profile: Profile { name, home }, demoted }
+    }
+}
+
+/// What a moderator sets when they make an invite.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InviteTerms {
+    /// The last time at which it admits anyone.
+    pub expires: Time,
+    /// How many it admits, or no limit.
+    pub uses: Option<u32>,
+}
+
+/// A row of a stream's invites.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Invite {
+    /// The last time at which it admits anyone.
+    pub expires: Time,
+    /// Uses left, or no limit.
+    pub uses: Option<u32>,
+    /// Absent exactly while the stream is in format 1.
+    pub origin: Option<Origin>,
+}
+
+/// The commit that made an invite.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// Its author. The invite dies with their right to invite.
+    pub maker: PublicKey,
+    /// Its position.
+    pub position: u64,
+    /// Whether it was an [offer](crate::Content::Offer), whose key is the user's and not a link's.
+    pub is_offer: bool,
+}
+
+impl Invite {
+    /// Whether only the user whose key it has can use it.
+    pub fn is_offer(&self) -> bool {
+        self.origin.is_some_and(|origin| origin.is_offer)
+    }
+
+    /// Whether it admits anyone at `time`. `maker` is the present row of whoever made it.
+    pub fn is_live(&self, time: Time, maker: Option<&Member>) -> bool {
+        let is_backed =
+            |origin: Origin| maker.is_some_and(|maker| maker.has_invited_since(origin.position));
+        time <= self.expires && self.origin.is_none_or(is_backed)
+    }
+
+    fn packed(&self) -> (Time, Ending<u32, Origin>) {
+        (self.expires, Ending::new(self.uses, self.origin))
+    }
+
+    fn unpacked((expires, ending): (Time, Ending<u32, Origin>)) -> Self {
+        let (uses, origin) = ending.split();
+        Self { expires, uses, origin }
+    }
+}
+
+extended!(Member, Invite);

@@ -1,0 +1,188 @@
+//! A stream's settings, and the part of the fold that changes them. Every reader runs that part.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, Serializer};
+
+use crate::extension::{Ending, extended};
+use crate::limits::{KEYS_BYTES_MAX, KEYS_MAX};
+use crate::{Content, FORMAT_1, FORMAT_VERSION, PublicKey, Time};
+
+/// How much history a new member may read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Policy {
+    /// From their own join.
+    #[default]
+    SinceJoin,
+    /// From the commit that began the present unbroken run of this policy.
+    Full,
+}
+
+/// A change to one of a stream's [`Settings`].
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Setting {
+    Name(String),
+    Topic(String),
+    History(Policy),
+    RetentionS(Option<u32>),
+    KeysOpen(bool),
+    /// Sets an application key, or removes it.
+    Key {
+        name: String,
+        value: Option<Bytes>,
+    },
+}
+
+/// The small part of a stream's state, which is always sent whole.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Settings {
+    /// A label, not unique.
+    pub name: String,
+    /// Free text.
+    pub topic: String,
+    /// Where the present run of [`Policy::Full`] began, or `None` under [`Policy::SinceJoin`].
+    pub full_since: Option<u64>,
+    /// Messages older than this are purged.
+    pub retention_s: Option<u32>,
+    /// Whether plain members may set application keys.
+    pub keys_open: bool,
+    /// The application's own values.
+    pub keys: BTreeMap<String, Bytes>,
+    /// The position of the latest seal.
+    pub seal: Option<u64>,
+    /// The version of the entries that the stream takes: 1 or 2.
+    pub format: u8,
+    /// Set once a circle's last member has gone.
+    pub closed: Option<Closing>,
+}
+
+/// How a circle came to be empty.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Closing {
+    /// Its last member.
+    pub user: PublicKey,
+    /// When they went.
+    pub time: Time,
+}
+
+/// The settings before position 0, which are the same in every format.
+impl Default for Settings {
+    fn default() -> Self {
+        let keys = Keys(BTreeMap::new());
+        Self::unpacked((String::new(), String::new(), None, None, false, keys, Ending::Absent))
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(transparent)]
+struct Keys(#[serde(deserialize_with = "crate::bounded::keys")] BTreeMap<String, Bytes>);
+
+struct BorrowedKeys<'a>(&'a BTreeMap<String, Bytes>);
+
+impl Serialize for BorrowedKeys<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serialize_keys(self.0, serializer)
+    }
+}
+
+type Packed<Text, Keys> =
+    (Text, Text, Option<u64>, Option<u32>, bool, Keys, Ending<u64, Option<Closing>>);
+
+extended!(Settings);
+
+/// BCS orders a map by encoding every key and value apart. Here that is the order of the names'
+/// lengths and then their bytes, so a list in that order gives the same bytes at far less cost.
+fn serialize_keys<S: Serializer>(
+    keys: &BTreeMap<String, Bytes>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    /// Longer names, which no valid settings have, take two bytes to state their length.
+    const SHORT_BYTES_MAX: usize = 127;
+    if keys.keys().any(|name| name.len() > SHORT_BYTES_MAX) {
+        return keys.serialize(serializer);
+    }
+    let mut rows = Vec::from_iter(keys);
+    rows.sort_by_key(|(name, _)| name.len());
+    rows.serialize(serializer)
+}
+
+impl Settings {
+    /// The policy for members who join now.
+    pub fn policy(&self) -> Policy {
+        self.full_since.map_or(Policy::SinceJoin, |_| Policy::Full)
+    }
+
+    /// The settings after `content` at `position`, or `None` if it leaves them alone. A
+    /// creation also gives them its entry's format, which is left to the fold.
+    pub fn after(&self, content: &Content, position: u64) -> Option<Self> {
+        let full_since =
+            |policy| (policy == Policy::Full).then(|| self.full_since.unwrap_or(position));
+        let changed = |change: &dyn Fn(&mut Self)| {
+            let mut settings = self.clone();
+            change(&mut settings);
+            Some(settings)
+        };
+        match content {
+            Content::Create { name, history, .. } => changed(&|settings| {
+                settings.name = name.clone();
+                settings.full_since = full_since(*history);
+            }),
+            Content::Seal { .. } => changed(&|settings| settings.seal = Some(position)),
+            Content::Upgrade => changed(&|settings| settings.format = FORMAT_VERSION),
+            Content::Close(closing) => changed(&|settings| settings.closed = Some(*closing)),
+            Content::Set(setting) => changed(&|settings| match setting {
+                Setting::Name(name) => settings.name = name.clone(),
+                Setting::Topic(topic) => settings.topic = topic.clone(),
+                Setting::History(policy) => settings.full_since = full_since(*policy),
+                Setting::RetentionS(seconds) => settings.retention_s = *seconds,
+                Setting::KeysOpen(open) => settings.keys_open = *open,
+                Setting::Key { name, value: Some(value) } => {
+                    settings.keys.insert(name.clone(), value.clone());
+                }
+                Setting::Key { name, value: None } => drop(settings.keys.remove(name)),
+            }),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn within_limits(&self) -> bool {
+        let keys_bytes: usize =
+            self.keys.iter().map(|(name, value)| name.len() + value.len()).sum();
+        self.keys.len() <= KEYS_MAX && keys_bytes <= KEYS_BYTES_MAX
+    }
+
+    fn packed(&self) -> Packed<&str, BorrowedKeys<'_>> {
+        let Self { full_since, retention_s, keys_open, seal, format, closed, .. } = *self;
+        let ending = Ending::new(seal, (format > FORMAT_1).then_some(closed));
+        let keys = BorrowedKeys(&self.keys);
+        (&self.name, &self.topic, full_since, retention_s, keys_open, keys, ending)
+    }
+
+    fn unpacked(packed: Packed<String, Keys>) -> Self {
+        let (name, topic, full_since, retention_s, keys_open, Keys(keys), ending) = packed;
+        let (seal, added) = ending.split();
+        let (format, closed) = added.map_or((FORMAT_1, None), |closed| (FORMAT_VERSION, closed));
+        Self { name, topic, full_since, retention_s, keys_open, keys, seal, format, closed }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn keys_encode_as_any_other_map(
+            names in prop::collection::vec("[abé]{0,4}|[ab]{120,135}|[ab]{255,257}", 0..8),
+        ) {
+            let row = |name: String| (name.clone(), Bytes::from(name));
+            let keys = BTreeMap::from_iter(names.into_iter().map(row));
+            prop_assert_eq!(crate::encode(&keys), crate::encode(&BorrowedKeys(&keys)));
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Each user's circles and offers. They follow from the circles' states, and are never stored.
+
+use std::sync::Arc;
+
+use guildhall_protocol::limits::{CIRCLES_MAX, DEADLINE_S_MAX};
+use guildhall_protocol::{Closing, Invite, PublicKey, State, StreamId, Time};
+use imbl::{HashMap, OrdSet};
+
+const LAST: StreamId = StreamId([0xff; 32]);
+
+#[derive(Clone, Debug, Default)]
+pub struct Circles {
+    /// Sorted, and never empty.
+    joined: HashMap<PublicKey, Arc<[StreamId]>>,
+    /// Live or not.
+    offers: OrdSet<(PublicKey, StreamId)>,
+    /// Closed circles, by their last member and when they went.
+    closed: OrdSet<(PublicKey, Time, StreamId)>,
+    /// Those with no member. One that was emptied in format 1 is not closed.
+    empty: OrdSet<StreamId>,
+}
+
+fn offered(state: &State) -> impl Iterator<Item = PublicKey> {
+    state.invites.iter().filter(|(_, invite)| invite.is_offer()).map(|(user, _)| *user)
+}
+
+fn set<T: Ord + Clone>(set: &mut OrdSet<T>, item: T, is_in: bool) {
+    // Even a change that does nothing copies the nodes that a view shares.
+    if set.contains(&item) != is_in {
+        let _ = if is_in { set.insert(item) } else { set.remove(&item) };
+    }
+}
+
+impl Circles {
+    /// `circles` are in the order of their ids.
+    pub fn new<'a>(circles: impl Iterator<Item = (StreamId, &'a State)>) -> Self {
+        let (mut index, mut joined) = (Self::default(), std::collections::HashMap::new());
+        for (id, state) in circles {
+            for (user, _) in state.roster.iter() {
+                joined.entry(*user).or_insert_with(Vec::new).push(id);
+            }
+            index.offers.extend(offered(state).map(|user| (user, id)));
+            index.note_emptiness(id, state);
+        }
+        index.joined =
+            joined.into_iter().map(|(user, ids)| (user, Arc::<[_]>::from(ids))).collect();
+        index
+    }
+
+    /// Everyone who is in a circle.
+    pub fn users(&self) -> impl Iterator<Item = &PublicKey> {
+        self.joined.keys()
+    }
+
+    pub fn of(&self, user: &PublicKey) -> &[StreamId] {
+        self.joined.get(user).map_or(&[], |circles| circles)
+    }
+
+    /// Whether `user` may enter another circle. One that they were the last to leave counts for as
+    /// long as it must be kept, and no longer: when it is really erased depends on other circles.
+    pub fn has_room(&self, user: PublicKey, now: Time) -> bool {
+        let since = now.saturating_sub(DEADLINE_S_MAX);
+        let kept = self.closed.range((user, since, StreamId::ZERO)..=(user, Time::MAX, LAST));
+        self.of(&user).len() + kept.count() < CIRCLES_MAX
+    }
+
+    /// Follows a commit in the circle `id` that may have changed the place of `user` there.
+    pub fn update(&mut self, id: StreamId, state: &State, user: PublicKey) {
+        let has_offer = state.invites.get(&user).is_some_and(Invite::is_offer);
+        set(&mut self.offers, (user, id), has_offer);
+        self.note_emptiness(id, state);
+        let circles = self.of(&user);
+        let circles = match (circles.binary_search(&id), state.roster.get(&user).is_some()) {
+            (Err(at), true) => [&circles[..at], &[id], &circles[at..]].concat(),
+            (Ok(at), false) => [&circles[..at], &circles[at + 1..]].concat(),
+            _ => return,
+        };
+        match circles.is_empty() {
+            true => self.joined.remove(&user),
+            false => self.joined.insert(user, circles.into()),
+        };
+    }
+
+    fn note_emptiness(&mut self, id: StreamId, state: &State) {
+        set(&mut self.empty, id, state.roster.is_empty());
+        if let Some(Closing { user, time }) = state.settings.closed {
+            set(&mut self.closed, (user, time, id), true);
+        }
+    }
+
+    /// Forgets all the circles of a user who is about to be removed from each, in one step.
+    pub fn take(&mut self, user: &PublicKey) -> Arc<[StreamId]> {
+        self.joined.remove(user).unwrap_or_default()
+    }
+}
