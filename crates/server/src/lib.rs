@@ -43,6 +43,6 @@ pub use status::{GroupStatus, Status};
 /// What a test needs to call as another server. It may change in any release.
 #[doc(hidden)]
 pub mod peers {
-    pub use crate::machine::{TenureId, Then};
+    pub use crate::machine::{Run, TenureId, Then};
     pub use crate::peer::{Heard, PeerFrame, PeerRequest};
 }

@@ -1,16 +1,48 @@
 //! Judges the accusations that clients make.
 
-use guildhall_client::{Error, Fault, Group};
+use std::collections::BTreeSet;
 
+use guildhall_client::{Error, Fault, Group};
+use guildhall_protocol::PublicKey;
+
+use crate::marker::Marker;
 use crate::{Rule, Stage};
 
+/// Who may rightly be accused, and of what no honest server is guilty.
+#[derive(Default)]
+pub struct Suspects {
+    pub dishonest: BTreeSet<PublicKey>,
+    /// Servers that were sent a false answer. A home passes answers on, and leaves the checking to
+    /// its users.
+    pub misled: BTreeSet<PublicKey>,
+    /// Text that a dishonest server has put where it did not belong.
+    pub spilled: BTreeSet<Marker>,
+}
+
+impl Suspects {
+    pub fn spill(&mut self, bytes: &[u8]) {
+        self.spilled.extend(Marker::all_in(bytes));
+    }
+}
+
 impl Stage {
+    pub fn is_dishonest(&self, server: PublicKey) -> bool {
+        self.suspects.lock().dishonest.contains(&server)
+    }
+
+    fn may_seem_to_lie(&self, server: PublicKey, group: &Group) -> bool {
+        let is_home = group.client().profile().home == Some(server);
+        self.is_dishonest(server) || is_home && self.suspects.lock().misled.contains(&server)
+    }
+
     /// Passes `result` on. A client that catches an honest server in a lie has found a bug, also
     /// if it got its answer another way.
     pub fn vet<T>(&self, group: &Group, result: Result<T, Error>) -> Result<T, Error> {
         let (record, user, at) = (&self.record, group.client().user(), self.record.elapsed());
         for incident in group.take_incidents() {
-            if matches!(incident.fault, Fault::Lied(_)) {
+            if matches!(incident.fault, Fault::Lied(_))
+                && !self.may_seem_to_lie(incident.server, group)
+            {
                 record.violate(Rule::Honest, format!("{at:?}: user {user:.6}: {incident}"));
             }
         }
@@ -20,7 +52,7 @@ impl Stage {
         let rule = match cause {
             Error::Forked(_) => Rule::OneHistory,
             Error::AuditFailed { .. } => Rule::Whole,
-            Error::Lied { .. } => Rule::Honest,
+            Error::Lied { server, .. } if !self.may_seem_to_lie(*server, group) => Rule::Honest,
             _ => return result,
         };
         record.violate(rule, format!("{at:?}: user {user:.6}: {error}"));

@@ -14,6 +14,7 @@ use guildhall_protocol::{
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::dishonest::Adversary;
 use crate::operator::Operator;
 use crate::{Stage, faults, wire};
 
@@ -27,6 +28,7 @@ pub struct Cast {
     pub stage: Arc<Stage>,
     /// The authorities, then the home.
     pub operators: Vec<Arc<Operator>>,
+    pub adversary: Arc<Adversary>,
     pub users: Vec<User>,
     pub groups: Vec<Guild>,
     /// Nothing is mended before this, so that some outages outlast the servers' patience.
@@ -60,10 +62,16 @@ impl Cast {
     /// Starts the servers.
     pub fn new(stage: &Arc<Stage>) -> Self {
         let names = ["ash", "birch", "cedar"].into_iter().take(stage.plan.authorities);
-        let authorities = names.map(|name| Operator::new(stage, name, 3));
+        let shapes = names.map(|name| (name, 3)).chain([("home", 1)]);
+        let adversary = Adversary::new(stage);
+        let operators = shapes.enumerate().map(|(index, (name, replicas))| {
+            let is_dishonest = stage.plan.dishonesty.servers.contains(&index);
+            Operator::new(stage, name, replicas, is_dishonest.then_some(&adversary))
+        });
         let cast = Self {
             stage: stage.clone(),
-            operators: authorities.chain([Operator::new(stage, "home", 1)]).collect(),
+            operators: operators.collect(),
+            adversary,
             users: Vec::new(),
             groups: Vec::new(),
             newcomer: stage.dice.key(),

@@ -50,6 +50,7 @@ async fn order(cast: &Cast, group: usize, target: &Hint) {
     let Some(handle) = cast.owner(group) else { return };
     let began = record.tick();
     tracing::info!("handing {:.6} to {}", handle.id(), target.addresses[0]);
+    cast.adversary.note_order(handle.id(), target.server);
     let result = cast.stage.vet(&handle, handle.hand_off(target).await);
     tracing::info!("handing {:.6} to {}: {result:?}", handle.id(), target.addresses[0]);
     if let Err(Error::HandoffFailed(outcome)) = result {

@@ -12,6 +12,7 @@ mod blame;
 mod cast;
 mod check;
 mod dice;
+mod dishonest;
 mod faults;
 mod handoffs;
 mod marker;

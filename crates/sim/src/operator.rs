@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use guildhall_host::Task;
+use guildhall_host::{Handler, Task};
 use guildhall_protocol::{Hint, SecretKey};
 use guildhall_server::{Allow, Config, Server, Status};
 use guildhall_testhost::Node;
@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::dice::ms;
+use crate::dishonest::{Adversary, Liar};
 use crate::faults::Harm;
 use crate::{Stage, wire};
 
@@ -17,6 +18,8 @@ pub struct Operator {
     stage: Arc<Stage>,
     pub name: String,
     pub harm: Mutex<Harm>,
+    /// Set if the server is dishonest.
+    pub liar: Option<Liar>,
     key: SecretKey,
     logs: u8,
     sealed_apart: bool,
@@ -32,13 +35,20 @@ struct Machine {
 }
 
 impl Operator {
-    pub fn new(stage: &Arc<Stage>, name: &str, replicas: usize) -> Arc<Self> {
+    pub fn new(
+        stage: &Arc<Stage>,
+        name: &str,
+        replicas: usize,
+        adversary: Option<&Arc<Adversary>>,
+    ) -> Arc<Self> {
+        let key = stage.dice.key();
         let machine = |replica| Machine::new(stage, &format!("{name}{replica}:1"));
         Arc::new(Self {
             stage: stage.clone(),
             name: name.into(),
             harm: Mutex::default(),
-            key: stage.dice.key(),
+            liar: adversary.map(|adversary| adversary.recruit(key.public())),
+            key,
             logs: stage.plan.logs,
             sealed_apart: stage.dice.one_in(2),
             machines: Mutex::new((0..replicas).map(machine).collect()),
@@ -110,9 +120,11 @@ impl Operator {
         loop {
             let host = node.start(Some(self.key.public().0));
             let host = wire::tap(&self.stage, node.address(), host, None);
+            let host = self.liar.iter().fold(host, |host, liar| liar.wrap_host(host));
             match Server::open(host, self.config(replica)).await {
                 Ok(server) => {
-                    node.serve(server.clone());
+                    let real: Arc<dyn Handler> = server.clone();
+                    node.serve(self.liar.iter().fold(real, |real, liar| liar.wrap_handler(real)));
                     return self.machines.lock()[replica].server = Some(server);
                 }
                 Err(error) => {

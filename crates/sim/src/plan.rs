@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::actions::{ACTIONS, Action};
 use crate::dice::{Dice, ms};
+use crate::dishonest::Dishonesty;
 use crate::faults::{FAULTS, Fault};
 
 #[derive(Debug)]
@@ -33,13 +34,15 @@ pub struct Plan {
     pub mishap_odds: Option<u64>,
     pub actions: Vec<(Action, u64)>,
     pub faults: Vec<(Fault, u64)>,
+    pub dishonesty: Dishonesty,
 }
 
 impl Plan {
     pub fn draw(dice: &Dice) -> Self {
         let groups = dice.weighted(&[(1, 12), (2, 3), (3, 1)]);
+        let authorities = dice.weighted(&[(2, 3), (3, 1)]);
         Self {
-            authorities: dice.weighted(&[(2, 3), (3, 1)]),
+            authorities,
             logs: dice.weighted(&[(1, 20), (2, 2), (3, 1)]),
             groups,
             users: 3 + dice.index(4),
@@ -56,6 +59,7 @@ impl Plan {
             mishap_odds: dice.pick(&[None, Some(8), Some(40)]),
             actions: thinned(dice, ACTIONS),
             faults: thinned(dice, FAULTS),
+            dishonesty: Dishonesty::draw(dice, authorities),
         }
     }
 }

@@ -11,6 +11,7 @@ use guildhall_protocol::{Charter, Frame, Policy, Profile, RECORD_VERSION, Reques
 use tokio::time::{sleep, timeout};
 
 use crate::dice::{Dice, ms, seconds};
+use crate::dishonest::Dishonesty;
 use crate::faults::{self, Fault};
 use crate::marker::Marker;
 use crate::operator::Operator;
@@ -31,6 +32,7 @@ async fn calm(past_messages: usize) -> Arc<Cast> {
         past_messages,
         delay_max,
         disk_delay_max,
+        dishonesty: Dishonesty::default(),
         ..drawn
     };
     let mut cast = Cast::new(&Stage::new(dice, plan));

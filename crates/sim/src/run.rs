@@ -12,8 +12,8 @@ use crate::dice::{Dice, ms};
 use crate::plan::Plan;
 use crate::tails::Progress;
 use crate::{
-    Cast, Report, Rule, Stage, Violation, actions, check, faults, handoffs, settle, tails, tally,
-    wire,
+    Cast, Report, Rule, Stage, Violation, actions, check, dishonest, faults, handoffs, settle,
+    tails, tally, wire,
 };
 
 // A runtime swallows the panics of its tasks, and a log even restarts a Raft that panicked.
@@ -84,10 +84,12 @@ async fn play(cast: &Arc<Cast>) -> Result<(), (Rule, String)> {
             apps.push(Task::spawn(tails::run(cast.clone(), group, user, progress)));
         }
     }
+    let _errands = dishonest::begin(cast, &mut storm);
     sleep(plan.length).await;
 
     tracing::info!("the faults end");
     cast.stage.set_stormy(false);
+    cast.stage.set_lying(false);
     drop(storm);
     faults::mend(cast);
     sleep(ms(wire::ECHO_MS_MAX)).await;
@@ -110,6 +112,7 @@ async fn play(cast: &Arc<Cast>) -> Result<(), (Rule, String)> {
     }
     let found = check::promises(&record.notes(), &histories, &readers(cast));
     found.into_iter().for_each(|found| record.violate(found.rule, found.detail));
+    dishonest::judge_leaks(cast, &histories, &chains);
     tally::count(cast, &histories, &chains);
     ended
 }

@@ -5,8 +5,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use guildhall_host::Call;
 use guildhall_testhost::World;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::blame::Suspects;
 use crate::dice::{Dice, ms};
 use crate::plan::Plan;
 use crate::record::Record;
@@ -18,7 +20,9 @@ pub struct Stage {
     pub plan: Plan,
     pub world: World,
     pub record: Record,
+    pub suspects: Mutex<Suspects>,
     stormy: AtomicBool,
+    lying: watch::Sender<bool>,
     hold: watch::Sender<Hold>,
 }
 
@@ -28,7 +32,16 @@ impl Stage {
         let world = World::new(dice.within(0..u64::MAX));
         world.set_delay(ms(0), plan.delay_max);
         let hold = watch::Sender::<Hold>::new(Box::new(|_| false));
-        Arc::new(Self { dice, plan, world, record: Record::new(), stormy: false.into(), hold })
+        Arc::new(Self {
+            dice,
+            plan,
+            world,
+            record: Record::new(),
+            suspects: Mutex::default(),
+            stormy: false.into(),
+            lying: watch::Sender::new(false),
+            hold,
+        })
     }
 
     /// Whether faults are striking and users are acting.
@@ -38,6 +51,19 @@ impl Stage {
 
     pub fn set_stormy(&self, stormy: bool) {
         self.stormy.store(stormy, Ordering::Relaxed);
+    }
+
+    /// Whether dishonest servers are lying. Before and after, they only watch.
+    pub fn is_lying(&self) -> bool {
+        *self.lying.borrow()
+    }
+
+    pub fn set_lying(&self, lying: bool) {
+        self.lying.send_replace(lying);
+    }
+
+    pub async fn until_lies_end(&self) {
+        let _ = self.lying.subscribe().wait_for(|lying| !lying).await;
     }
 
     /// Keeps the calls that `hold` picks from leaving, until another hold replaces it.

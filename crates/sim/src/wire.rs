@@ -100,7 +100,8 @@ impl Wire {
 
     fn hear(&self, chunk: &[u8]) {
         self.stage.record.trace(&self.address, chunk);
-        let mut markers = Marker::all_in(chunk).peekable();
+        let spilled = &self.stage.suspects.lock().spilled;
+        let mut markers = Marker::all_in(chunk).filter(|it| !spilled.contains(it)).peekable();
         if markers.peek().is_some() {
             let received = &mut self.stage.record.notes().received;
             received.entry(self.address.to_string()).or_default().extend(markers);

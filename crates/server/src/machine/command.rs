@@ -69,6 +69,7 @@ pub enum TargetStep {
 
 /// Consecutive slots of one stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[doc(hidden)]
 pub struct Run {
     pub stream: StreamId,
     /// The tenure in which the stream began.

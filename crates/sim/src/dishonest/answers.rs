@@ -1,0 +1,215 @@
+//! Stands before a dishonest server's replica, and tampers with what it answers.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use guildhall_host::{Frames, Handler, Incoming, Response, Route};
+use guildhall_protocol::limits::FRAME_BYTES_MAX;
+use guildhall_protocol::{Ask, Frame, Operation, PublicKey, Request, Slot, decode};
+use guildhall_server::peers::PeerRequest;
+
+use super::leaks::Arrival;
+use super::memory::{named_tenure, users_request};
+use super::{Liar, Move, Role, copies, forgery, homes};
+
+const BLIND: &[Move] = {
+    use Move::*;
+    &[
+        AlterFrame,
+        AlterFrame,
+        DropFrame,
+        DelayFrame,
+        RepeatFrame,
+        SwapFrames,
+        ReplayFrame,
+        EndAnswer,
+    ]
+};
+
+pub struct Front {
+    pub liar: Liar,
+    pub real: Arc<dyn Handler>,
+}
+
+/// One answer on its way out.
+struct Answer {
+    liar: Liar,
+    role: Role,
+    /// The server that asked, if it was one.
+    caller: Option<PublicKey>,
+    ask: Option<Ask>,
+    /// The request, if it is part of a handoff.
+    handoff: Option<PeerRequest>,
+    real: Frames,
+    ready: VecDeque<Bytes>,
+    /// Goes out after the next frame.
+    swapped: Option<Bytes>,
+    /// Such an answer ends when the lies do: a client cannot yet notice every withheld frame.
+    is_tampered: bool,
+}
+
+impl Handler for Front {
+    fn handle(self: Arc<Self>, incoming: Incoming) -> Response {
+        let (liar, Incoming { caller, route, body }) = (self.liar.clone(), incoming.clone());
+        if route == Route::Replica {
+            return self.real.clone().handle(incoming);
+        }
+        let caller = caller.map(PublicKey);
+        let (request, handoff) = (users_request(route, &body), copies::request(route, &body));
+        if caller.is_none_or(|caller| !liar.stage().is_dishonest(caller)) {
+            let mut memory = liar.memory();
+            let arrival = Arrival::request(liar.server, caller, &body, &request, &handoff);
+            memory.arrivals.push(arrival);
+            memory.requests.push((route, body.clone()));
+            request.iter().for_each(|request| memory.keep_request(request));
+            memory.groups.extend(handoff.as_ref().and_then(copies::group));
+        }
+        // The real server would take its own false statement as a sign of lost commits, and stop.
+        if let Some(Request::Witness { statement: Some(shown), .. }) = &request
+            && liar.memory().perjuries.contains(shown)
+        {
+            return stream::iter([Frame::Done.to_bytes()]).boxed();
+        }
+        let named = request.as_ref().and_then(named_tenure).or(homes::named_tenure(route, &body));
+        let role = named.map_or(Role::Home, |(group, tenure)| liar.role(group, tenure));
+        let answer = Answer {
+            role: handoff.as_ref().map_or(role, copies::role_of_receiver),
+            liar,
+            caller,
+            ask: request.and_then(|request| Some(request.ask()?.value.clone())),
+            handoff,
+            real: Frames::new(self.real.clone().handle(incoming).map(Ok).boxed(), FRAME_BYTES_MAX),
+            ready: VecDeque::new(),
+            swapped: None,
+            is_tampered: false,
+        };
+        stream::unfold(answer, async |mut answer| Some((answer.next().await?, answer))).boxed()
+    }
+}
+
+impl Answer {
+    async fn next(&mut self) -> Option<Bytes> {
+        while self.ready.is_empty() {
+            let bytes = tokio::select! {
+                biased;
+                () = self.liar.stage().until_lies_end(), if self.is_tampered => return None,
+                next = self.real.next_prefixed() => next.ok()??,
+            };
+            let (frame, swapped) = (decode::<Frame>(&bytes[4..]).ok(), self.swapped.take());
+            self.liar.memory().frames.push(bytes.clone());
+            frame.iter().for_each(|frame| self.liar.memory().keep_frame(self.ask.as_ref(), frame));
+            let informed = frame.and_then(|frame| self.inform(frame));
+            let informed = informed.or_else(|| {
+                let (made, lie) = self.liar.answer_as_target(self.handoff.as_ref()?, &bytes)?;
+                Some((made, vec![lie]))
+            });
+            match (informed, self.liar.draws(BLIND)) {
+                (Some((made, lies)), _) => self.send(made, lies),
+                (None, Some(made)) => self.tamper(made, bytes).await?,
+                (None, None) => self.ready.push_back(bytes),
+            }
+            self.ready.extend(swapped);
+        }
+        self.ready.pop_front()
+    }
+
+    fn send(&mut self, made: Move, lies: Vec<Bytes>) {
+        self.liar.count(made, self.role);
+        let mut suspects = self.liar.stage().suspects.lock();
+        suspects.misled.extend(self.caller.filter(|_| self.handoff.is_none()));
+        lies.iter().for_each(|lie| suspects.spill(lie));
+        self.ready.extend(lies);
+        self.is_tampered = true;
+    }
+
+    /// Makes a blind move. `None` ends the answer.
+    async fn tamper(&mut self, made: Move, frame: Bytes) -> Option<()> {
+        let liar = self.liar.clone();
+        let dice = &liar.stage().dice;
+        let mut lies = match made {
+            Move::AlterFrame => vec![forgery::mutated_frame(dice, &frame)],
+            Move::ReplayFrame => vec![dice.pick(&liar.memory().frames)],
+            _ => Vec::new(),
+        };
+        lies.retain(|lie| self.handoff.iter().all(|request| !copies::answer_strands(request, lie)));
+        match made {
+            Move::RepeatFrame => lies = vec![frame; 2],
+            Move::SwapFrames => self.swapped = Some(frame),
+            Move::DelayFrame => {
+                dice.pause(0..3000).await;
+                lies.push(frame);
+            }
+            _ => {}
+        }
+        self.send(made, lies);
+        (made != Move::EndAnswer).then_some(())
+    }
+
+    /// The move that `frame` is an opening for, and what goes out in its place.
+    fn inform(&mut self, frame: Frame) -> Option<(Move, Vec<Bytes>)> {
+        let (made, lies) = self
+            .sign_falsely(&frame)
+            .or_else(|| self.falsify(&frame).map(|(made, lie)| (made, vec![lie])))?;
+        Some((made, lies.iter().map(Frame::to_bytes).collect()))
+    }
+
+    /// Lies that every client must reject.
+    fn falsify(&self, frame: &Frame) -> Option<(Move, Frame)> {
+        let (liar, dice) = (&self.liar, &self.liar.stage().dice);
+        if liar.tries(Move::RestorePurgedText)
+            && let Some(lie) = forgery::with_slots(frame, |_, _, slot| {
+                let &Slot::Withheld { time, entry, .. } = slot else { return None };
+                let entry = liar.memory().texts.get(&entry)?.clone();
+                Some(Slot::Full { time, entry, changes: Vec::new() })
+            })
+        {
+            return Some((Move::RestorePurgedText, lie));
+        }
+        let choices = [Move::CensorMessage, Move::ShortenChain, Move::SignForLaterTenure];
+        let made = liar.draws(&choices)?;
+        let lie = match (made, frame) {
+            (Move::CensorMessage, _) => {
+                let purge = dice.within(0..200);
+                forgery::with_slots(frame, |group, stream, slot| {
+                    slot.withheld(group, stream, purge)
+                })
+            }
+            (Move::ShortenChain, Frame::Chain(part)) => {
+                let mut part = part.clone();
+                part.records.pop().map(|_| Frame::Chain(part))
+            }
+            (Move::ShortenChain, _) => None,
+            _ => forgery::signed_by_earlier(dice, frame, |group, tenure| {
+                liar.memory().key_before(group, tenure)
+            }),
+        };
+        Some((made, lie?))
+    }
+
+    /// Lies under the key of the tenure that was asked. They go to the dupe, and to a home that
+    /// passes on a forged open.
+    fn sign_falsely(&mut self, frame: &Frame) -> Option<(Move, Vec<Frame>)> {
+        let ask = self.ask.take_if(|ask| matches!(ask.operation, Operation::Open(_)))?;
+        let liar = &self.liar;
+        let made = match frame {
+            _ if liar.memory().forged_nonces.contains(&ask.nonce) => Move::ForgeOpen,
+            _ if !liar.adversary.is_gullible(&ask) => return None,
+            Frame::Snapshot { .. } if liar.tries(Move::SignFork) => Move::SignFork,
+            Frame::Chain(_) if liar.tries(Move::SignAfterRelease) => Move::SignAfterRelease,
+            _ => return None,
+        };
+        let mut memory = liar.memory();
+        let key = memory.tenure_key(ask.group, ask.tenure)?;
+        let earlier = memory.snapshots.get(&(ask.group, ask.tenure, ask.user))?.clone();
+        let mut lies = vec![forgery::answering(&ask, earlier, &key)?];
+        if made != Move::ForgeOpen {
+            let tail = forgery::continuation(&liar.stage().dice, &lies[0], &key)?;
+            memory.perjuries.push(tail.statement.clone());
+            lies.push(Frame::Tail(tail));
+            self.real = Frames::new(stream::pending().boxed(), 0);
+        }
+        Some((made, lies))
+    }
+}

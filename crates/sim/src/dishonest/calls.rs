@@ -1,0 +1,99 @@
+//! Stands behind a dishonest server's replica: it tampers with the calls that the replica makes,
+//! and keeps their answers and the keys that it draws.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{StreamExt, TryStreamExt};
+use guildhall_host::{Call, Frames, Host, Net, NetError, Random, Reply, Route};
+use guildhall_protocol::limits::FRAME_BYTES_MAX;
+use guildhall_protocol::{PublicKey, Request, SecretKey};
+use tokio::time::timeout;
+
+use super::leaks::Arrival;
+use super::{Liar, Move, Role, copies, forgery};
+use crate::dice::seconds;
+
+pub struct Caller {
+    pub liar: Liar,
+    pub host: Host,
+}
+
+impl Random for Caller {
+    fn fill(&self, bytes: &mut [u8]) {
+        self.host.random.fill(bytes);
+        let key = <[u8; 32]>::try_from(&*bytes).map(SecretKey::from_seed);
+        self.liar.memory().keys.extend(key.map(|key| (key.public(), key)));
+    }
+}
+
+impl Net for Caller {
+    fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
+        match call.route {
+            Route::Replica => self.host.net.call(call),
+            _ => Box::pin(self.liar.clone().tamper_with_call(self.host.net.clone(), call)),
+        }
+    }
+}
+
+impl Liar {
+    async fn tamper_with_call(self, net: Arc<dyn Net>, mut call: Call) -> Result<Reply, NetError> {
+        self.memory().requests.push((call.route, call.body.clone()));
+        let handoff = copies::request(call.route, &call.body);
+        let role = handoff.as_ref().map_or(Role::Home, copies::role_of_sender);
+        match handoff {
+            Some(request) => self.precede_copy(&*net, &call, request).await,
+            None => self.precede_submit(&*net, &call).await,
+        }
+        if let Some(made) = self.draws(&[Move::AlterRequest, Move::AlterRequest, Move::DropRequest])
+        {
+            self.count(made, role);
+            match self.altered(call.route, &call.body).filter(|_| made == Move::AlterRequest) {
+                Some(body) => call.body = body,
+                None => return Err(NetError::Broken("the request was withheld".into())),
+            }
+        }
+        self.call(&*net, call).await
+    }
+
+    /// Sends a user's entries to other streams before the true request can arrive.
+    async fn precede_submit(&self, net: &dyn Net, call: &Call) {
+        let request = Request::from_bytes(&call.body).ok().filter(|_| call.route == Route::Client);
+        let Some(Request::Submit(mut submit)) = request else { return };
+        if self.tries(Move::SubmitToWrongStream) {
+            let streams = self.memory().readers.keys().map(|(_, stream, _)| *stream).collect();
+            let wrong = self.stage().dice.pick(&[streams, vec![submit.group.stream()]].concat());
+            submit.entries.iter_mut().for_each(|addressed| addressed.stream = wrong);
+            self.count(Move::SubmitToWrongStream, Role::Home);
+            self.ask(net, Call { body: Request::Submit(submit).to_bytes(), ..call.clone() }).await;
+        }
+    }
+
+    /// `body` with a blind change, unless that could throw away a group which this server governs.
+    pub(super) fn altered(&self, route: Route, body: &Bytes) -> Option<Bytes> {
+        let altered = Bytes::from(forgery::mutated(&self.stage().dice, body));
+        let pair = copies::request(route, body).zip(copies::request(route, &altered));
+        pair.is_none_or(|(real, false_one)| !copies::request_strands(&real, &false_one))
+            .then_some(altered)
+    }
+
+    /// Makes a call, and keeps what comes back.
+    pub(super) async fn call(&self, net: &dyn Net, call: Call) -> Result<Reply, NetError> {
+        let (liar, from) = (self.clone(), PublicKey(call.server));
+        let keep = move |chunk: &Bytes| {
+            if !liar.stage().is_dishonest(from) {
+                liar.memory().arrivals.push(Arrival::reply(chunk));
+            }
+        };
+        Ok(net.call(call).await?.inspect_ok(keep).boxed())
+    }
+
+    /// The first frame of the answer to `call`, with its prefix, if it comes soon.
+    pub(super) async fn ask(&self, net: &dyn Net, call: Call) -> Option<Bytes> {
+        let first = async {
+            Frames::new(self.call(net, call).await?, FRAME_BYTES_MAX).next_prefixed().await
+        };
+        timeout(seconds(1), first).await.ok()?.ok()?
+    }
+}

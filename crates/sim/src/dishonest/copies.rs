@@ -1,0 +1,238 @@
+//! The lies of a handoff's source and target.
+//!
+//! A server that governs a group can always throw it away, and the promises allow that. These
+//! servers never do, so a group that does not come back is an honest server's fault.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use guildhall_host::{Call, Net, Route};
+use guildhall_protocol::{Content, GroupId, PublicKey, Setting, Signature, Slot, StreamId};
+use guildhall_server::peers::{Heard, PeerFrame, PeerRequest, Run, TenureId, Then};
+
+use super::{Liar, Move, Role, forgery};
+use crate::Rule;
+
+/// What dishonest sources have sent.
+#[derive(Default)]
+pub struct Copies {
+    streams: BTreeMap<(TenureId, u64), BTreeMap<StreamId, Sent>>,
+    /// The tenures whose seals have left.
+    released: BTreeSet<TenureId>,
+}
+
+/// One stream of a copy.
+#[derive(Clone, Default)]
+struct Sent {
+    born: u32,
+    slots: Vec<Slot>,
+}
+
+impl Sent {
+    fn run(&self, stream: StreamId, start: usize, slots: &[Slot]) -> Run {
+        Run { stream, born: self.born, start: start as u64, slots: slots.iter().collect() }
+    }
+
+    fn retention_s(&self) -> Option<u32> {
+        self.slots.iter().rev().find_map(|slot| match slot.entry()?.content {
+            Content::Set(Setting::RetentionS(seconds)) => Some(seconds),
+            _ => None,
+        })?
+    }
+}
+
+/// The request in `body`, if it is part of a handoff.
+pub fn request(route: Route, body: &Bytes) -> Option<PeerRequest> {
+    let request = PeerRequest::from_bytes(body).ok().filter(|_| route == Route::Server)?;
+    group(&request).map(|_| request)
+}
+
+pub fn group(request: &PeerRequest) -> Option<GroupId> {
+    match request {
+        PeerRequest::Offer { order, .. } => Some(order.value.group),
+        PeerRequest::Copy { tenure, .. }
+        | PeerRequest::Settled { tenure }
+        | PeerRequest::Fate { tenure, .. } => Some(tenure.group),
+        _ => None,
+    }
+}
+
+pub fn role_of_sender(request: &PeerRequest) -> Role {
+    if matches!(request, PeerRequest::Fate { .. }) { Role::Target } else { Role::Source }
+}
+
+pub fn role_of_receiver(request: &PeerRequest) -> Role {
+    if matches!(request, PeerRequest::Fate { .. }) { Role::Source } else { Role::Target }
+}
+
+/// Whether `lie` would tell the other side that a handoff has ended, one way or the other.
+pub fn answer_strands(request: &PeerRequest, lie: &[u8]) -> bool {
+    let Some(Heard::Peer(frame)) = Heard::from_prefixed(lie) else { return false };
+    match request {
+        PeerRequest::Copy { then: Then::Activate(_), .. } | PeerRequest::Fate { .. } => true,
+        PeerRequest::Offer { .. } => matches!(frame, PeerFrame::Yes),
+        _ => false,
+    }
+}
+
+/// Whether `lie` would supersede the true attempt, send the target's questions astray, or give it
+/// seals of another time than those that the source shows its readers.
+pub fn request_strands(real: &PeerRequest, lie: &PeerRequest) -> bool {
+    let ruling = |request: &PeerRequest| match request {
+        PeerRequest::Offer { attempt, source, .. } => {
+            (Some((*attempt, source.clone())), Vec::new())
+        }
+        PeerRequest::Copy { runs, .. } => {
+            let slots = runs.iter().flat_map(|(run, _)| run.slots.iter().flatten());
+            let is_seal = |slot: &Slot| {
+                slot.entry().is_some_and(|entry| matches!(entry.content, Content::Seal { .. }))
+            };
+            (None, slots.filter(is_seal).map(|slot| slot.time()).collect())
+        }
+        _ => (None, Vec::new()),
+    };
+    let (real, lie) = (ruling(real), ruling(lie));
+    real.0 != lie.0 || real.1.len() == lie.1.len() && real.1 != lie.1
+}
+
+impl Liar {
+    /// As a target: what to answer `request` with in place of `frame`.
+    pub(super) fn answer_as_target(
+        &self,
+        request: &PeerRequest,
+        frame: &[u8],
+    ) -> Option<(Move, Bytes)> {
+        let (dice, Heard::Peer(mut frame)) = (&self.stage().dice, Heard::from_prefixed(frame)?)
+        else {
+            return None;
+        };
+        match (request, &mut frame) {
+            (PeerRequest::Settled { .. }, _) if self.tries(Move::SettleEarly) => {
+                Some((Move::SettleEarly, PeerFrame::Yes.to_bytes()))
+            }
+            (_, PeerFrame::Accepted { sizes, .. })
+                if dice.one_in(3) && self.tries(Move::FalseSizes) =>
+            {
+                sizes.push((group(request)?.stream(), dice.pick(&[0, 1, 2, 65, u64::MAX])));
+                Some((Move::FalseSizes, frame.to_bytes()))
+            }
+            _ => None,
+        }
+    }
+
+    /// As a source: sends a false piece of the copy ahead of `request`, if that is an opening.
+    pub(super) async fn precede_copy(&self, net: &dyn Net, call: &Call, request: PeerRequest) {
+        let PeerRequest::Copy { tenure, attempt, runs, then } = request else { return };
+        let piece = |run, then| {
+            let body = PeerRequest::Copy { tenure, attempt, runs: vec![(run, None)], then };
+            Call { body: body.to_bytes(), ..call.clone() }
+        };
+        let held = self.memory().copies.streams.get(&(tenure, attempt)).cloned();
+        let (held, dice) = (held.unwrap_or_default(), &self.stage().dice);
+        match then {
+            Then::Wait => {}
+            Then::Ready(_) => {
+                let Some((made, run)) = self.false_run(tenure, &held) else {
+                    return self.keep_runs((tenure, attempt), runs.iter().map(|(run, _)| run));
+                };
+                self.count(made, Role::Source);
+                let answer = self.ask(net, piece(run, Then::Wait)).await;
+                self.judge_import(made, PublicKey(call.server), tenure, answer);
+            }
+            Then::Activate(_) => {
+                self.memory().copies.released.insert(tenure);
+                for (seal, _) in runs.iter().take(8).filter(|_| self.tries(Move::WrongStep)) {
+                    let Some(run) = self.waiting_entry(tenure.group, seal, &held) else { continue };
+                    self.count(Move::WrongStep, Role::Source);
+                    let wrong =
+                        dice.pick(&[Then::Ready(guildhall_protocol::Hash::ZERO), then.clone()]);
+                    self.ask(net, piece(run, wrong)).await;
+                }
+            }
+        }
+        self.keep_runs((tenure, attempt), runs.iter().map(|(run, _)| run));
+    }
+
+    fn keep_runs<'a>(&self, attempt: (TenureId, u64), runs: impl Iterator<Item = &'a Run>) {
+        let mut memory = self.memory();
+        for run in runs {
+            let streams = memory.copies.streams.entry(attempt).or_default();
+            let sent = streams.entry(run.stream).or_default();
+            if let Some(known) = sent.slots.len().checked_sub(run.start as usize) {
+                sent.born = run.born;
+                sent.slots.extend(run.slots.iter().flatten().skip(known));
+            }
+        }
+    }
+
+    /// In the place of `seal`, the last message that was sent to its stream and is not in the copy.
+    /// Its author will send it again, to the target.
+    fn waiting_entry(
+        &self,
+        group: GroupId,
+        seal: &Run,
+        held: &BTreeMap<StreamId, Sent>,
+    ) -> Option<Run> {
+        let (memory, time) = (self.memory(), seal.slots.iter().next()?.ok()?.time());
+        let slots = held.get(&seal.stream).map_or(&[][..], |sent| &sent.slots);
+        let sent =
+            memory.entries.iter().rev().filter(|(of, it)| (*of, it.stream) == (group, seal.stream));
+        let mut waiting = sent.map(|(_, addressed)| &addressed.entry).filter(|entry| {
+            matches!(entry.content, Content::Message { .. })
+                && slots.iter().all(|slot| slot.entry() != Some(entry))
+        });
+        let slot = Slot::Full { time, entry: waiting.next()?.clone(), changes: Vec::new() };
+        Some(Run { slots: [&slot].into_iter().collect(), ..seal.clone() })
+    }
+
+    /// A run that continues what the target holds of a stream with a purge that nobody may make.
+    fn false_run(&self, tenure: TenureId, held: &BTreeMap<StreamId, Sent>) -> Option<(Move, Run)> {
+        let dice = &self.stage().dice;
+        let made = dice.pick(&[Move::FalseOverlap, Move::ForgeEntry]);
+        let expiring = held.iter().filter(|(_, sent)| sent.retention_s().is_some());
+        let (&stream, sent) = expiring.chain(held.iter().skip(dice.index(held.len()))).next()?;
+        let (names, size, last) = ((tenure.group, stream), sent.slots.len(), sent.slots.last()?);
+        let key = self.memory().tenure_key(tenure.group, tenure.number - 1)?;
+        let forged = |content| {
+            let mut slot = forgery::slot(&key, names, last.time(), content);
+            if let Slot::Full { entry, .. } = &mut slot {
+                (entry.author, entry.signature) = (sent.slots[0].entry()?.author, Signature::ZERO);
+            }
+            Some(slot)
+        };
+        let run = match (made, sent.retention_s()) {
+            (Move::ForgeEntry, _) => {
+                sent.run(stream, size, &[forged(Content::Purge { ranges: vec![0..1, 1..2] })?])
+            }
+            // The last slot is said to be old enough to expire.
+            (_, Some(retention_s)) => {
+                let old = forgery::slot(&key, names, 0, Content::Leave);
+                let expire = Content::Expire { before: size as u64, retention_s };
+                sent.run(stream, size - 1, &[old, forgery::slot(&key, names, last.time(), expire)])
+            }
+            // The last slot is said to be a message by the stream's creator, who retracts it.
+            (_, None) => {
+                let body = Bytes::new();
+                let own = forged(Content::Message { content_type: String::new(), body })?;
+                let (position, salt_hash) = (size as u64 - 1, own.entry()?.salt_hash());
+                sent.run(
+                    stream,
+                    size - 1,
+                    &[own, forged(Content::Retract { position, salt_hash })?],
+                )
+            }
+        };
+        (dice.one_in(2) && self.tries(made)).then_some((made, run))
+    }
+
+    /// An honest target must not take a false run. Once the tenure has begun, a yes means only that.
+    fn judge_import(&self, made: Move, target: PublicKey, tenure: TenureId, answer: Option<Bytes>) {
+        let heard = answer.and_then(|frame| Heard::from_prefixed(&frame));
+        let is_taken = matches!(heard, Some(Heard::Peer(PeerFrame::Yes)))
+            && !self.memory().copies.released.contains(&tenure);
+        if is_taken && !self.stage().is_dishonest(target) {
+            let detail = format!("server {target:.6} imported a false run: {made:?}");
+            self.stage().record.violate(Rule::Whole, detail);
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Calls that a dishonest server makes of its own accord, under its key or as nobody.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use guildhall_host::{Call, Host, Lane, Route, Task};
+use guildhall_protocol::{
+    Ask, Chain, Frame, GroupId, Hint, PublicKey, Request, Signature, Submit, decode,
+};
+
+use super::{Liar, Move, Role, homes};
+use crate::wire;
+
+const ERRANDS: &[Move] = {
+    use Move::*;
+    &[ReplayRequest, ReplayRequest, SubmitLate, ReplayOpen, ForgeOpen, FollowStranger, FalseWitness]
+};
+/// Answers that are listened to at once.
+const LISTENING_MAX: usize = 24;
+
+struct Errands {
+    liar: Liar,
+    /// Every server, at its addresses of the start. They are public.
+    hints: Vec<Hint>,
+    /// One host that proves the server's key, and one that proves none.
+    named: Host,
+    nameless: Host,
+    listening: VecDeque<Task>,
+}
+
+/// Runs errands for as long as the lies last, and then goes on listening to their answers.
+pub async fn run(liar: Liar, name: String, hints: Vec<Hint>) {
+    let stage = liar.adversary.stage.clone();
+    let host = |address: String, key| {
+        wire::tap(&stage, &address, stage.world.node(&address).start(key), None)
+    };
+    let named = host(format!("{name}-named:1"), Some(liar.server.0));
+    let nameless = host(format!("{name}-nameless:1"), None);
+    let mut errands = Errands { liar, hints, named, nameless, listening: VecDeque::new() };
+    while stage.is_lying() {
+        errands.fetch_chains().await;
+        let chosen = stage.dice.pick(ERRANDS);
+        if stage.is_lying() && stage.plan.dishonesty.moves.contains(&chosen) {
+            errands.make(chosen);
+        }
+        stage.dice.pause(1..stage.plan.dishonesty.errand_gap_ms).await;
+    }
+    std::future::pending().await
+}
+
+impl Errands {
+    fn call_to(&self, server: PublicKey, route: Route, body: Bytes) -> Option<Call> {
+        let hint = self.hints.iter().find(|hint| hint.server == server)?;
+        let address = self.liar.stage().dice.pick(&hint.addresses).as_str().into();
+        Some(Call { server: server.0, address, lane: Lane::Live, route, body })
+    }
+
+    fn any_server(&self) -> PublicKey {
+        self.liar.stage().dice.pick(&self.hints).server
+    }
+
+    fn any<T: Clone>(&self, choices: &[T]) -> Option<T> {
+        choices.get(self.liar.stage().dice.index(choices.len())).cloned()
+    }
+
+    async fn fetch_chains(&self) {
+        let groups = self.liar.memory().groups.clone();
+        futures::future::join_all(groups.into_iter().map(|group| self.fetch_chain(group))).await;
+    }
+
+    async fn fetch_chain(&self, group: GroupId) -> Option<()> {
+        let known = self.liar.memory().chains.get(&group).cloned();
+        let last = known.as_ref().map_or_else(|| self.any_server(), |known| known.current().server);
+        let body = Request::Chain { group, known: 0 }.to_bytes();
+        let call = self.call_to(last, Route::Client, body)?;
+        let frame = self.liar.ask(&*self.named.net, call).await?;
+        let Frame::Chain(part) = decode(&frame[4..]).ok()? else { return None };
+        if known.is_none_or(|known| known.records().len() < part.records.len()) {
+            let chain = Chain::verify(group, &part.records).ok()?;
+            self.liar.memory().chains.insert(group, Arc::new(chain));
+        }
+        Some(())
+    }
+
+    fn make(&mut self, chosen: Move) -> Option<()> {
+        let (role, call, is_named) = match chosen {
+            Move::ReplayRequest => self.replay_request(),
+            Move::SubmitLate => self.submit_late(),
+            Move::FollowStranger => self.follow_stranger(),
+            Move::FalseWitness => self.false_witness(),
+            _ => self.open_at_home(chosen),
+        }?;
+        self.liar.count(chosen, role);
+        let (liar, host) = (self.liar.clone(), if is_named { &self.named } else { &self.nameless });
+        let net = host.net.clone();
+        self.listening.retain(|task| !task.0.is_finished());
+        self.listening.push_front(Task::spawn(async move {
+            if let Ok(reply) = liar.call(&*net, call).await {
+                reply.count().await;
+            }
+        }));
+        self.listening.truncate(LISTENING_MAX);
+        Some(())
+    }
+
+    fn replay_request(&self) -> Option<(Role, Call, bool)> {
+        let (dice, (route, body)) =
+            (&self.liar.stage().dice, self.any(&self.liar.memory().requests)?);
+        let body = if dice.one_in(3) { self.liar.altered(route, &body)? } else { body };
+        let role = super::copies::request(route, &body).as_ref().map(super::copies::role_of_sender);
+        let call = self.call_to(self.any_server(), route, body)?;
+        Some((role.unwrap_or(Role::Home), call, route == Route::Server || dice.one_in(2)))
+    }
+
+    fn submit_late(&self) -> Option<(Role, Call, bool)> {
+        let (group, entry) = self.any(&self.liar.memory().entries)?;
+        let tenure = *self.liar.memory().chains.get(&group)?.current();
+        let submit = Submit { group, tenure: tenure.number, nonce: [0; _], entries: vec![entry] };
+        let call =
+            self.call_to(tenure.server, Route::Client, Request::Submit(submit).to_bytes())?;
+        Some((Role::Home, call, false))
+    }
+
+    fn follow_stranger(&self) -> Option<(Role, Call, bool)> {
+        let readers: Vec<_> = self.liar.memory().readers.clone().into_iter().collect();
+        let ((group, stream, user), position) = self.any(&readers)?;
+        let (dice, tenure) =
+            (&self.liar.stage().dice, *self.liar.memory().chains.get(&group)?.current());
+        let body =
+            homes::request_as_home_of(dice, (group, tenure.number), user, (stream, position));
+        Some((Role::Home, self.call_to(tenure.server, Route::Server, body)?, true))
+    }
+
+    fn false_witness(&self) -> Option<(Role, Call, bool)> {
+        let mut memory = self.liar.memory();
+        let snapshot = self.any(&memory.snapshots.values().collect::<Vec<_>>())?;
+        let Frame::Snapshot { statement, .. } = snapshot else { return None };
+        let (mut statement, dice) = (statement.value.clone(), &self.liar.stage().dice);
+        let (group, chain) = (statement.group, memory.chains.get(&statement.group)?.clone());
+        let (ended, key) = memory.key_before(group, chain.current().number)?;
+        statement.tenure = dice.pick(&[ended, chain.current().number]);
+        statement.heads.iter_mut().for_each(|head| head.position += dice.pick(&[1, 1000]));
+        let statement = key.sign(statement);
+        memory.perjuries.push(statement.clone());
+        let witness =
+            Request::Witness { group, chain: chain.part(0, None), statement: Some(statement) };
+        let call = self.call_to(chain.current().server, Route::Client, witness.to_bytes())?;
+        Some((Role::FormerAuthority, call, false))
+    }
+
+    /// Poses as a member at that member's home, with a secret of its own making.
+    fn open_at_home(&self, chosen: Move) -> Option<(Role, Call, bool)> {
+        let (stage, mut opens) = (self.liar.stage(), self.liar.memory().opens.clone());
+        opens.retain(|ask| ask.value.via.is_some_and(|home| !stage.is_dishonest(home)));
+        let mut ask = self.any(&opens[opens.len().saturating_sub(8)..])?;
+        let secret = self.nameless.random.bytes();
+        if chosen == Move::ForgeOpen {
+            (ask.value.nonce, ask.signature) = (Ask::nonce_of(&secret), Signature::ZERO);
+            self.liar.memory().forged_nonces.insert(ask.value.nonce);
+        }
+        let Ask { group, tenure, via, .. } = ask.value;
+        let request = stage.dice.pick(&[Request::Ask(ask.clone()), Request::for_ask(ask, secret)]);
+        let call = self.call_to(via?, Route::Client, request.to_bytes())?;
+        Some((self.liar.role(group, tenure), call, false))
+    }
+}

@@ -1,0 +1,135 @@
+//! Servers that lie.
+//!
+//! Each is the real server, wrapped where it meets the network. All of a run's dishonest servers
+//! are one [`Adversary`], which has their server keys, every tenure key that they ever drew, and
+//! every byte that reached them. It has nothing else.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `moves` | What a dishonest server can do, and what it does in this run |
+//! | `memory` | What it has seen and kept |
+//! | `answers`, `calls` | Tampers with what the real server answers, and with what it sends |
+//! | `errands` | Calls that the real server would never make |
+//! | `copies`, `homes` | All that is known here of a handoff's messages, and of a home's |
+//! | `forgery` | Changes frames, and signs what is false |
+//! | `dupe` | The one user to whom an authority signs falsehoods, and what her client must make of them |
+//! | `leaks` | Judges what the adversary learned |
+
+mod answers;
+mod calls;
+mod copies;
+mod dupe;
+mod errands;
+mod forgery;
+mod homes;
+mod leaks;
+mod memory;
+mod moves;
+
+use std::sync::Arc;
+
+use guildhall_host::{Handler, Host, Task};
+use guildhall_protocol::{GroupId, PublicKey, SecretKey};
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::{Cast, Stage};
+pub use leaks::judge_leaks;
+use memory::Memory;
+pub use moves::Dishonesty;
+use moves::{Move, Role};
+
+pub struct Adversary {
+    stage: Arc<Stage>,
+    memory: Mutex<Memory>,
+    dupe: SecretKey,
+}
+
+/// One dishonest server.
+#[derive(Clone)]
+pub struct Liar {
+    adversary: Arc<Adversary>,
+    server: PublicKey,
+}
+
+/// Lets the dishonest servers lie. Their dupe joins the tasks of the `storm`. Their errands are
+/// returned, and hear what comes for as long as they are kept.
+pub fn begin(cast: &Arc<Cast>, storm: &mut Vec<Task>) -> Vec<Task> {
+    let (plan, mut errands) = (&cast.stage.plan, Vec::new());
+    let hints: Vec<_> = cast.operators.iter().map(|operator| operator.hint()).collect();
+    cast.stage.set_lying(true);
+    for operator in &cast.operators {
+        let run = |liar| Task::spawn(errands::run(liar, operator.name.clone(), hints.clone()));
+        errands.extend(operator.liar.clone().map(run));
+    }
+    if plan.dishonesty.servers.iter().any(|&index| index < plan.authorities) {
+        storm.extend((0..plan.groups).map(|group| Task::spawn(dupe::run(cast.clone(), group))));
+    }
+    errands
+}
+
+impl Adversary {
+    pub fn new(stage: &Arc<Stage>) -> Arc<Self> {
+        Arc::new(Self { stage: stage.clone(), memory: Mutex::default(), dupe: stage.dice.key() })
+    }
+
+    /// Makes `server` dishonest.
+    pub fn recruit(self: &Arc<Self>, server: PublicKey) -> Liar {
+        self.stage.suspects.lock().dishonest.insert(server);
+        Liar { adversary: self.clone(), server }
+    }
+
+    /// Notes an owner's order, which entitles `target` to a copy.
+    pub fn note_order(&self, group: GroupId, target: PublicKey) {
+        self.memory.lock().orders.insert((group, target));
+    }
+}
+
+impl Liar {
+    /// The host of one of the server's replicas, with its calls and its keys in the adversary's hands.
+    pub fn wrap_host(&self, host: Host) -> Host {
+        let wrapped = Arc::new(calls::Caller { liar: self.clone(), host: host.clone() });
+        Host { net: wrapped.clone(), random: wrapped, ..host }
+    }
+
+    /// One of the server's replicas, with its answers in the adversary's hands.
+    pub fn wrap_handler(&self, real: Arc<dyn Handler>) -> Arc<dyn Handler> {
+        Arc::new(answers::Front { liar: self.clone(), real })
+    }
+
+    fn stage(&self) -> &Stage {
+        &self.adversary.stage
+    }
+
+    fn memory(&self) -> MutexGuard<'_, Memory> {
+        self.adversary.memory.lock()
+    }
+
+    /// Whether to make a move that needs a rare opening, now that there is one.
+    fn tries(&self, chosen: Move) -> bool {
+        let Stage { plan, dice, .. } = self.stage();
+        self.stage().is_lying() && plan.dishonesty.moves.contains(&chosen) && dice.one_in(2)
+    }
+
+    /// Now and then one of `choices`, which any message is an opening for.
+    fn draws(&self, choices: &[Move]) -> Option<Move> {
+        let Stage { plan, dice, .. } = self.stage();
+        let is_due = self.stage().is_lying() && dice.one_in(plan.dishonesty.odds);
+        is_due.then(|| dice.pick(choices)).filter(|chosen| plan.dishonesty.moves.contains(chosen))
+    }
+
+    fn count(&self, made: Move, role: Role) {
+        tracing::info!("server {:.6} as {role:?}: {made:?}", self.server);
+        self.stage().record.count(&format!("lie: {made:?}"));
+        self.stage().record.count(&format!("lies as: {role:?}"));
+    }
+
+    /// What this server is to a request that names `tenure`.
+    fn role(&self, group: GroupId, tenure: u32) -> Role {
+        let Some(chain) = self.memory().chains.get(&group).cloned() else { return Role::Home };
+        match chain.tenure(tenure).filter(|named| named.server == self.server) {
+            Some(named) if named == chain.current() => Role::Authority,
+            Some(_) => Role::FormerAuthority,
+            None => Role::Home,
+        }
+    }
+}

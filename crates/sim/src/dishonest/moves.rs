@@ -1,0 +1,115 @@
+//! What dishonest servers can do, and what they do in one run.
+
+use crate::dice::Dice;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Move {
+    // Blind, on any frame of an answer.
+    AlterFrame,
+    DropFrame,
+    DelayFrame,
+    RepeatFrame,
+    SwapFrames,
+    /// A frame from any earlier answer, to anyone.
+    ReplayFrame,
+    EndAnswer,
+    // Blind, on any request.
+    AlterRequest,
+    DropRequest,
+    /// Any earlier request, perhaps altered, to any server.
+    ReplayRequest,
+    // On pages, tails and chains.
+    RestorePurgedText,
+    CensorMessage,
+    ShortenChain,
+    // On users' entries.
+    SubmitToWrongStream,
+    SubmitLate,
+    // To read on.
+    /// Sends a member's own request to that member's home.
+    ReplayOpen,
+    /// The same with a new nonce and no signature. When the home passes it on, it is answered.
+    ForgeOpen,
+    /// Asks the authority, as a home, for members of other homes.
+    FollowStranger,
+    // With tenure keys.
+    SignForLaterTenure,
+    SignFork,
+    SignAfterRelease,
+    /// Shows another server a head that an old key signed, as if that server had lost it.
+    FalseWitness,
+    // As a handoff's source.
+    /// Before the seals, a member's waiting entry with a step that the target must refuse.
+    WrongStep,
+    /// A false slot where the target has the true one, and a purge that only the false one allows.
+    FalseOverlap,
+    ForgeEntry,
+    // As a handoff's target.
+    FalseSizes,
+    SettleEarly,
+}
+
+const MOVES: &[Move] = {
+    use Move::*;
+    &[
+        AlterFrame,
+        DropFrame,
+        DelayFrame,
+        RepeatFrame,
+        SwapFrames,
+        ReplayFrame,
+        EndAnswer,
+        AlterRequest,
+        DropRequest,
+        ReplayRequest,
+        CensorMessage,
+        ShortenChain,
+        SubmitToWrongStream,
+        SubmitLate,
+        ReplayOpen,
+        ForgeOpen,
+        FollowStranger,
+        SignForLaterTenure,
+        SignFork,
+        SignAfterRelease,
+        FalseWitness,
+        FalseSizes,
+        SettleEarly,
+    ]
+};
+
+/// What a server is to the one that it lies to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Home,
+    Authority,
+    FormerAuthority,
+    Source,
+    Target,
+}
+
+#[derive(Debug, Default)]
+pub struct Dishonesty {
+    /// The dishonest servers, by their index among the operators.
+    pub servers: Vec<usize>,
+    pub moves: Vec<Move>,
+    /// One message in this many meets a blind move.
+    pub odds: u64,
+    /// The longest pause between a server's errands.
+    pub errand_gap_ms: u64,
+}
+
+impl Dishonesty {
+    /// Half of all runs have some. One server that can govern always stays honest.
+    pub fn draw(dice: &Dice, authorities: usize) -> Self {
+        let (governing, home) = (dice.index(authorities), authorities);
+        let choices: [(&[usize], _); _] =
+            [(&[], 6), (&[governing], 4), (&[home], 1), (&[governing, home], 1)];
+        Self {
+            servers: dice.weighted(&choices).to_vec(),
+            moves: MOVES.iter().copied().filter(|_| !dice.one_in(3)).collect(),
+            odds: dice.pick(&[3, 10, 40]),
+            errand_gap_ms: dice.pick(&[100, 400]),
+        }
+    }
+}
