@@ -2,15 +2,16 @@
 
 use std::sync::OnceLock;
 
+use guildhall_judge::translate::{self, Numbering};
 use guildhall_protocol::{
     Chain, Charter, Genesis, Handoff, Profile, PublicKey, RECORD_VERSION, Record, SecretKey,
     Succession,
 };
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::plan::{GroupNumber, Plan, ServerNumber, StreamNumber, UserNumber, derive, pair};
-use crate::record::long_digest;
+use crate::record::{self, Key, Names, long_digest};
 
 /// The keys of users, servers, past tenures and invites.
 pub struct Keys {
@@ -20,6 +21,29 @@ pub struct Keys {
     invites: Vec<OnceLock<SecretKey>>,
     /// Of the plan's actors. Deriving every user's key would take one core most of a minute.
     numbers: FxHashMap<u64, UserNumber>,
+    publics: FxHashMap<UserNumber, PublicKey>,
+}
+
+/// Tells the checker who the plan's users are.
+#[derive(Clone, Copy)]
+pub struct Users<'a>(pub &'a Plan, pub &'a Keys);
+
+impl Names for Users<'_> {
+    fn key(&self, user: UserNumber) -> Key {
+        self.1.public(user).0
+    }
+
+    fn usual_profile(&self, user: UserNumber) -> record::Profile {
+        let is_planned = user < self.0.federation.users();
+        let profile = is_planned.then(|| self.1.profile(self.0, user));
+        translate::profile(&profile.unwrap_or_default())
+    }
+}
+
+impl Numbering for Users<'_> {
+    fn number(&mut self, key: &PublicKey) -> UserNumber {
+        self.1.user_number(key)
+    }
 }
 
 /// The key that a run uses for one purpose.
@@ -41,14 +65,16 @@ impl Keys {
     pub fn new(plan: &Plan) -> Self {
         let seed = plan.seed;
         let servers = 0..plan.federation.servers.len() as u64;
-        let actors = Vec::from_iter(plan.actors()).into_par_iter();
-        let number = |user: UserNumber| (long_digest(&user_key(seed, user).public().0), user);
+        let actors = FxHashSet::from_iter(plan.actors()).into_par_iter();
+        let publics: FxHashMap<_, _> =
+            actors.map(|user| (user, user_key(seed, user).public())).collect();
         Self {
             seed,
             servers: servers.map(|server| secret(seed, "server", server)).collect(),
             secrets: (0..plan.federation.users()).map(|_| OnceLock::new()).collect(),
             invites: plan.streams.iter().map(|_| OnceLock::new()).collect(),
-            numbers: actors.map(number).collect(),
+            numbers: publics.iter().map(|(user, key)| (long_digest(&key.0), *user)).collect(),
+            publics,
         }
     }
 
@@ -57,8 +83,7 @@ impl Keys {
     }
 
     pub fn public(&self, user: UserNumber) -> PublicKey {
-        let kept = self.secrets[user as usize].get().map(|key| key.public());
-        kept.unwrap_or_else(|| user_key(self.seed, user).public())
+        self.publics.get(&user).copied().unwrap_or_else(|| user_key(self.seed, user).public())
     }
 
     /// The name under which a user is registered.

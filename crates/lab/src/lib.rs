@@ -8,7 +8,7 @@
 //! | [`cluster`], [`network`] | Processes, disks and cores, and the wires between them |
 //! | [`drive`] | Plays the clients and the faults |
 //! | [`record`] | What the clients sent and saw |
-//! | [`check`], [`report`] | Gates and figures, from the record alone |
+//! | [`check`], [`report`] | Gates and figures, from the record alone, with `guildhall-judge` |
 //! | [`fleet`] | The same run, shared among many machines |
 //! | [`calls`] | Times what one user calls, on idle servers |
 //!

@@ -55,7 +55,12 @@ struct Pass {
 
 impl Pass {
     fn report(&self) -> Report {
-        Report::new(&self.world.plan, &self.world.starting.streams, &self.record)
+        Report::new(
+            &self.world.plan,
+            &self.world.users(),
+            &self.world.starting.streams,
+            &self.record,
+        )
     }
 }
 

@@ -245,20 +245,9 @@ impl<'a> Actor<'a> {
 
     async fn submit(&mut self, entries: Vec<Addressed>) -> Result<(), Error> {
         let record = &self.cast.stage.record;
-        let began = record.tick();
         record.notes().entries.push((self.guild.id, entries[0].clone()));
-        let hash = |it: &Addressed| it.entry.hashes(self.guild.id, it.stream).entry;
-        let hashes: Vec<_> = entries.iter().map(hash).collect();
-        hashes.iter().for_each(|hash| _ = record.notes().sent.entry(*hash).or_insert(began));
-        let verdicts = self.handle.submit(entries.clone()).await?;
-        for ((Addressed { stream, entry }, hash), result) in
-            entries.into_iter().zip(hashes).zip(verdicts.results())
-        {
-            let seen = match *result {
-                Ok(receipt) => Seen::Receipt(*receipt.header()),
-                Err(refusal) => Seen::Refusal { entry: hash, refusal },
-            };
-            record.see(self.handle, began, seen);
+        let verdicts = record.submit(self.handle, &entries).await?;
+        for (Addressed { stream, entry }, result) in entries.into_iter().zip(verdicts.results()) {
             if let (Ok(receipt), Content::Message { .. }) = (result, &entry.content)
                 && entry.author == self.handle.client().user()
             {

@@ -51,7 +51,7 @@ impl Stage {
         let cause = if let Error::OutcomeUnknown { cause, .. } = error { cause } else { error };
         let rule = match cause {
             Error::Forked(_) => Rule::OneHistory,
-            Error::AuditFailed { .. } => Rule::Whole,
+            Error::AuditFailed { .. } => Rule::Fold,
             Error::Lied { server, .. } if !self.may_seem_to_lie(*server, group) => Rule::Honest,
             _ => return result,
         };

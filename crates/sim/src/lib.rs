@@ -17,6 +17,7 @@ mod faults;
 mod handoffs;
 mod marker;
 mod model;
+mod numbers;
 mod operator;
 mod plan;
 mod record;
@@ -32,7 +33,8 @@ mod tally;
 mod wire;
 
 use cast::Cast;
-pub use report::{Coverage, Report, Rule, Violation};
+pub use guildhall_judge::{Rule, Violation};
+pub use report::{Coverage, Report};
 pub use run::run;
 use stage::Stage;
 pub use sweep::sweep;

@@ -5,40 +5,32 @@ use std::hash::{DefaultHasher, Hash as _, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_client::Group;
-use guildhall_protocol::verify::{Commit, VerifiedStream};
+use guildhall_client::{Error, Group};
+use guildhall_judge::Verdict;
+use guildhall_judge::record::{self as shared, *};
+use guildhall_judge::translate::{self, Numbering};
+use guildhall_protocol::verify::{Commit, VerifiedStream, VerifiedVerdicts};
 use guildhall_protocol::{
-    Addressed, Chain, GroupId, Hash, Head, Header, Member, PublicKey, Refusal, StreamId, TailMode,
+    Addressed, Chain, GroupId, Hash, Head, Member, PublicKey, Refusal, StreamId, TailMode, Window,
+    encode,
 };
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 
 use crate::marker::Marker;
-use crate::{Report, Rule, Violation};
+use crate::numbers::Numbers;
+use crate::{Coverage, Report, Rule};
 
-/// Orders what happens within one instant too: the number of observations made so far.
-pub type Tick = usize;
+/// Microseconds since the start. No two are equal, so they order what happens in one instant too.
+pub type Tick = Micros;
 
-pub struct Observation {
-    pub user: PublicKey,
-    pub group: GroupId,
-    /// When the request was made. It ended at the observation's own index.
-    pub began: Tick,
-    pub at: Duration,
-    pub seen: Seen,
-}
-
+/// An answer that a client accepted.
 pub enum Seen {
-    Receipt(Header),
-    Refusal {
-        entry: Hash,
-        refusal: Refusal,
-    },
     /// All the user's streams, or none if they are not a member.
     Snapshot(Vec<VerifiedStream>),
     Page {
         stream: VerifiedStream,
-        window: guildhall_protocol::Window,
+        window: Window,
         commits: Vec<Commit>,
     },
     NoAccess(StreamId),
@@ -57,46 +49,36 @@ pub enum Seen {
 }
 
 impl Seen {
-    /// The commits that it shows to exist, or the latest of them.
-    pub fn heads(&self) -> Vec<Head> {
-        match self {
-            Self::Receipt(header) => vec![header.head()],
-            Self::Snapshot(streams) => streams.iter().map(VerifiedStream::head).collect(),
-            Self::Page { stream, .. } => vec![stream.head()],
-            Self::Roster { head, .. } | Self::Delivery { head, .. } => vec![*head],
-            Self::Refusal { .. } | Self::NoAccess(_) | Self::Chain(_) => Vec::new(),
-        }
-    }
-
     fn summary(&self) -> String {
-        let kind = match self {
-            Self::Receipt(_) => "a receipt",
-            Self::Refusal { .. } | Self::NoAccess(_) => "a refusal",
-            Self::Snapshot(_) => "a snapshot",
-            Self::Page { .. } => "a page",
-            Self::Roster { .. } => "a roster",
-            Self::Delivery { .. } => "commits",
-            Self::Chain(_) => "a chain",
+        let (kind, heads) = match self {
+            Self::NoAccess(_) => ("a refusal", Vec::new()),
+            Self::Snapshot(all) => ("a snapshot", all.iter().map(VerifiedStream::head).collect()),
+            Self::Page { stream, .. } => ("a page", vec![stream.head()]),
+            Self::Roster { head, .. } => ("a roster", vec![*head]),
+            Self::Delivery { head, .. } => ("commits", vec![*head]),
+            Self::Chain(_) => ("a chain", Vec::new()),
         };
-        let heads = self.heads().into_iter();
-        heads.fold(kind.into(), |text, it| format!("{text} {:.6}@{}", it.stream, it.position))
+        heads
+            .iter()
+            .fold(kind.into(), |text, it| format!("{text} {:.6}@{}", it.stream, it.position))
     }
 }
 
 #[derive(Default)]
 pub struct Notes {
-    pub observations: Vec<Observation>,
+    pub answers: shared::Record,
+    pub numbers: Numbers,
+    pub verdict: Verdict,
     /// The marker in each message that was signed, by the entry's hash.
     pub markers: BTreeMap<Hash, Marker>,
-    /// When each entry was first sent.
-    pub sent: BTreeMap<Hash, Tick>,
     /// The first entry of each submission.
     pub entries: Vec<(GroupId, Addressed)>,
     /// The markers in all that each address was sent in replies.
     pub received: BTreeMap<String, BTreeSet<Marker>>,
     /// Every draw of a key's size, so that tenure keys can be looked for on the disks.
     pub secrets: Vec<[u8; 32]>,
-    report: Report,
+    last_tick: Tick,
+    coverage: Coverage,
     trace: DefaultHasher,
 }
 
@@ -119,13 +101,126 @@ impl Record {
     }
 
     pub fn tick(&self) -> Tick {
-        self.notes().observations.len()
+        let last = &mut self.notes().last_tick;
+        *last = (*last + 1).max(self.elapsed().as_micros() as Tick);
+        *last
     }
 
-    pub fn see(&self, group: &Group, began: Tick, seen: Seen) {
-        let (user, at) = (group.client().user(), self.elapsed());
-        tracing::debug!("user {user:.6} sees {}", seen.summary());
-        self.notes().observations.push(Observation { user, group: group.id(), began, at, seen });
+    /// Submits entries, and records what becomes of each. A caller that is dropped meanwhile leaves
+    /// them unanswered.
+    pub async fn submit(
+        &self,
+        handle: &Group,
+        entries: &[Addressed],
+    ) -> Result<VerifiedVerdicts, Error> {
+        let (id, sent) = (handle.id(), self.tick());
+        let first = {
+            let Notes { answers, numbers, .. } = &mut *self.notes();
+            numbers.group(id);
+            answers.writes.extend(entries.iter().map(|Addressed { stream, entry }| Write {
+                stream: numbers.stream(id, *stream),
+                author: numbers.number(&entry.author),
+                motive: Motive::Control,
+                fact: translate::fact(numbers, Some(entry)),
+                entry: long_digest(&entry.hashes(id, *stream).entry.0),
+                message_bytes: 0,
+                scheduled: sent,
+                sent,
+                answered: sent,
+                answer: Answer::Unknown,
+            }));
+            answers.writes.len() - entries.len()
+        };
+        let verdicts = handle.submit(entries.to_vec()).await?;
+        self.add("answers checked", entries.len() as u64);
+        let answered = self.tick();
+        for (write, result) in
+            self.notes().answers.writes[first..].iter_mut().zip(verdicts.results())
+        {
+            write.answered = answered;
+            write.answer = match result {
+                Ok(receipt) => Answer::Saved(translate::receipt(receipt)),
+                Err(Refusal::DeadlinePassed) => Answer::Unknown,
+                Err(_) => Answer::Refused,
+            };
+            tracing::debug!("an entry for stream {} gets {:?}", write.stream, write.answer);
+        }
+        Ok(verdicts)
+    }
+
+    /// Records an answer to a request that was made no earlier than `began`.
+    pub fn see(&self, handle: &Group, began: Tick, seen: Seen) {
+        let (key, id, received) = (handle.client().user(), handle.id(), self.tick());
+        tracing::debug!("user {key:.6} sees {}", seen.summary());
+        self.count("answers checked");
+        let Notes { answers, numbers, .. } = &mut *self.notes();
+        let (reader, group) = (numbers.number(&key), numbers.group(id));
+        let mut number = |stream| numbers.stream(id, stream);
+        let snapshot = |asked, views| Snapshot {
+            reader,
+            group,
+            asked,
+            began,
+            received,
+            attestation: None,
+            views,
+        };
+        let nothing = &StartingStream::default();
+        match seen {
+            Seen::Snapshot(streams) => {
+                let views = streams.iter().map(|one| translate::view(&key, number(one.id()), one));
+                answers.snapshots.push(snapshot(None, views.collect()));
+            }
+            Seen::NoAccess(stream) => {
+                answers.snapshots.push(snapshot(Some(number(stream)), vec![]))
+            }
+            Seen::Page { stream, window, commits } => {
+                let view = translate::view(&key, number(stream.id()), &stream);
+                let (expect, asked) = match window {
+                    Window::From { start, count } => (Expect::StartsAt(start), count),
+                    Window::Before { end, count } => (Expect::EndsBefore(end), count),
+                };
+                let kind = ReadKind::Window { head: view.head, asked };
+                let mut run = RunBuilder::new(reader, view.stream, kind, expect, began);
+                commits.iter().for_each(|commit| run.push_commit(nothing, commit));
+                answers.runs.extend(run.finish(received));
+                answers.snapshots.push(snapshot(Some(view.stream), vec![view]));
+            }
+            Seen::Roster { head: Head { stream, position: head, id }, members } => {
+                let (stream, head_id) = (number(stream), digest(&id.0));
+                let roster = translate::roster(&members);
+                answers.listings.push(Listing {
+                    reader,
+                    stream,
+                    began,
+                    received,
+                    head,
+                    head_id,
+                    roster,
+                });
+            }
+            Seen::Delivery { mode, from, head, commits } => {
+                let start = from.or(commits.first().map(Commit::position));
+                let expect = Expect::StartsAt(start.unwrap_or(head.position + 1));
+                let kind = ReadKind::Tail(translate::mode(mode));
+                let mut run = RunBuilder::new(reader, number(head.stream), kind, expect, began);
+                for commit in &commits {
+                    run.skip_to(commit.position());
+                    run.push_commit(nothing, commit);
+                }
+                // Nothing new at all is a repeat.
+                let is_repeat = from == Some(head.position + 1);
+                match is_repeat {
+                    true => run.push(nothing, head.position, digest(&head.id.0), false),
+                    false => run.reach(head.position, digest(&head.id.0)),
+                }
+                answers.runs.extend(run.finish(received));
+            }
+            Seen::Chain(chain) => {
+                let records = chain.records().iter().map(|one| text_digest(&encode(one))).collect();
+                answers.chains.push(shared::Chain { reader, group, at: received, records });
+            }
+        }
     }
 
     pub fn trace(&self, address: &str, bytes: &[u8]) {
@@ -137,16 +232,18 @@ impl Record {
     }
 
     pub fn add(&self, what: &str, count: u64) {
-        *self.notes().report.coverage.entry(what.into()).or_default() += count;
+        *self.notes().coverage.entry(what.into()).or_default() += count;
     }
 
+    /// Counts a breach of a rule that needs more than the record.
     pub fn violate(&self, rule: Rule, detail: String) {
         tracing::error!("{rule:?}: {detail}");
-        self.notes().report.violations.push(Violation { rule, detail });
+        self.notes().verdict.count(rule, false, || detail);
     }
 
     pub fn report(&self) -> Report {
-        let notes = self.notes();
-        Report { trace: notes.trace.finish(), ..notes.report.clone() }
+        let Notes { verdict, coverage, trace, .. } = &*self.notes();
+        let (violations, coverage) = (verdict.violations.clone(), coverage.clone());
+        Report { violations, coverage, trace: trace.finish() }
     }
 }

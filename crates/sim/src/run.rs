@@ -59,10 +59,8 @@ async fn simulate(seed: u64) -> Report {
     if let Err((rule, detail)) = played {
         stage.record.violate(rule, detail);
     }
-    let disagreements = check::agreement(&stage.record.notes());
-    disagreements.into_iter().for_each(|found| stage.record.violate(found.rule, found.detail));
+    check::judge(&stage.record);
     stage.record.add("simulated seconds", stage.record.elapsed().as_secs());
-    stage.record.add("answers checked", stage.record.tick() as u64);
     let report = stage.record.report();
     // A server and the world that it runs in hold each other.
     cast.replicas().for_each(|(operator, replica)| operator.kill(replica));
@@ -110,8 +108,7 @@ async fn play(cast: &Arc<Cast>) -> Result<(), (Rule, String)> {
         ended = settle::reprise(cast).await;
         (histories, chains) = settle::histories(cast).await?;
     }
-    let found = check::promises(&record.notes(), &histories, &readers(cast));
-    found.into_iter().for_each(|found| record.violate(found.rule, found.detail));
+    check::conclude(record, &histories, &readers(cast));
     dishonest::judge_leaks(cast, &histories, &chains);
     tally::count(cast, &histories, &chains);
     ended

@@ -21,12 +21,14 @@ struct App {
     progress: Progress,
     /// The same for what has been delivered, which must go on from here.
     cursors: BTreeMap<StreamId, u64>,
+    /// No later than the request behind the latest snapshot, and so behind what follows it.
+    opened: Tick,
 }
 
 pub async fn run(cast: Arc<Cast>, group: usize, user: usize, progress: Progress) {
     let (Stage { dice, record, .. }, link) = (&*cast.stage, &cast.groups[group].link);
     let handle = cast.users[user].client.invited(link);
-    let mut app = App { cast: cast.clone(), handle, progress, cursors: BTreeMap::new() };
+    let mut app = App { cast: cast.clone(), handle, progress, cursors: BTreeMap::new(), opened: 0 };
     let mut is_member = false;
     loop {
         dice.pause(50..2000).await;
@@ -95,12 +97,13 @@ impl App {
         };
         match event {
             Event::Snapshot(snapshot) => {
+                self.opened = began;
                 record.see(&self.handle, began, Seen::Snapshot(snapshot.streams().to_vec()));
             }
             Event::Commits { stream, head, commits, .. } => {
                 let from = self.cursors.insert(stream, head.position + 1);
                 reach(stream, head.position + 1);
-                record.see(&self.handle, began, Seen::Delivery { mode, from, head, commits });
+                record.see(&self.handle, self.opened, Seen::Delivery { mode, from, head, commits });
             }
             Event::CaughtUp => {
                 session

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use rustc_hash::FxHashMap;
 
 use crate::plan::{GroupNumber, Micros, Plan, SECOND, ServerNumber, UserNumber, micros};
-use crate::record::{Fault, Handoff, Record};
+use crate::record::{Fault, Handoff, Record, Visit};
 use crate::scenario::FaultKind;
 
 /// Later than anything in a run, with room to add to it.
@@ -104,12 +104,26 @@ impl<'a> Timeline<'a> {
         })
     }
 
-    /// Whether a fault marked `beyond_brief` struck this group's authorities or this user's home.
-    pub fn is_beyond_brief(&self, user: Option<UserNumber>, group: GroupNumber) -> bool {
+    /// When a visit must have finished.
+    pub fn due(&self, visit: &Visit) -> Micros {
+        let deadline = micros(self.plan.scenario.clients.deadline_s);
+        self.clock_start(visit.user, visit.group, visit.scheduled, deadline) + deadline
+    }
+
+    /// Whether a fault marked `beyond_brief` had struck this user's home `by` then, or a server that
+    /// governed the group at the time or later.
+    pub fn is_beyond_brief(
+        &self,
+        user: Option<UserNumber>,
+        group: GroupNumber,
+        by: Micros,
+    ) -> bool {
         let home = user.map(|user| self.plan.federation.home(user));
         self.faults.iter().any(|fault| {
             self.plan.scenario.faults[fault.block].beyond_brief
-                && (home == Some(fault.server) || self.governs(fault.server, group, 0, NEVER))
+                && fault.began <= by
+                && (home == Some(fault.server)
+                    || self.governs(fault.server, group, fault.began, NEVER))
         })
     }
 

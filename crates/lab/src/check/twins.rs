@@ -2,19 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use super::Gates;
-use crate::record::{Gate, Observation};
+use guildhall_judge::{Rule, Verdict};
+
+use crate::record::Observation;
 
 /// How much text is shown on each side of a difference.
 const CONTEXT_CHARS: usize = 80;
 
 /// Compares what observers saw in runs A and B, and hidden with absent streams within each.
-pub fn compare_twins(a: &[Observation], b: &[Observation]) -> Gates {
-    let mut gates = Gates::default();
+pub fn compare_twins(a: &[Observation], b: &[Observation]) -> Verdict {
+    let mut verdict = Verdict::default();
     let mut compare = |request: &str, between: &str, difference: Option<String>| {
         let describe =
             || format!("{request}: {between} {}", difference.clone().unwrap_or_default());
-        gates.count(Gate::Hidden, difference.is_none(), describe);
+        verdict.count(Rule::Hidden, difference.is_none(), describe);
     };
     let mut pairs = BTreeMap::<&str, [Option<&Observation>; 2]>::new();
     for (side, observations) in [a, b].into_iter().enumerate() {
@@ -32,7 +33,7 @@ pub fn compare_twins(a: &[Observation], b: &[Observation]) -> Gates {
         };
         compare(request, "runs A and B", difference);
     }
-    gates
+    verdict
 }
 
 fn difference(a: &Observation, b: &Observation) -> Option<String> {

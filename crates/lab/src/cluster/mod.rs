@@ -27,7 +27,7 @@ use tokio::time::{Instant, sleep};
 use crate::keys::Keys;
 use crate::network::{Addresses, Network, ReplicaId};
 use crate::plan::{Micros, Plan, ServerNumber};
-use crate::record::Usage;
+use crate::record::{Crash, Usage};
 use crate::scenario::FaultKind;
 use crate::setup::sealed_part;
 
@@ -60,6 +60,8 @@ struct Replica {
     /// Processor time of earlier lives, less what was used before the run began.
     cpu: Micros,
     peak_rss_bytes: u64,
+    /// Of earlier lives.
+    crashes: Vec<String>,
 }
 
 impl Replica {
@@ -190,7 +192,13 @@ impl Cluster {
     /// Kills the replicas at one moment, and waits until they are gone.
     pub fn kill(&self, ids: &[ReplicaId]) {
         ids.iter().for_each(|id| self.signal(*id, Signal::STOP));
-        ids.iter().for_each(|id| self.replicas[id].lock().end_life());
+        for id in ids {
+            // A restart must not hide that the replica was already dead.
+            let crash = self.crash(*id);
+            let mut replica = self.replicas[id].lock();
+            replica.crashes.extend(crash);
+            replica.end_life();
+        }
     }
 
     pub fn signal(&self, id: ReplicaId, signal: Signal) {
@@ -201,8 +209,17 @@ impl Cluster {
         self.replicas[&id].lock().process.as_ref().is_none_or(Process::is_frozen)
     }
 
-    /// How a replica ended that the lab did not kill, with the end of its log.
-    pub fn crash(&self, id: ReplicaId) -> Option<String> {
+    /// Each time that a replica ended though the lab did not kill it.
+    pub fn crashes(&self) -> Vec<Crash> {
+        let crashes = |id: &ReplicaId| {
+            let (earlier, server) = (self.replicas[id].lock().crashes.clone(), id.server);
+            earlier.into_iter().chain(self.crash(*id)).map(move |text| Crash { server, text })
+        };
+        self.ids.iter().flat_map(crashes).collect()
+    }
+
+    /// How a replica's present life ended, if it has, with the end of its log.
+    fn crash(&self, id: ReplicaId) -> Option<String> {
         let status = self.replicas.get(&id)?.lock().process.as_mut()?.exit_status()?;
         let log = fs::read_to_string(self.log(id)).unwrap_or_default();
         let lines = Vec::from_iter(log.lines().map(|line| line.replace(char::is_control, " ")));

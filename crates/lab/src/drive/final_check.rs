@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use guildhall_client::Direction;
+use guildhall_judge::translate::slot;
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::verify::check_statement;
 use guildhall_protocol::{Content, Frame, Hint, Open, Operation};
@@ -57,7 +58,7 @@ async fn check_group(world: Arc<World>, group: GroupNumber) {
             .map(|(stream, owner)| tokio::spawn(read(world.clone(), stream, owner)));
         reads.buffer_unordered(STREAMS_AT_ONCE).count().await;
     }
-    world.recorder.part().final_groups.push(last);
+    world.recorder.part().answers.final_groups.push(last);
 }
 
 /// Asks the last tenure's server for a snapshot, and each replica of every earlier one.
@@ -124,14 +125,10 @@ async fn read(world: Arc<World>, stream: StreamNumber, owner: UserNumber) {
             Err(_) => return,
         };
         world.push_commits(&mut run, stream, &commits);
-        slots.extend(commits.iter().filter(|commit| commit.position() >= starting.length).map(
-            |commit| {
-                let (id, entry) = (digest(&commit.id().0), long_digest(&commit.header().entry.0));
-                FinalSlot { id, entry, fact: translate::fact(&world.keys, commit.entry()) }
-            },
-        ));
+        let added = commits.iter().filter(|commit| commit.position() >= starting.length);
+        slots.extend(added.map(|commit| slot(&mut world.users(), commit)));
     }
     let mut record = world.recorder.part();
-    record.runs.extend(run.finish(world.clock.now()));
-    record.final_streams.push(FinalStream { stream, slots });
+    record.answers.runs.extend(run.finish(world.clock.now()));
+    record.answers.final_streams.push(FinalStream { stream, slots });
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use guildhall_client::{Client, Environment, Error, Fault, Group, GroupState, Options};
 use guildhall_host::{Net, SystemClock, SystemRandom};
+use guildhall_judge::Rule;
 use guildhall_net::{HttpNet, NetOptions};
 use guildhall_protocol::verify::{AuthorCheck, CheckAll, Commit};
 
@@ -14,7 +15,7 @@ use super::settling::Settling;
 use super::tap::{Seen, Tap};
 use crate::keys::Keys;
 use crate::plan::{GroupNumber, StreamNumber, UserNumber};
-use crate::record::{Complaint, Gate, RunBuilder, Sighting, digest};
+use crate::record::{Complaint, RunBuilder, Sighting};
 use crate::scenario::RouteChoice;
 use crate::translate;
 
@@ -83,23 +84,21 @@ impl World {
 
     /// Records `error` if it shows a real server to be wrong.
     pub fn complain(&self, reader: UserNumber, group: GroupNumber, error: &Error) {
-        let (gate, text) = match error {
+        let (rule, text) = match error {
             Error::Lied { server, lie } => match self.keys.server_number(server) {
-                Some(server) => (translate::gate(lie), format!("server:{}: {lie}", server + 1)),
+                Some(server) => (translate::rule(lie), format!("server:{}: {lie}", server + 1)),
                 None => return,
             },
-            Error::Forked(_) => (Gate::NoFork, error.to_string()),
+            Error::Forked(_) => (Rule::OneHistory, error.to_string()),
             _ => return,
         };
         let at = self.clock.now();
-        self.recorder.part().complaints.push(Complaint { gate, reader, group, at, text });
+        self.recorder.part().answers.complaints.push(Complaint { rule, reader, group, at, text });
     }
 
     pub fn push_commits(&self, run: &mut RunBuilder, stream: StreamNumber, commits: &[Commit]) {
         let starting = self.starting_stream(stream);
-        for commit in commits {
-            run.push(starting, commit.position(), digest(&commit.id().0), commit.entry().is_none());
-        }
+        commits.iter().for_each(|commit| run.push_commit(starting, commit));
     }
 }
 
@@ -137,6 +136,6 @@ impl Drop for Member {
         let (world, reader, group) = (&self.world, self.user, self.number);
         world.take_complaints(reader, group, &self.group);
         let (at, circles) = (world.clock.now(), std::mem::take(&mut *self.seen.circles.lock()));
-        world.recorder.part().sightings.push(Sighting { reader, group, at, circles });
+        world.recorder.part().answers.sightings.push(Sighting { reader, group, at, circles });
     }
 }

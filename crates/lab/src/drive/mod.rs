@@ -121,6 +121,6 @@ pub async fn conclude(world: &Arc<World>, cluster: &Cluster) -> Record {
     if refused > 0 {
         record.void.get_or_insert(format!("the generator lacked a socket {refused} times"));
     }
-    record.crashes = cluster.ids.iter().filter_map(|id| cluster.crash(*id)).collect();
+    record.crashes = cluster.crashes();
     record
 }

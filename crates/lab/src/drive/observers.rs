@@ -121,7 +121,7 @@ impl Observer<'_> {
         let visible = visible[pick as usize % visible.len()];
         let (stream, starting) = (world.stream_id(visible), world.starting_stream(visible));
         let joined = |wanted: &dyn Fn(&UserNumber) -> bool| {
-            starting.joins.iter().rfind(|join| wanted(&join.0)).map_or(0, |join| join.1)
+            starting.joins().rfind(|join| wanted(&join.0)).map_or(0, |join| join.1)
         };
         let forwards = |start| read(stream, Some(start), Window::From { start, count: PAGE_SLOTS });
         let secret = match kind {

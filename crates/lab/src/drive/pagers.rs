@@ -141,7 +141,7 @@ impl Reader<'_> {
         };
         let mut run = RunBuilder::new(self.member.user, self.stream, ReadKind::Page, expect, began);
         world.push_commits(&mut run, self.stream, &reading.page);
-        world.recorder.part().runs.extend(run.finish(world.clock.now()));
+        world.recorder.part().answers.runs.extend(run.finish(world.clock.now()));
         self.pager.slots += reading.page.len() as u64;
         let (end, start) = (reading.page.first()?.position(), reading.page.last()?.position() + 1);
         match window {

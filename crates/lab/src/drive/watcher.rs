@@ -4,13 +4,13 @@
 use std::collections::BTreeMap;
 
 use guildhall_client::{Event, Origin, Session};
+use guildhall_judge::{Rule, translate};
+use guildhall_protocol::StreamId;
 use guildhall_protocol::verify::{Commit, VerifiedSnapshot, VerifiedStream};
-use guildhall_protocol::{Role, StreamId};
 
 use super::member::Member;
 use crate::plan::{MILLISECOND, Micros, StreamNumber};
 use crate::record::*;
-use crate::translate;
 
 /// The pause before a session that failed is asked to try again.
 const RETRY_AFTER: Micros = 100 * MILLISECOND;
@@ -132,7 +132,12 @@ impl Watcher {
                 self.is_caught_up = true;
                 let (now, world) = (self.member.world.clock.now(), &self.member.world);
                 let screens = self.streams.values_mut().filter_map(|stream| stream.screen.take());
-                world.recorder.part().runs.extend(screens.flat_map(|screen| screen.finish(now)));
+                world
+                    .recorder
+                    .part()
+                    .answers
+                    .runs
+                    .extend(screens.flat_map(|screen| screen.finish(now)));
                 if let Some(since) = self.resuming_since.take() {
                     self.record_resume(since, Outcome::Finished);
                 }
@@ -144,7 +149,7 @@ impl Watcher {
                     .streams
                     .remove(&stream)
                     .map(|stream| stream.tail.finish(world.clock.now()));
-                world.recorder.part().runs.extend(runs.into_iter().flatten());
+                world.recorder.part().answers.runs.extend(runs.into_iter().flatten());
             }
             Event::Handoff(tenure) => {
                 self.member.tenure_known = self.member.tenure_known.max(tenure.number)
@@ -161,7 +166,7 @@ impl Watcher {
         }
         for (id, stream) in std::mem::take(&mut self.streams) {
             self.cursors.insert(id, stream.tail.end());
-            record.runs.extend(stream.tail.finish(now));
+            record.answers.runs.extend(stream.tail.finish(now));
         }
     }
 
@@ -181,15 +186,19 @@ impl Watcher {
         let signer = chain.and_then(|chain| Some(digest(&chain.tenure(statement.tenure)?.key.0)));
         let tenure_known = self.member.tenure_known;
         self.member.tenure_known = tenure_known.max(statement.tenure);
-        world.recorder.part().snapshots.push(Snapshot {
-            reader,
-            group: self.member.number,
-            began: self.began,
-            received: world.clock.now(),
+        let attestation = Attestation {
             tenure: statement.tenure,
             signer: signer.unwrap_or_default(),
             tenure_known,
             is_own: request.is_some() && statement.group == world.group_id(self.member.number),
+        };
+        world.recorder.part().answers.snapshots.push(Snapshot {
+            reader,
+            group: self.member.number,
+            asked: None,
+            began: self.began,
+            received: world.clock.now(),
+            attestation: Some(attestation),
             views,
         });
         world.take_complaints(reader, self.member.number, &self.member.group);
@@ -201,8 +210,8 @@ impl Watcher {
         let Some(number) = world.stream_number(id) else {
             let (group, at, text) =
                 (self.member.number, self.began, format!("unknown stream {id}"));
-            world.recorder.part().complaints.push(Complaint {
-                gate: Gate::Fold,
+            world.recorder.part().answers.complaints.push(Complaint {
+                rule: Rule::Fold,
                 reader,
                 group,
                 at,
@@ -214,28 +223,20 @@ impl Watcher {
         world.note_saved(number, head.position);
         let run = |kind, expect| RunBuilder::new(reader, number, kind, expect, self.began);
         let cursor = self.cursors.get(&id).map(|cursor| row.floor.max(*cursor));
-        let wants_screens = world.plan.scenario.clients.first_screen_commits > 0;
-        let has_screen = cursor.is_none() && wants_screens && self.screens.contains(&id);
+        let wanted = world.plan.scenario.clients.first_screen_commits;
+        let has_screen = cursor.is_none() && wanted > 0 && self.screens.contains(&id);
         // A stream that turns up in a resumed session is owed from the reader's admission.
         let is_unread = cursor.is_none() && !has_screen && !self.cursors.is_empty();
         let start = cursor.unwrap_or(if is_unread { row.joined } else { head.position + 1 });
         let followed = Followed {
             number,
             screen: has_screen
-                .then(|| run(ReadKind::Screen, Expect::EndsBefore(head.position + 1))),
-            tail: run(ReadKind::Tail, Expect::StartsAt(start)),
+                .then(|| run(ReadKind::Screen(wanted), Expect::EndsBefore(head.position + 1))),
+            tail: run(ReadKind::Tail(Mode::Full), Expect::StartsAt(start)),
             is_unread,
         };
         self.streams.insert(id, followed);
-        Some(View {
-            stream: number,
-            head: head.position,
-            head_id: digest(&head.id.0),
-            floor: row.floor,
-            is_owner: row.role == Role::Owner,
-            members: stream.tip().roots().members as u32,
-            settings: translate::settings(stream.settings()),
-        })
+        Some(translate::view(&self.member.group.client().user(), number, stream))
     }
 
     fn take_commits(&mut self, id: StreamId, commits: &[Commit], origin: Origin) {

@@ -18,7 +18,7 @@ use super::mocks::Mocks;
 use super::recorder::Recorder;
 use super::scan::Marks;
 use super::writers::Writers;
-use crate::keys::Keys;
+use crate::keys::{Keys, Users};
 use crate::network::Network;
 use crate::plan::*;
 use crate::record::StartingStream;
@@ -145,6 +145,10 @@ impl World {
             starting,
             network,
         }
+    }
+
+    pub fn users(&self) -> Users<'_> {
+        Users(&self.plan, &self.keys)
     }
 
     pub fn group_id(&self, group: GroupNumber) -> GroupId {

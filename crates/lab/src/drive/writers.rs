@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use guildhall_client::{Client, Error, Group, Writer};
+use guildhall_judge::translate;
 use guildhall_protocol::verify;
 use guildhall_protocol::{Addressed, Content, Entry};
 use parking_lot::RwLock;
@@ -13,8 +14,7 @@ use super::World;
 use super::member::Style;
 use super::raw::VALID_S;
 use crate::plan::{Author, GroupNumber, Micros, ServerNumber, UserNumber};
-use crate::record::{Answer, Motive, Receipt, Write, digest, long_digest};
-use crate::translate;
+use crate::record::{Answer, Motive, Write, long_digest};
 
 const PATHS_WARMED_AT_ONCE: usize = 128;
 
@@ -101,7 +101,7 @@ impl World {
             stream: author.stream,
             author: author.user,
             motive,
-            fact: translate::fact(&self.keys, Some(&entry)),
+            fact: translate::fact(&mut self.users(), Some(&entry)),
             entry: long_digest(&entry.hashes(group, stream).entry.0),
             message_bytes,
             scheduled,
@@ -148,14 +148,13 @@ impl World {
     }
 
     pub fn saved(&self, write: &Write, receipt: &verify::Receipt) -> Answer {
-        let (position, tenure) = (receipt.position(), receipt.header().tenure);
-        self.note_saved(write.stream, position);
-        Answer::Saved(Receipt { position, id: digest(&receipt.id().0), tenure })
+        self.note_saved(write.stream, receipt.position());
+        Answer::Saved(translate::receipt(receipt))
     }
 
     pub fn record_write(&self, write: Write, answer: Answer) {
         let write = Write { answered: self.clock.now(), answer, ..write };
-        self.recorder.part().writes.push(write);
+        self.recorder.part().answers.writes.push(write);
     }
 
     /// Writes something that is not traffic. True if it was saved.

@@ -20,16 +20,17 @@ pub struct Period {
 }
 
 pub fn course(plan: &Plan, record: &Record) -> Vec<Period> {
+    let joins = joins(plan, record);
     let period = |from: Micros| {
         let is_due = |at| (from..from + PERIOD).contains(&at);
         let spread = |samples: Samples| [50, 99, 100].map(|percent| samples.percentile_ms(percent));
-        let writes = record.writes.iter().filter(|write| is_due(write.scheduled));
+        let writes = record.answers.writes.iter().filter(|write| is_due(write.scheduled));
         let buckets = record.deliveries_by_bucket.iter().skip((from / BUCKET) as usize);
         let deliveries: u64 = buckets.take((PERIOD / BUCKET) as usize).sum();
         Period {
             from_s: from / SECOND,
             join_ms: spread(
-                joins(record).filter(|one| is_due(one.scheduled)).map(latency).collect(),
+                joins.iter().copied().filter(|one| is_due(one.scheduled)).map(latency).collect(),
             ),
             commit_ms: spread(writes.map(|write| write.answered - write.scheduled).collect()),
             deliveries_per_s: deliveries / (PERIOD / SECOND) as u64,
@@ -43,7 +44,7 @@ pub fn course(plan: &Plan, record: &Record) -> Vec<Period> {
 pub fn handoff_pause(plan: &Plan, record: &Record) -> Option<Micros> {
     let pause = |handoff: &Handoff| {
         let answered = |tenure| {
-            let own = record.writes.iter().filter(move |write| {
+            let own = record.answers.writes.iter().filter(move |write| {
                 plan.stream(write.stream).group == handoff.group
                     && write.receipt().is_some_and(|receipt| receipt.tenure == tenure)
             });

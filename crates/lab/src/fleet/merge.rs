@@ -15,6 +15,7 @@ use super::busiest::{Busiest, MIB};
 use super::course::{Period, course, handoff_pause};
 use super::part::{Part, TICK, restore_entries};
 use super::watch::Outage;
+use crate::keys::{Keys, Users};
 use crate::plan::{MILLISECOND, Micros, Plan, SECOND};
 use crate::record::{Fault, Record, StartingStream};
 use crate::report::{self, Report};
@@ -103,7 +104,8 @@ fn judge(plan: &Plan, parts: Vec<Part>, lost: &[usize]) -> (Report, String, Vec<
     let setup = parts.iter().map(|part| part.setup).max().unwrap_or_default();
     let (machines, cores) = (parts.len(), parts.iter().map(|part| part.cores).sum::<u32>());
     let outages = Vec::from_iter(parts.iter().flat_map(|part| part.outages.clone()));
-    let mut record = Record { skew, ..absences(plan, &parts, lost) };
+    let mut record = absences(plan, &parts, lost);
+    record.answers.skew = skew;
     record.notes.extend(outages.iter().map(describe));
     let mut starting = vec![StartingStream::default(); plan.streams.len()];
     for part in parts {
@@ -114,7 +116,7 @@ fn judge(plan: &Plan, parts: Vec<Part>, lost: &[usize]) -> (Report, String, Vec<
     record.notes.dedup();
     restore_entries(&mut record, &starting);
     let misfired = merge_faults(&mut record.faults).err();
-    let mut report = Report::new(plan, &starting, &record);
+    let mut report = Report::new(plan, &Users(plan, &Keys::new(plan)), &starting, &record);
     report.void = report.void.or(misfired);
     report.add_figure("setup_s", setup.as_secs_f64(), plan.scenario.setup_budget_s);
     let ms = |time: Micros| time as f64 / MILLISECOND as f64;
@@ -158,7 +160,9 @@ fn absences(plan: &Plan, parts: &[Part], lost: &[usize]) -> Record {
         _ => Some(format!("the clients of {} did not finish in time", name_machines(&players))),
     };
     let notes = vec![format!("lost or left behind: {}", name_machines(&absent))];
-    Record { void, notes, is_partial: lost.iter().any(plays), ..Record::default() }
+    let mut record = Record { void, notes, ..Record::default() };
+    record.answers.is_partial = lost.iter().any(plays);
+    record
 }
 
 /// Each machine that struck a replica has recorded the fault. This leaves one record of each.

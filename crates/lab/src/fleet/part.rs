@@ -14,9 +14,9 @@ use super::columns::{Columns, compress, expand};
 use super::load::Load;
 use super::watch::Outage;
 use crate::plan::{Micros, StreamNumber};
-use crate::record::{Answer, Delivery, Expect, FinalSlot, Record, Run, StartingStream, Write};
+use crate::record::{Answer, Delivery, Expect, Record, Run, Slot, StartingStream, Write};
 
-const MAGIC: &[u8] = b"guildhall-lab record 2\n";
+const MAGIC: &[u8] = b"guildhall-lab record 3\n";
 /// Entries are told apart within one stream's part of a run, for which this many bits are plenty.
 const ENTRY_MASK: u64 = (1 << 48) - 1;
 /// A receipt's id is a hash over its entry, so of a saved entry's own hash a byte is kept.
@@ -64,22 +64,23 @@ impl Part {
 
     pub fn pack(mut self) -> anyhow::Result<Vec<u8>> {
         let record = &mut self.record;
-        record.writes.sort_by_key(|write| (write.stream, write.scheduled));
-        record.runs.sort_by_key(|run| (run.reader, run.began));
+        record.answers.writes.sort_by_key(|write| (write.stream, write.scheduled));
+        record.answers.runs.sort_by_key(|run| (run.reader, run.began));
         record.deliveries.sort_by_key(|one| (one.stream, one.position));
-        for write in &mut record.writes {
+        for write in &mut record.answers.writes {
             write.entry &= if write.receipt().is_some() { SAVED_ENTRY_MASK } else { ENTRY_MASK };
         }
-        let slots = record.final_streams.iter_mut().flat_map(|stream| &mut stream.slots);
+        let slots = record.answers.final_streams.iter_mut().flat_map(|stream| &mut stream.slots);
         slots.for_each(|slot| slot.entry &= ENTRY_MASK);
         times(record).for_each(|time| *time = time.div_euclid(TICK));
         recode(record, true);
-        let slots = Vec::from_iter(record.final_streams.iter_mut().map(|one| take(&mut one.slots)));
+        let slots =
+            Vec::from_iter(record.answers.final_streams.iter_mut().map(|one| take(&mut one.slots)));
         let lists = [
-            Columns::new(take(&mut record.writes))?,
-            Columns::new(take(&mut record.runs))?,
+            Columns::new(take(&mut record.answers.writes))?,
+            Columns::new(take(&mut record.answers.runs))?,
             Columns::new(take(&mut record.deliveries))?,
-            Columns::new(take(&mut record.snapshots))?,
+            Columns::new(take(&mut record.answers.snapshots))?,
             Columns::new(take(&mut record.visits))?,
             Columns::new(slots.iter().flatten())?,
         ];
@@ -94,11 +95,11 @@ impl Part {
             bcs::from_bytes(bytes)?;
         let (mut part, counts): (Self, Vec<usize>) = bcs::from_bytes(&expand(&rest)?)?;
         let record = &mut part.record;
-        (record.writes, record.runs) = (writes.items()?, runs.items()?);
-        (record.deliveries, record.snapshots) = (deliveries.items()?, snapshots.items()?);
+        (record.answers.writes, record.answers.runs) = (writes.items()?, runs.items()?);
+        (record.deliveries, record.answers.snapshots) = (deliveries.items()?, snapshots.items()?);
         record.visits = visits.items()?;
-        let mut slots = slots.items::<FinalSlot>()?.into_iter();
-        for (stream, count) in record.final_streams.iter_mut().zip(counts) {
+        let mut slots = slots.items::<Slot>()?.into_iter();
+        for (stream, count) in record.answers.final_streams.iter_mut().zip(counts) {
             stream.slots = slots.by_ref().take(count).collect();
         }
         recode(record, false);
@@ -110,7 +111,8 @@ impl Part {
 /// Gives each saved write its entry's hash back, if the final state has that very commit. One
 /// that it does not have stays different from every slot, and fails gate 1.
 pub fn restore_entries(record: &mut Record, starting: &[StartingStream]) {
-    let finals = FxHashMap::from_iter(record.final_streams.iter().map(|one| (one.stream, one)));
+    let finals =
+        FxHashMap::from_iter(record.answers.final_streams.iter().map(|one| (one.stream, one)));
     let restored = |write: &Write| {
         let (receipt, start) = (write.receipt()?, starting.get(write.stream as usize)?.length);
         let index = receipt.position.checked_sub(start)? as usize;
@@ -118,13 +120,17 @@ pub fn restore_entries(record: &mut Record, starting: &[StartingStream]) {
         (slot.id == receipt.id && slot.entry & SAVED_ENTRY_MASK == write.entry)
             .then_some(slot.entry)
     };
-    record.writes.iter_mut().for_each(|write| write.entry = restored(write).unwrap_or(write.entry));
+    record
+        .answers
+        .writes
+        .iter_mut()
+        .for_each(|write| write.entry = restored(write).unwrap_or(write.entry));
 }
 
 fn times(record: &mut Record) -> impl Iterator<Item = &mut Micros> {
-    let writes = record.writes.iter_mut();
+    let writes = record.answers.writes.iter_mut();
     let writes = writes.flat_map(|one| [&mut one.scheduled, &mut one.sent, &mut one.answered]);
-    let runs = record.runs.iter_mut().flat_map(|run| [&mut run.began, &mut run.ended]);
+    let runs = record.answers.runs.iter_mut().flat_map(|run| [&mut run.began, &mut run.ended]);
     writes.chain(runs).chain(record.deliveries.iter_mut().map(|one| &mut one.at))
 }
 
@@ -138,7 +144,7 @@ fn recode(record: &mut Record, packing: bool) {
         }};
     }
     let (mut time, mut position) = (0, 0);
-    for Write { scheduled, sent, answered, answer, .. } in &mut record.writes {
+    for Write { scheduled, sent, answered, answer, .. } in &mut record.answers.writes {
         time = against!(*scheduled, time);
         let sent = against!(*sent, time);
         against!(*answered, sent);
@@ -146,7 +152,7 @@ fn recode(record: &mut Record, packing: bool) {
             position = against!(receipt.position, position);
         }
     }
-    for Run { began, ended, expect, positions, mark, .. } in &mut record.runs {
+    for Run { began, ended, expect, positions, mark, .. } in &mut record.answers.runs {
         time = against!(*began, time);
         against!(*ended, time);
         let (Expect::StartsAt(expected) | Expect::EndsBefore(expected)) = *expect;

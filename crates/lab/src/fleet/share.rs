@@ -229,8 +229,8 @@ impl Machine<'_> {
         let (mut early, seen) = (part.clone(), world.recorder.take());
         let void =
             Some(format!("machine {}'s record is from before the final reading", part.index));
-        let (usage, is_partial) = (early.record.usage, true);
-        early.record = Record { usage, is_partial, void, ..seen.clone() };
+        early.record = Record { usage: early.record.usage, void, ..seen.clone() };
+        early.record.answers.is_partial = true;
         world.recorder.part().merge(seen);
         Ok(fs::write(self.arguments.record.with_added_extension("early"), early.pack()?)?)
     }
@@ -284,7 +284,7 @@ impl Machine<'_> {
         beacon.reach(Stage::Read, READING_LIMIT)?;
         self.progress("writing the record");
         part.given_up = beacon.findings().2;
-        part.record.crashes = cluster.ids.iter().filter_map(|id| cluster.crash(*id)).collect();
+        part.record.crashes = cluster.crashes();
         cluster.kill(&cluster.ids);
         Ok(())
     }

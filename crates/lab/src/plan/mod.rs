@@ -1,5 +1,8 @@
 //! Everything that follows from a scenario and a seed. Every machine of a run works out the same
 //! plan, and carries out its own [`Share`] of it.
+//!
+//! A server's number is its rank by size, less one. Users are numbered by home, and their keys derive
+//! from the number. Times count from the end of setup.
 
 mod federation;
 mod groups;
@@ -11,6 +14,7 @@ use std::ops::Range;
 
 pub use federation::Federation;
 pub use groups::{GroupPlan, StreamKind, StreamPlan};
+pub use guildhall_judge::record::{GroupNumber, Micros, ServerNumber, StreamNumber, UserNumber};
 pub use history::{Content, Step, TAG_BYTES, expire};
 use rand::Rng;
 pub use random::{Sequence, derive, pair, sequence};
@@ -20,17 +24,6 @@ pub use traffic::{
 };
 
 use crate::scenario::{self, Scenario, SlowClients};
-
-/// A server's rank by size, less one.
-pub type ServerNumber = usize;
-/// Users are numbered by home, and their keys derive from the number.
-pub type UserNumber = u32;
-/// An index into [`Plan::groups`].
-pub type GroupNumber = u32;
-/// An index into [`Plan::streams`], which holds the streams of all groups.
-pub type StreamNumber = u32;
-/// A length of time, or a time since the end of setup.
-pub type Micros = i64;
 
 pub const MILLISECOND: Micros = 1_000;
 pub const SECOND: Micros = 1_000_000;

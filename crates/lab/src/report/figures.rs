@@ -19,6 +19,8 @@ pub(super) struct Measured<'a> {
     pub starting: &'a [StartingStream],
     pub record: &'a Record,
     pub timeline: Timeline<'a>,
+    /// All valid joins that were not given up.
+    pub all_joins: Vec<&'a Visit>,
     /// The joins that the budgets apply to, in order of arrival.
     pub joins: Vec<&'a Visit>,
     /// Arrival and latency of the commits that the budgets apply to, in order of arrival.
@@ -36,9 +38,10 @@ impl<'a> Measured<'a> {
                 && !outages
                     .any(|(from, to)| (from - SECOND..=to + recover).contains(&join.scheduled))
         };
-        let mut joins = Vec::from_iter(joins(record).filter(is_budgeted));
+        let all_joins = joins(plan, record);
+        let mut joins = Vec::from_iter(all_joins.iter().copied().filter(is_budgeted));
         joins.sort_by_key(|join| join.scheduled);
-        let mut commits = Vec::from_iter(record.writes.iter().filter_map(|write| {
+        let mut commits = Vec::from_iter(record.answers.writes.iter().filter_map(|write| {
             let latency = match write.answer {
                 crate::record::Answer::Saved(_) => write.answered - write.scheduled,
                 crate::record::Answer::Unknown => timeline::NEVER,
@@ -49,7 +52,7 @@ impl<'a> Measured<'a> {
             counts.then_some((write.scheduled, latency))
         }));
         commits.sort_unstable();
-        Self { plan, starting, record, timeline, joins, commits }
+        Self { plan, starting, record, timeline, all_joins, joins, commits }
     }
 
     pub fn figures(&self) -> Figures {
@@ -63,10 +66,11 @@ impl<'a> Measured<'a> {
             });
         let done =
             done.map(|one| if one.done { one.ended - one.requested } else { timeline::NEVER });
-        let saved = self.record.writes.iter().filter(|write| write.motive != Motive::Dropped);
+        let saved =
+            self.record.answers.writes.iter().filter(|write| write.motive != Motive::Dropped);
         let saved =
             saved.filter(|write| write.motive != Motive::Control && write.receipt().is_some());
-        let finished = joins(self.record).filter(|join| join.outcome == Outcome::Finished);
+        let finished = self.all_joins.iter().filter(|join| join.outcome == Outcome::Finished);
         let delivered =
             (0..).map(|bucket| bucket * BUCKET).zip(self.record.deliveries_by_bucket.clone());
         let rate = |events: &mut dyn Iterator<Item = (Micros, u64)>| {
@@ -132,7 +136,7 @@ impl<'a> Measured<'a> {
         let deliveries = &self.record.deliveries;
         let mut answered =
             FxHashMap::from_iter(deliveries.iter().map(|one| ((one.stream, one.position), None)));
-        for write in &self.record.writes {
+        for write in &self.record.answers.writes {
             if let Some(receipt) = write.receipt() {
                 answered.entry((write.stream, receipt.position)).and_modify(|first| {
                     *first = Some(write.answered.min(first.unwrap_or(Micros::MAX)));
@@ -157,7 +161,7 @@ impl<'a> Measured<'a> {
         let blocks = &self.plan.scenario.pagers;
         let from = blocks.iter().map(|block| micros(block.from_s)).max()?;
         let to = blocks.iter().map(|block| micros(block.to_s)).min()?.min(self.plan.duration());
-        let pages = self.record.runs.iter().filter(|run| run.kind == ReadKind::Page);
+        let pages = self.record.answers.runs.iter().filter(|run| run.kind == ReadKind::Page);
         let pages = pages.filter(|page| (from..=to).contains(&page.ended));
         let slots = pages.map(|page| page.positions.end - page.positions.start).sum::<u64>();
         (from < to).then(|| slots as f64 * SECOND as f64 / (to - from) as f64)
@@ -165,8 +169,9 @@ impl<'a> Measured<'a> {
 
     /// The time at which each open-loop request was due, and at which it was made.
     fn departures(&self) -> impl Iterator<Item = (Micros, Micros)> {
-        let writes = self.record.writes.iter().filter(|write| write.motive == Motive::Traffic);
-        let joins = joins(self.record).map(|join| (join.scheduled, join.began));
+        let writes =
+            self.record.answers.writes.iter().filter(|write| write.motive == Motive::Traffic);
+        let joins = self.all_joins.iter().map(|join| (join.scheduled, join.began));
         writes.map(|write| (write.scheduled, write.sent)).chain(joins)
     }
 
@@ -187,7 +192,7 @@ impl<'a> Measured<'a> {
 
     fn resources(&self) -> [(&'static str, Option<f64>); 3] {
         let (plan, record) = (self.plan, self.record);
-        let joined = BTreeSet::from_iter(joins(record).map(|join| join.group));
+        let joined = BTreeSet::from_iter(self.all_joins.iter().map(|join| join.group));
         let groups = 0..plan.groups.len() as u32;
         let governs = |server, group| self.timeline.governs(server, group, 0, timeline::NEVER);
         let for_joins = record
@@ -195,7 +200,8 @@ impl<'a> Measured<'a> {
             .iter()
             .filter(|used| joined.iter().any(|group| governs(used.server, *group)));
         let cpu = for_joins.map(|used| used.cpu).reduce(|sum, cpu| sum + cpu);
-        let finished = joins(record).filter(|join| join.outcome == Outcome::Finished).count();
+        let finished =
+            self.all_joins.iter().filter(|join| join.outcome == Outcome::Finished).count();
         let cpu_per_join = cpu.filter(|_| finished > 0).map(|cpu| cpu as f64 / finished as f64);
         let authorities = record
             .usage
@@ -211,7 +217,7 @@ impl<'a> Measured<'a> {
 
     /// On one replica of the server that holds the most commits at the end.
     fn disk_bytes_per_commit(&self) -> Option<f64> {
-        let finals = self.record.final_groups.iter();
+        let finals = self.record.answers.final_groups.iter();
         let holders =
             FxHashMap::from_iter(finals.filter_map(|one| Some((one.group, one.tenures.last()?.0))));
         let mut held = BTreeMap::<_, (u64, u64)>::new();
@@ -224,8 +230,12 @@ impl<'a> Measured<'a> {
         (0..)
             .zip(self.starting)
             .for_each(|(stream, one)| add(stream, one.length, one.message_bytes));
-        self.record.final_streams.iter().for_each(|one| add(one.stream, one.slots.len() as u64, 0));
-        let saved = self.record.writes.iter().filter(|write| write.receipt().is_some());
+        self.record
+            .answers
+            .final_streams
+            .iter()
+            .for_each(|one| add(one.stream, one.slots.len() as u64, 0));
+        let saved = self.record.answers.writes.iter().filter(|write| write.receipt().is_some());
         let saved = saved.filter(|write| write.motive != Motive::Dropped);
         saved.for_each(|write| add(write.stream, 0, write.message_bytes.into()));
         let (server, (commits, message_bytes)) = held.into_iter().max_by_key(|held| held.1)?;

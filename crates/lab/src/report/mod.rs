@@ -10,12 +10,13 @@ use std::collections::BTreeMap;
 
 use figures::{Figures, Measured};
 pub use plot::plot;
+use rustc_hash::FxHashSet;
 use samples::Samples;
 use serde::Serialize;
 
 use crate::check::{self, Gates};
 use crate::plan::Plan;
-use crate::record::{Outcome, Purpose, Record, StartingStream, Visit};
+use crate::record::{Answer, Names, Outcome, Purpose, Record, StartingStream, Visit};
 use crate::scenario::Scenario;
 
 /// A generator that is later than this at p99 has not offered the scenario's load.
@@ -62,20 +63,27 @@ fn finite(value: f64) -> f64 {
 
 impl Report {
     /// Checks the gates and works out the figures.
-    pub fn new(plan: &Plan, starting: &[StartingStream], record: &Record) -> Self {
+    pub fn new(
+        plan: &Plan,
+        names: &dyn Names,
+        starting: &[StartingStream],
+        record: &Record,
+    ) -> Self {
         let (gates, mut figures) = rayon::join(
-            || check::check(plan, starting, record),
+            || check::check(plan, names, starting, record),
             || Measured::new(plan, starting, record).figures(),
         );
         figures.values_mut().for_each(|value| *value = finite(*value));
         let lag_ms = figures.get("generator_lag_p99_ms").filter(|ms| **ms > GENERATOR_LAG_MS_MAX);
         let void = lag_ms.map(|ms| format!("the generator was {ms:.0} ms behind schedule at p99"));
-        let void = record.void.clone().or(void);
-        let (joins, notes) =
-            (join_figures(plan, record), [&record.notes[..], &record.crashes].concat());
+        let void =
+            record.void.clone().or(void).or_else(|| check::find_unrecorded(plan, record, &gates));
+        let crashes = record.crashes.iter().map(|crash| &crash.text);
+        let notes = record.notes.iter().chain(crashes).cloned().collect();
+        let joins = join_figures(plan, record);
         let (scenario, seed, budgets) = (plan.scenario.name.clone(), plan.seed, BTreeMap::new());
         let mut report = Self { scenario, seed, void, gates, figures, joins, budgets, notes };
-        if let count @ 1.. = check::refused_yet_saved(record) {
+        if let count @ 1.. = refused_yet_saved(record) {
             report.notes.push(format!("{count} refused entries were committed all the same"));
         }
         plan.scenario.budget.iter().for_each(|(key, limit)| report.judge_budget(key, *limit));
@@ -105,7 +113,7 @@ impl Report {
 
     /// Adds run A of a twin scenario to this report of its run B.
     pub fn add_twin(&mut self, a: Self, record_a: &Record, record_b: &Record) {
-        self.gates.add(a.gates);
+        self.gates.merge(a.gates);
         self.gates.add(check::compare_twins(&record_a.observations, &record_b.observations));
         self.void = self.void.take().or(a.void);
         self.notes.extend(a.notes.iter().map(|note| format!("run A: {note}")));
@@ -142,9 +150,19 @@ impl Report {
     }
 }
 
+/// No gate forbids all of these: a refusal of a stranger, or by an earlier tenure, is not final.
+fn refused_yet_saved(record: &Record) -> usize {
+    let writes = || record.answers.writes.iter();
+    let refused = writes().filter(|write| write.answer == Answer::Refused);
+    let mut refused = FxHashSet::from_iter(refused.map(|write| write.entry));
+    writes().filter(|one| one.receipt().is_some()).for_each(|one| _ = refused.remove(&one.entry));
+    let slots = record.answers.final_streams.iter().flat_map(|stream| &stream.slots);
+    slots.filter(|slot| refused.contains(&slot.entry)).count()
+}
+
 fn join_figures(plan: &Plan, record: &Record) -> BTreeMap<String, JoinFigures> {
     let mut by_block = BTreeMap::<_, Vec<&Visit>>::new();
-    for join in samples::joins(record) {
+    for join in samples::joins(plan, record) {
         if let Purpose::Join { block, cold, .. } = join.purpose {
             let label = plan.scenario.join_label(block as usize) + if cold { "/cold" } else { "" };
             by_block.entry(label).or_default().push(join);

@@ -65,7 +65,7 @@ pub fn plot(plan: &Plan, record: &Record, downs: &[(Micros, Micros)]) -> String 
         matches!(join.purpose, Purpose::Join { misled: false, .. })
             && plan.slowness(join.user).is_none()
     };
-    let joins = Vec::from_iter(joins(record).filter(is_plain));
+    let joins = Vec::from_iter(joins(plan, record).into_iter().filter(is_plain));
     let count = (joins.len() / JOINS_PER_BUCKET_MIN).clamp(1, BUCKETS_MAX);
     let width = plan.duration() / count as Micros + 1;
     let mut buckets = vec![Vec::new(); count];

@@ -1,10 +1,9 @@
 //! Percentiles and rates.
 
-use rustc_hash::FxHashSet;
-
-use crate::check::timeline::NEVER;
-use crate::plan::{MILLISECOND, Micros, SECOND};
-use crate::record::{BUCKET, Fact, Outcome, Purpose, Record, Visit};
+use crate::check::removals::Removals;
+use crate::check::timeline::{NEVER, Timeline};
+use crate::plan::{MILLISECOND, Micros, Plan, SECOND};
+use crate::record::{BUCKET, Outcome, Purpose, Record, Visit};
 
 /// A rate counts only if it was held this long.
 const RATE_WINDOW: Micros = 10 * SECOND;
@@ -46,16 +45,13 @@ impl Samples {
 }
 
 /// The valid arrivals of `[[joins]]` blocks that were neither abandoned nor cut short by a removal.
-pub fn joins(record: &Record) -> impl Iterator<Item = &Visit> {
-    let removed = FxHashSet::from_iter(record.writes.iter().filter_map(|write| match write.fact {
-        Fact::Remove(user) | Fact::Ban(user) => Some(user),
-        _ => None,
-    }));
-    record.visits.iter().filter(move |visit| {
+pub fn joins<'a>(plan: &Plan, record: &'a Record) -> Vec<&'a Visit> {
+    let (timeline, removals) = (Timeline::new(plan, record), Removals::new(plan, record));
+    Vec::from_iter(record.visits.iter().filter(|visit| {
         matches!(visit.purpose, Purpose::Join { .. })
             && visit.outcome != Outcome::Abandoned
-            && (visit.outcome == Outcome::Finished || !removed.contains(&visit.user))
-    })
+            && (visit.outcome == Outcome::Finished || !removals.excuse(visit, timeline.due(visit)))
+    }))
 }
 
 /// From the scheduled arrival.

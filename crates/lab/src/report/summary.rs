@@ -3,7 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 
 use super::Report;
-use crate::record::Gate;
+use crate::check::Gate;
 
 fn number(value: f64) -> String {
     match value {

@@ -16,7 +16,7 @@ const RECOVERY_STEP: Micros = SECOND / 10;
 /// acknowledgement until a second after the next tenure's first.
 pub(super) fn joins_in_switch(run: &Measured) -> Samples {
     let record = run.record;
-    let receipts = record.writes.iter().filter_map(|write| {
+    let receipts = record.answers.writes.iter().filter_map(|write| {
         Some((run.plan.stream(write.stream).group, write.receipt()?.tenure, write.answered))
     });
     let joined = record.visits.iter().filter(|visit| {
@@ -49,7 +49,7 @@ pub(super) fn joins_in_switch(run: &Measured) -> Samples {
 pub(super) fn write_gaps(run: &Measured) -> Samples {
     let recover = micros(run.plan.scenario.recover_s());
     let mut writes = FxHashMap::<GroupNumber, Vec<_>>::default();
-    for write in &run.record.writes {
+    for write in &run.record.answers.writes {
         let ended = if write.answer == Answer::Unknown { NEVER } else { write.answered };
         if !run.timeline.lapses(write.sent, write.answered) {
             writes

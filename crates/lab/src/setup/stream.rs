@@ -10,8 +10,9 @@ use rand::Rng;
 use rayon::prelude::*;
 
 use super::{HISTORY_S, Seeded, Setup};
+use crate::keys::Users;
 use crate::plan::{Sequence, Step, StreamKind, StreamNumber, UserNumber, expire, pair, sequence};
-use crate::record::{Fact, StartingStream, digest};
+use crate::record::{StartingStream, digest};
 use crate::translate;
 
 /// Steps signed by one task.
@@ -170,21 +171,13 @@ impl<'a> Folder<'a> {
 
     fn commit(&mut self, entry: Entry, time: Time) -> anyhow::Result<()> {
         let (position, account) = (self.account.length, &mut self.account);
-        match (translate::fact(self.setup.keys, Some(&entry)), &entry.content) {
-            (_, Content::Message { body, .. }) => {
-                account.messages.insert(position);
-                self.messages.push((position, body.len() as u16));
-            }
-            (Fact::Create { owner, settings }, _) => {
-                account.joins.push((owner, position));
-                account.settings.extend(settings);
-            }
-            (Fact::Join(user), _) => account.joins.push((user, position)),
-            (Fact::Set { key, value }, _) => account.settings.extend([(key, value)]),
-            _ => {}
+        let Setup { plan, keys, .. } = *self.setup;
+        let fact = guildhall_judge::translate::fact(&mut Users(plan, keys), Some(&entry));
+        if let Content::Message { body, .. } = &entry.content {
+            self.messages.push((position, body.len() as u16));
         }
         self.seed.commit(entry, time).with_context(|| format!("position {position}"))?;
-        account.push(digest(&self.seed.tip().previous().0));
+        account.push(digest(&self.seed.tip().previous().0), self.seed.tip().time(), fact);
         if self.wanted_heads.pop_if(|wanted| *wanted == position).is_some() {
             self.keep_head();
         }

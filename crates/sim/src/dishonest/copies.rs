@@ -232,7 +232,7 @@ impl Liar {
             && !self.memory().copies.released.contains(&tenure);
         if is_taken && !self.stage().is_dishonest(target) {
             let detail = format!("server {target:.6} imported a false run: {made:?}");
-            self.stage().record.violate(Rule::Whole, detail);
+            self.stage().record.violate(Rule::Fold, detail);
         }
     }
 }

@@ -26,7 +26,7 @@ fn the_switch_and_the_write_gap_come_from_acknowledgements() {
     let mut history = History::sound();
     history.write(CIRCLE, 12.1, Motive::Traffic, Fact::Message);
     history.write(CIRCLE, 12.3, Motive::Traffic, Fact::Message);
-    history.record.writes.last_mut().unwrap().sent = at(12.15);
+    history.record.answers.writes.last_mut().unwrap().sent = at(12.15);
     for scheduled_s in [11.0, 11.2, 13.3, 13.4] {
         let join = visit(JOINER, JOIN, scheduled_s, Outcome::Finished);
         history

@@ -7,16 +7,21 @@
 use std::ops::Range;
 
 use crate::check::{Gates, check};
-use crate::plan::{Micros, Plan, SECOND, StreamNumber, UserNumber};
+use crate::plan::{Plan, SECOND};
 use crate::record::*;
 use crate::report::Report;
 use crate::scenario::Scenario;
+use guildhall_judge::fold::State;
 
 pub const GROUPWIDE: StreamNumber = 0;
 pub const CIRCLE: StreamNumber = 1;
+pub const TAIL: ReadKind = ReadKind::Tail(Mode::Full);
 pub const JOINER: UserNumber = 1_000;
-/// The starting length of both streams. Slots 3 to 9 are messages, of which 4 has expired.
+/// The starting length of both streams. Slots 0 to 3 make the invite and the members. The
+/// rest are messages, of which 4 has expired.
 const START: u64 = 10;
+pub const INVITE: Key = [0x11; 32];
+const SET: Fact = Fact::Set(Setting::Key { name: 7, value: Some(8) });
 const TENURE_KEYS: [Digest; 2] = [0xa0, 0xa1];
 
 const SCENARIO: &str = r#"
@@ -42,6 +47,18 @@ pub struct History {
     pub banned: UserNumber,
 }
 
+struct Numbered;
+
+impl Names for Numbered {
+    fn key(&self, user: UserNumber) -> Key {
+        crate::plan::derive(0, "key", user.into())
+    }
+}
+
+pub fn join(user: UserNumber) -> Fact {
+    Fact::Join { user, invite: digest(&INVITE), profile: Stated::Blank }
+}
+
 pub fn at(seconds: f64) -> Micros {
     (seconds * SECOND as f64).round() as Micros
 }
@@ -56,7 +73,7 @@ impl History {
         let starting = Vec::from_iter([GROUPWIDE, CIRCLE].map(|stream| starting(&plan, stream)));
         let (owner, banned) = (plan.members(0)[0], plan.members(0)[2]);
         let mut history = Self { plan, starting, record: Record::default(), owner, banned };
-        history.record.final_streams =
+        history.record.answers.final_streams =
             [GROUPWIDE, CIRCLE].map(|stream| FinalStream { stream, slots: Vec::new() }).into();
         history.write_all();
         history.read_all();
@@ -65,30 +82,35 @@ impl History {
     }
 
     fn write_all(&mut self) {
-        self.append(GROUPWIDE, Fact::Join(JOINER)); // 10
+        self.append(GROUPWIDE, join(JOINER)); // 10
         self.write(GROUPWIDE, 2.0, Motive::Traffic, Fact::Message); // 11
         self.write(CIRCLE, 2.01, Motive::After(GROUPWIDE, 11), Fact::Message); // 10
-        self.write(GROUPWIDE, 3.0, Motive::Traffic, Fact::Set { key: 7, value: 8 }); // 12
+        self.write(GROUPWIDE, 3.0, Motive::Traffic, SET); // 12
         self.write(GROUPWIDE, 4.0, Motive::Control, Fact::Purge([5..7, 8..9].into())); // 13
         self.write(GROUPWIDE, 6.0, Motive::Control, Fact::Ban(self.banned)); // 14
-        self.append(CIRCLE, Fact::Remove(self.banned)); // 11
+        self.append(CIRCLE, Fact::Removal(self.banned)); // 11
         self.write(GROUPWIDE, 8.0, Motive::Traffic, Fact::Message); // 15
     }
 
     fn read_all(&mut self) {
         let (owner, banned) = (self.owner, self.banned);
-        self.snapshot(JOINER, 1.0, 1.02, &[(GROUPWIDE, 10, 10)]);
-        self.snapshot(owner, 1.99, 2.03, &[(GROUPWIDE, 11, 0), (CIRCLE, 10, self.joined(owner))]);
-        self.snapshot(JOINER, 3.5, 3.52, &[(GROUPWIDE, 12, 10)]);
-        self.run(JOINER, ReadKind::Screen, 1.0, 10..11, &[]);
+        self.snapshot(JOINER, 1.0, 1.02, &[(GROUPWIDE, 10)]);
+        self.snapshot(owner, 1.99, 2.03, &[(GROUPWIDE, 11), (CIRCLE, 10)]);
+        self.snapshot(JOINER, 3.5, 3.52, &[(GROUPWIDE, 12)]);
+        self.run(JOINER, ReadKind::Screen(50), 1.0, 10..11, &[]);
         self.run(JOINER, ReadKind::LastingTail(at(20.0)), 1.0, 11..16, &[]);
-        self.run(banned, ReadKind::Tail, 0.0, 10..15, &[]);
+        self.run(banned, TAIL, 0.0, 10..15, &[]);
         self.run(owner, ReadKind::Page, 1.0, 0..10, &[4]);
         self.run(owner, ReadKind::Page, 5.0, 0..10, &[4, 5, 6, 8]);
         let record = &mut self.record;
         let (began, ended, longest_wait) = (0, at(20.0), (at(1.0), at(1.1)));
         record.pagers.push(Pager { user: owner, group: 0, began, ended, longest_wait, slots: 20 });
-        record.sightings.push(Sighting { reader: banned, group: 0, at: 0, circles: vec![CIRCLE] });
+        record.answers.sightings.push(Sighting {
+            reader: banned,
+            group: 0,
+            at: 0,
+            circles: vec![CIRCLE],
+        });
         let join = Purpose::Join { block: 0, cold: false, misled: false };
         record.visits.push(visit(JOINER, join, 1.0, Outcome::Finished));
         record.visits.push(visit(JOINER + 1, Purpose::BadInvite, 2.0, Outcome::Refused));
@@ -112,19 +134,20 @@ impl History {
             Handoff { block, group, from: 0, to: 1, tenure: 0, requested, ended, done: true };
         record.handoffs.push(handoff);
         let (tenures, signers) = (Vec::from_iter((0..).zip(TENURE_KEYS)), vec![TENURE_KEYS[1]]);
-        record.final_groups.push(FinalGroup { group, tenures, signers, accepts_commits: true });
-    }
-
-    fn joined(&self, user: UserNumber) -> u64 {
-        self.starting[CIRCLE as usize].joins.iter().find(|join| join.0 == user).unwrap().1
+        record.answers.final_groups.push(FinalGroup {
+            group,
+            tenures,
+            signers,
+            accepts_commits: true,
+        });
     }
 
     /// Adds a slot to what the final check read, and returns its position.
     pub fn append(&mut self, stream: StreamNumber, fact: Fact) -> u64 {
-        let slots = &mut self.record.final_streams[stream as usize].slots;
+        let slots = &mut self.record.answers.final_streams[stream as usize].slots;
         let position = START + slots.len() as u64;
         let id = id(stream, position);
-        slots.push(FinalSlot { id, entry: id.into(), fact });
+        slots.push(Slot { id, entry: id.into(), tenure: 0, time: 0, fact });
         position
     }
 
@@ -132,7 +155,7 @@ impl History {
     pub fn write(&mut self, stream: StreamNumber, sent_s: f64, motive: Motive, fact: Fact) {
         let position = self.append(stream, fact.clone());
         let id = id(stream, position);
-        self.record.writes.push(Write {
+        self.record.answers.writes.push(Write {
             stream,
             author: self.owner,
             motive,
@@ -146,33 +169,37 @@ impl History {
         });
     }
 
-    /// Each view is a stream, its head and the reader's floor.
-    fn snapshot(
+    /// What the fold gives `reader` at `head`.
+    pub fn view(&self, reader: UserNumber, stream: StreamNumber, head: u64) -> View {
+        let mut state = State::new(&Numbered);
+        let slots = (START..=head).zip(&self.record.answers.final_streams[stream as usize].slots);
+        let later = slots.map(|(position, slot)| (position, slot.time, slot.fact.clone()));
+        for (position, time, fact) in self.starting[stream as usize].changes().chain(later) {
+            state.apply(position, time, &fact);
+        }
+        let row = state.row(reader).unwrap();
+        let (floor, row) = (row.floor, row.digest(&Numbered.key(reader)));
+        View { stream, head, head_id: id(stream, head), floor, row, values: state.values() }
+    }
+
+    /// Each view is a stream and its head.
+    pub fn snapshot(
         &mut self,
         reader: UserNumber,
         began_s: f64,
         received_s: f64,
-        views: &[(u32, u64, u64)],
+        views: &[(u32, u64)],
     ) {
-        let view = |&(stream, head, floor): &(u32, u64, u64)| View {
-            stream,
-            head,
-            head_id: id(stream, head),
-            floor,
-            is_owner: self.plan.stream(stream).members[0] == reader,
-            members: if stream == GROUPWIDE { 4 } else { 3 },
-            settings: if head >= 12 { setting_digest(7, 8) } else { 0 },
-        };
-        let views = views.iter().map(view).collect();
-        self.record.snapshots.push(Snapshot {
+        let views = views.iter().map(|&(stream, head)| self.view(reader, stream, head)).collect();
+        let attestation =
+            Attestation { tenure: 0, signer: TENURE_KEYS[0], tenure_known: 0, is_own: true };
+        self.record.answers.snapshots.push(Snapshot {
             reader,
             group: 0,
+            asked: None,
             began: at(began_s),
             received: at(received_s),
-            tenure: 0,
-            signer: TENURE_KEYS[0],
-            tenure_known: 0,
-            is_own: true,
+            attestation: Some(attestation),
             views,
         });
     }
@@ -186,46 +213,45 @@ impl History {
         positions: Range<u64>,
         withheld: &[u64],
     ) {
-        self.read(reader, kind, began_s, &Vec::from_iter(positions), withheld);
+        self.read((reader, GROUPWIDE), kind, began_s, &Vec::from_iter(positions), withheld);
     }
 
     pub fn read(
         &mut self,
-        reader: UserNumber,
+        (reader, stream): (UserNumber, StreamNumber),
         kind: ReadKind,
         began_s: f64,
         positions: &[u64],
         withheld: &[u64],
     ) {
-        let expect = Expect::StartsAt(positions[0]);
-        let mut run = RunBuilder::new(reader, GROUPWIDE, kind, expect, at(began_s));
+        let (expect, starting) = (Expect::StartsAt(positions[0]), &self.starting[stream as usize]);
+        let mut run = RunBuilder::new(reader, stream, kind, expect, at(began_s));
         for position in positions {
-            run.push(
-                &self.starting[0],
-                *position,
-                id(GROUPWIDE, *position),
-                withheld.contains(position),
-            );
+            run.push(starting, *position, id(stream, *position), withheld.contains(position));
         }
-        let lasts_s = if matches!(kind, ReadKind::Page | ReadKind::Screen) { 0.01 } else { 19.0 };
-        self.record.runs.extend(run.finish(at(began_s + lasts_s)));
+        let lasts = matches!(kind, ReadKind::Tail(_) | ReadKind::LastingTail(_));
+        self.record.answers.runs.extend(run.finish(at(began_s + if lasts { 19.0 } else { 0.01 })));
     }
 
     pub fn gates(&self) -> Gates {
-        check(&self.plan, &self.starting, &self.record)
+        check(&self.plan, &Numbered, &self.starting, &self.record)
     }
 
     pub fn report(&self) -> Report {
-        Report::new(&self.plan, &self.starting, &self.record)
+        Report::new(&self.plan, &Numbered, &self.starting, &self.record)
     }
 }
 
 fn starting(plan: &Plan, stream: StreamNumber) -> StartingStream {
-    let mut starting = StartingStream::default();
-    (0..START).for_each(|position| starting.push(id(stream, position)));
-    (3..START).for_each(|position| starting.messages.insert(position));
+    let (mut starting, members) = (StartingStream::default(), &plan.stream(stream).members);
+    let owner = members[0];
+    let create =
+        Fact::Create { owner, name: 0, full_history: false, format: 2, profile: Stated::Blank };
+    let invite = Invite { key: INVITE, maker: owner, expires: 100, uses: None };
+    let first = [create, Fact::Invite(invite.into()), join(members[1]), join(members[2])];
+    let facts = first.into_iter().chain(std::iter::repeat(Fact::Message));
+    (0..START).zip(facts).for_each(|(position, fact)| starting.push(id(stream, position), 0, fact));
     starting.expired.insert(4);
-    starting.joins = plan.stream(stream).members.iter().copied().zip(0..).collect();
     starting
 }
 

@@ -1,0 +1,265 @@
+//! What a stream's commits add up to. It follows `docs/protocol.md`, and shares no code with the
+//! product's fold.
+
+mod map;
+mod rows;
+
+use std::collections::BTreeMap;
+
+use map::MapRoot;
+use rows::Admission;
+pub use rows::{Row, Settings, roster_root};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::Rule;
+use crate::record::{
+    Digest, Fact, Invite, Names, Profile, Role, Setting, Stated, UserNumber, Values, digest,
+};
+
+/// How long the offer of a place in a circle stands.
+const OFFER_S: u32 = 30 * 86_400;
+
+/// A commit that the fold's rules forbid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Breach {
+    SecondJoin,
+    BannedJoin,
+    DeadInvite,
+    /// Someone was put into a circle who did not ask to be.
+    NoConsent,
+    RepeatedEntry,
+    EarlyExpiry,
+}
+
+impl Breach {
+    pub fn rule(self) -> Rule {
+        match self {
+            Self::SecondJoin | Self::RepeatedEntry => Rule::Once,
+            Self::BannedJoin | Self::DeadInvite | Self::NoConsent => Rule::Private,
+            Self::EarlyExpiry => Rule::Timely,
+        }
+    }
+}
+
+/// A stream's state.
+pub struct State<'a> {
+    names: &'a dyn Names,
+    pub settings: Settings,
+    roster: FxHashMap<UserNumber, Row>,
+    bans: FxHashSet<UserNumber>,
+    invites: BTreeMap<Digest, Admission>,
+    roster_root: MapRoot,
+    bans_root: MapRoot,
+    invites_root: MapRoot,
+    /// The users whose rows have changed, for the caller to take.
+    pub changed: Vec<UserNumber>,
+    /// Each breach so far, with its position.
+    pub breaches: Vec<(u64, Breach)>,
+}
+
+impl<'a> State<'a> {
+    pub fn new(names: &'a dyn Names) -> Self {
+        let (settings, roster, bans, invites, changed, breaches) = Default::default();
+        let [roster_root, bans_root, invites_root] = Default::default();
+        Self {
+            names,
+            settings,
+            roster,
+            bans,
+            invites,
+            roster_root,
+            bans_root,
+            invites_root,
+            changed,
+            breaches,
+        }
+    }
+
+    pub fn row(&self, user: UserNumber) -> Option<&Row> {
+        self.roster.get(&user)
+    }
+
+    pub fn values(&mut self) -> Values {
+        Values {
+            members: self.roster.len() as u32,
+            settings: self.settings.digest(),
+            roster: digest(&self.roster_root.root()),
+            bans: digest(&self.bans_root.root()),
+            invites: digest(&self.invites_root.root()),
+        }
+    }
+
+    /// Applies the commit at `position`, even one that is a breach.
+    pub fn apply(&mut self, position: u64, time: u32, fact: &Fact) {
+        let place = (position, time);
+        match *fact {
+            Fact::Create { owner, name, full_history, format, ref profile } => {
+                self.settings.format = format;
+                self.settings.set(Setting::Name(name), position);
+                self.settings.set(Setting::FullHistory(full_history), position);
+                self.admit(owner, Role::Owner, profile, place);
+            }
+            Fact::Set(setting) => self.settings.set(setting, position),
+            Fact::Join { user, invite, ref profile } => {
+                self.use_invite(invite, false, place);
+                self.admit(user, Role::Member, profile, place);
+            }
+            Fact::Add(user) => {
+                let needs_consent = self.settings.format > 2;
+                self.breaches.extend(needs_consent.then_some((position, Breach::NoConsent)));
+                self.admit(user, Role::Member, &Stated::Blank, place);
+            }
+            Fact::Offer { maker, user } => {
+                let (key, expires) = (self.names.key(user), time.saturating_add(OFFER_S));
+                let invite = Invite { key, maker, expires, uses: Some(1) };
+                self.set_invite(Admission { invite, position, is_offer: true, is_orphaned: false });
+            }
+            Fact::Accept(user) => {
+                self.use_invite(digest(&self.names.key(user)), true, place);
+                self.admit(user, Role::Member, &Stated::Blank, place);
+            }
+            Fact::Decline(user) => self.end_offer(user),
+            Fact::Remove(user) | Fact::Removal(user) => self.set_row(user, None),
+            Fact::Ban(user) => {
+                self.set_row(user, None);
+                self.set_ban(user, Some(position));
+                self.end_offer(user);
+            }
+            Fact::Unban(user) => self.set_ban(user, None),
+            Fact::SetRole(user, role) => {
+                let demoted =
+                    (role == Role::Member && self.settings.format > 1).then_some(position);
+                self.change_row(user, |row| {
+                    (row.role, row.demoted) = (role, demoted.or(row.demoted))
+                });
+            }
+            Fact::SetProfile(user, ref stated) => {
+                let profile = self.profile(user, stated);
+                self.change_row(user, |row| row.profile = profile);
+            }
+            Fact::PassOwnership { from, to } => {
+                self.change_row(from, |row| row.role = Role::Moderator);
+                self.change_row(to, |row| row.role = Role::Owner);
+            }
+            Fact::Invite(ref invite) => {
+                let invite = **invite;
+                self.set_invite(Admission {
+                    invite,
+                    position,
+                    is_offer: false,
+                    is_orphaned: false,
+                });
+            }
+            Fact::Revoke(invite) => self.remove_invite(invite),
+            Fact::Upgrade => self.upgrade(time),
+            Fact::Close(user) => self.settings.closed = Some((self.names.key(user), time)),
+            Fact::Seal => self.settings.seal = Some(position),
+            Fact::Message | Fact::Purge(_) | Fact::Expire { .. } | Fact::Notice => {}
+        }
+    }
+
+    fn profile(&self, user: UserNumber, stated: &Stated) -> Profile {
+        match stated {
+            Stated::Blank => Profile::default(),
+            Stated::Usual => self.names.usual_profile(user),
+            Stated::Other(profile) => (**profile).clone(),
+        }
+    }
+
+    fn admit(&mut self, user: UserNumber, role: Role, stated: &Stated, place: (u64, u32)) {
+        let (joined, joined_at) = place;
+        if self.roster.contains_key(&user) {
+            return self.breaches.push((joined, Breach::SecondJoin));
+        }
+        if self.bans.contains(&user) {
+            self.breaches.push((joined, Breach::BannedJoin));
+        }
+        let (floor, profile) =
+            (self.settings.full_since.unwrap_or(joined), self.profile(user, stated));
+        self.set_row(user, Some(Row { role, joined, joined_at, floor, profile, demoted: None }));
+        self.end_offer(user);
+    }
+
+    fn change_row(&mut self, user: UserNumber, change: impl FnOnce(&mut Row)) {
+        if let Some(mut row) = self.roster.get(&user).cloned() {
+            change(&mut row);
+            self.set_row(user, Some(row));
+        }
+    }
+
+    fn set_row(&mut self, user: UserNumber, row: Option<Row>) {
+        let key = self.names.key(user);
+        self.roster_root.set(&key, row.as_ref().map(|row| row.leaf(&key)));
+        let may_invite = |row: Option<&Row>| row.is_some_and(|row| row.role >= Role::Moderator);
+        if may_invite(self.roster.get(&user)) && !may_invite(row.as_ref()) {
+            let made = self.invites.values_mut().filter(|one| one.invite.maker == user);
+            made.for_each(|one| one.is_orphaned = true);
+        }
+        match row {
+            Some(row) => self.roster.insert(user, row),
+            None => self.roster.remove(&user),
+        };
+        self.changed.push(user);
+    }
+
+    fn set_ban(&mut self, user: UserNumber, position: Option<u64>) {
+        let key = self.names.key(user);
+        self.bans_root.set(&key, position.map(|position| map::leaf(&key, &position)));
+        match position {
+            Some(_) => self.bans.insert(user),
+            None => self.bans.remove(&user),
+        };
+    }
+
+    /// From format 2 on, an invite dies with its maker's right to invite.
+    fn admits(&self, admission: &Admission, time: u32) -> bool {
+        time <= admission.invite.expires && !(admission.is_orphaned && self.settings.format > 1)
+    }
+
+    fn use_invite(&mut self, key: Digest, is_offer: bool, (position, time): (u64, u32)) {
+        let found = self.invites.get(&key).copied();
+        let Some(mut used) = found.filter(|one| one.is_offer == is_offer && self.admits(one, time))
+        else {
+            return self.breaches.push((position, Breach::DeadInvite));
+        };
+        match &mut used.invite.uses {
+            None => {}
+            Some(..=1) => self.remove_invite(key),
+            Some(uses) => {
+                *uses -= 1;
+                self.set_invite(used);
+            }
+        }
+    }
+
+    fn end_offer(&mut self, user: UserNumber) {
+        let key = digest(&self.names.key(user));
+        if self.invites.get(&key).is_some_and(|one| one.is_offer) {
+            self.remove_invite(key);
+        }
+    }
+
+    /// Invites that admit anyone under the new rules gain their makers, and the others go.
+    fn upgrade(&mut self, time: u32) {
+        self.settings.format += 1;
+        for (key, admission) in self.invites.clone() {
+            match self.admits(&admission, time) {
+                true => self.set_invite(admission),
+                false => self.remove_invite(key),
+            }
+        }
+    }
+
+    fn set_invite(&mut self, admission: Admission) {
+        let Invite { key, maker, .. } = admission.invite;
+        let maker = (self.settings.format > 1).then(|| self.names.key(maker));
+        self.invites_root.set(&key, Some(admission.leaf(maker)));
+        self.invites.insert(digest(&key), admission);
+    }
+
+    fn remove_invite(&mut self, key: Digest) {
+        if let Some(admission) = self.invites.remove(&key) {
+            self.invites_root.set(&admission.invite.key, None);
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! What commits do.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Digest, UserNumber};
+
+/// A public key.
+pub type Key = [u8; 32];
+
+/// What the numbers of users stand for. It keeps keys and names out of the record.
+pub trait Names: Sync {
+    fn key(&self, user: UserNumber) -> Key;
+
+    /// What [`Stated::Usual`] stands for.
+    fn usual_profile(&self, _user: UserNumber) -> Profile {
+        Profile::default()
+    }
+}
+
+/// In the protocol's order, since rows are hashed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Role {
+    Member,
+    Moderator,
+    Owner,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    pub name: String,
+    pub home: Option<Key>,
+}
+
+/// The profile in an entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stated {
+    Blank,
+    Usual,
+    Other(Box<Profile>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invite {
+    pub key: Key,
+    pub maker: UserNumber,
+    pub expires: u32,
+    pub uses: Option<u32>,
+}
+
+/// A change to one setting. Texts and values are digests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Setting {
+    Name(u64),
+    Topic(u64),
+    FullHistory(bool),
+    RetentionS(Option<u32>),
+    KeysOpen(bool),
+    Key { name: u64, value: Option<u64> },
+}
+
+/// What a commit does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fact {
+    Message,
+    Create {
+        owner: UserNumber,
+        name: u64,
+        full_history: bool,
+        format: u8,
+        profile: Stated,
+    },
+    Set(Setting),
+    Join {
+        user: UserNumber,
+        invite: Digest,
+        profile: Stated,
+    },
+    /// Only in format 1.
+    Add(UserNumber),
+    Offer {
+        maker: UserNumber,
+        user: UserNumber,
+    },
+    Accept(UserNumber),
+    Decline(UserNumber),
+    /// The user leaves or is kicked.
+    Remove(UserNumber),
+    /// The authority removes from a circle someone who is out of the group.
+    Removal(UserNumber),
+    Ban(UserNumber),
+    Unban(UserNumber),
+    SetRole(UserNumber, Role),
+    SetProfile(UserNumber, Stated),
+    PassOwnership {
+        from: UserNumber,
+        to: UserNumber,
+    },
+    Invite(Box<Invite>),
+    Revoke(Digest),
+    Purge(Box<[Range<u64>]>),
+    /// The authority purges what is older than the retention setting.
+    Expire {
+        before: u64,
+    },
+    Seal,
+    /// The stream moves to the next format.
+    Upgrade,
+    /// The circle is empty for good. This was its last member.
+    Close(UserNumber),
+    /// Changes no state.
+    Notice,
+}
+
+/// One commit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Slot {
+    pub id: Digest,
+    pub entry: u64,
+    pub tenure: u32,
+    /// In seconds since 1970.
+    pub time: u32,
+    pub fact: Fact,
+}

@@ -1,0 +1,48 @@
+//! Rules on the raw bytes that were received, since a client may drop what it should not have got.
+
+use rustc_hash::FxHashMap;
+
+use super::{Judge, Subject};
+use crate::Rule;
+use crate::record::Disclosure;
+
+impl Judge<'_> {
+    pub(super) fn check_sightings(&mut self) {
+        let evidence = self.evidence;
+        for sighting in &evidence.record.sightings {
+            let subject =
+                Subject { user: Some(sighting.reader), group: sighting.group, at: sighting.at };
+            let foreign = sighting.circles.iter().find(|circle| {
+                let model = evidence.stream(**circle);
+                let Some(first) = model.stays(sighting.reader).first() else {
+                    return model.slots.is_some();
+                };
+                model.made_after(first.joined) > Some(sighting.at + evidence.record.skew)
+            });
+            let problem = format_args!("a response named circle {foreign:?} to an outsider");
+            self.check(Rule::Hidden, foreign.is_none(), subject, problem);
+        }
+    }
+
+    pub(super) fn check_disclosures(&mut self) {
+        let evidence = self.evidence;
+        if evidence.record.disclosures.is_empty() {
+            return;
+        }
+        let mut places = FxHashMap::default();
+        for (stream, model) in (0..).zip(&evidence.streams) {
+            let slots = (model.starting.length..).zip(model.slots.unwrap_or_default());
+            places.extend(slots.map(|(position, slot)| (slot.entry, (stream, position))));
+        }
+        for Disclosure { to, users, entries, at } in &evidence.record.disclosures {
+            for &(stream, position) in entries.iter().filter_map(|entry| places.get(entry)) {
+                let (model, group) = (evidence.stream(stream), evidence.context.group_of(stream));
+                let mut stays = users.iter().flat_map(|user| model.stays(*user));
+                let may = stays.any(|stay| stay.covers(&(position..position + 1)));
+                let problem =
+                    format_args!("{to} was sent the text at {position} of stream {stream}");
+                self.check(Rule::Private, may, Subject { user: None, group, at: *at }, problem);
+            }
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Rules on screens, pages and tails: no gaps, one history, withheld and private.
+
+use std::ops::Range;
+
+use super::{Judge, Subject};
+use crate::Rule;
+use crate::model::{Stay, StreamModel};
+use crate::record::{Digest, Expect, Fact, Micros, Mode, ReadKind, Run};
+
+impl Judge<'_> {
+    pub(super) fn check_runs(&mut self) {
+        let evidence = self.evidence;
+        for run in &evidence.record.runs {
+            let subject = evidence.subject(run.reader, run.stream, run.ended);
+            match run.kind {
+                ReadKind::Window { head, asked } => self.check_window(subject, run, head, asked),
+                _ => self.check_meets(subject, run, run.expect),
+            }
+            self.check_is_whole(subject, run);
+            if let Some((position, id)) = run.mark {
+                self.check_id(subject, run.stream, position, id);
+                self.check_id_sum(subject, run);
+                self.check_withheld(subject, run);
+                self.check_readable(subject, run, run.positions.start.min(position));
+            }
+        }
+    }
+
+    fn check_meets(&mut self, subject: Subject, run: &Run, expect: Expect) {
+        let Run { stream, kind, ref positions, .. } = *run;
+        let meets = match expect {
+            Expect::StartsAt(start) => positions.start == start,
+            Expect::EndsBefore(end) => positions.end == end,
+        };
+        let problem = format_args!("{kind:?} of stream {stream} has {positions:?}, not {expect:?}");
+        self.check(Rule::NoGaps, meets, subject, problem);
+    }
+
+    /// A window is cut to the floor and the head, and is empty only if that leaves nothing.
+    fn check_window(&mut self, subject: Subject, run: &Run, head: u64, asked: u32) {
+        let Run { stream, expect, ref positions, .. } = *run;
+        let model = self.evidence.stream(stream);
+        let stay = model.stay_at(run.reader, head).filter(|_| head < model.length());
+        let Some(Stay { floor, .. }) = stay else { return };
+        let (cut, has_any) = match expect {
+            Expect::StartsAt(start) => (Expect::StartsAt(start.max(floor)), start <= head),
+            Expect::EndsBefore(end) => (Expect::EndsBefore(end.min(head + 1)), end > floor),
+        };
+        let problem =
+            format_args!("{expect:?} of stream {stream} gave {positions:?} of {floor}..={head}");
+        self.check(Rule::NoGaps, positions.is_empty() != (has_any && asked > 0), subject, problem);
+        if !positions.is_empty() {
+            self.check_meets(subject, run, cut);
+            self.check(Rule::NoGaps, positions.end <= head + 1, subject, problem);
+            self.check(Rule::Private, positions.start >= floor, subject, problem);
+        }
+    }
+
+    fn check_is_whole(&mut self, subject: Subject, run: &Run) {
+        let Run { stream, kind, ref positions, .. } = *run;
+        let model = self.evidence.stream(stream);
+        let stay = model.stay_at(run.reader, positions.end.saturating_sub(1));
+        match kind {
+            ReadKind::LastingTail(at) if !self.evidence.context.is_lost(subject.group) => {
+                let saved = model.saved_before(at - self.evidence.record.skew).unwrap_or(0);
+                let stays = stay.is_some_and(|stay| stay.removed.is_none());
+                let problem =
+                    format_args!("a tail of {stream} stopped at {positions:?} of {saved}");
+                self.check(Rule::NoGaps, positions.end > saved || !stays, subject, problem);
+            }
+            ReadKind::Screen(wanted) if model.slots.is_some() => {
+                let start = positions.end.saturating_sub(wanted.into());
+                let whole = stay.is_none_or(|stay| positions.start <= start.max(stay.floor));
+                let problem =
+                    format_args!("a first screen of stream {stream} is only {positions:?}");
+                self.check(Rule::NoGaps, whole, subject, problem);
+            }
+            _ => {}
+        }
+        let is_owed = |position: &u64| match kind {
+            ReadKind::Tail(Mode::Heads) => false,
+            ReadKind::Tail(Mode::Messages) => {
+                let fact = model.slot(*position).map(|slot| &slot.fact);
+                model.is_message(*position)
+                    || matches!(fact, Some(Fact::Purge(_) | Fact::Expire { .. }))
+            }
+            _ => true,
+        };
+        for skipped in &run.skipped {
+            let owed =
+                skipped.clone().take_while(|position| *position < model.length()).find(is_owed);
+            let problem = format_args!("{kind:?} of stream {stream} left out slot {owed:?}");
+            self.check(Rule::NoGaps, owed.is_none(), subject, problem);
+        }
+    }
+
+    fn check_id_sum(&mut self, subject: Subject, run: &Run) {
+        let (stream, model) = (run.stream, self.evidence.stream(run.stream));
+        if run.positions.end <= model.length() {
+            let skipped = run.skipped.iter().map(|skipped| model.id_sum(skipped.clone()));
+            let sum = skipped.fold(model.id_sum(run.positions.clone()), Digest::wrapping_sub);
+            let problem = format_args!("stream {stream} has other ids in {:?}", run.positions);
+            self.check(Rule::OneHistory, sum == run.id_sum, subject, problem);
+        }
+    }
+
+    /// A message may come withheld once its purge was sent. It must, once the purge was known to be
+    /// saved before the request, or lies under the head that came with it.
+    fn check_withheld(&mut self, subject: Subject, run: &Run) {
+        let (stream, skew) = (run.stream, self.evidence.record.skew);
+        let model = self.evidence.stream(stream);
+        let mut saved = model.saved_before(run.began - skew);
+        if let ReadKind::Window { head, .. } = run.kind {
+            saved = saved.max(Some(head));
+        }
+        let [mut flipped, mut skipped] = [&run.flipped, &run.skipped]
+            .map(|ranges| ranges.iter().flat_map(Range::clone).peekable());
+        let is_wrong = |position: &u64| {
+            let is_flipped = flipped.next_if_eq(position).is_some();
+            match model.purged_by(*position) {
+                _ if skipped.next_if_eq(position).is_some() => false,
+                _ if model.starting.expired.contains(*position) => is_flipped,
+                Some(purge) if is_flipped => model.made_after(purge) > Some(run.ended + skew),
+                Some(purge) => Some(purge) <= saved,
+                None => is_flipped && !model.has_unknown_purges,
+            }
+        };
+        let in_doubt = model.has_purges() || !run.flipped.is_empty();
+        let mut positions = run.positions.start..run.positions.end.min(model.length());
+        let wrong = in_doubt.then(|| positions.find(is_wrong)).flatten();
+        let problem =
+            format_args!("slot {wrong:?} of stream {stream} was wrongly shown or withheld");
+        self.check(Rule::Withheld, wrong.is_none(), subject, problem);
+    }
+
+    /// A run must lie within one stay: from its floor to the removal that ends it. That stay must
+    /// have lasted at some time when the run could have been served, and so must one in the group.
+    fn check_readable(&mut self, subject: Subject, run: &Run, start: u64) {
+        let (evidence, &Run { stream, kind, reader, .. }) = (self.evidence, run);
+        let (model, group) = (evidence.stream(stream), evidence.group(subject.group));
+        if model.slots.is_none() {
+            return;
+        }
+        let (positions, skew) = (start..run.positions.end, evidence.record.skew);
+        let (from, to) = (run.began - skew, run.ended + skew);
+        let stays = model.stays(reader);
+        let allows = |stay: &Stay| stay.covers(&positions) && may_overlap(model, stay, from, to);
+        let problem =
+            format_args!("{kind:?} {positions:?} of stream {stream} is outside {stays:?}");
+        self.check(Rule::Private, stays.iter().any(allows), subject, problem);
+        if stream == evidence.context.groupwide(subject.group) || group.slots.is_none() {
+            return;
+        }
+        let made_after = model.made_after(positions.end - 1);
+        let from = made_after.map_or(from, |made_after| from.max(made_after - skew));
+        let in_group = group.stays(reader).iter().any(|stay| may_overlap(group, stay, from, to));
+        let problem = format_args!(
+            "{kind:?} {positions:?} of circle {stream} reached someone out of its group"
+        );
+        self.check(Rule::Private, in_group, subject, problem);
+    }
+}
+
+/// Whether a stay was not known to be over before `from`, and can have begun by `to`.
+fn may_overlap(model: &StreamModel, stay: &Stay, from: Micros, to: Micros) -> bool {
+    stay.removed.is_none_or(|removed| model.saved_before(from) < Some(removed))
+        && model.made_after(stay.joined) <= Some(to)
+}

@@ -1,0 +1,146 @@
+//! Rules on what was written: receipts, refusals and the final histories.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{Judge, Subject};
+use crate::Rule;
+use crate::model::Stay;
+use crate::record::{Answer, Fact, FinalStream, Micros, Receipt, Slot, StreamNumber, Write};
+
+/// What else became of an entry that was refused.
+#[derive(Clone, Copy, Default)]
+struct Fate {
+    /// When its first receipt came.
+    receipt: Option<Micros>,
+    /// The tenure that saved it.
+    tenure: Option<u32>,
+}
+
+impl Judge<'_> {
+    pub(super) fn check_writes(&mut self) {
+        let evidence = self.evidence;
+        let subject = |write: &Write| evidence.subject(write.author, write.stream, write.answered);
+        let refused = evidence.record.writes.iter().filter(|one| one.answer == Answer::Refused);
+        let mut fates = FxHashMap::from_iter(
+            refused.clone().map(|one| ((one.stream, one.entry), Fate::default())),
+        );
+        for write in &evidence.record.writes {
+            let Some(receipt) = write.receipt() else { continue };
+            self.check_receipt(subject(write), write, receipt);
+            if let Some(Fate { receipt, .. }) = fates.get_mut(&(write.stream, write.entry)) {
+                *receipt = Some(receipt.map_or(write.answered, |first| first.min(write.answered)));
+            }
+        }
+        for FinalStream { stream, slots } in &evidence.record.final_streams {
+            for Slot { entry, tenure, .. } in slots {
+                fates.entry((*stream, *entry)).and_modify(|fate| fate.tenure = Some(*tenure));
+            }
+        }
+        for write in refused {
+            self.check_refusal(subject(write), write, fates[&(write.stream, write.entry)]);
+        }
+    }
+
+    /// An entry that has a receipt is never refused, and the tenure that refuses a member's entry
+    /// never saves it.
+    fn check_refusal(&mut self, subject: Subject, write: &Write, fate: Fate) {
+        let (evidence, stream) = (self.evidence, write.stream);
+        let (model, sent) = (evidence.stream(stream), write.sent - evidence.record.skew);
+        let problem = format_args!("stream {stream} refused an entry that had a receipt");
+        self.check(Rule::Once, fate.receipt.is_none_or(|first| first >= sent), subject, problem);
+        let known = model.saved_before(sent).and_then(|saved| model.slot(saved));
+        let is_same_tenure =
+            fate.tenure.zip(known).is_some_and(|(tenure, known)| tenure <= known.tenure);
+        if is_same_tenure
+            && evidence.was_surely_in(write.author, stream, (write.sent, write.answered))
+        {
+            let problem = format_args!("stream {stream} refused a member's entry, and saved it");
+            self.check(Rule::Once, false, subject, problem);
+        }
+    }
+
+    fn check_receipt(&mut self, subject: Subject, write: &Write, receipt: Receipt) {
+        let (stream, position) = (write.stream, receipt.position);
+        let model = self.evidence.stream(stream);
+        if model.slots.is_none() {
+            self.claimed_ids.entry((stream, position)).or_insert((receipt.id, true));
+        }
+        if model.slots.is_none() || position < model.length() {
+            self.check_id(subject, stream, position, receipt.id);
+        }
+        if model.slots.is_none() && self.evidence.context.is_lost(subject.group) {
+            return;
+        }
+        let slot = model.slot(position);
+        let slot = slot.filter(|slot| slot.id == receipt.id && slot.entry == write.entry);
+        let problem =
+            format_args!("the commit saved at {position} of stream {stream} is not there");
+        self.check(Rule::Saved, slot.is_some(), subject, problem);
+        let Some(slot) = slot else { return };
+        let problem = format_args!("{:?} was sent, and {:?} read back", write.fact, slot.fact);
+        self.check(Rule::Fold, slot.fact == write.fact, subject, problem);
+        if is_traffic(&write.fact) {
+            let is_member = model.stay_at(write.author, position).is_some();
+            let problem = format_args!("a stranger wrote slot {position} of stream {stream}");
+            self.check(Rule::Private, is_member, subject, problem);
+        }
+    }
+
+    pub(super) fn check_final_streams(&mut self) {
+        let evidence = self.evidence;
+        let sent = FxHashSet::from_iter(evidence.record.writes.iter().map(|write| write.entry));
+        for (stream, model) in (0..).zip(&evidence.streams) {
+            let (group, at) = (evidence.context.group_of(stream), evidence.context.end());
+            let subject = Subject { user: None, group, at };
+            for (position, breach) in &model.breaches {
+                let problem = format_args!("slot {position} of stream {stream}: {breach:?}");
+                self.check(breach.rule(), false, subject, problem);
+            }
+            let slots = model.slots.unwrap_or_default();
+            // The fold has looked at each for a repeat.
+            self.verdict.tallies.entry(Rule::Once).or_default().checked += slots.len() as u64;
+            for (position, slot) in (model.starting.length..).zip(slots) {
+                if is_traffic(&slot.fact) && !evidence.record.is_partial {
+                    let problem = format_args!("nobody sent slot {position} of stream {stream}");
+                    self.check(Rule::Fold, sent.contains(&slot.entry), subject, problem);
+                }
+            }
+            if stream != evidence.context.groupwide(group) {
+                self.check_circle_follows_group(subject, stream);
+            }
+        }
+    }
+
+    /// Whoever leaves a group leaves its circles in the same step, even if they return later.
+    fn check_circle_follows_group(&mut self, subject: Subject, stream: StreamNumber) {
+        let (evidence, skew) = (self.evidence, self.evidence.record.skew);
+        let (circle, group) = (evidence.stream(stream), evidence.group(subject.group));
+        if circle.slots.is_none() || group.slots.is_none() {
+            return;
+        }
+        let outlasts = |stay: &Stay, left: u64| {
+            let before = group.made_after(left).and_then(|at| circle.saved_before(at - skew));
+            let is_late = |removed| {
+                circle.made_after(removed).and_then(|at| group.saved_before(at - skew))
+                    >= Some(left)
+            };
+            before >= Some(stay.joined) && stay.removed.is_none_or(is_late)
+        };
+        for user in circle.users() {
+            let mut removals = group.stays(user).iter().filter_map(|stay| stay.removed).peekable();
+            let is_outside = group.stay_at(user, u64::MAX).is_none();
+            if !is_outside && removals.peek().is_none() {
+                continue;
+            }
+            let stayed = is_outside && circle.stay_at(user, u64::MAX).is_some()
+                || removals.any(|left| circle.stays(user).iter().any(|stay| outlasts(stay, left)));
+            let problem = format_args!("someone outside the group stayed in stream {stream}");
+            self.check(Rule::Private, !stayed, Subject { user: Some(user), ..subject }, problem);
+        }
+    }
+}
+
+/// What only a member can write, and what a recorder always lists among its writes.
+fn is_traffic(fact: &Fact) -> bool {
+    matches!(fact, Fact::Message | Fact::Set(_) | Fact::Purge(_))
+}

@@ -1,0 +1,177 @@
+//! Turns the product's types into the record's, without judging them.
+
+use guildhall_protocol::verify::{Commit, Receipt, VerifiedStream};
+use guildhall_protocol::{self as protocol, Content, Entry, Member, Policy, PublicKey, TailMode};
+
+use crate::fold::{self, Row};
+use crate::record::{self, *};
+
+/// Gives users their numbers.
+pub trait Numbering: Names {
+    fn number(&mut self, key: &PublicKey) -> UserNumber;
+}
+
+fn text(text: impl AsRef<[u8]>) -> u64 {
+    text_digest(text.as_ref())
+}
+
+fn role(role: protocol::Role) -> Role {
+    match role {
+        protocol::Role::Member => Role::Member,
+        protocol::Role::Moderator => Role::Moderator,
+        protocol::Role::Owner => Role::Owner,
+    }
+}
+
+pub fn profile(protocol::Profile { name, home }: &protocol::Profile) -> Profile {
+    Profile { name: name.clone(), home: home.map(|home| home.0) }
+}
+
+fn stated(names: &impl Names, user: UserNumber, given: &protocol::Profile) -> Stated {
+    match profile(given) {
+        given if given == Profile::default() => Stated::Blank,
+        given if given == names.usual_profile(user) => Stated::Usual,
+        given => Stated::Other(given.into()),
+    }
+}
+
+fn setting(setting: &protocol::Setting) -> Setting {
+    match setting {
+        protocol::Setting::Name(name) => Setting::Name(text(name)),
+        protocol::Setting::Topic(topic) => Setting::Topic(text(topic)),
+        protocol::Setting::History(policy) => Setting::FullHistory(*policy == Policy::Full),
+        protocol::Setting::RetentionS(seconds) => Setting::RetentionS(*seconds),
+        protocol::Setting::KeysOpen(open) => Setting::KeysOpen(*open),
+        protocol::Setting::Key { name, value } => {
+            Setting::Key { name: text(name), value: value.as_ref().map(text) }
+        }
+    }
+}
+
+/// What an entry does. Only a message can be withheld, so a missing entry was one.
+pub fn fact(users: &mut impl Numbering, entry: Option<&Entry>) -> Fact {
+    let Some(Entry { author, content, version, .. }) = entry else { return Fact::Message };
+    match content {
+        Content::Message { .. } => Fact::Message,
+        Content::Create { name, history, profile } => {
+            let (owner, full_history) = (users.number(author), *history == Policy::Full);
+            let profile = stated(users, owner, profile);
+            Fact::Create { owner, name: text(name), full_history, format: *version, profile }
+        }
+        Content::Join { invite, profile, .. } => {
+            let user = users.number(author);
+            Fact::Join { user, invite: digest(&invite.0), profile: stated(users, user, profile) }
+        }
+        Content::Add { user } => Fact::Add(users.number(user)),
+        Content::Offer { user } => {
+            Fact::Offer { maker: users.number(author), user: users.number(user) }
+        }
+        Content::Accept => Fact::Accept(users.number(author)),
+        Content::Decline => Fact::Decline(users.number(author)),
+        Content::Leave => Fact::Remove(users.number(author)),
+        Content::Kick { user } => Fact::Remove(users.number(user)),
+        Content::Removal { user } => Fact::Removal(users.number(user)),
+        Content::Ban { user } => Fact::Ban(users.number(user)),
+        Content::Unban { user } => Fact::Unban(users.number(user)),
+        Content::SetRole { user, role: given } => Fact::SetRole(users.number(user), role(*given)),
+        Content::SetProfile(profile) => {
+            let user = users.number(author);
+            Fact::SetProfile(user, stated(users, user, profile))
+        }
+        Content::PassOwnership { user, .. } => {
+            Fact::PassOwnership { from: users.number(author), to: users.number(user) }
+        }
+        Content::Set(given) => Fact::Set(setting(given)),
+        Content::Invite { key, terms } => {
+            let (key, maker) = (key.0, users.number(author));
+            Fact::Invite(Invite { key, maker, expires: terms.expires, uses: terms.uses }.into())
+        }
+        Content::Revoke { key } => Fact::Revoke(digest(&key.0)),
+        Content::Retract { position, .. } => {
+            Fact::Purge(std::iter::once(*position..position.saturating_add(1)).collect())
+        }
+        Content::Purge { ranges } => Fact::Purge(ranges[..].into()),
+        Content::Expire { before, .. } => Fact::Expire { before: *before },
+        Content::Upgrade => Fact::Upgrade,
+        Content::Close(closing) => Fact::Close(users.number(&closing.user)),
+        Content::Seal { .. } => Fact::Seal,
+        Content::HandoffAborted { .. } => Fact::Notice,
+    }
+}
+
+pub fn slot(users: &mut impl Numbering, commit: &Commit) -> Slot {
+    let header = commit.header();
+    Slot {
+        id: digest(&commit.id().0),
+        entry: long_digest(&header.entry.0),
+        tenure: header.tenure,
+        time: header.time,
+        fact: fact(users, commit.entry()),
+    }
+}
+
+pub fn receipt(receipt: &Receipt) -> record::Receipt {
+    let (position, tenure) = (receipt.position(), receipt.header().tenure);
+    record::Receipt { position, id: digest(&receipt.id().0), tenure }
+}
+
+pub fn mode(mode: TailMode) -> Mode {
+    match mode {
+        TailMode::Full => Mode::Full,
+        TailMode::Messages => Mode::Messages,
+        TailMode::Heads => Mode::Heads,
+    }
+}
+
+fn row(member: &Member) -> Row {
+    let Member { role: given, joined, joined_at, floor, profile: ref stated, demoted } = *member;
+    Row { role: role(given), joined, joined_at, floor, profile: profile(stated), demoted }
+}
+
+/// The root of a roster with these rows.
+pub fn roster<'a>(rows: impl IntoIterator<Item = (&'a PublicKey, &'a Member)>) -> Digest {
+    fold::roster_root(rows.into_iter().map(|(key, member)| (key.0, row(member))))
+}
+
+fn settings(settings: &protocol::Settings) -> fold::Settings {
+    let protocol::Settings {
+        ref name,
+        ref topic,
+        full_since,
+        retention_s,
+        keys_open,
+        ref keys,
+        seal,
+        format,
+        closed,
+    } = *settings;
+    let keys = keys.iter().map(|(name, value)| (text(name), text(value))).collect();
+    let (name, topic) = (text(name), text(topic));
+    let closed = closed.map(|closing| (closing.user.0, closing.time));
+    fold::Settings { name, topic, full_since, retention_s, keys_open, keys, seal, format, closed }
+}
+
+/// What `reader` was shown of the stream with this number.
+pub fn view(reader: &PublicKey, number: StreamNumber, stream: &VerifiedStream) -> View {
+    let (head, roots) = (stream.head(), stream.tip().roots());
+    View {
+        stream: number,
+        head: head.position,
+        head_id: digest(&head.id.0),
+        floor: stream.member().floor,
+        row: row(stream.member()).digest(&reader.0),
+        values: Values {
+            members: roots.members as u32,
+            settings: settings(stream.settings()).digest(),
+            roster: digest(&roots.roster.0),
+            bans: digest(&roots.bans.0),
+            invites: digest(&roots.invites.0),
+        },
+    }
+}
+
+impl RunBuilder {
+    pub fn push_commit(&mut self, starting: &StartingStream, commit: &Commit) {
+        self.push(starting, commit.position(), digest(&commit.id().0), commit.entry().is_none());
+    }
+}

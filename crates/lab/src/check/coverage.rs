@@ -1,0 +1,82 @@
+//! Whether the record holds what the scenario asked for. A gate cannot fail on what it never saw.
+
+use rustc_hash::FxHashSet;
+
+use super::{Gate, Gates};
+use crate::plan::Plan;
+use crate::record::*;
+
+/// Names something that the run should have done or recorded, and did not.
+pub fn find_unrecorded(plan: &Plan, record: &Record, gates: &Gates) -> Option<String> {
+    events(plan, record).or_else(|| reads(plan, record)).or_else(|| checks(plan, record, gates))
+}
+
+fn events(plan: &Plan, record: &Record) -> Option<String> {
+    let scenario = &plan.scenario;
+    let is_made = |block: &usize| record.faults.iter().any(|fault| fault.block == *block);
+    if let Some(block) = (0..scenario.faults.len()).find(|block| !is_made(block)) {
+        return Some(format!("fault {} was never made", block + 1));
+    }
+    let is_ordered = |block: &usize| record.handoffs.iter().any(|handoff| handoff.block == *block);
+    if let Some(block) = (0..scenario.handoffs.len()).find(|block| !is_ordered(block)) {
+        return Some(format!("handoff {} was never ordered", block + 1));
+    }
+    // An overload is not offered in full, and a twin run leaves out joins that might not happen.
+    let visited = FxHashSet::from_iter(record.visits.iter().map(|one| (one.group, one.user)));
+    let missing = plan.joins.iter().filter(|join| {
+        let is_optional = scenario.joins[join.arrival.block as usize].beyond_brief
+            || join.abandon && scenario.twin.is_some();
+        !is_optional && !visited.contains(&(join.arrival.group, join.user))
+    });
+    if let count @ 1.. = missing.count() {
+        return Some(format!("{count} joins were never made"));
+    }
+    let is_traffic = |write: &Write| write.motive != Motive::Control;
+    let is_certain = |commit: &crate::plan::PlannedCommit| {
+        scenario.commits[commit.arrival.block as usize].who == crate::scenario::Who::Any
+    };
+    let is_idle =
+        plan.commits.iter().any(is_certain) && !record.answers.writes.iter().any(is_traffic);
+    is_idle.then(|| "no commit was ever sent".into())
+}
+
+/// Whoever got online has a snapshot and a tail, a joiner has a first screen, and a pager its pages.
+fn reads(plan: &Plan, record: &Record) -> Option<String> {
+    let readers = |is_kind: fn(ReadKind) -> bool| {
+        let runs = record.answers.runs.iter().filter(|run| is_kind(run.kind));
+        FxHashSet::from_iter(runs.map(|run| (plan.stream(run.stream).group, run.reader)))
+    };
+    let snapshots = record.answers.snapshots.iter().map(|one| (one.group, one.reader));
+    let snapshots = FxHashSet::from_iter(snapshots);
+    let tails = readers(|kind| matches!(kind, ReadKind::Tail(_) | ReadKind::LastingTail(_)));
+    let screens = readers(|kind| matches!(kind, ReadKind::Screen(_)));
+    let pages = readers(|kind| kind == ReadKind::Page);
+    let wants_screens = plan.scenario.clients.first_screen_commits > 0;
+    let online = record.visits.iter().filter(|visit| visit.outcome == Outcome::Finished);
+    let unread = online.filter(|visit| {
+        let who = (visit.group, visit.user);
+        let is_owed_screen = wants_screens && matches!(visit.purpose, Purpose::Join { .. });
+        !snapshots.contains(&who)
+            || !tails.contains(&who)
+            || is_owed_screen && !screens.contains(&who)
+    });
+    let pagers = record.pagers.iter().filter(|pager| pager.slots > 0);
+    let count =
+        unread.count() + pagers.filter(|one| !pages.contains(&(one.group, one.user))).count();
+    (count > 0).then(|| format!("what {count} clients read is not in the record"))
+}
+
+fn checks(plan: &Plan, record: &Record, gates: &Gates) -> Option<String> {
+    let has_readers = !plan.joins.is_empty()
+        || !plan.reconnects.is_empty()
+        || plan.groups.iter().any(|group| !group.online.is_empty());
+    let is_read_back = !record.answers.final_streams.is_empty();
+    let is_exercised = |gate| match gate {
+        Gate::Authority | Gate::Atomic => has_readers,
+        Gate::Paging => !plan.pagers.is_empty(),
+        _ => is_read_back,
+    };
+    let is_idle = |gate| gates.tally(gate).checked + gates.tally(gate).beyond_brief == 0;
+    let idle = Gate::ALL.into_iter().find(|(gate, _)| is_exercised(*gate) && is_idle(*gate));
+    idle.map(|(_, key)| format!("the scenario exercises the gate {key}, which checked nothing"))
+}

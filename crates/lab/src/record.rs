@@ -1,0 +1,209 @@
+//! The record of a run: what clients sent and saw, in the format that the simulation shares, and
+//! beside it what the lab did to the servers and how long things took.
+
+pub use guildhall_judge::record::*;
+use serde::{Deserialize, Serialize};
+
+/// Why a client set out to get online.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// An arrival of a `[[joins]]` block. `misled` marks a dead or lying locator.
+    Join {
+        block: u32,
+        cold: bool,
+        misled: bool,
+    },
+    SecondDevice,
+    BadInvite,
+    Rejoin,
+    BannedRejoin,
+    /// A member who is online from the start.
+    Online,
+    /// An arrival of a `[[reconnects]]` block.
+    Reconnect,
+    /// A reconnect by someone who may not be a member yet.
+    Probe,
+    /// The client reopened a tail by itself.
+    Resume,
+}
+
+/// How a [`Visit`] ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The client held verified state, its first screen and an open tail.
+    Finished,
+    Refused,
+    Abandoned,
+    Unfinished,
+}
+
+/// One client's effort to get online.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Visit {
+    pub user: UserNumber,
+    pub group: GroupNumber,
+    pub purpose: Purpose,
+    /// The circles that it joins as well.
+    pub circles: Vec<StreamNumber>,
+    pub scheduled: Micros,
+    pub began: Micros,
+    pub ended: Micros,
+    pub outcome: Outcome,
+    /// The tenure that let it in.
+    pub tenure: u32,
+    pub attempts: u32,
+    pub round_trips: u32,
+    pub bytes: u64,
+}
+
+impl Visit {
+    /// A visit that has not got anywhere yet.
+    pub fn begin(
+        user: UserNumber,
+        group: GroupNumber,
+        purpose: Purpose,
+        scheduled: Micros,
+        began: Micros,
+    ) -> Self {
+        let (circles, tenure, attempts, round_trips, bytes) = Default::default();
+        let (ended, outcome) = (began, Outcome::Unfinished);
+        Self {
+            user,
+            group,
+            purpose,
+            circles,
+            scheduled,
+            began,
+            ended,
+            outcome,
+            tenure,
+            attempts,
+            round_trips,
+            bytes,
+        }
+    }
+}
+
+/// One group's handoff.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Handoff {
+    pub block: usize,
+    pub group: GroupNumber,
+    pub from: ServerNumber,
+    pub to: ServerNumber,
+    /// The tenure that it was to end.
+    pub tenure: u32,
+    pub requested: Micros,
+    pub ended: Micros,
+    pub done: bool,
+}
+
+/// One fault on one server.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fault {
+    pub block: usize,
+    pub server: ServerNumber,
+    /// Every process of the server was struck.
+    pub whole_server: bool,
+    pub began: Micros,
+    /// `None` if it lasted for good.
+    pub ended: Option<Micros>,
+    /// When the struck replicas served again. `None` if they never did.
+    pub recovered: Option<Micros>,
+}
+
+/// One pager's work.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pager {
+    pub user: UserNumber,
+    pub group: GroupNumber,
+    pub began: Micros,
+    pub ended: Micros,
+    /// The longest that it waited for a page: from when, and until when.
+    pub longest_wait: (Micros, Micros),
+    pub slots: u64,
+}
+
+/// One of a sample of tail deliveries.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Delivery {
+    pub stream: StreamNumber,
+    pub position: u64,
+    pub at: Micros,
+}
+
+/// One response to an observer in a twin run, with hashes, signatures, nonces and times masked.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Observation {
+    /// Names the request alike in both runs.
+    pub request: String,
+    /// Each frame but the heartbeats, with its size.
+    pub frames: Vec<String>,
+    pub heartbeats: Vec<String>,
+    pub took: Micros,
+    /// For a request that names a hidden stream: the same request for an absent one.
+    pub absent: Option<Box<Observation>>,
+}
+
+/// What one replica used during the run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Usage {
+    pub server: ServerNumber,
+    pub replica: usize,
+    pub cpu: Micros,
+    pub peak_rss_bytes: u64,
+    pub disk_bytes: u64,
+}
+
+/// A replica that ended though the lab did not kill it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Crash {
+    pub server: ServerNumber,
+    pub text: String,
+}
+
+/// The width of the buckets in which deliveries are counted.
+pub const BUCKET: Micros = 100_000;
+
+/// The record of a run, or of one machine's or thread's share of it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Record {
+    /// What the promises are judged by.
+    pub answers: guildhall_judge::record::Record,
+    /// Why the lab could not do what the scenario says, if it could not.
+    pub void: Option<String>,
+    pub visits: Vec<Visit>,
+    pub pagers: Vec<Pager>,
+    pub deliveries: Vec<Delivery>,
+    pub deliveries_by_bucket: Vec<u64>,
+    pub observations: Vec<Observation>,
+    pub handoffs: Vec<Handoff>,
+    pub faults: Vec<Fault>,
+    pub usage: Vec<Usage>,
+    pub crashes: Vec<Crash>,
+    /// What a reader of the report should know, such as an event that never found a member.
+    pub notes: Vec<String>,
+}
+
+impl Record {
+    /// Adds another share of the same run.
+    pub fn merge(&mut self, mut other: Self) {
+        macro_rules! append {
+            ($($list:ident),*) => { $(self.$list.append(&mut other.$list);)* };
+        }
+        append!(visits, pagers, deliveries, observations, handoffs, faults, usage, crashes, notes);
+        self.answers.merge(other.answers);
+        self.void = self.void.take().or(other.void);
+        for (bucket, count) in other.deliveries_by_bucket.into_iter().enumerate() {
+            self.count_deliveries(bucket as Micros * BUCKET, count);
+        }
+    }
+
+    pub fn count_deliveries(&mut self, at: Micros, count: u64) {
+        let bucket = (at.max(0) / BUCKET) as usize;
+        if self.deliveries_by_bucket.len() <= bucket {
+            self.deliveries_by_bucket.resize(bucket + 1, 0);
+        }
+        self.deliveries_by_bucket[bucket] += count;
+    }
+}
