@@ -62,6 +62,21 @@ impl Plan {
             dishonesty: Dishonesty::draw(dice, authorities),
         }
     }
+
+    /// One group with one circle, honest servers, and a quick network that loses nothing.
+    pub fn calm(dice: &Dice) -> Self {
+        Self {
+            authorities: 2,
+            logs: 1,
+            groups: 1,
+            circles: 1,
+            past_messages: 0,
+            delay_max: ms(2),
+            disk_delay_max: ms(1),
+            dishonesty: Dishonesty::default(),
+            ..Self::draw(dice)
+        }
+    }
 }
 
 /// The first choice always stays.

@@ -11,7 +11,6 @@ use guildhall_protocol::{Charter, Frame, Policy, Profile, RECORD_VERSION, Reques
 use tokio::time::{sleep, timeout};
 
 use crate::dice::{Dice, ms, seconds};
-use crate::dishonest::Dishonesty;
 use crate::faults::{self, Fault};
 use crate::marker::Marker;
 use crate::operator::Operator;
@@ -22,19 +21,7 @@ use crate::{Cast, Stage, actions, settle};
 /// One group with one circle, and no fault but the test's own.
 async fn calm(past_messages: usize) -> Arc<Cast> {
     let dice = Dice::new(0);
-    let (delay_max, disk_delay_max) = (ms(2), ms(1));
-    let drawn = Plan::draw(&dice);
-    let plan = Plan {
-        authorities: 2,
-        logs: 1,
-        groups: 1,
-        circles: 1,
-        past_messages,
-        delay_max,
-        disk_delay_max,
-        dishonesty: Dishonesty::default(),
-        ..drawn
-    };
+    let plan = Plan { past_messages, ..Plan::calm(&dice) };
     let mut cast = Cast::new(&Stage::new(dice, plan));
     cast.populate().await.unwrap();
     actions::write_past(&cast).await.unwrap();

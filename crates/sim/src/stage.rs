@@ -1,9 +1,10 @@
 //! What every part of a run shares.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use guildhall_host::Call;
+use guildhall_host::{Call, ServerKey};
 use guildhall_testhost::World;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -21,6 +22,8 @@ pub struct Stage {
     pub world: World,
     pub record: Record,
     pub suspects: Mutex<Suspects>,
+    /// How many requests each server has been sent, by anyone but its own replicas.
+    pub requests: Mutex<BTreeMap<ServerKey, u64>>,
     stormy: AtomicBool,
     lying: watch::Sender<bool>,
     hold: watch::Sender<Hold>,
@@ -38,6 +41,7 @@ impl Stage {
             world,
             record: Record::new(),
             suspects: Mutex::default(),
+            requests: Mutex::default(),
             stormy: false.into(),
             lying: watch::Sender::new(false),
             hold,

@@ -56,6 +56,9 @@ impl Wire {
         }
         self.stage.until_free(&call).await;
         record.trace(&call.address, &call.body);
+        if call.route != Route::Replica {
+            *self.stage.requests.lock().entry(call.server).or_default() += 1;
+        }
         let delay_ms = match (call.route, call.lane) {
             (Route::Server, _) => plan.server_delay_ms,
             (Route::Replica, Lane::Copy) => plan.history_delay_ms,

@@ -9,6 +9,7 @@ use guildhall_host::{Call, Incoming, Net, NetError, Reply, Response, Route};
 use tokio::sync::{mpsc, watch};
 
 use crate::node::{Process, ended};
+use crate::traffic::Connection;
 
 /// How far a response runs ahead of its reader.
 const WINDOW_CHUNKS: usize = 16;
@@ -22,8 +23,10 @@ impl Net for Process {
         Box::pin(async move {
             let (from, to) = (process.node.state.address.clone(), call.address.clone());
             let world = process.node.world.clone();
+            let connection = world.connect(&process.connections, &from, (&to, call.lane)).await;
+            world.transmit(connection.as_ref(), [&from, &to], call.body.len()).await;
             world.travel(&from, &to).await;
-            let accepted = process.deliver(call);
+            let accepted = process.deliver(call, connection);
             world.until(|links| links.carries(&to, &from)).await;
             Ok(reply(accepted?))
         })
@@ -31,7 +34,11 @@ impl Net for Process {
 }
 
 impl Process {
-    fn deliver(&self, call: Call) -> Result<mpsc::Receiver<Chunk>, NetError> {
+    fn deliver(
+        &self,
+        call: Call,
+        by: Option<Connection>,
+    ) -> Result<mpsc::Receiver<Chunk>, NetError> {
         if self.alive.has_changed().is_err() {
             return Err(NetError::Unreachable("this process has ended".into()));
         }
@@ -56,14 +63,14 @@ impl Process {
         let incoming = Incoming { caller: self.key, route: call.route, body: call.body };
         let response = handler.handle(incoming);
         let (sender, receiver) = mpsc::channel(WINDOW_CHUNKS);
-        tokio::spawn(self.clone().carry(call.address, callee_alive, response, sender));
+        tokio::spawn(self.clone().carry((call.address, by), callee_alive, response, sender));
         Ok(receiver)
     }
 
     /// Moves a response to its caller, until either process ends or the caller loses interest.
     async fn carry(
         self,
-        callee: std::sync::Arc<str>,
+        (callee, by): (std::sync::Arc<str>, Option<Connection>),
         callee_alive: watch::Receiver<()>,
         response: Response,
         sender: mpsc::Sender<Chunk>,
@@ -73,6 +80,8 @@ impl Process {
             let chunks = response.map(Some).chain(stream::iter([None]));
             let mut bursts = chunks.ready_chunks(WINDOW_CHUNKS);
             while let Some(burst) = bursts.next().await {
+                let bytes = burst.iter().flatten().map(Bytes::len).sum();
+                world.transmit(by.as_ref(), [&callee, caller], bytes).await;
                 world.travel(&callee, caller).await;
                 for chunk in burst {
                     let _ = sender.send(chunk).await;

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
+use crate::traffic::Connections;
 use crate::{MemoryDisk, START_UNIX_SECONDS, SeededRandom, World};
 
 /// A machine at one address.
@@ -41,6 +42,7 @@ pub(crate) struct Process {
     pub node: Node,
     pub key: Option<ServerKey>,
     pub alive: watch::Receiver<()>,
+    pub connections: Arc<Connections>,
 }
 
 impl NodeState {
@@ -62,7 +64,8 @@ impl Node {
         self.kill();
         let (sender, alive) = watch::channel(());
         *self.state.running.lock() = Some(Running { key, handler: None, alive: sender });
-        let process = Arc::new(Process { node: self.clone(), key, alive });
+        let process =
+            Arc::new(Process { node: self.clone(), key, alive, connections: Arc::default() });
         Host {
             net: process.clone(),
             disk: self.state.disk.mount(),

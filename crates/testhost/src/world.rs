@@ -9,12 +9,13 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::node::NodeState;
+use crate::traffic::Traffic;
 use crate::{Node, SeededRandom};
 
 /// What a right clock shows when a world is made.
 pub const START_UNIX_SECONDS: u64 = 1_800_000_000;
 
-/// A network of nodes. Links start whole, with no delay.
+/// A network of nodes. Links start whole, with no delay and no limit.
 #[derive(Clone)]
 pub struct World(pub(crate) Arc<WorldState>);
 
@@ -22,6 +23,7 @@ pub(crate) struct WorldState {
     pub random: SeededRandom,
     pub began: Instant,
     pub links: watch::Sender<Links>,
+    pub traffic: Mutex<Traffic>,
     nodes: Mutex<BTreeMap<Arc<str>, Arc<NodeState>>>,
     delay: Mutex<(Duration, Duration)>,
     queues: Mutex<BTreeMap<String, Duration>>,
@@ -50,6 +52,7 @@ impl World {
             random: SeededRandom::new(seed),
             began: Instant::now(),
             links: watch::Sender::default(),
+            traffic: Mutex::default(),
             nodes: Mutex::default(),
             delay: Mutex::default(),
             queues: Mutex::default(),

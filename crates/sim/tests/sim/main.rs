@@ -3,3 +3,4 @@
 mod planted;
 mod quick;
 mod replay;
+mod stampede;

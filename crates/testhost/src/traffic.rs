@@ -1,0 +1,151 @@
+//! What messages and connections cost, on links that carry only so many packets a second.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use guildhall_host::Lane;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+use crate::World;
+
+/// What one packet carries.
+const PACKET_BYTES: usize = 1400;
+/// TCP's, and then TLS's.
+const HANDSHAKE_ROUND_TRIPS: u64 = 2;
+
+/// What has crossed one node's link, both ways.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// With acknowledgements and handshakes.
+    pub packets: u64,
+    /// Connections that others began to open to it.
+    pub handshakes: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Traffic {
+    handshake_packets: u64,
+    links: BTreeMap<String, Link>,
+}
+
+/// A link with a capacity.
+struct Link {
+    packet_time: Duration,
+    busy_until: Instant,
+    usage: Usage,
+}
+
+/// One process's connections, by address and lane.
+pub(crate) type Connections = Mutex<BTreeMap<(Arc<str>, Lane), Connection>>;
+
+#[derive(Clone)]
+pub(crate) struct Connection {
+    /// Closes when the process that accepted the connection ends.
+    callee: watch::Receiver<()>,
+    handshake: Shared<BoxFuture<'static, ()>>,
+    /// Held while a message's packets pass. Each connection thus has one packet at a time in a
+    /// link's queue, and so gets an equal share of the link, as with TCP.
+    turn: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl World {
+    /// Limits a node's link to this many packets a second, both ways together. A message takes one
+    /// packet for each 1,400 bytes, and one for its acknowledgement. None is dropped: each waits.
+    pub fn set_capacity(&self, address: &str, packets_per_s: u32) {
+        let packet_time = Duration::from_secs(1) / packets_per_s.max(1);
+        let link = Link { packet_time, busy_until: Instant::now(), usage: Usage::default() };
+        self.0.traffic.lock().links.insert(address.into(), link);
+    }
+
+    /// Makes a process's first call to each address and lane wait for two round trips, which carry
+    /// this many packets in all. A connection lasts until either process ends. At 0, the default,
+    /// connections cost nothing.
+    pub fn set_handshake_price(&self, packets: u64) {
+        self.0.traffic.lock().handshake_packets = packets;
+    }
+
+    /// What has crossed a node's link since it was given a capacity.
+    pub fn usage(&self, address: &str) -> Usage {
+        self.0.traffic.lock().links.get(address).map_or(Usage::default(), |link| link.usage)
+    }
+
+    /// The open connection from `from` to `to`, among the calling process's `own`.
+    pub(crate) async fn connect(
+        &self,
+        own: &Connections,
+        from: &Arc<str>,
+        (to, lane): (&Arc<str>, Lane),
+    ) -> Option<Connection> {
+        let callee = self.existing(to)?.running.lock().as_ref()?.alive.subscribe();
+        let connection = {
+            let mut own = own.lock();
+            let key = (to.clone(), lane);
+            match own.get(&key).filter(|open| open.callee.same_channel(&callee)) {
+                Some(open) => open.clone(),
+                None => {
+                    let handshake = self.handshake(from.clone(), to.clone()).shared();
+                    let connection = Connection { callee, handshake, turn: Arc::default() };
+                    own.insert(key, connection.clone());
+                    connection
+                }
+            }
+        };
+        connection.handshake.clone().await;
+        Some(connection)
+    }
+
+    /// Goes on if the call that began it is dropped.
+    fn handshake(&self, from: Arc<str>, to: Arc<str>) -> BoxFuture<'static, ()> {
+        let (world, mut traffic) = (self.clone(), self.0.traffic.lock());
+        traffic.links.get_mut(&*to).into_iter().for_each(|link| link.usage.handshakes += 1);
+        let (packets, flights) = (traffic.handshake_packets, 2 * HANDSHAKE_ROUND_TRIPS);
+        if packets == 0 {
+            return Box::pin(async {});
+        }
+        let task = tokio::spawn(async move {
+            for flight in 0..flights {
+                let (sender, receiver) = if flight % 2 == 0 { (&from, &to) } else { (&to, &from) };
+                world.pass((packets + flight) / flights, [sender, receiver]).await;
+                world.travel(sender, receiver).await;
+            }
+        });
+        task.map(drop).boxed()
+    }
+
+    /// Takes as long as the links of `ends` need for a message. What has been handed to a
+    /// connection uses them even if its call is dropped meanwhile.
+    pub(crate) async fn transmit(&self, by: Option<&Connection>, ends: [&str; 2], bytes: usize) {
+        if !ends.iter().any(|end| self.0.traffic.lock().links.contains_key(*end)) {
+            return;
+        }
+        let (world, turn) = (self.clone(), by.map(|by| by.turn.clone()).unwrap_or_default());
+        let [from, to] = ends.map(String::from);
+        let task = tokio::spawn(async move {
+            let _turn = turn.lock().await;
+            world.pass(bytes.div_ceil(PACKET_BYTES).max(1) as u64 + 1, [&from, &to]).await;
+        });
+        let _ = task.await;
+    }
+
+    async fn pass(&self, packets: u64, ends: [&str; 2]) {
+        for end in (0..packets).flat_map(|_| ends) {
+            let turn = self.0.traffic.lock().links.get_mut(end).map(|link| {
+                let turn = link.busy_until.max(Instant::now());
+                link.busy_until = turn + link.packet_time;
+                link.usage.packets += 1;
+                turn
+            });
+            // Timers round up to whole milliseconds, which would cap a connection at 1,000 a second.
+            if let Some(early) = turn.map(|turn| turn - Duration::from_millis(1))
+                && early > Instant::now()
+            {
+                sleep_until(early).await;
+            }
+        }
+    }
+}
