@@ -1,6 +1,6 @@
 //! One log with the groups that go through it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Config;
 use crate::history::{Archive, Reach, ReadError, Stream};
-use crate::machine::{self, Changes, Command, Machine, Outcome, TenureId, View};
+use crate::machine::{self, Changes, Command, Machine, Outcome, Saved, TenureId, View};
 use crate::tail::Hubs;
 
 const PAGE_BEAT: Duration = Duration::from_millis(10);
@@ -23,6 +23,13 @@ const CONFIRM_PAUSE: Duration = Duration::from_millis(100);
 
 /// Starts of streams, each with the time as of which it remembers retries.
 type Fetched = BTreeMap<Space, (Time, Stream)>;
+
+/// The replaced values that must not stay in the store's files.
+#[derive(Default)]
+pub struct Erasure {
+    pub everything: bool,
+    pub spaces: BTreeSet<Space>,
+}
 
 /// What a log's machine shares with the rest of the replica.
 pub struct Holdings {
@@ -46,10 +53,11 @@ pub struct Holdings {
     pub strays: AtomicBool,
     /// The size of the states in the last checkpoint.
     pub state_bytes: AtomicUsize,
-    /// A stored state is damaged, so the next checkpoint writes them all.
+    /// The stored state is damaged or in an older format, so the next checkpoint writes all of it.
     pub rewrite: AtomicBool,
-    /// The store's files hold replaced values that must not stay.
-    pub erasure_due: AtomicBool,
+    /// A refill was installed, and no checkpoint has been saved since.
+    pub refilled: AtomicBool,
+    pub erasure_due: Mutex<Erasure>,
     pub checkpoints: Notify,
     next_page_beat: Mutex<Instant>,
 }
@@ -57,6 +65,7 @@ pub struct Holdings {
 impl Holdings {
     pub fn new(host: Host, config: Arc<Config>, archive: Archive, view: View) -> Self {
         let strays = !machine::unused(&archive, &view).is_empty();
+        let rewrite = view.replays_format1;
         Self {
             host,
             config,
@@ -71,9 +80,10 @@ impl Holdings {
             // Opening the store removes them, unless the disk refuses.
             strays: AtomicBool::new(strays),
             state_bytes: AtomicUsize::new(0),
-            rewrite: AtomicBool::new(false),
+            rewrite: AtomicBool::new(rewrite),
+            refilled: AtomicBool::new(false),
             // The last run may have stopped between a checkpoint and its erasure.
-            erasure_due: AtomicBool::new(true),
+            erasure_due: Mutex::new(Erasure { everything: true, ..Erasure::default() }),
             checkpoints: Notify::new(),
             next_page_beat: Mutex::new(Instant::now()),
         }
@@ -96,20 +106,30 @@ impl Holdings {
         }
     }
 
-    /// Writes a checkpoint. Blocks.
-    pub fn save(&self, view: &View, saved: &View, mark: Vec<u8>) -> Result<(), StoreError> {
+    /// Writes a checkpoint over `last`, which the store still holds after an error. Blocks.
+    pub fn save(&self, view: &View, last: &View, mark: Vec<u8>) -> Result<Saved, StoreError> {
         let rewrite = self.rewrite.load(Ordering::Relaxed);
-        let bytes = machine::save(&self.archive, view, saved, mark, rewrite)?;
-        self.state_bytes.store(bytes, Ordering::Relaxed);
+        let saved = machine::save(&self.archive, view, last, mark, rewrite)?;
+        self.state_bytes.store(saved.state_bytes, Ordering::Relaxed);
         self.rewrite.fetch_and(!rewrite, Ordering::Relaxed);
+        let is_refilled = self.refilled.swap(false, Ordering::Relaxed);
+        if self.remove_strays(view) || rewrite || is_refilled {
+            self.erasure_due.lock().everything = true;
+        }
+        Ok(saved)
+    }
+
+    /// Returns whether it removed any. After a failure the next checkpoint tries again.
+    fn remove_strays(&self, saved: &View) -> bool {
         // No catch-up can store a block between this look and the removal.
         let _writer = self.archive.writer();
-        if self.has_strays() {
-            machine::remove_unused(&self.archive, view)?;
-            self.strays.store(false, Ordering::SeqCst);
-            self.erasure_due.store(true, Ordering::Relaxed);
+        if !self.has_strays() {
+            return false;
         }
-        Ok(())
+        let removed = machine::remove_unused(&self.archive, saved)
+            .inspect_err(|error| tracing::warn!(%error, "cannot remove unused history"));
+        self.strays.store(removed.is_err(), Ordering::SeqCst);
+        removed.is_ok()
     }
 
     /// Whether the store may hold fetched history that no catch-up can use any more.
@@ -119,12 +139,29 @@ impl Holdings {
             && self.fetched.lock().0 != self.applied.load(Ordering::SeqCst)
     }
 
-    pub fn checkpointed(&self, erases: bool) {
-        if erases {
+    pub fn checkpointed(&self, to_erase: BTreeSet<Space>) {
+        let due = &mut *self.erasure_due.lock();
+        if due.everything || !to_erase.is_empty() {
             self.archive.forget_text();
-            self.erasure_due.store(true, Ordering::Relaxed);
         }
+        due.spaces.extend(to_erase);
         self.checkpoints.notify_one();
+    }
+
+    /// Rewrites the files that hold what is `due`, and then those that are mostly dead. Blocks.
+    pub fn erase(&self, due: Erasure) -> Result<(), StoreError> {
+        let store = &self.archive.store;
+        let erased = match due {
+            Erasure { everything: true, .. } => store.erase(),
+            Erasure { ref spaces, .. } if !spaces.is_empty() => store.erase_spaces(spaces),
+            _ => Ok(()),
+        };
+        if erased.is_err() {
+            let again = &mut *self.erasure_due.lock();
+            again.everything |= due.everything;
+            again.spaces.extend(due.spaces);
+        }
+        erased.and_then(|()| store.tidy())
     }
 
     /// Gathers a crowd's pages, so that they share few quorum rounds. Those are the one part of a

@@ -1,7 +1,8 @@
 //! Where each live value lies, in memory: 24 bytes a value.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use crate::manifest::Manifest;
 use crate::pack::{PackId, Place};
 use crate::{Key, Space};
 
@@ -9,6 +10,8 @@ use crate::{Key, Space};
 #[derive(Default)]
 pub struct Index {
     spaces: BTreeMap<Space, Vec<(u64, Place)>>,
+    /// The spaces that each pack holds dead values of.
+    dead: BTreeMap<PackId, BTreeSet<Space>>,
 }
 
 impl Index {
@@ -27,7 +30,7 @@ impl Index {
     }
 
     /// The live values of `packs`, which is sorted, in key order. This scans the whole index,
-    /// which is quick beside copying a pack and works even if the pack's own table is damaged.
+    /// and so works even if a pack's own table is damaged.
     pub fn entries_in_packs(&self, packs: &[PackId]) -> Vec<(Key, Place)> {
         let mut entries = Vec::new();
         for (&space, slots) in &self.spaces {
@@ -38,7 +41,22 @@ impl Index {
     }
 
     pub fn remove_space(&mut self, space: &Space) {
-        self.spaces.remove(space);
+        for (_, place) in self.spaces.remove(space).unwrap_or_default() {
+            self.note_dead(*space, place);
+        }
+    }
+
+    pub fn note_dead(&mut self, space: Space, place: Place) {
+        self.dead.entry(place.pack).or_default().insert(space);
+    }
+
+    pub fn has_dead_of(&self, pack: PackId, spaces: &BTreeSet<Space>) -> bool {
+        self.dead.get(&pack).is_some_and(|dead| !dead.is_disjoint(spaces))
+    }
+
+    /// Forgets the dead values of packs that are gone.
+    pub fn retain_packs(&mut self, manifest: &Manifest) {
+        self.dead.retain(|pack, _| manifest.packs.contains_key(pack));
     }
 
     /// Adds or moves values. `entries` is sorted by key.
@@ -48,7 +66,10 @@ impl Index {
             let known = slots.len();
             for &(key, place) in run {
                 match slots[..known].binary_search_by_key(&key.index, |(index, _)| *index) {
-                    Ok(at) => slots[at].1 = place,
+                    Ok(at) => {
+                        let old = std::mem::replace(&mut slots[at].1, place);
+                        self.dead.entry(old.pack).or_default().insert(key.space);
+                    }
                     Err(_) => push_sparingly(slots, (key.index, place)),
                 }
             }
@@ -78,6 +99,10 @@ impl IndexBuilder {
             let slots = self.0.spaces.entry(run[0].0.space).or_default();
             run.iter().for_each(|&(key, place)| push_sparingly(slots, (key.index, place)));
         }
+    }
+
+    pub fn note_dead(&mut self, space: Space, place: Place) {
+        self.0.note_dead(space, place);
     }
 
     /// `None` if a key came twice.

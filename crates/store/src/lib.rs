@@ -12,6 +12,7 @@ mod pack;
 mod pack_store;
 mod plan;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
@@ -82,11 +83,17 @@ pub trait Store: Send + Sync + 'static {
     /// Every space that holds a value, sorted.
     fn spaces(&self) -> Vec<Space>;
 
+    /// The length of each value in `space`, in the order of their indexes. Reads no file.
+    fn lengths(&self, space: Space) -> Vec<u32>;
+
     /// Applies `batch` durably.
     fn commit(&self, batch: Batch) -> Result<(), StoreError>;
 
     /// Rewrites files until no value replaced or removed before this call is left in any of them.
     fn erase(&self) -> Result<(), StoreError>;
+
+    /// [`Store::erase`] for the values of `spaces` alone. Only files that hold one are rewritten.
+    fn erase_spaces(&self, spaces: &BTreeSet<Space>) -> Result<(), StoreError>;
 
     /// Does what rewriting is worth its cost: merges small files and frees mostly dead ones.
     fn tidy(&self) -> Result<(), StoreError>;

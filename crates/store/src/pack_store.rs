@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
-use std::ops::Range;
+use std::ops::{Bound, Range};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,7 +14,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::files::Files;
 use crate::index::{Index, IndexBuilder};
 use crate::ledger::Ledger;
-use crate::manifest::Manifest;
+use crate::manifest::{Listing, Manifest};
 use crate::pack::{self, CHECKSUM_BYTES, PackId, Place, Shape, Written};
 use crate::{Batch, Key, Life, Space, Store, StoreError, VALUE_BYTES_MAX, plan};
 
@@ -38,8 +38,8 @@ impl Default for Limits {
 ///
 /// Only one `PackStore` at a time may use a directory. Locks are taken in the order of the fields.
 pub struct PackStore {
-    /// Held through a whole `erase`, `tidy` or `check`. Otherwise a merge could carry a dead value
-    /// into a new pack that a running `erase` knows nothing of.
+    /// Held through a whole `erase` or `tidy`, and through the check of one pack. Otherwise a merge
+    /// could carry a dead value into a new pack that a running `erase` knows nothing of.
     rewriting: Mutex<()>,
     /// Held while the manifest is replaced, but not while packs are written.
     ledger: Mutex<Ledger>,
@@ -145,6 +145,7 @@ impl PackStore {
         let mut index = self.index.write();
         removals.iter().for_each(|space| index.remove_space(space));
         written.iter().for_each(|pack| index.put(&pack.entries));
+        index.retain_packs(ledger.manifest());
         Ok(())
     }
 
@@ -159,16 +160,32 @@ impl PackStore {
 
     /// The live values of `packs`, in key order.
     fn live_entries(&self, packs: &[PackId]) -> Vec<(Key, Place)> {
+        if let Some(entries) = self.listed_entries(packs) {
+            return entries;
+        }
         // A writer that queued for the index during the scan would hold up every reader.
         let _no_writers = self.ledger.lock();
         self.index.read().entries_in_packs(packs)
     }
 
+    /// [`Self::live_entries`] by the packs' own tables, at a cost that does not grow with the store.
+    /// `None` if a table cannot be read.
+    fn listed_entries(&self, packs: &[PackId]) -> Option<Vec<(Key, Place)>> {
+        let mut entries = Vec::new();
+        for &id in packs {
+            let shape = self.ledger.lock().manifest().packs.get(&id)?.shape;
+            entries.extend(pack::read_table(&*self.files.cached_pack(id).ok()??, id, shape).ok()?);
+        }
+        entries.retain(|&(key, place)| self.index.read().get(key) == Some(place));
+        entries.sort();
+        Some(entries)
+    }
+
     /// Rewrites each group that `choose` picks as one pack, a group at a time, so this needs
     /// little free space and keeps its progress through a crash.
-    fn rewrite(&self, choose: fn(&Manifest, u32) -> Vec<Vec<PackId>>) -> io::Result<()> {
+    fn rewrite(&self, choose: impl Fn(&Manifest) -> Vec<Vec<PackId>>) -> io::Result<()> {
         let _alone = self.rewriting.lock();
-        let groups = choose(self.ledger.lock().manifest(), self.pack_bytes);
+        let groups = choose(self.ledger.lock().manifest());
         for group in groups {
             let entries = self.live_entries(&group);
             if !entries.is_empty() {
@@ -195,7 +212,7 @@ impl PackStore {
         let mut ledger = self.ledger.lock();
         let mut next = ledger.manifest().clone();
         next.add(copy.id, copy.shape);
-        let mut moved = Vec::new();
+        let (mut moved, mut dead) = (Vec::new(), Vec::new());
         let index = self.index.read();
         for (&(key, original), (_, copied)) in originals.iter().zip(copy.entries) {
             if index.get(key) == Some(original) {
@@ -203,11 +220,15 @@ impl PackStore {
                 moved.push((key, copied));
             } else {
                 next.kill(copied);
+                dead.push((key.space, copied));
             }
         }
         drop(index);
         ledger.replace(&self.files, next)?;
-        self.index.write().put(&moved);
+        let mut index = self.index.write();
+        index.put(&moved);
+        dead.into_iter().for_each(|(space, place)| index.note_dead(space, place));
+        index.retain_packs(ledger.manifest());
         Ok(())
     }
 
@@ -238,7 +259,9 @@ fn load_index(files: &Files, manifest: &Manifest) -> Result<Index, StoreError> {
         let mut entries =
             pack::read_table(&*files.open_pack(id)?.ok_or_else(missing)?, id, listing.shape)?;
         let dead = BTreeSet::from_iter(&listing.dead_offsets);
-        entries.retain(|(_, place)| !dead.contains(&place.offset));
+        for (key, place) in entries.extract_if(.., |(_, place)| dead.contains(&place.offset)) {
+            builder.note_dead(key.space, place);
+        }
         builder.add(&entries);
     }
     builder.finish().ok_or_else(|| StoreError::Damaged("two packs hold the same key".into()))
@@ -295,6 +318,10 @@ impl Store for PackStore {
         self.index.read().spaces()
     }
 
+    fn lengths(&self, space: Space) -> Vec<u32> {
+        self.index.read().places_in_space(&space).map(|place| place.length).collect()
+    }
+
     fn commit(&self, batch: Batch) -> Result<(), StoreError> {
         if batch.puts.iter().any(|(_, _, value)| value.len() > VALUE_BYTES_MAX) {
             return Err(
@@ -314,29 +341,39 @@ impl Store for PackStore {
     }
 
     fn erase(&self) -> Result<(), StoreError> {
-        self.rewrite(plan::erase)?;
+        self.rewrite(|manifest| plan::erase(manifest, self.pack_bytes, |_| true))?;
+        Ok(self.files.sync_directories()?)
+    }
+
+    fn erase_spaces(&self, spaces: &BTreeSet<Space>) -> Result<(), StoreError> {
+        let wanted = |pack| self.index.read().has_dead_of(pack, spaces);
+        self.rewrite(|manifest| plan::erase(manifest, self.pack_bytes, wanted))?;
         Ok(self.files.sync_directories()?)
     }
 
     fn tidy(&self) -> Result<(), StoreError> {
-        Ok(self.rewrite(plan::tidy)?)
+        Ok(self.rewrite(|manifest| plan::tidy(manifest, self.pack_bytes))?)
     }
 
     fn check(&self) -> Result<Vec<Key>, StoreError> {
-        let _alone = self.rewriting.lock();
-        let manifest = {
+        {
             let mut ledger = self.ledger.lock();
             if self.files.read_manifest().ok().flatten().as_ref() != Some(ledger.manifest()) {
                 tracing::warn!("the store's manifest does not read back; writing it again");
                 ledger.restate(&self.files)?;
             }
-            ledger.manifest().clone()
-        };
-        let mut damaged = Vec::new();
-        for (&id, listing) in &manifest.packs {
-            damaged.extend(self.check_pack(id, listing.shape)?);
         }
-        damaged.sort();
-        Ok(damaged)
+        // An erasure may run between two packs. What it moves goes to a later pack.
+        let (mut damaged, mut after) = (BTreeSet::new(), Bound::Unbounded);
+        loop {
+            let _alone = self.rewriting.lock();
+            let ledger = self.ledger.lock();
+            let next = ledger.manifest().packs.range((after, Bound::Unbounded)).next();
+            let Some((&id, &Listing { shape, .. })) = next else { break };
+            drop(ledger);
+            damaged.extend(self.check_pack(id, shape)?);
+            after = Bound::Excluded(id);
+        }
+        Ok(damaged.into_iter().collect())
     }
 }

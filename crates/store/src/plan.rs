@@ -29,9 +29,13 @@ pub fn runs<T>(mut items: &[T], limit: u32, weight: impl Fn(&T) -> u64) -> Vec<&
     runs
 }
 
-/// Groups of packs, each sorted and to be rewritten as one, that between them hold every dead value.
-pub fn erase(manifest: &Manifest, pack_bytes: u32) -> Vec<Vec<PackId>> {
-    groups(manifest, pack_bytes, |_, listing| !listing.dead_offsets.is_empty())
+/// The `wanted` packs that hold a dead value, in groups, each sorted and to be rewritten as one.
+pub fn erase(
+    manifest: &Manifest,
+    pack_bytes: u32,
+    wanted: impl Fn(PackId) -> bool,
+) -> Vec<Vec<PackId>> {
+    groups(manifest, pack_bytes, |id, listing| !listing.dead_offsets.is_empty() && wanted(id))
 }
 
 /// Groups like those of `erase`, made of packs that are mostly dead or small.

@@ -3,6 +3,7 @@
 //! It is a binary trie on the bits of each key's hash. A leaf sits at the shortest prefix that
 //! is its own, so the shape, and thus the root, depends only on the contents.
 
+mod diff;
 mod proof;
 mod together;
 

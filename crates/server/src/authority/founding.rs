@@ -50,11 +50,7 @@ impl Server {
     /// The group that `charter` has founded. A genesis is public, so anyone can send it again.
     async fn founded_by(&self, charter: Signed<Charter>) -> Answer<Option<Arc<Known>>> {
         let views = try_join_all(self.shards.iter().map(Shard::confirmed_view)).await?;
-        let search = async move {
-            let is_same = |known: &&Arc<Known>| *known.chain.charter() == charter.value;
-            views.iter().flat_map(|view| view.directory.values()).find(is_same).cloned()
-        };
-        Ok(self.host.threads.history(search).await)
+        Ok(views.iter().find_map(|view| view.directory.founded_by(&charter.value)).cloned())
     }
 
     /// Takes what a reader has seen of this group. Only the authority's own signatures count, and

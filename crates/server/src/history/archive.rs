@@ -129,19 +129,17 @@ impl Archive {
     ) -> Result<(), StoreError> {
         let (group, id) = (stream.tip().group(), stream.tip().stream());
         let full = stream.size() / super::BLOCK_SLOTS;
-        let purged =
-            stream.purges.iter().flat_map(|purge| purge.blocks()).filter(|&index| index < full);
-        for index in purged.chain(stream.unsaved.keys().copied()).collect::<BTreeSet<_>>() {
-            let key = Key { space: stream.space, index };
-            let purge =
-                |block: &Block| block.purged(group, id, stream.purges.iter().map(|purge| &**purge));
-            match stream.unsaved.get(&index) {
-                Some(block) => writer.put(key, purge(block).as_ref().unwrap_or(block))?,
-                None => {
-                    let block = self.load(key).or(Err(StoreError::DamagedValue(key)))?;
-                    purge(&block).map_or(Ok(()), |block| writer.put(key, &block))?;
-                }
+        let key = |index| Key { space: stream.space, index };
+        let is_stored = |index: &u64| *index < full && !stream.unsaved.contains_key(index);
+        for key in stream.purges.pending_blocks().filter(is_stored).map(key) {
+            let block = self.load(key).or(Err(StoreError::DamagedValue(key)))?;
+            if let Some(block) = block.purged(group, id, &stream.purges) {
+                writer.put(key, &block)?;
             }
+        }
+        for (&index, block) in &stream.unsaved {
+            let purged = block.purged(group, id, &stream.purges);
+            writer.put(key(index), purged.as_ref().unwrap_or(block))?;
         }
         Ok(())
     }

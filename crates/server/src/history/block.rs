@@ -3,9 +3,11 @@
 use std::sync::OnceLock;
 
 use guildhall_protocol::{
-    Content, GroupId, Hash, Header, Opening, Positions, Slot, Slots, StreamId, Tip, decode, tree,
+    GroupId, Hash, Header, Opening, Slot, Slots, StreamId, Tip, decode, tree,
 };
 use serde::{Deserialize, Serialize};
+
+use super::Purges;
 
 /// The height of the subtree that a block is.
 pub const BLOCK_LEVEL: u32 = 6;
@@ -21,36 +23,6 @@ pub struct Block {
     pub root: Hash,
     #[serde(skip)]
     ids: OnceLock<Vec<Hash>>,
-}
-
-/// A purge that stored blocks may not reflect yet.
-#[derive(Debug)]
-pub struct Purge {
-    pub position: u64,
-    /// Ascending and disjoint.
-    pub ranges: Vec<Positions>,
-}
-
-impl Purge {
-    /// The purge that `content` is, leaving out what lies before `expired`.
-    pub fn of(content: &Content, position: u64, expired: u64) -> Option<Self> {
-        let ranges = content.purged();
-        let ranges = ranges.iter().map(|range| range.start.max(expired)..range.end);
-        let ranges: Vec<_> = ranges.filter(|range| !range.is_empty()).collect();
-        (!ranges.is_empty()).then_some(Self { position, ranges })
-    }
-
-    pub fn meets(&self, positions: Positions) -> bool {
-        let next = self.ranges.partition_point(|range| range.end <= positions.start);
-        self.ranges.get(next).is_some_and(|range| range.start < positions.end)
-    }
-
-    /// The indices of the blocks that it touches.
-    pub fn blocks(&self) -> impl Iterator<Item = u64> {
-        self.ranges
-            .iter()
-            .flat_map(|range| range.start / BLOCK_SLOTS..range.end.div_ceil(BLOCK_SLOTS))
-    }
 }
 
 /// A block's bytes were made by this server or passed a checksum.
@@ -120,27 +92,22 @@ impl Block {
         siblings.fold(self.root, |right, left| tree::parent(left, &right))
     }
 
-    /// This block with the messages that `purges` cover withheld, if it still holds any.
-    pub fn purged<'a>(
-        &self,
-        group: GroupId,
-        stream: StreamId,
-        purges: impl IntoIterator<Item = &'a Purge>,
-    ) -> Option<Self> {
+    /// This block with the messages that have a pending purge withheld, if it still holds any.
+    pub fn purged(&self, group: GroupId, stream: StreamId, purges: &Purges) -> Option<Self> {
         let positions = self.start()..self.start() + BLOCK_SLOTS;
-        let purges: Vec<_> =
-            purges.into_iter().filter(|purge| purge.meets(positions.clone())).collect();
-        if purges.is_empty() {
+        if !purges.meet(positions.clone()) {
             return None;
         }
-        let (mut packed, mut changed) = (Vec::new(), false);
-        for (position, encoded) in positions.zip(self.slots.encoded()) {
-            let slot = stored_slot(encoded);
-            let purge = purges.iter().find(|purge| purge.meets(position..position + 1));
-            let withheld = purge.and_then(|purge| slot.withheld(group, stream, purge.position));
-            changed |= withheld.is_some();
-            Slots::pack(&mut packed, &withheld.unwrap_or(slot));
+        let withhold = |(position, encoded): (u64, &[u8])| {
+            let purge = purges.pending_at(position)?;
+            stored_slot(encoded).withheld(group, stream, purge)
+        };
+        let withheld: Vec<_> = positions.zip(self.slots.encoded()).map(withhold).collect();
+        withheld.iter().find(|slot| slot.is_some())?;
+        let mut packed = Vec::new();
+        for (withheld, encoded) in withheld.into_iter().zip(self.slots.encoded()) {
+            Slots::pack(&mut packed, &withheld.unwrap_or_else(|| stored_slot(encoded)));
         }
-        changed.then(|| Self { slots: Slots(packed.into()), ..self.clone() })
+        Some(Self { slots: Slots(packed.into()), ..self.clone() })
     }
 }

@@ -5,13 +5,15 @@ mod block;
 mod links;
 mod open_block;
 mod page;
+mod purges;
 mod reader;
 mod retries;
 mod stream;
 
-pub use archive::{Archive, ReadError};
+pub use archive::{Archive, BlockWriter, ReadError};
 pub use block::{BLOCK_SLOTS, Block, stored_slot, subtree};
 pub use links::Links;
 pub use page::PAGE_BYTES_MAX;
+pub use purges::Purges;
 pub use reader::{Reach, Reader};
 pub use stream::{SavedStream, Stream};

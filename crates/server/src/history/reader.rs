@@ -65,7 +65,7 @@ impl<'a> Reader<'a> {
         }
         let block = stream.unsaved.get(&index).cloned().map_or_else(|| self.stored(index), Ok)?;
         let (group, id) = self.names();
-        let purged = block.purged(group, id, stream.purges.iter().map(|purge| &**purge));
+        let purged = block.purged(group, id, &stream.purges);
         let block = purged.map_or(block, Arc::new);
         let mut held = self.held.borrow_mut();
         if held.len() >= HELD_MAX {

@@ -1,9 +1,12 @@
 //! What a server keeps as a home: accounts, and the chains of groups that it has met.
 
+use std::ops::Deref;
 use std::sync::Arc;
 
-use guildhall_protocol::{Card, Chain, ChainPart, GroupId, Hint, PublicKey, Signed};
-use imbl::OrdMap;
+use guildhall_protocol::{
+    Card, Chain, ChainPart, Charter, GroupId, Hash, Hint, PublicKey, Signed, Tagged,
+};
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 use super::{Changes, Halt, Outcome, Phase, TenureId, View};
@@ -59,6 +62,52 @@ impl Known {
     }
 }
 
+type Chains = OrdMap<GroupId, Arc<Known>>;
+
+/// The longest chain seen of each group. It reads as a map.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "Chains", into = "Chains")]
+pub struct Directory {
+    chains: Chains,
+    /// Each group by the digest of its charter. It follows from the chains, and is never stored.
+    charters: OrdSet<(Hash, GroupId)>,
+}
+
+impl Directory {
+    pub fn insert(&mut self, group: GroupId, known: Arc<Known>) {
+        self.charters.insert((known.chain.charter().digest(), group));
+        self.chains.insert(group, known);
+    }
+
+    /// The group that `charter` has founded.
+    pub fn founded_by(&self, charter: &Charter) -> Option<&Arc<Known>> {
+        let digest = charter.digest();
+        let (found, group) = self.charters.get_next(&(digest, GroupId::ZERO))?;
+        self.chains.get(group).filter(|_| *found == digest)
+    }
+}
+
+impl Deref for Directory {
+    type Target = Chains;
+
+    fn deref(&self) -> &Chains {
+        &self.chains
+    }
+}
+
+impl From<Chains> for Directory {
+    fn from(chains: Chains) -> Self {
+        let charters = chains.iter().map(|(group, known)| (known.chain.charter().digest(), *group));
+        Self { charters: charters.collect(), chains }
+    }
+}
+
+impl From<Directory> for Chains {
+    fn from(directory: Directory) -> Self {
+        directory.chains
+    }
+}
+
 /// Chains in logs and checkpoints were verified on the way in.
 pub(super) mod stored_chain {
     use std::sync::Arc;
@@ -87,6 +136,10 @@ pub struct Accounts {
 impl Accounts {
     pub fn has(&self, user: &PublicKey) -> bool {
         self.users.contains(user)
+    }
+
+    pub fn handles(&self) -> &OrdMap<String, PublicKey> {
+        &self.handles
     }
 
     pub fn len(&self) -> usize {

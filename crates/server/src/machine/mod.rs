@@ -5,10 +5,12 @@ mod checked;
 mod checkpoint;
 mod circles;
 mod command;
+mod diff;
 mod directory;
 mod format;
 mod format1;
 mod group;
+mod manifest;
 mod refusals;
 mod sequence;
 mod source;
@@ -26,14 +28,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use guildhall_protocol::{Time, encode};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 pub use checked::{Checked, Hashed};
-pub use checkpoint::{Manifest, load, remove_unused, save, unused};
+pub use checkpoint::{Saved, load, remove_unused, save, unused};
 pub use command::{Command, Outcome, Run, SourceStep, TargetStep, Then, Write, Written};
-pub use directory::{Accounts, Known};
+pub use diff::diff;
+pub use directory::{Accounts, Directory, Known};
 pub use format::FORMAT;
 pub use group::{Attempt, Charge, Group, Halt, Incoming, Phase, TenureId};
+pub use manifest::Manifest;
 pub use view::{Changes, Notice, View};
 
 use crate::shard::Holdings;
@@ -42,6 +47,8 @@ use crate::shard::Holdings;
 const CHECKPOINT_BYTES: usize = 32 << 20;
 /// Or this long after the last, when there is something to erase.
 const CHECKPOINT_PAUSE: Duration = Duration::from_secs(10);
+/// Or once a stream has this many purged ranges to store. One purge may have to merge them all.
+const PENDING_RANGES_MAX: usize = 1 << 16;
 
 pub struct Machine {
     view: View,
@@ -50,9 +57,11 @@ pub struct Machine {
     opened_mark: Option<Vec<u8>>,
     /// What the last checkpoint holds, and what the running one does.
     saved: Arc<View>,
-    saving: Option<Arc<View>>,
+    saving: Option<(Arc<View>, oneshot::Receiver<Saved>)>,
     saved_at: Instant,
     bytes_since: usize,
+    /// A stream has reached [`PENDING_RANGES_MAX`] since the last checkpoint ended.
+    has_many_ranges: bool,
     /// The incoming tenures that have had a step since the last checkpoint began.
     copies_since: BTreeSet<TenureId>,
 }
@@ -69,6 +78,7 @@ impl Machine {
             saving: None,
             saved_at: Instant::now(),
             bytes_since: 0,
+            has_many_ranges: false,
             copies_since: BTreeSet::new(),
         }
     }
@@ -95,6 +105,13 @@ impl guildhall_log::Machine for Machine {
     }
 
     fn publish(&mut self) {
+        if self.view.erasures != self.holdings.view().erasures {
+            let streams = self.changes.streams.iter();
+            let mut streams =
+                streams.filter_map(|(id, name)| self.view.groups.get(id)?.streams.get(name));
+            self.has_many_ranges |=
+                streams.any(|stream| stream.pending_ranges() >= PENDING_RANGES_MAX);
+        }
         self.holdings.publish(Arc::new(self.view.clone()), std::mem::take(&mut self.changes));
     }
 
@@ -107,28 +124,33 @@ impl guildhall_log::Machine for Machine {
         // Replicas apply the same bytes, and should not all be busy saving at one moment.
         let due_bytes = CHECKPOINT_BYTES.max(4 * state_bytes);
         self.bytes_since >= due_bytes - due_bytes / 8 * self.holdings.config.replica
+            || self.has_many_ranges
             || copies.any(|copy| copy.awaits_checkpoint())
             || (erasing || rewriting) && self.saved_at.elapsed() >= CHECKPOINT_PAUSE
     }
 
     fn checkpoint(&mut self, mark: Vec<u8>) -> BoxFuture<'static, io::Result<()>> {
         let (view, saved) = (Arc::new(self.view.clone()), self.saved.clone());
-        self.saving = Some(view.clone());
+        let (done, result) = oneshot::channel();
+        self.saving = Some((view.clone(), result));
         (self.saved_at, self.bytes_since) = (Instant::now(), 0);
         self.copies_since.clear();
         let holdings = self.holdings.clone();
         Box::pin(async move {
             let threads = holdings.host.threads.clone();
-            threads.bulk(move || holdings.save(&view, &saved, mark)).await.map_err(io::Error::other)
+            let saved = threads.bulk(move || holdings.save(&view, &saved, mark)).await;
+            saved.map(|saved| drop(done.send(saved))).map_err(io::Error::other)
         })
     }
 
     fn checkpoint_saved(&mut self) {
-        let Some(saved) = self.saving.take() else { return };
-        self.view.forget(&saved);
+        let Some((view, mut result)) = self.saving.take() else { return };
+        let Saved { streams, to_erase, .. } = result.try_recv().expect("the checkpoint succeeded");
+        self.view.forget(&streams);
+        self.has_many_ranges = false;
         self.publish();
-        self.holdings.checkpointed(saved.erasures != self.saved.erasures);
-        self.saved = saved;
+        self.holdings.checkpointed(to_erase);
+        self.saved = view;
     }
 
     fn manifest(&self) -> Box<dyn FnOnce() -> Bytes + Send> {
@@ -143,6 +165,8 @@ impl guildhall_log::Machine for Machine {
     fn install(&mut self, (staged, _hold): Self::Staged) {
         self.view = View { erasures: self.view.erasures + 1, ..staged };
         self.holdings.applied.fetch_add(1, Ordering::SeqCst);
+        // The refill has stored purged blocks of its own, and kept no list of them.
+        self.holdings.refilled.store(true, Ordering::Relaxed);
         self.changes.reset = true;
         self.publish();
     }

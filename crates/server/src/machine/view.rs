@@ -7,7 +7,8 @@ use guildhall_protocol::{GroupId, PublicKey, SecretKey, StreamId, Time};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Accounts, Charge, Command, Group, Known, Outcome, Phase, TenureId};
+use super::{Accounts, Charge, Command, Directory, Group, Known, Outcome, Phase, TenureId};
+use crate::history::Stream;
 
 /// Cloning is cheap. A reader that keeps to one view sees one atomic cut.
 #[derive(Clone, Debug, Default)]
@@ -20,7 +21,7 @@ pub struct View {
     /// An outgoing and an incoming tenure of one group can be here together.
     pub groups: OrdMap<TenureId, Arc<Group>>,
     /// The longest chain seen of each group that this server has met. Kept for good.
-    pub directory: OrdMap<GroupId, Arc<Known>>,
+    pub directory: Directory,
     /// The latest tenure and attempt that each group has offered this server.
     pub offers: OrdMap<GroupId, (u32, u64)>,
     /// Only the first log has any.
@@ -79,10 +80,8 @@ impl View {
 
     /// `None` if the charter has founded a group already.
     fn found(&mut self, known: Known, key: SecretKey) -> Option<Outcome> {
-        let (id, charter) =
-            (TenureId { group: known.chain.group(), number: 0 }, known.chain.charter());
-        let is_rival = |held: &Arc<Group>| held.charge.chain.charter() == charter;
-        if self.directory.contains_key(&id.group) || self.groups.values().any(is_rival) {
+        let id = TenureId { group: known.chain.group(), number: 0 };
+        if self.directory.founded_by(known.chain.charter()).is_some() {
             return None;
         }
         let charge = Charge::new(id, 0, known.chain.clone(), key, Phase::Serving);
@@ -114,14 +113,13 @@ impl View {
         }
     }
 
-    /// Lets go of the blocks and purges that the checkpoint of `saved` has stored.
-    pub fn forget(&mut self, saved: &Self) {
-        for (id, group) in &saved.groups {
-            for (name, stream) in group.streams.iter().filter(|(_, stream)| stream.has_unsaved()) {
-                let ours = self.group_mut(*id).and_then(|group| group.streams.get_mut(name));
-                if let Some(ours) = ours.filter(|ours| ours.space == stream.space) {
-                    Arc::make_mut(ours).forget(stream);
-                }
+    /// Lets go of the blocks and purges that a checkpoint has stored of `saved`.
+    pub fn forget(&mut self, saved: &[(TenureId, Arc<Stream>)]) {
+        for (id, stream) in saved {
+            let name = stream.tip().stream();
+            let ours = self.group_mut(*id).and_then(|group| group.streams.get_mut(&name));
+            if let Some(ours) = ours.filter(|ours| ours.space == stream.space) {
+                Arc::make_mut(ours).forget(stream);
             }
         }
     }

@@ -6,7 +6,6 @@ mod repair;
 mod retention;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 pub use catch_up::catch_up;
@@ -33,16 +32,11 @@ pub fn start(server: &Arc<Server>, shard: &Shard) {
 /// After checkpoints, rewrites the files that hold purged text, dead keys or mostly dead values.
 async fn erase(holdings: Arc<Holdings>) {
     loop {
-        let (store, erasing) =
-            (holdings.archive.store.clone(), holdings.erasure_due.swap(false, Ordering::Relaxed));
-        let done = holdings
-            .host
-            .threads
-            .background(move || if erasing { store.erase() } else { store.tidy() })
-            .await;
+        let due = std::mem::take(&mut *holdings.erasure_due.lock());
+        let (shared, erasing) = (holdings.clone(), due.everything || !due.spaces.is_empty());
+        let done = holdings.host.threads.background(move || shared.erase(due)).await;
         if let Err(error) = &done {
             tracing::warn!(%error, "cannot rewrite the store's files");
-            holdings.erasure_due.fetch_or(erasing, Ordering::Relaxed);
         }
         tokio::time::sleep(if erasing { ERASE_PAUSE } else { ERASE_PAUSE / 10 }).await;
         if done.is_ok() {

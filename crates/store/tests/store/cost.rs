@@ -68,6 +68,18 @@ fn erase_rewrites_only_packs_with_dead_values() {
 }
 
 #[test]
+fn erasing_one_space_leaves_the_packs_of_others_alone() {
+    let disk = MemoryDisk::new(0);
+    let store = open(&disk).unwrap();
+    for (space, old) in [(0, "secret"), (1, "stale")] {
+        store.commit(batch(&[], &[changing(space, 0, old), changing(space, 1, "kept")])).unwrap();
+        store.commit(batch(&[], &[changing(space, 0, "new")])).unwrap();
+    }
+    store.erase_spaces(&[[0; 16]].into()).unwrap();
+    assert_eq!((on_disk(&disk, b"secret"), on_disk(&disk, b"stale")), (false, true));
+}
+
+#[test]
 fn the_largest_index_is_kept_and_too_large_a_value_is_refused() {
     let disk = MemoryDisk::new(0);
     let store = open(&disk).unwrap();

@@ -13,6 +13,7 @@ enum Step {
     /// Spaces to remove, and each put's space, index, life and padding.
     Commit(Vec<u8>, Vec<(u8, u64, Life, usize)>),
     Erase,
+    EraseSpace(u8),
     Tidy,
     Reopen,
     PowerLoss,
@@ -26,6 +27,7 @@ fn step() -> impl Strategy<Value = Step> {
     prop_oneof![
         10 => (removals, puts).prop_map(|(removals, puts)| Step::Commit(removals, puts)),
         1 => Just(Step::Erase),
+        2 => (0..SPACES).prop_map(Step::EraseSpace),
         2 => Just(Step::Tidy),
         1 => Just(Step::Reopen),
         1 => Just(Step::PowerLoss),
@@ -56,7 +58,7 @@ proptest! {
             let result = match &step {
                 Step::Commit(removals, puts) => {
                     let puts = puts.iter().map(|&(space, index, life, padding)| {
-                        let marker = format!("<value {}>", markers.len());
+                        let marker = format!("<{space} value {}>", markers.len());
                         markers.push(marker.clone());
                         (key(space, index), life, Bytes::from(marker + &".".repeat(padding)))
                     });
@@ -64,6 +66,7 @@ proptest! {
                     store.commit(batch(removals, &puts)).map(|()| model.apply(&batch(removals, &puts)))
                 }
                 Step::Erase => store.erase(),
+                Step::EraseSpace(space) => store.erase_spaces(&[[*space; 16]].into()),
                 Step::Tidy => store.tidy(),
                 Step::Reopen | Step::PowerLoss => {
                     disk.mend();
@@ -76,9 +79,14 @@ proptest! {
             disk.mend();
             prop_assert!(result.is_ok() || fault.is_some(), "{result:?}");
             prop_assert_eq!(&contents(&store), &model);
-            if matches!(step, Step::Erase) && result.is_ok() {
+            let erased = match step {
+                Step::Erase => Some("<".into()),
+                Step::EraseSpace(space) => Some(format!("<{space} ")),
+                _ => None,
+            };
+            if let Some(erased) = erased.filter(|_| result.is_ok()) {
                 let files = disk.image().files.into_values().flatten().collect::<Vec<u8>>();
-                for marker in markers.iter().map(String::as_bytes) {
+                for marker in markers.iter().filter(|it| it.starts_with(&erased)).map(String::as_bytes) {
                     prop_assert_eq!(contains(&files, marker), model.holds(marker));
                 }
             }

@@ -6,7 +6,7 @@ use bytes::Buf;
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{Chain, Entry, Facts, Owed, ReplayError, Slot, Slots, Time, Tip, decode};
 
-use super::{Memo, Stream, purge_in};
+use super::{Memo, Stream, note_purge};
 use crate::history::links::{Link, Links};
 use crate::history::{BLOCK_SLOTS, Block};
 
@@ -83,7 +83,7 @@ impl Stream {
             awaits_purge |= Slot::purge_of(encoded).is_some_and(|purge| purge < end.size());
             refold.slot(&slot, facts)?;
             retries.note_slot(names, &slot, position, now);
-            self.purges.extend(purge_in(&slot, position, &mut self.expired));
+            note_purge(&slot, position, &mut self.purges, &mut self.expired);
         }
         refold.finish(end)?;
         self.retries_from = retries.oldest().unwrap_or(link.to.position);

@@ -85,9 +85,7 @@ impl Story {
 fn blocks(stream: &Stream) -> Vec<Block> {
     let (group, id) = (stream.tip().group(), stream.tip().stream());
     let blocks = stream.unsaved.values().map(|block| (**block).clone());
-    let purged = |block: Block| {
-        block.purged(group, id, stream.purges.iter().map(|purge| &**purge)).unwrap_or(block)
-    };
+    let purged = |block: Block| block.purged(group, id, &stream.purges).unwrap_or(block);
     blocks.chain([stream.open.block()]).map(purged).collect()
 }
 

@@ -13,14 +13,14 @@ use guildhall_protocol::{
     Page, Positions, Refusal, Slot, Slots, State, StreamId, Time, Tip,
 };
 use guildhall_store::Space;
-use imbl::{OrdMap, Vector};
+use imbl::OrdMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::block::{BLOCK_SLOTS, Block, Purge, stored_slot};
+use super::block::{BLOCK_SLOTS, Block, stored_slot};
 use super::open_block::OpenBlock;
 use super::retries::{self, Retries};
-use super::{ReadError, Reader};
+use super::{Purges, ReadError, Reader};
 
 #[derive(Clone, Debug)]
 pub struct Stream {
@@ -33,8 +33,8 @@ pub struct Stream {
     pub(super) open: OpenBlock,
     /// Full blocks that the store may not have yet, by index.
     pub(super) unsaved: OrdMap<u64, Arc<Block>>,
-    /// Purges that full blocks may not reflect yet, ascending. Readers apply them as they go.
-    pub(super) purges: Vector<Arc<Purge>>,
+    /// Readers apply those that full blocks may not reflect yet.
+    pub(super) purges: Purges,
     /// The last purge that the store does reflect.
     pub(super) scrubbed: u64,
     /// Retention has purged everything before this.
@@ -71,6 +71,9 @@ pub struct SavedStream {
     pub expired: u64,
     pub owed: Owed,
     pub retries_from: u64,
+    /// The ends of purged ranges, which a checkpoint stores as rows.
+    #[serde(skip)]
+    pub purged: OrdMap<u64, u64>,
 }
 
 impl Stream {
@@ -85,7 +88,7 @@ impl Stream {
             open: OpenBlock::new(ledger.tip().opening()),
             ledger,
             unsaved: OrdMap::new(),
-            purges: Vector::new(),
+            purges: Purges::default(),
             scrubbed: 0,
             expired: 0,
             owed: Owed::default(),
@@ -153,13 +156,13 @@ impl Stream {
         retries.note(&header.entry, header.position, retries::deadline(slot), now);
         self.retries_from = retries.oldest().unwrap_or(header.position + 1);
         drop(retries);
-        if let Some(purge) = purge_in(slot, header.position, &mut self.expired) {
-            if let Some(block) =
-                self.open.block().purged(self.tip().group(), header.stream, [&*purge])
-            {
-                self.open = OpenBlock::of(&block, self.tip().group(), header.stream);
-            }
-            self.purges.push_back(purge);
+        note_purge(slot, header.position, &mut self.purges, &mut self.expired);
+        let (group, open) = (self.tip().group(), header.position / BLOCK_SLOTS * BLOCK_SLOTS);
+        if self.purges.latest() == header.position
+            && self.purges.meet(open..self.size())
+            && let Some(block) = self.open.block().purged(group, header.stream, &self.purges)
+        {
+            self.open = OpenBlock::of(&block, group, header.stream);
         }
         if self.open.ids.len() as u64 == BLOCK_SLOTS {
             self.close_block(self.open.block());
@@ -172,7 +175,17 @@ impl Stream {
     }
 
     pub fn has_purges(&self) -> bool {
-        !self.purges.is_empty()
+        self.pending_ranges() > 0
+    }
+
+    /// How many purged ranges the next checkpoint has to store.
+    pub fn pending_ranges(&self) -> usize {
+        self.purges.pending_ranges()
+    }
+
+    /// The ends of purged ranges, by their starts. Short ones may be missing.
+    pub fn covered(&self) -> &OrdMap<u64, u64> {
+        self.purges.covered()
     }
 
     /// Whether a checkpoint has blocks to write for this stream.
@@ -187,15 +200,15 @@ impl Stream {
             .range(saved.size() / BLOCK_SLOTS..)
             .map(|(&index, block)| (index, block.clone()))
             .collect();
-        while let Some(purge) = self.purges.front().filter(|purge| purge.position < saved.size()) {
-            self.scrubbed = purge.position;
-            self.purges.pop_front();
+        if saved.has_purges() {
+            self.scrubbed = saved.purges.latest();
+            self.purges.forget(&saved.purges);
         }
     }
 
     /// Whether a purge may have come after `position`.
     pub fn purged_since(&self, position: u64) -> bool {
-        self.purges.back().map_or(self.scrubbed, |purge| purge.position) > position
+        self.purges.latest() > position
     }
 
     pub fn unsaved_blocks(&self) -> usize {
@@ -205,17 +218,19 @@ impl Stream {
     pub fn save(&self) -> SavedStream {
         let Self { expired, retries_from, .. } = *self;
         let (state, head, owed) = (self.state().clone(), *self.head(), self.owed.clone());
-        SavedStream { state, open: self.open.block(), head, expired, owed, retries_from }
+        let purged = self.covered().clone();
+        SavedStream { state, open: self.open.block(), head, expired, owed, retries_from, purged }
     }
 
     /// The stream of a checkpoint. It knows no retries until [`Self::recall_retries`].
     pub fn restore(space: Space, group: GroupId, saved: SavedStream) -> Result<Self, LinkFault> {
-        let SavedStream { state, open, head, expired, owed, retries_from } = saved;
+        let SavedStream { state, open, head, expired, owed, retries_from, purged } = saved;
         let mut tip = Tip::open(group, head.stream, &open.opening)?;
         open.slots.encoded().try_for_each(|slot| tip.append(&stored_slot(slot)).map(drop))?;
         Ok(Self {
             head: Some(head),
             open: OpenBlock::of(&open, group, head.stream),
+            purges: Purges::restore(purged, head.position),
             expired,
             owed,
             retries_from,
@@ -240,12 +255,11 @@ impl Stream {
     }
 }
 
-/// The purge that `slot` holds, if it has anything left to withhold. Keeps `expired` up to date.
-fn purge_in(slot: &Slot, position: u64, expired: &mut u64) -> Option<Arc<Purge>> {
-    let content = &slot.entry()?.content;
-    let purge = Purge::of(content, position, *expired)?;
+/// Notes what the slot at `position` purges, if anything.
+fn note_purge(slot: &Slot, position: u64, purges: &mut Purges, expired: &mut u64) {
+    let Some(Entry { content, .. }) = slot.entry() else { return };
+    content.purged().iter().for_each(|range| purges.add(range, position));
     if let Content::Expire { before, .. } = *content {
         *expired = before.max(*expired);
     }
-    Some(Arc::new(purge))
 }

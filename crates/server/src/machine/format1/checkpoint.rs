@@ -11,9 +11,10 @@ use guildhall_protocol::{
 use guildhall_store::{Key, Space, StoreError};
 use imbl::OrdMap;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 
 use crate::history::{self, Archive, Block};
-use crate::machine::checkpoint::{damaged, get, restore};
+use crate::machine::checkpoint::{damaged, restore};
 use crate::machine::directory::stored_chain;
 use crate::machine::refusals::Refusals;
 use crate::machine::{self as now, Group, Halt, TenureId, View};
@@ -24,11 +25,16 @@ fn state_key(blocks: Space) -> Key {
     Key { space: blocks.map(|byte| !byte), index: 0 }
 }
 
+fn get<T: DeserializeOwned>(archive: &Archive, key: Key) -> Result<T, StoreError> {
+    decode(&archive.store.get(key)?.ok_or(StoreError::DamagedValue(key))?).map_err(damaged)
+}
+
 /// The view and the log's mark.
 pub fn load(archive: &Archive, root: &[u8]) -> Result<(View, Vec<u8>), StoreError> {
     let Root { mark, time, groups, directory, offers, .. } = decode(root).map_err(damaged)?;
     let accounts: OrdMap<String, PublicKey> = get(archive, ACCOUNTS)?;
     let mut view = View { time, offers, accounts: Arc::new(accounts.into()), ..View::default() };
+    view.replays_format1 = true;
     for (group, known) in directory {
         view.directory.insert(group, Arc::new(known.into()));
     }
@@ -165,7 +171,8 @@ struct SavedStream {
 
 impl From<SavedStream> for history::SavedStream {
     fn from(SavedStream { state, open, head, expired, owed, retries_from }: SavedStream) -> Self {
-        Self { state: state.into(), open, head, expired, owed, retries_from }
+        let purged = (expired > 0).then_some((0_u64, expired)).into_iter().collect();
+        Self { state: state.into(), open, head, expired, owed, retries_from, purged }
     }
 }
 

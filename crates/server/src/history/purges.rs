@@ -1,0 +1,145 @@
+//! Which positions of a stream are purged, kept as merged ranges, so that a purge costs only what
+//! it adds to the earlier ones.
+
+use guildhall_protocol::Positions;
+use imbl::OrdMap;
+
+use super::BLOCK_SLOTS;
+
+/// Cloning is cheap, and the clone never changes.
+#[derive(Clone, Debug, Default)]
+pub struct Purges {
+    /// The end of each purged range, by its start. No two ranges touch. A short range is dropped
+    /// once it is stored: purging it again then costs a read of at most two blocks.
+    covered: OrdMap<u64, u64>,
+    /// The ranges that stored blocks may not reflect yet, by start: each one's end, and the first
+    /// purge to cover it. They are disjoint, and within `covered`.
+    pending: OrdMap<u64, (u64, u64)>,
+    /// No later purge has covered anything new.
+    latest: u64,
+}
+
+impl Purges {
+    /// The purges of a stream that was saved at `head`, whose blocks reflect `covered`.
+    pub fn restore(covered: OrdMap<u64, u64>, head: u64) -> Self {
+        Self { covered, pending: OrdMap::new(), latest: head }
+    }
+
+    /// Whether a purged range is remembered once it is stored.
+    pub fn is_kept(start: u64, end: u64) -> bool {
+        end - start >= BLOCK_SLOTS
+    }
+
+    pub fn covered(&self) -> &OrdMap<u64, u64> {
+        &self.covered
+    }
+
+    pub fn latest(&self) -> u64 {
+        self.latest
+    }
+
+    pub fn pending_ranges(&self) -> usize {
+        self.pending.len()
+    }
+
+    /// Notes one range of the purge at `position`. Each earlier range that it meets is merged into
+    /// it, and so is met only once.
+    pub fn add(&mut self, range: &Positions, position: u64) {
+        let before = self.covered.get_prev(&range.start).map(|(&start, &end)| start..end);
+        let mut merged = match before.filter(|before| before.end >= range.start) {
+            Some(before) => before,
+            None => range.start..range.start,
+        };
+        if merged.end >= range.end {
+            return;
+        }
+        while merged.end < range.end {
+            let next = self.covered.get_next(&merged.end).map(|(&start, &end)| start..end);
+            let next = next.filter(|next| next.start <= range.end);
+            let gap_end = next.as_ref().map_or(range.end, |next| next.start);
+            self.pending.insert(merged.end, (gap_end, position));
+            self.covered.remove(&gap_end);
+            merged.end = next.map_or(range.end, |next| next.end);
+        }
+        self.covered.insert(merged.start, merged.end);
+        self.latest = position;
+    }
+
+    /// The purge that withholds a message at `position`, unless the store reflects it.
+    pub fn pending_at(&self, position: u64) -> Option<u64> {
+        let (_, &(end, purge)) = self.pending.get_prev(&position)?;
+        (position < end).then_some(purge)
+    }
+
+    /// Whether any of `positions`, which are not empty, has a pending purge.
+    pub fn meet(&self, positions: Positions) -> bool {
+        self.pending.get_prev(&(positions.end - 1)).is_some_and(|(_, run)| run.0 > positions.start)
+    }
+
+    /// The indices of the blocks that have a pending purge, ascending, each once.
+    pub fn pending_blocks(&self) -> impl Iterator<Item = u64> {
+        let mut next = 0;
+        self.pending.iter().flat_map(move |(start, (end, _))| {
+            let blocks = (start / BLOCK_SLOTS).max(next)..end.div_ceil(BLOCK_SLOTS);
+            next = blocks.end;
+            blocks
+        })
+    }
+
+    /// Lets go of what `saved`, an earlier version, has put in the store.
+    pub fn forget(&mut self, saved: &Self) {
+        for start in saved.pending.keys() {
+            self.pending.remove(start);
+            // A range that has grown since holds a later purge, which is still pending.
+            if let Some((start, &end)) = saved.covered.get_prev(start)
+                && !Self::is_kept(*start, end)
+                && self.covered.get(start) == Some(&end)
+            {
+                self.covered.remove(start);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const SIZE: u64 = 400;
+
+    proptest! {
+        /// Checkpoints begin and end between purges, as they do on a server.
+        #[test]
+        fn a_position_is_withheld_by_the_first_purge_to_cover_it(
+            steps in prop::collection::vec(
+                (0..SIZE, prop_oneof![1..4_u64, 1..SIZE], any::<bool>()),
+                0..60,
+            ),
+        ) {
+            let (mut purges, mut saving) = (Purges::default(), None::<Purges>);
+            let (mut first, mut stored) = ([None; SIZE as usize], [None; SIZE as usize]);
+            for (position, (start, length, checkpoints)) in (SIZE..).zip(steps) {
+                let range = start..SIZE.min(start + length);
+                purges.add(&range, position);
+                range.for_each(|at| _ = first[at as usize].get_or_insert(position));
+                if checkpoints && let Some(saved) = saving.replace(purges.clone()) {
+                    for at in saved.pending_blocks().flat_map(|index| index * 64..index * 64 + 64) {
+                        if let Some(purge) = saved.pending_at(at) {
+                            stored[at as usize].get_or_insert(purge);
+                        }
+                    }
+                    purges.forget(&saved);
+                    saving = Some(purges.clone());
+                }
+                for at in 0..SIZE {
+                    let shown = stored[at as usize].or(purges.pending_at(at));
+                    prop_assert_eq!(shown, first[at as usize]);
+                    prop_assert_eq!(purges.meet(at..at + 1), purges.pending_at(at).is_some());
+                }
+                prop_assert!(purges.pending_blocks().is_sorted_by(|left, right| left < right));
+            }
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Writes a checkpoint. Its time and its bytes follow what changed since the last one.
+
+use std::collections::BTreeSet;
+use std::mem::take;
+use std::sync::Arc;
+
+use guildhall_protocol::{State, encode};
+use guildhall_store::{Batch, Space, Store, StoreError};
+use imbl::OrdMap;
+
+use super::table::{self, rows};
+use super::{ROOT, Root, stream_table, tenure_table};
+use crate::history::{Archive, BlockWriter, Purges, Stream};
+use crate::machine::{FORMAT, Group, TenureId, View, diff};
+
+/// What a checkpoint did.
+#[derive(Default)]
+pub struct Saved {
+    /// The size of all that it wrote but blocks.
+    pub state_bytes: usize,
+    /// The streams whose blocks and purges it stored.
+    pub streams: Vec<(TenureId, Arc<Stream>)>,
+    /// The spaces whose earlier values hold purged text, a spent key or a dropped copy.
+    pub to_erase: BTreeSet<Space>,
+}
+
+struct Saver<'a> {
+    archive: &'a Archive,
+    blocks: BlockWriter<'a>,
+    /// Committed with the last of the blocks, all at once.
+    tables: Batch,
+    saved: Saved,
+}
+
+/// Stores what `view` has and `last`, the last checkpoint, lacks. With `rewrite`, also the state
+/// that they share. After an error the store's checkpoint is still `last`.
+pub fn save(
+    archive: &Archive,
+    view: &View,
+    last: &View,
+    mark: Vec<u8>,
+    rewrite: bool,
+) -> Result<Saved, StoreError> {
+    let (blocks, tables, saved) = (archive.writer(), Batch::default(), Saved::default());
+    let mut saver = Saver { archive, blocks, tables, saved };
+    for (_, old, new) in diff(&last.groups, &view.groups) {
+        if let Some(old) = old {
+            saver.remove_lost(old, new.filter(|new| is_same_copy(old, new)));
+        }
+    }
+    let (last, empty) = (Some(last).filter(|_| !rewrite), OrdMap::new());
+    for (_, old, new) in diff(last.map_or(&empty, |last| &last.groups), &view.groups) {
+        if let Some(new) = new {
+            saver.group(old.filter(|old| is_same_copy(old, new)), new)?;
+        }
+    }
+    let root = Root { format: FORMAT.into(), mark, time: view.time };
+    table::save(saver.output(), ROOT.space, &root, last, |old| root_changes(old, view));
+
+    let Saver { mut blocks, tables, mut saved, .. } = saver;
+    saved.state_bytes = tables.puts.iter().map(|(_, _, value)| value.len()).sum();
+    blocks.batch.removals = tables.removals;
+    blocks.batch.puts.extend(tables.puts);
+    blocks.commit()?;
+    Ok(saved)
+}
+
+/// A later attempt's copy of a tenure has spaces of its own.
+fn is_same_copy(old: &Group, new: &Group) -> bool {
+    old.charge.arrival == new.charge.arrival
+}
+
+impl Saver<'_> {
+    fn output(&mut self) -> (&dyn Store, &mut Batch) {
+        (&*self.archive.store, &mut self.tables)
+    }
+
+    /// Removes the spaces that `old` has and `new` lacks.
+    fn remove_lost(&mut self, old: &Group, new: Option<&Arc<Group>>) {
+        let empty = OrdMap::new();
+        let streams = diff(&old.streams, new.map_or(&empty, |new| &new.streams));
+        let lost = streams.filter_map(|(_, old, new)| old.filter(|_| new.is_none()));
+        let spaces = lost.flat_map(|stream| [stream.space, stream_table(stream.space)]);
+        for space in spaces.chain(new.is_none().then(|| tenure_table(old.id(), old.charge.arrival)))
+        {
+            self.tables.removals.push(space);
+            self.saved.to_erase.insert(space);
+        }
+    }
+
+    fn group(&mut self, old: Option<&Arc<Group>>, new: &Group) -> Result<(), StoreError> {
+        let empty = OrdMap::new();
+        let streams = |old: Option<_>| diff(old.unwrap_or(&empty), &new.streams);
+        let old_streams = old.map(|old| &old.streams);
+        let mut is_changed = old.is_none_or(|old| !Arc::ptr_eq(&old.charge, &new.charge));
+        for (_, old, stream) in streams(old_streams) {
+            is_changed |= old.is_none() || stream.is_none();
+            if let Some(stream) = stream {
+                self.stream(new.id(), old, stream)?;
+            }
+        }
+        if is_changed {
+            let changes = |old| {
+                let listed = streams(old).filter(|(_, old, new)| old.is_some() != new.is_some());
+                encode(&Vec::from_iter(listed.map(|(id, _, new)| (id, new.map(drop)))))
+            };
+            let space = tenure_table(new.id(), new.charge.arrival);
+            table::save(self.output(), space, &new.charge, old_streams, changes);
+        }
+        Ok(())
+    }
+
+    fn stream(
+        &mut self,
+        tenure: TenureId,
+        old: Option<&Arc<Stream>>,
+        new: &Arc<Stream>,
+    ) -> Result<(), StoreError> {
+        let space = stream_table(new.space);
+        if new.has_unsaved() {
+            self.archive.save_blocks(new, &mut self.blocks)?;
+            self.saved.streams.push((tenure, new.clone()));
+        }
+        if new.has_purges() {
+            // Earlier headers hold the text that was then in the open block.
+            self.saved.to_erase.extend([new.space, space]);
+        }
+        if old.is_none_or(|old| old.tip().previous() != new.tip().previous()) {
+            let mut header = new.save();
+            let State { roster, bans, invites, .. } = &mut header.state;
+            drop((take(roster), take(bans), take(invites)));
+            table::save(self.output(), space, &header, old, |old| stream_changes(old, new));
+        }
+        Ok(())
+    }
+}
+
+/// Encodes a `StreamChanges`.
+fn stream_changes(old: Option<&Arc<Stream>>, new: &Stream) -> Vec<u8> {
+    let empty = (State::default(), OrdMap::new());
+    let (state, covered) = old.map_or((&empty.0, &empty.1), |old| (old.state(), old.covered()));
+    let purged = diff(covered, new.covered()).filter_map(|(&start, old, new)| {
+        let [old, new] = [old, new].map(|end| end.filter(|end| Purges::is_kept(start, **end)));
+        (old != new).then_some((start, new))
+    });
+    encode(&(
+        new.state().roster.changes_from(&state.roster),
+        new.state().bans.changes_from(&state.bans),
+        new.state().invites.changes_from(&state.invites),
+        Vec::from_iter(purged),
+    ))
+}
+
+/// Encodes a `RootChanges`.
+fn root_changes(old: Option<&View>, new: &View) -> Vec<u8> {
+    let empty = View::default();
+    let old = old.unwrap_or(&empty);
+    let tenures = diff(&old.groups, &new.groups).filter_map(|(id, old, new)| {
+        let [old, new] = [old, new].map(|group| group.map(|group| group.charge.arrival));
+        (old != new).then_some((id, new))
+    });
+    encode(&(
+        Vec::from_iter(tenures),
+        rows(&old.directory, &new.directory),
+        rows(&old.offers, &new.offers),
+        rows(old.accounts.handles(), new.accounts.handles()),
+    ))
+}
