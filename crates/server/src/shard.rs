@@ -58,7 +58,9 @@ pub struct Holdings {
     /// A refill was installed, and no checkpoint has been saved since.
     pub refilled: AtomicBool,
     pub erasure_due: Mutex<Erasure>,
-    pub checkpoints: Notify,
+    pub erase_now: Notify,
+    /// Told when a checkpoint has been saved.
+    pub tidy_now: Notify,
     next_page_beat: Mutex<Instant>,
 }
 
@@ -84,7 +86,8 @@ impl Holdings {
             refilled: AtomicBool::new(false),
             // The last run may have stopped between a checkpoint and its erasure.
             erasure_due: Mutex::new(Erasure { everything: true, ..Erasure::default() }),
-            checkpoints: Notify::new(),
+            erase_now: Notify::new(),
+            tidy_now: Notify::new(),
             next_page_beat: Mutex::new(Instant::now()),
         }
     }
@@ -143,25 +146,21 @@ impl Holdings {
         let due = &mut *self.erasure_due.lock();
         if due.everything || !to_erase.is_empty() {
             self.archive.forget_text();
+            self.erase_now.notify_one();
         }
         due.spaces.extend(to_erase);
-        self.checkpoints.notify_one();
+        self.tidy_now.notify_one();
     }
 
-    /// Rewrites the files that hold what is `due`, and then those that are mostly dead. Blocks.
-    pub fn erase(&self, due: Erasure) -> Result<(), StoreError> {
-        let store = &self.archive.store;
-        let erased = match due {
-            Erasure { everything: true, .. } => store.erase(),
-            Erasure { ref spaces, .. } if !spaces.is_empty() => store.erase_spaces(spaces),
-            _ => Ok(()),
-        };
-        if erased.is_err() {
+    /// Rewrites the files that hold what is due, which stays due after an error. Blocks.
+    pub fn erase(&self) -> Result<(), StoreError> {
+        let (store, due) = (&self.archive.store, std::mem::take(&mut *self.erasure_due.lock()));
+        let erased = if due.everything { store.erase() } else { store.erase_spaces(&due.spaces) };
+        erased.inspect_err(|_| {
             let again = &mut *self.erasure_due.lock();
             again.everything |= due.everything;
             again.spaces.extend(due.spaces);
-        }
-        erased.and_then(|()| store.tidy())
+        })
     }
 
     /// Gathers a crowd's pages, so that they share few quorum rounds. Those are the one part of a

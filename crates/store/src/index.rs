@@ -1,6 +1,7 @@
 //! Where each live value lies, in memory: 24 bytes a value.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use crate::manifest::Manifest;
 use crate::pack::{PackId, Place};
@@ -23,6 +24,13 @@ impl Index {
 
     pub fn spaces(&self) -> Vec<Space> {
         self.spaces.keys().copied().collect()
+    }
+
+    pub fn lengths(&self, space: Space, indexes: Range<u64>) -> Vec<u32> {
+        let slots = self.spaces.get(&space).map_or(&[][..], |slots| slots);
+        let from = &slots[slots.partition_point(|(index, _)| *index < indexes.start)..];
+        let within = from.iter().take_while(|(index, _)| *index < indexes.end);
+        within.map(|(_, place)| place.length).collect()
     }
 
     pub fn places_in_space(&self, space: &Space) -> impl Iterator<Item = Place> {

@@ -83,8 +83,8 @@ pub trait Store: Send + Sync + 'static {
     /// Every space that holds a value, sorted.
     fn spaces(&self) -> Vec<Space>;
 
-    /// The length of each value in `space`, in the order of their indexes. Reads no file.
-    fn lengths(&self, space: Space) -> Vec<u32>;
+    /// The length of each value that `space` has at `indexes`, in order. Reads no file.
+    fn lengths(&self, space: Space, indexes: Range<u64>) -> Vec<u32>;
 
     /// Applies `batch` durably.
     fn commit(&self, batch: Batch) -> Result<(), StoreError>;

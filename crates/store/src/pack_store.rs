@@ -318,8 +318,8 @@ impl Store for PackStore {
         self.index.read().spaces()
     }
 
-    fn lengths(&self, space: Space) -> Vec<u32> {
-        self.index.read().places_in_space(&space).map(|place| place.length).collect()
+    fn lengths(&self, space: Space, indexes: Range<u64>) -> Vec<u32> {
+        self.index.read().lengths(space, indexes)
     }
 
     fn commit(&self, batch: Batch) -> Result<(), StoreError> {

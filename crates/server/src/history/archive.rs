@@ -17,6 +17,8 @@ use super::{Block, Stream};
 const BLOCK_CACHE_BYTES: u64 = 32 << 20;
 const SPAN_CACHE_BYTES: u64 = 16 << 20;
 const NODE_CACHE_ITEMS: usize = 100_000;
+/// Adjacent blocks are read together only up to this size, since a reader may want just one.
+const RUN_BYTES_MAX: u64 = 2 << 20;
 /// A long run of block writes is committed in pieces of about this size.
 const BATCH_BYTES: usize = 32 << 20;
 
@@ -94,6 +96,10 @@ impl Archive {
 
     /// Those of some adjacent blocks that can be read. [`Self::load`] says why another cannot.
     pub fn load_run(&self, space: Space, indices: Range<u64>) -> BTreeMap<u64, Block> {
+        let lengths = self.store.lengths(space, indices.clone()).into_iter().map(u64::from);
+        if lengths.sum::<u64>() > RUN_BYTES_MAX {
+            return BTreeMap::new();
+        }
         let values = self.store.get_run(space, indices.clone()).unwrap_or_default();
         indices
             .zip(values)

@@ -18,30 +18,44 @@ use crate::shard::{Holdings, Shard};
 
 /// Files are rewritten for purges at most this often.
 const ERASE_PAUSE: Duration = Duration::from_secs(20);
+const TIDY_PAUSE: Duration = Duration::from_secs(2);
 /// The slots in one answer to a replica that is catching up.
 const SLOTS_BYTES: usize = 1 << 20;
 
 pub fn start(server: &Arc<Server>, shard: &Shard) {
     server.spawn(currency::watch(shard.clone()));
     server.spawn(erase(shard.holdings.clone()));
+    server.spawn(tidy(shard.holdings.clone()));
     server.spawn(repair::patrol(shard.holdings.clone()));
     server.spawn(repair::repair(shard.holdings.clone()));
     server.spawn(retention::enforce(shard.clone()));
 }
 
-/// After checkpoints, rewrites the files that hold purged text, dead keys or mostly dead values.
+/// Rewrites the files that hold purged text or dead keys. It has a stated time to meet, so it runs
+/// at the live priority.
 async fn erase(holdings: Arc<Holdings>) {
     loop {
-        let due = std::mem::take(&mut *holdings.erasure_due.lock());
-        let (shared, erasing) = (holdings.clone(), due.everything || !due.spaces.is_empty());
-        let done = holdings.host.threads.background(move || shared.erase(due)).await;
+        let shared = holdings.clone();
+        let done = holdings.host.threads.bulk(move || shared.erase()).await;
         if let Err(error) = &done {
-            tracing::warn!(%error, "cannot rewrite the store's files");
+            tracing::warn!(%error, "cannot erase from the store's files");
         }
-        tokio::time::sleep(if erasing { ERASE_PAUSE } else { ERASE_PAUSE / 10 }).await;
+        tokio::time::sleep(ERASE_PAUSE).await;
         if done.is_ok() {
-            holdings.checkpoints.notified().await;
+            holdings.erase_now.notified().await;
         }
+    }
+}
+
+/// After checkpoints, merges small files and frees mostly dead ones.
+async fn tidy(holdings: Arc<Holdings>) {
+    loop {
+        holdings.tidy_now.notified().await;
+        let store = holdings.archive.store.clone();
+        if let Err(error) = holdings.host.threads.background(move || store.tidy()).await {
+            tracing::warn!(%error, "cannot tidy the store's files");
+        }
+        tokio::time::sleep(TIDY_PAUSE).await;
     }
 }
 

@@ -38,7 +38,7 @@ pub fn save<T: Copy>(
     old: Option<T>,
     changes: impl Fn(Option<T>) -> Vec<u8>,
 ) {
-    let lengths = store.lengths(space);
+    let lengths = store.lengths(space, 0..u64::MAX);
     let (index, value) = match (old.map(|old| changes(Some(old))), &lengths[..]) {
         // Lists with no rows encode as zeros.
         (Some(delta), [_, _, ..]) if delta.iter().all(|byte| *byte == 0) => (0, None),
@@ -68,7 +68,7 @@ pub fn load<Header: DeserializeOwned, Changes: DeserializeOwned>(
     store: &dyn Store,
     space: Space,
 ) -> Result<(Header, Vec<Changes>), StoreError> {
-    let count = store.lengths(space).len().max(2) as u64;
+    let count = store.lengths(space, 0..u64::MAX).len().max(2) as u64;
     let values = store.get_run(space, 0..count)?.into_iter().collect::<Option<Vec<_>>>();
     let values = values.ok_or_else(|| damaged("a part of the checkpoint is missing"))?;
     let changes = values[1..].iter().map(|value| decode(value)).collect::<Result<_, _>>();
