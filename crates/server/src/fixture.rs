@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use guildhall_protocol::{Chain, Charter, Genesis, RECORD_VERSION, SecretKey};
 
+use crate::{Allow, Config};
+
 pub const OWNER: u8 = 1;
 pub const GUEST: u8 = 2;
 pub const STRANGER: u8 = 3;
@@ -20,4 +22,21 @@ pub fn chain() -> Arc<Chain> {
     let charter =
         key(OWNER).sign(Charter { version: RECORD_VERSION, owner, server, salt: [0; 16] });
     Arc::new(Chain::found(Genesis::sign(charter, key(TENURE).public(), &key(SERVER))).unwrap())
+}
+
+pub fn config() -> Config {
+    Config {
+        key: key(SERVER),
+        name: "target".into(),
+        addresses: vec!["target:0".into()],
+        web: None,
+        replica: 0,
+        replicas: vec!["target:0".into()],
+        directory: "/data".into(),
+        sealed_directory: None,
+        logs: 1,
+        registrations: Allow::Nobody,
+        groups: Allow::Nobody,
+        handoffs: Allow::Anyone,
+    }
 }

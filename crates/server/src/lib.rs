@@ -17,6 +17,8 @@
 mod answer;
 mod authority;
 mod config;
+#[cfg(test)]
+mod costs;
 mod dispatch;
 #[cfg(test)]
 mod fixture;

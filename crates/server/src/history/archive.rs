@@ -185,7 +185,7 @@ impl BlockWriter<'_> {
             self.store.commit(std::mem::take(&mut self.batch))?;
         }
         self.bytes += block.slots.0.len();
-        self.batch.puts.push((key, Life::Sealed, encode(block).into()));
+        self.batch.puts.push((key, Life::Sealed, encode(block).into_boxed_slice().into()));
         Ok(())
     }
 

@@ -57,7 +57,7 @@ pub struct Machine {
     opened_mark: Option<Vec<u8>>,
     /// What the last checkpoint holds, and what the running one does.
     saved: Arc<View>,
-    saving: Option<(Arc<View>, oneshot::Receiver<Saved>)>,
+    saving: Option<oneshot::Receiver<(View, Saved)>>,
     saved_at: Instant,
     bytes_since: usize,
     /// A stream has reached [`PENDING_RANGES_MAX`] since the last checkpoint ended.
@@ -130,27 +130,31 @@ impl guildhall_log::Machine for Machine {
     }
 
     fn checkpoint(&mut self, mark: Vec<u8>) -> BoxFuture<'static, io::Result<()>> {
-        let (view, saved) = (Arc::new(self.view.clone()), self.saved.clone());
+        let (mut view, last) = (self.view.clone(), self.saved.clone());
         let (done, result) = oneshot::channel();
-        self.saving = Some((view.clone(), result));
+        self.saving = Some(result);
         (self.saved_at, self.bytes_since) = (Instant::now(), 0);
         self.copies_since.clear();
-        let holdings = self.holdings.clone();
-        Box::pin(async move {
-            let threads = holdings.host.threads.clone();
-            let saved = threads.bulk(move || holdings.save(&view, &saved, mark)).await;
-            saved.map(|saved| drop(done.send(saved))).map_err(io::Error::other)
-        })
+        let (holdings, threads) = (self.holdings.clone(), self.holdings.host.threads.clone());
+        let save = move || {
+            let saved = holdings.save(&view, &last, mark).map_err(io::Error::other)?;
+            // The next checkpoint is compared with this view, which must not keep its blocks alive.
+            view.forget(&saved.streams);
+            let _ = done.send((view, saved));
+            Ok(())
+        };
+        Box::pin(async move { threads.bulk(save).await })
     }
 
     fn checkpoint_saved(&mut self) {
-        let Some((view, mut result)) = self.saving.take() else { return };
-        let Saved { streams, to_erase, .. } = result.try_recv().expect("the checkpoint succeeded");
+        let Some(mut result) = self.saving.take() else { return };
+        let (view, Saved { streams, to_erase, .. }) =
+            result.try_recv().expect("the checkpoint succeeded");
         self.view.forget(&streams);
         self.has_many_ranges = false;
         self.publish();
         self.holdings.checkpointed(to_erase);
-        self.saved = view;
+        self.saved = Arc::new(view);
     }
 
     fn manifest(&self) -> Box<dyn FnOnce() -> Bytes + Send> {

@@ -16,7 +16,6 @@ use guildhall_testhost::{World, run};
 use super::*;
 use crate::fixture::*;
 use crate::history::{Archive, BLOCK_SLOTS, Reach, Reader, Stream};
-use crate::{Allow, Config};
 
 const NOW: Time = 1_000_000;
 
@@ -62,20 +61,7 @@ fn a_circle_whose_time_is_ahead_of_its_group_takes_a_removal_and_a_seal() {
 
 /// The machine of a handoff's target that has accepted the offer.
 fn target() -> (Machine, TenureId) {
-    let config = Config {
-        key: key(SERVER),
-        name: "target".into(),
-        addresses: vec!["target:0".into()],
-        web: None,
-        replica: 0,
-        replicas: vec!["target:0".into()],
-        directory: "/data".into(),
-        sealed_directory: None,
-        logs: 1,
-        registrations: Allow::Nobody,
-        groups: Allow::Nobody,
-        handoffs: Allow::Anyone,
-    };
+    let config = config();
     let chain = chain();
     let order = key(OWNER).sign(chain.order(key(SERVER).public()));
     let succession = key(SERVER).sign(Succession { order, key: key(TENURE).public() });

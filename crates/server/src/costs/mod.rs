@@ -1,0 +1,10 @@
+//! The worst cases of `docs/limits.md`, run on one machine with a real store. Memory is counted by
+//! the allocator, and work by the bytes that are allocated or written, so no test reads a clock.
+
+mod checkpoints;
+mod purges;
+mod requests;
+mod rig;
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;

@@ -1,0 +1,51 @@
+use std::iter::repeat_n;
+
+use guildhall_protocol::Content;
+use guildhall_protocol::limits::{CIRCLES_MAX, ENTRIES_MAX, MESSAGE_BYTES_MAX, PURGE_RANGES_MAX};
+
+use super::rig::*;
+use super::{KIB, MIB};
+use crate::history::{Reach, Reader};
+
+#[test]
+fn the_largest_messages_are_written_and_read_in_bounded_memory() {
+    let mut rig = Rig::new();
+    let stream = rig.group_wide();
+    let cost = rig.measure("120 MiB in requests of 1 MiB", |rig| {
+        (0..128)
+            .for_each(|_| rig.write(stream, repeat_n((owner(), message(MESSAGE_BYTES_MAX)), 16)));
+        rig.checkpoint();
+    });
+    assert!(cost.peak < 128 * MIB && cost.kept < MIB as i64);
+
+    let cost = rig.measure("a page of them", |rig| {
+        let held = rig.stream(stream);
+        let reader = Reader::new(&held, &rig.holdings.archive, Reach::Bulk);
+        assert_eq!(reader.slots(64..2000, MIB as usize).unwrap().count(), 17);
+    });
+    assert!(cost.peak < 12 * MIB);
+}
+
+#[test]
+fn a_request_full_of_the_largest_purges_is_one_bounded_step() {
+    const RANGES: u64 = (ENTRIES_MAX * PURGE_RANGES_MAX) as u64;
+    let mut rig = Rig::new();
+    let stream = rig.group_wide();
+    rig.write(stream, repeat_n((owner(), message(1)), 4 * PURGE_RANGES_MAX));
+    let ranges = (0..RANGES).map(|number| number % 256 * 4 + number / 256 % 3);
+    let ranges = Vec::from_iter(ranges.map(|start| start..start + 1));
+    let purges = ranges.chunks(PURGE_RANGES_MAX).map(|it| Content::Purge { ranges: it.to_vec() });
+    let cost = rig.measure("256 purges", |rig| rig.write(stream, purges.map(|it| (owner(), it))));
+    assert!(cost.peak < 8 * MIB && cost.work < 32 * MIB);
+}
+
+#[test]
+fn a_kick_from_the_most_circles_is_one_bounded_step() {
+    let mut rig = Rig::new();
+    rig.admit(1..2);
+    (0..CIRCLES_MAX).for_each(|_| _ = rig.circle(user(1)));
+    rig.checkpoint();
+    let kick = (owner(), Content::Kick { user: user(1) });
+    let cost = rig.measure("the kick", |rig| rig.write(rig.group_wide(), [kick]));
+    assert!(cost.peak < 8 * KIB * CIRCLES_MAX as u64 && cost.work < 24 * MIB);
+}
