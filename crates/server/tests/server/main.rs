@@ -1,6 +1,7 @@
 //! The real server and client, in one process, on a simulated network, disk and clock.
 
 mod access;
+mod backlogs;
 mod backups;
 mod bad_input;
 mod crowding;
