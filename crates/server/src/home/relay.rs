@@ -260,7 +260,7 @@ impl Source for Relay {
                 asked = Some(tenure.number);
                 PeerRequest::Memberships { tenure, users: vec![user] }
             };
-            match (relay.call(request).await, asked == Some(tenure)) {
+            match (relay.call(request).await, asked >= Some(tenure)) {
                 (Ok((Heard::Peer(PeerFrame::Notices(grants)), _)), true) => grants,
                 _ => Vec::new(),
             }
