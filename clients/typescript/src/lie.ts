@@ -12,6 +12,7 @@ export type Failure =
   | "Author"
   | "Seal"
   | "Withheld"
+  | "Pages"
   | "Settings"
   | "Membership"
   | "Rollback"

@@ -96,6 +96,7 @@ pub enum Tag {
     /// Used between and inside servers, and never seen by a client.
     Server = 31,
     Nonce = 32,
+    Pages = 33,
 }
 
 /// SHA-256 of `tag` followed by the encoding of `value`.

@@ -9,7 +9,7 @@ use crate::codec::{encode_into, tagged};
 use crate::limits::{ENTRIES_MAX, SNAPSHOT_STREAMS_MAX, TAIL_STEPS_MAX};
 use crate::{
     ChainPart, CommitId, GroupId, Hash, Header, Invite, MapProof, Member, Opening, Refusal, Roots,
-    Settings, Signed, Slots, StreamId, Time, bounded,
+    Settings, Signed, Slot, Slots, StreamId, Tag, Time, bounded, hash,
 };
 
 const CHAIN_TAG: u8 = 0;
@@ -141,8 +141,9 @@ pub struct Statement {
     /// The heads of one cut, the group-wide stream first.
     #[serde(deserialize_with = "bounded::list::<SNAPSHOT_STREAMS_MAX, _, _>")]
     pub heads: Vec<Head>,
-    /// What became of each entry of the request, or of the request itself.
-    #[serde(deserialize_with = "bounded::list::<ENTRIES_MAX, _, _>")]
+    /// What became of each entry of the request, or of the request itself. Then, if the answer
+    /// has pages, a [`Verdict::Pages`].
+    #[serde(deserialize_with = "bounded::list::<{ ENTRIES_MAX + 1 }, _, _>")]
     pub verdicts: Vec<Verdict>,
 }
 
@@ -170,6 +171,25 @@ pub enum Verdict {
     Refused(Refusal),
     /// How a handoff ended.
     Handoff(HandoffOutcome),
+    /// The hash of where each page of the answer starts and ends, and of what it withholds. A slot
+    /// has the same id whether or not it is withheld, so the heads do not cover that.
+    Pages(Hash),
+}
+
+impl Verdict {
+    /// The verdict on the pages in `parts`, if there are any.
+    pub fn on_pages(parts: &[StreamSnapshot]) -> Option<Self> {
+        let outline = |Page { span, .. }: &Page| {
+            let (start, mut count, mut withheld) = (span.opening.position, 0u64, Vec::new());
+            for slot in span.slots.encoded() {
+                withheld.extend(Slot::purge_of(slot).map(|purge| (count, purge)));
+                count += 1;
+            }
+            (start, count, withheld)
+        };
+        let outlines = Vec::from_iter(parts.iter().map(|part| part.page.as_ref().map(outline)));
+        outlines.iter().any(Option::is_some).then(|| Self::Pages(hash(Tag::Pages, &outlines)))
+    }
 }
 
 /// See [`Verdict::Handoff`].

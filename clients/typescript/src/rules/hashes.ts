@@ -1,6 +1,6 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { bytes, type Codec, pair, struct, u8, u32, Writer } from "../wire/bcs.js";
+import { bytes, type Codec, list, option, pair, struct, u8, u32, u64, Writer } from "../wire/bcs.js";
 import { Content, Header } from "../wire/entries.js";
 import { Statement } from "../wire/frames.js";
 import { Card, ChainRecord, Charter, Order, OwnerChange, Succession } from "../wire/records.js";
@@ -57,4 +57,5 @@ export const hash = {
   link: tagged(28, bytes),
   witness: tagged(30, signed(OwnerChange)),
   nonce: tagged(32, Salt),
+  pages: tagged(33, list(option(struct({ start: u64, count: u64, withheld: list(pair(u64, u64)) })))),
 };

@@ -111,6 +111,15 @@ export function checkWithheld(commits: readonly Linked[], purges: readonly Linke
   }
 }
 
+/** `commits`, with each message withheld that a later one of them purges. */
+export function applyPurges(commits: readonly Linked[]): Linked[] {
+  const purges = commits.filter(({ header }) => header.class === "Purge");
+  return commits.map((commit) => {
+    const purge = commit.entry && purges.find((purge) => withholds(purge, commit));
+    return purge ? { ...commit, entry: null, purge: purge.position } : commit;
+  });
+}
+
 /** Whether `purge` takes the message `target` away. An application uses it to drop text that it already shows. */
 export function withholds(purge: Linked, target: Linked): boolean {
   const { entry } = purge;

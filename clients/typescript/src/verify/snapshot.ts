@@ -48,7 +48,10 @@ export function verifySnapshot(chain: Chain, ask: Ask, held: ReadonlyMap<Hash, H
   const { operation } = ask;
   check(frame.kind === "Snapshot" && (operation.kind === "Open" || operation.kind === "Read"), "Shape");
   const statement = verifyAnswers(chain, hash.ask(ask), frame.statement);
-  const { heads, verdicts } = statement.value;
+  const { heads } = statement.value;
+  const last = statement.value.verdicts.at(-1);
+  const signedPages = last?.kind === "Pages" ? last.value : null;
+  const verdicts = statement.value.verdicts.slice(0, signedPages ? -1 : undefined);
   const isOpen = operation.kind === "Open";
   const wants = new Map((isOpen ? operation.wants : [operation.value]).map((want) => [want.stream, want]));
 
@@ -79,11 +82,23 @@ export function verifySnapshot(chain: Chain, ask: Ask, held: ReadonlyMap<Hash, H
     if (claimed.page) weight += weightOf(claimed.page);
     return { tip, settings: claimed.settings, member, seal, page };
   });
+  check(hashOfPages(checked.map(({ page }) => page)) === signedPages, "Pages");
   const pass = linker.finish();
   const streams = checked.map(({ tip, settings, member, seal, page }) =>
     verified({ state: streamState(tip, settings), member, seal: seal && pass(seal), page: page.map(pass) }),
   );
   return verified({ statement, refusals, streams });
+}
+
+/** Covers where each page starts and ends, and what it withholds. Null if there is no page. */
+function hashOfPages(pages: readonly (readonly Linked[])[]): Hash | null {
+  const outlines = pages.map((page) => {
+    const withheld = page.flatMap(({ purge }, index): [bigint, bigint][] =>
+      purge === null ? [] : [[BigInt(index), purge]],
+    );
+    return page[0] ? { start: page[0].position, count: BigInt(page.length), withheld } : null;
+  });
+  return outlines.some(Boolean) ? hash.pages(outlines) : null;
 }
 
 function weightOf({ span, purges }: Page): number {

@@ -7,7 +7,7 @@ import type { Frame, Step } from "../wire/frames.js";
 import type { TailMode } from "../wire/requests.js";
 import type { Hash } from "../wire/state.js";
 import type { Chain } from "./chain.js";
-import { type Commit, checkWithheld, type Linked, Linker } from "./slots.js";
+import { applyPurges, type Commit, checkWithheld, type Linked, Linker } from "./slots.js";
 import { type StreamState, streamState } from "./snapshot.js";
 import { type Answer, verifySigned } from "./statement.js";
 import { type Verified, verified } from "./verified.js";
@@ -52,7 +52,9 @@ export function verifyTail(
   check(tenure >= lastTenure, "Tenure");
   checkWithheld(commits);
   const pass = linker.finish();
-  return verified({ statement, commits: commits.map(pass), state: streamState(tip, settings) });
+  // A relay may join frames, and in mode `Heads` it could deliver a message and skip its purge.
+  const delivered = applyPurges(commits).filter(({ header }) => mode !== "Heads" || header.class !== "Message");
+  return verified({ statement, commits: delivered.map(pass), state: streamState(tip, settings) });
 }
 
 function skip(tip: Tip, mode: TailMode, { subtrees, header, roots }: Extract<Step, { kind: "Skip" }>): Tip {

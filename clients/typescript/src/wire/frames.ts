@@ -29,6 +29,7 @@ export const Verdict = variants({
   Joined: {},
   Refused: { value: Refusal },
   Handoff: { value: choice("Declined", "Stalled", "CopyFailed") },
+  Pages: { value: Hash },
 });
 export type Verdict = Infer<typeof Verdict>;
 
@@ -38,7 +39,7 @@ export const Statement = struct({
   time: u32,
   request: option(Hash),
   heads: list(Head, 2048),
-  verdicts: list(Verdict, 256),
+  verdicts: list(Verdict, 257),
 });
 export type Statement = Infer<typeof Statement>;
 

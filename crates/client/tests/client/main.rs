@@ -5,6 +5,7 @@ mod history;
 mod joins;
 mod lies;
 mod outages;
+mod purged;
 mod sessions;
 mod tamper;
 mod witness;

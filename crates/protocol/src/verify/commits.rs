@@ -4,8 +4,8 @@ use super::{Lie, Verifier, ensure};
 use crate::fold::ascending;
 use crate::limits::PAGE_SLOTS_MAX;
 use crate::{
-    Claim, CommitId, Content, Entry, FORMAT_1, FORMAT_VERSION, Header, Page, Slot, Slots, Span,
-    StreamId, Tenure, Tip,
+    Claim, Class, CommitId, Content, Entry, FORMAT_1, FORMAT_VERSION, Header, Page, Slot, Slots,
+    Span, StreamId, Tenure, Tip,
 };
 
 /// Checks the signatures of entries' authors.
@@ -93,6 +93,25 @@ pub(super) fn check_withheld(commits: &[Commit], purges: &[Commit]) -> Result<()
         }
     }
     Ok(())
+}
+
+/// Withholds each message among the ascending `commits` that a later one of them purges.
+pub(super) fn apply_purges(commits: &mut [Commit]) {
+    for index in 0..commits.len() {
+        let (earlier, purge) = commits.split_at_mut(index);
+        let Some(entry) = purge[0].entry() else { continue };
+        for range in entry.content.purged().iter() {
+            let first = earlier.partition_point(|commit| commit.position() < range.start);
+            for commit in earlier[first..].iter_mut().take_while(|it| it.position() < range.end) {
+                let Header { class, time, author, entry, .. } = commit.header;
+                let is_shown = class == Class::Message && commit.entry().is_some();
+                if is_shown && commit.is_purged_by(&purge[0]) {
+                    commit.slot =
+                        Slot::Withheld { time, author, entry, purge: purge[0].position() };
+                }
+            }
+        }
+    }
 }
 
 impl Verifier<'_> {

@@ -53,6 +53,9 @@ pub enum Lie {
     /// A slot is withheld with no purge that covers it.
     #[error("the slot at {0} is withheld without a purge that covers it")]
     Withheld(u64),
+    /// A page has been lengthened or cut, or purged text has been put back in it.
+    #[error("the pages do not hold and withhold the slots that the authority signed for")]
+    Pages,
     /// An entry is one that any fold refuses: replayed past its deadline, too large or misplaced.
     #[error("an entry was committed that should have been refused")]
     Entry,

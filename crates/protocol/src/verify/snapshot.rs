@@ -97,8 +97,9 @@ impl VerifiedSnapshot {
 
     /// For each join entry sent, why it was refused, if it was.
     pub fn refusals(&self) -> impl Iterator<Item = Option<Refusal>> {
-        self.statement.value.verdicts.iter().map(|verdict| match verdict {
-            Verdict::Refused(refusal) => Some(*refusal),
+        self.statement.value.verdicts.iter().filter_map(|verdict| match verdict {
+            Verdict::Refused(refusal) => Some(Some(*refusal)),
+            Verdict::Joined => Some(None),
             _ => None,
         })
     }
@@ -137,6 +138,10 @@ impl Verifier<'_> {
             }
             _ => return Err(Lie::Shape),
         };
+        let (pages, verdicts) = match verdicts.split_last() {
+            Some((pages @ Verdict::Pages(_), rest)) => (Some(pages), rest),
+            _ => (None, &verdicts[..]),
+        };
         let distinct: BTreeSet<_> = heads.iter().map(|head| head.stream).collect();
         let shaped = verdicts.len() == joins
             && verdicts
@@ -174,6 +179,7 @@ impl Verifier<'_> {
             }
             streams.push(stream);
         }
+        ensure(Verdict::on_pages(parts).as_ref() == pages, Lie::Pages)?;
         ensure(self.authors.check(&claims), Lie::Author)?;
         Ok(VerifiedSnapshot { statement, streams })
     }

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use super::commits::{Linked, check_withheld};
+use super::commits::{Linked, apply_purges, check_withheld};
 use super::statement::statement_claim;
 use super::{Commit, Lie, VerifiedStream, Verifier, check_statement, ensure};
 use crate::{
-    Chain, Claim, Head, LinkFault, Settings, Step, Tagged, TailFrame, TailMode, Time, Tip,
+    Chain, Claim, Class, Head, LinkFault, Settings, Step, Tagged, TailFrame, TailMode, Time, Tip,
 };
 
 /// A reader's place in one stream's tail.
@@ -118,6 +118,12 @@ impl Follower {
         ensure(statement.tenure >= last_tenure, Lie::Tenure)?;
         check_withheld(&linked.commits, &[])?;
         ensure(verifier.authors.check(&linked.claims), Lie::Author)?;
+        // A relay may join frames, so what a frame withholds is made to follow from its head.
+        apply_purges(&mut linked.commits);
+        if self.mode == TailMode::Heads {
+            // A relay could deliver a message here and skip its purge.
+            linked.commits.retain(|commit| commit.header().class != Class::Message);
+        }
         *self = next;
         Ok(TailUpdate { time: statement.time, tenure: statement.tenure, commits: linked.commits })
     }

@@ -308,8 +308,10 @@ impl Authority {
             }
         };
         let head = |(id, part)| (self.streams[&id].header().head(), part);
-        let (heads, streams) = parts.into_iter().map(head).unzip();
-        Frame::Snapshot { statement: sign(heads, vec![Verdict::Joined; joins]), streams }
+        let (heads, streams): (_, Vec<_>) = parts.into_iter().map(head).unzip();
+        let mut verdicts = vec![Verdict::Joined; joins];
+        verdicts.extend(Verdict::on_pages(&streams));
+        Frame::Snapshot { statement: sign(heads, verdicts), streams }
     }
 
     pub fn tail(&self, stream: StreamId, from: u64, mode: TailMode) -> Frame {

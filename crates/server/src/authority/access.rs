@@ -183,7 +183,6 @@ impl Grant {
         let page = page.transpose()?.flatten();
         let end = page.as_ref().map(|page| page.span.opening.position + page.span.slots.count());
         let (header, roots) = (*stream.head(), *stream.tip().roots());
-        // A home names the pages in its cache by their headers, so a read always has one.
         let peaks = (!is_open || end != Some(stream.size())).then(|| reader.head_peaks());
         let with_seal = is_open && Want::needs_seal(want, stream.tip().is_group_wide());
         Ok(StreamSnapshot {

@@ -101,8 +101,8 @@ impl Seat {
             Written::Refused(refusal) => Verdict::Refused(refusal),
             _ => Verdict::Joined,
         };
-        let statement =
-            cut.sign(Some(claim.digest), heads.clone(), written.into_iter().map(verdict).collect());
+        let verdicts = written.into_iter().map(verdict).chain(Verdict::on_pages(&streams));
+        let statement = cut.sign(Some(claim.digest), heads.clone(), verdicts.collect());
         let frame = Frame::Snapshot { statement, streams }.to_bytes();
         let snapshot = one(admission.hold_snapshot(user, frame).map_err(no_room)?);
         metrics::counter!("guildhall_snapshots_total").increment(1);
@@ -133,23 +133,27 @@ impl Seat {
         }
         let cut = self.current().await?;
         let grant = |stream| {
-            let grant = cut
-                .check_relay(user, relay)
-                .and_then(|()| cut.grant(user, stream).ok_or(Refusal::NoAccess));
-            let grant = grant.map_err(|refusal| cut.refuse(claim.digest, refusal))?;
-            Answer::Ok((cut.sign(Some(claim.digest), vec![grant.head()], Vec::new()), grant))
+            let grant = cut.check_relay(user, relay);
+            let grant = grant.and_then(|()| cut.grant(user, stream).ok_or(Refusal::NoAccess));
+            grant.map_err(|refusal| cut.refuse(claim.digest, refusal))
+        };
+        let sign = |grant: &Grant, pages| {
+            cut.sign(Some(claim.digest), vec![grant.head()], Vec::from_iter::<Option<_>>(pages))
         };
         let frame = match ask.value.operation {
             Operation::Read(want) => {
-                let ((statement, grant), archive) =
-                    (grant(want.stream)?, &self.shard().holdings.archive);
+                let (grant, archive) = (grant(want.stream)?, &self.shard().holdings.archive);
                 let part =
                     grant.snapshot(archive, Reach::Bulk, Some(&want), false, PAGE_BYTES_MAX)?;
-                read_frame(statement, part, &held)
+                read_frame(
+                    sign(&grant, Verdict::on_pages(std::slice::from_ref(&part))),
+                    part,
+                    &held,
+                )
             }
             Operation::List { stream, map, from, rows } => {
-                let (statement, grant) = grant(stream)?;
-                grant.listing(statement, map, from, rows.clamp(1, LISTING_ROWS_MAX)).to_bytes()
+                let (grant, rows) = (grant(stream)?, rows.clamp(1, LISTING_ROWS_MAX));
+                grant.listing(sign(&grant, None), map, from, rows).to_bytes()
             }
             _ => return Err(bad_request("not a read")),
         };

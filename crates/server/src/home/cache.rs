@@ -3,19 +3,23 @@
 //! The authority still decides every answer, after a quorum round. The home says which positions
 //! it holds, and the authority leaves out those that this reader may see and no purge has touched.
 //! So a cached page obeys floors, removals and purges by the authority's own check.
+//! It holds only slots that link to a head of the tenure in their key.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use guildhall_protocol::tree::SIZE_MAX;
+use guildhall_protocol::verify::{AuthorCheck, Verifier};
 use guildhall_protocol::{
-    GroupId, Page, Positions, Slot, Slots, Span, StreamId, StreamSnapshot, Want,
+    Ask, Chain, Claim, Positions, Signed, Slot, Slots, Span, Statement, StreamId, StreamSnapshot,
+    Want,
 };
 use quick_cache::Weighter;
 use quick_cache::sync::Cache as Lru;
 use tokio::time::Instant;
 
 use crate::history::BLOCK_SLOTS;
+use crate::machine::TenureId;
 
 /// The cache is in memory only, so purged text never reaches a home's disk.
 const CACHE_BYTES: u64 = 128 << 20;
@@ -45,7 +49,28 @@ impl<K> Weighter<K, Arc<Piece>> for BySize {
     }
 }
 
-pub struct Cache(Lru<(GroupId, StreamId, u64), Arc<Piece>, BySize>);
+/// A commit id covers its author's signature, which each reader checks.
+struct LinksOnly;
+
+impl AuthorCheck for LinksOnly {
+    fn check(&self, _: &[Claim]) -> bool {
+        true
+    }
+}
+
+/// The whole blocks in `span`, each with its first position.
+fn whole_blocks(span: &Span) -> impl Iterator<Item = (u64, Slots)> {
+    let first = span.opening.position;
+    let start = first.min(SIZE_MAX).next_multiple_of(BLOCK_SLOTS);
+    let mut rest = span.slots.slice(start.saturating_sub(first), u64::MAX);
+    (start..).step_by(BLOCK_SLOTS as usize).map_while(move |start| {
+        let block = rest.slice(0, BLOCK_SLOTS);
+        rest = Slots(rest.0.slice(block.0.len()..));
+        (block.count() == BLOCK_SLOTS).then_some((start, block))
+    })
+}
+
+pub struct Cache(Lru<(TenureId, StreamId, u64), Arc<Piece>, BySize>);
 
 impl Default for Cache {
     fn default() -> Self {
@@ -55,29 +80,39 @@ impl Default for Cache {
 
 impl Cache {
     /// The pieces that the answer to `want` may need, ascending.
-    pub fn pieces_for(&self, group: GroupId, want: &Want) -> Vec<Arc<Piece>> {
+    pub fn pieces_for(&self, tenure: TenureId, want: &Want) -> Vec<Arc<Piece>> {
         let positions = want.window.within(0..SIZE_MAX);
         let blocks = positions.start / BLOCK_SLOTS..positions.end.div_ceil(BLOCK_SLOTS);
-        blocks.filter_map(|index| self.0.get(&(group, want.stream, index))).collect()
+        blocks.filter_map(|index| self.0.get(&(tenure, want.stream, index))).collect()
     }
 
-    /// Keeps the whole blocks of the page in an answer.
-    pub fn keep(&self, group: GroupId, part: &StreamSnapshot) {
-        let (Some(head), Some(Page { span, .. })) = (&part.head, &part.page) else { return };
-        let first = span.opening.position;
-        let mut start = first.min(SIZE_MAX).next_multiple_of(BLOCK_SLOTS);
-        let mut rest = span.slots.slice(start.saturating_sub(first), u64::MAX);
-        while let block = rest.slice(0, BLOCK_SLOTS)
-            && block.count() == BLOCK_SLOTS
+    /// Keeps the whole blocks of the page that answers `ask`, a read of `stream`. The answer is
+    /// verified unless they are all here already.
+    pub fn keep(
+        &self,
+        chain: &Chain,
+        (ask, stream): (&Ask, StreamId),
+        statement: &Signed<Statement>,
+        parts: &[StreamSnapshot],
+    ) {
+        let Some(page) = parts.first().and_then(|part| part.page.as_ref()) else { return };
+        let tenure = TenureId { group: ask.group, number: ask.tenure };
+        let key = |start: u64| (tenure, stream, start / BLOCK_SLOTS);
+        let with_held = |(start, block): (u64, Slots)| {
+            (start, self.0.peek(&key(start)).filter(|held| held.slots == block), block)
+        };
+        let blocks = Vec::from_iter(whole_blocks(&page.span).map(with_held));
+        let verifier = Verifier { chain, authors: &LinksOnly };
+        if blocks.iter().any(|(_, held, _)| held.is_none())
+            && (TenureId::current(chain) != tenure
+                || verifier.snapshot(ask, &[], statement.clone(), parts).is_err())
         {
-            rest = Slots(rest.0.slice(block.0.len()..));
-            let key = (group, head.header.stream, start / BLOCK_SLOTS);
-            let same = self.0.peek(&key).filter(|old| old.slots.0.len() == block.0.len());
+            return;
+        }
+        for (start, held, block) in blocks {
             // A copy, so that the rest of the answer is not kept alive with it.
-            let slots =
-                same.map_or_else(|| Slots(block.0.to_vec().into()), |old| old.slots.clone());
-            self.0.insert(key, Arc::new(Piece { start, slots, vouched: Instant::now() }));
-            start += BLOCK_SLOTS;
+            let slots = held.map_or_else(|| Slots(block.0.to_vec().into()), |it| it.slots.clone());
+            self.0.insert(key(start), Arc::new(Piece { start, slots, vouched: Instant::now() }));
         }
     }
 
@@ -134,7 +169,7 @@ pub fn fill(span: &mut Span, gaps: &[Positions], pieces: &[Arc<Piece>]) -> Optio
 
 #[cfg(test)]
 mod tests {
-    use guildhall_protocol::{Content, Entry, Hash, Opening, SecretKey, Tip};
+    use guildhall_protocol::{Content, Entry, GroupId, Hash, Opening, SecretKey, Tip};
 
     use super::*;
 

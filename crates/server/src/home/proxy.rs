@@ -6,12 +6,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use guildhall_host::{Lane, Route};
-use guildhall_protocol::{Frame, GroupId, Operation, Problem, PublicKey, Request, Submit, Want};
+use guildhall_protocol::{
+    Ask, Frame, GroupId, Operation, Problem, PublicKey, Request, Submit, Want,
+};
 
 use super::{OwnAsk, cache};
 use crate::Server;
 use crate::answer::{Answer, one};
-use crate::machine::Known;
+use crate::machine::{Known, TenureId};
 use crate::peer::{Heard, PeerFrame, PeerRequest};
 use crate::tail::Tail;
 
@@ -44,9 +46,7 @@ impl Server {
                 return Ok(one(self.heed_redirect(ask.group, answer)));
             }
             Operation::List { .. } => (Lane::History, HISTORY_WAIT, None),
-            Operation::Read(want) => {
-                return Ok(one(self.forward_read(ask.group, want, body).await?));
-            }
+            &Operation::Read(want) => return Ok(one(self.forward_read(ask, want, body).await?)),
         };
         let tail =
             mode.map(|mode| (Tail::new(self.relay(ask.group), user, &self.open_tails), mode));
@@ -64,13 +64,9 @@ impl Server {
     }
 
     /// Has the authority leave out the slots that are in the cache, and keeps those that are not.
-    async fn forward_read(
-        self: &Arc<Self>,
-        group: GroupId,
-        want: &Want,
-        body: Bytes,
-    ) -> Answer<Bytes> {
-        let pieces = self.home.cache.pieces_for(group, want);
+    async fn forward_read(self: &Arc<Self>, ask: Ask, want: Want, body: Bytes) -> Answer<Bytes> {
+        let group = ask.group;
+        let pieces = self.home.cache.pieces_for(TenureId { group, number: ask.tenure }, &want);
         let request = PeerRequest::Pass {
             body,
             held: pieces.iter().map(|piece| piece.positions()).collect(),
@@ -78,22 +74,26 @@ impl Server {
         let answer = self
             .forward((group, None), Route::Server, Lane::History, request.to_bytes(), HISTORY_WAIT)
             .await?;
-        match Heard::from_prefixed(&answer) {
+        let (statement, streams, answer) = match Heard::from_prefixed(&answer) {
             Some(Heard::Peer(PeerFrame::Thin { statement, mut part, gaps })) => {
                 let filled =
                     part.page.as_mut().and_then(|page| cache::fill(&mut page.span, &gaps, &pieces));
                 filled.ok_or(Problem::Unavailable)?;
                 let hits = gaps.iter().map(|gap| gap.end - gap.start).sum();
                 metrics::counter!("guildhall_cached_slots_served_total").increment(hits);
-                self.home.cache.keep(group, &part);
-                Ok(Frame::Snapshot { statement, streams: vec![*part] }.to_bytes())
+                (statement, vec![*part], None)
             }
-            Some(Heard::Client(Frame::Snapshot { streams, .. })) => {
-                streams.first().inspect(|part| self.home.cache.keep(group, part));
-                Ok(answer)
+            Some(Heard::Client(Frame::Snapshot { statement, streams })) => {
+                (statement, streams, Some(answer))
             }
-            _ => Ok(answer),
-        }
+            _ => return Ok(answer),
+        };
+        let (server, known) = (self.clone(), self.known(group).ok_or(Problem::UnknownGroup)?);
+        let keep = async move {
+            server.home.cache.keep(&known.chain, (&ask, want.stream), &statement, &streams);
+            answer.unwrap_or_else(|| Frame::Snapshot { statement, streams }.to_bytes())
+        };
+        Ok(self.host.threads.history(keep).await)
     }
 
     async fn forward(

@@ -255,14 +255,17 @@ impl Source for Relay {
     fn grants(&self, tenure: u32, user: PublicKey) -> BoxFuture<'static, Vec<Notice>> {
         let relay = self.clone();
         Box::pin(async move {
-            let mut asked = None;
-            let request = |tenure: TenureId| {
-                asked = Some(tenure.number);
-                PeerRequest::Memberships { tenure, users: vec![user] }
-            };
-            match (relay.call(request).await, asked >= Some(tenure)) {
-                (Ok((Heard::Peer(PeerFrame::Notices(grants)), _)), true) => grants,
-                _ => Vec::new(),
+            loop {
+                let mut asked = None;
+                let request = |tenure: TenureId| {
+                    asked = Some(tenure.number);
+                    PeerRequest::Memberships { tenure, users: vec![user] }
+                };
+                match (relay.call(request).await, asked >= Some(tenure)) {
+                    (Ok((Heard::Peer(PeerFrame::Notices(grants)), _)), true) => return grants,
+                    (Err(Ended::Moved), _) => {}
+                    _ => return Vec::new(),
+                }
             }
         })
     }

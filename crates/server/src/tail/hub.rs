@@ -37,7 +37,7 @@ pub trait Source: Send + Sync + 'static {
         None
     }
 
-    /// The streams that `tenure` itself says `user` is in. None, if it cannot be asked.
+    /// The streams that `tenure` or a later one says `user` is in. None, if it cannot be asked.
     fn grants(&self, _tenure: u32, _user: PublicKey) -> BoxFuture<'static, Vec<Notice>> {
         Box::pin(async { Vec::new() })
     }

@@ -1,10 +1,24 @@
 //! A server that has handed a group on cannot use a member's home to go on reading it.
 
-use guildhall_client::{Options, View};
-use guildhall_protocol::{Content, Policy, Request, Signature, StreamId, TailMode};
+use futures::StreamExt;
+use guildhall_client::{Group, Options, View};
+use guildhall_host::Reply;
+use guildhall_protocol::{Content, Operation, Policy, Request, Signature, StreamId, TailMode};
 use guildhall_testhost::Image;
 
 use crate::harness::*;
+
+/// What arrives in the next two seconds, and whether the reply ended.
+async fn listen(reply: &mut Reply) -> (Vec<u8>, bool) {
+    let mut bytes = Vec::new();
+    let read = async {
+        while let Some(Ok(chunk)) = reply.next().await {
+            bytes.extend(chunk);
+        }
+    };
+    let has_ended = timeout(seconds(2), read).await.is_ok();
+    (bytes, has_ended)
+}
 
 /// A group with a home, and a resident of it who is in a circle. No tail is open.
 async fn circle_with_resident() -> (Scene, Site, User, StreamId) {
@@ -30,6 +44,14 @@ async fn hand_off_and_pretend(scene: &Scene) -> Site {
     second
 }
 
+/// Another device of `user`, which has heard of the handoff to `second`.
+fn through_home(scene: &Scene, user: &User, (home, second): (&Site, &Site)) -> Group {
+    let options = Options { home: Some(home.hint()), ..Options::default() };
+    let device = scene.device(&user.key, options).group.client().restore(scene.owner.state());
+    device.add_hint(second.hint());
+    device
+}
+
 #[test]
 fn a_home_opens_nothing_for_an_authority_that_kept_a_members_request() {
     run(async {
@@ -44,13 +66,13 @@ fn a_home_opens_nothing_for_an_authority_that_kept_a_members_request() {
         let mut replies = Vec::new();
         for stolen in guesses.iter().chain([&Request::Ask(ask), &own]) {
             replies.push(thief.begin((&home, 0), stolen).await);
-            drain(replies.last_mut().unwrap(), seconds(1)).await;
+            listen(replies.last_mut().unwrap()).await;
         }
         let _second = scene.hand_off("second").await;
         scene.owner.send_text(circle, "SECRET").await.unwrap();
         let mut has_read = Vec::new();
         for reply in &mut replies {
-            has_read.push(contains(&drain(reply, seconds(2)).await.0, b"SECRET"));
+            has_read.push(contains(&listen(reply).await.0, b"SECRET"));
         }
         assert_eq!(has_read, [false, false, false, true]);
     });
@@ -89,13 +111,10 @@ fn what_one_tenure_granted_a_reader_ends_unless_the_next_grants_it_too() {
         wire.via = Some(home.key());
         let request = wire.ask(&puppet.key, open(vec![], Some(TailMode::Full)));
         let mut reply = wire.begin((&home, 0), &request).await;
-        assert!(contains(&drain(&mut reply, seconds(1)).await.0, &circle.0));
+        assert!(contains(&listen(&mut reply).await.0, &circle.0));
 
         // A true member of the circle then makes the home follow it at the new authority.
-        let options = Options { home: Some(home.hint()), ..Options::default() };
-        let state = scene.owner.state();
-        let device = scene.device(&insider.key, options).group.client().restore(state);
-        device.add_hint(second.hint());
+        let device = through_home(&scene, &insider, (&home, &second));
         let mut session = device.resume(&View::default()).await.unwrap();
         assert!(session.is_via_home());
         scene.repeat(circle, "chatter", 20).await;
@@ -103,8 +122,27 @@ fn what_one_tenure_granted_a_reader_ends_unless_the_next_grants_it_too() {
         sleep(seconds(7)).await;
         let last = scene.owner.send_text(circle, "SECRET").await.unwrap().position();
         reach(&mut session, circle, last).await;
-        let (bytes, has_ended) = drain(&mut reply, seconds(2)).await;
+        let (bytes, has_ended) = listen(&mut reply).await;
         let has_read = [&b"chatter"[..], b"SECRET"].map(|text| contains(&bytes, text));
         assert_eq!((has_read, has_ended), ([false; 2], true));
+    });
+}
+
+#[test]
+fn what_a_former_authority_gave_a_home_never_fills_a_later_page() {
+    run(async {
+        let (scene, home, insider, circle) = circle_with_resident().await;
+        let second = hand_off_and_pretend(&scene).await;
+        let mut wire = scene.wire(None);
+        let entries = (0..200).map(|_| wire.entry(&key_of("owner"), circle, text("FALSE")));
+        wire.call((&scene.first, 0), &wire.submit(entries.collect())).await;
+        wire.via = Some(home.key());
+        let read = wire.ask(&insider.key, Operation::Read(whole(circle)));
+        assert!(contains(&wire.call((&home, 0), &read).await.to_bytes(), b"FALSE"));
+
+        scene.repeat(circle, "TRUTH", 200).await;
+        let device = through_home(&scene, &insider, (&home, &second));
+        assert_eq!(texts(&history(&device, circle).await), ["TRUTH"; 200]);
+        assert_eq!(device.take_incidents(), []);
     });
 }

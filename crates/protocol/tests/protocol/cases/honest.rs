@@ -31,7 +31,7 @@ fn snapshots(cases: &mut Cases) {
     let entry = group.entry(&key("mallory"), main, group.joining("mallory"));
     let open = Open { joins: vec![Addressed { stream: main, entry }], ..Open::default() };
     let mut banned = group.exchange("mallory", Operation::Open(open));
-    banned.statement().verdicts = vec![Verdict::Refused(Refusal::Banned)];
+    banned.statement().verdicts[0] = Verdict::Refused(Refusal::Banned);
     banned.sign(&tenure_key(0));
     cases.honest("join: refused", banned);
 
@@ -60,6 +60,7 @@ fn reads(cases: &mut Cases) {
     cases.honest("read: nothing before the floor", before(FLOOR));
     let mut short = group.newest(5);
     *short.page() = group.wide().page(EARLY - 1..EARLY);
+    short.sign_pages();
     cases.honest("read: a short page", short);
     let mut reversed = group.read(main, 7, 3);
     reversed.page().purges.reverse();

@@ -197,6 +197,16 @@ impl Exchange {
         signed.signature = key.sign_digest(&signed.value.digest());
     }
 
+    /// The authority signs for the pages as they now are.
+    fn sign_pages(&mut self) {
+        let pages = Verdict::on_pages(self.parts());
+        let statement = self.statement();
+        statement.verdicts.retain(|verdict| !matches!(verdict, Verdict::Pages(_)));
+        statement.verdicts.extend(pages);
+        let key = tenure_key(statement.tenure);
+        self.sign(&key);
+    }
+
     fn parts(&mut self) -> &mut Vec<StreamSnapshot> {
         let Frame::Snapshot { streams, .. } = self.last() else { panic!("not a snapshot") };
         streams

@@ -7,6 +7,7 @@ pub(super) fn add(cases: &mut Cases) {
     slots(cases);
     ranges(cases);
     withheld(cases);
+    put_back(cases);
     entries(cases);
 }
 
@@ -122,6 +123,26 @@ fn withheld(cases: &mut Cases) {
     forced("Author", "withheld: expired by a member", "ben", expire(1), 8);
     let ranges = vec![14..15, 8..9];
     forced("Entry", "withheld: ranges out of order", "olga", Content::Purge { ranges }, 8);
+}
+
+fn put_back(cases: &mut Cases) {
+    let group = early();
+    let (main, kept) = (group.main(), &group.wide().slots[7]);
+    let restore = |it: &mut Exchange| it.slots(|slots| slots[0] = kept.clone());
+    cases.relay("Pages", "put back: purged text", &group.read(main, 7, 1), restore);
+    cases.relay("Pages", "put back: beside its purge", &group.read(main, 7, 5), restore);
+    let wants = vec![Want { stream: main, known: None, window: Window::newest(8) }];
+    let open = group.exchange("ada", Operation::Open(Open { wants, ..Open::default() }));
+    cases.relay("Pages", "put back: in a first screen", &open, restore);
+
+    let mut short = group.read(main, 6, 2);
+    *short.page() = group.wide().page(6..7);
+    short.sign_pages();
+    cases.relay("Pages", "put back: past the end of a short page", &short, |it| {
+        it.page().span = group.wide().span(6..8);
+        it.slots(|slots| slots[1] = kept.clone());
+    });
+    cases.authority("Pages", "pages: not signed for", &short, |it| it.statement().verdicts.clear());
 }
 
 fn entries(cases: &mut Cases) {

@@ -7,6 +7,7 @@ use crate::story::*;
 
 pub(super) fn add(cases: &mut Cases) {
     full(cases);
+    kept(cases);
     light(cases);
     tenures(cases);
 }
@@ -64,6 +65,25 @@ fn full(cases: &mut Cases) {
     forced("Settings", "tail: a setting with no entry", "olga", Content::Leave, |state| {
         Arc::make_mut(&mut state.settings).keys_open = true
     });
+}
+
+/// What a relay can do with a message that it kept, short of a lie.
+fn kept(cases: &mut Cases) {
+    let busy = busy();
+    let mut restored = following(&busy, TailMode::Full);
+    restored.slots(|slots| slots[3] = busy.wide().slots[18].clone());
+    cases.honest("tail: a message and its purge in one frame", restored);
+    let mut unpurged = following(&busy, TailMode::Heads);
+    let message = Step::Slots(Slots::from_iter([&busy.wide().slots[18]]));
+    *unpurged.steps() = vec![busy.wide().skip(EARLY..18), message, busy.wide().skip(19..22)];
+    cases.honest("heads: a message whose purge is skipped", unpurged);
+}
+
+#[test]
+fn a_tail_delivers_no_text_that_is_purged_under_its_head() {
+    let update = |name| CASES.iter().find(|case| case.name == name).unwrap().read().0[1].clone();
+    assert_eq!(update("tail: a message and its purge in one frame"), update("tail: Full"));
+    assert_eq!(update("heads: a message whose purge is skipped"), update("tail: Heads"));
 }
 
 fn light(cases: &mut Cases) {

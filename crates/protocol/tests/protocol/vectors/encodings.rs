@@ -134,14 +134,17 @@ pub fn all() -> Value {
         valid("Content", contents(&group)),
         valid("Settings", [Settings::default(), settings]),
         valid("Slot", slots),
-        valid("Verdict", verdicts(2).chain(verdicts(3)).chain([Verdict::Joined])),
+        valid(
+            "Verdict",
+            verdicts(2).chain(verdicts(3)).chain([Verdict::Joined, Verdict::Pages(Hash([5; 32]))]),
+        ),
         valid("Request", requests()),
         valid("Frame", frames()),
     ];
     let content = |name, hex| invalid::<Content>("Content", name, hex);
     let keyed =
         |name, keys| invalid::<Settings>("Settings", name, &format!("0000000000 {keys} 00"));
-    let joined = group.statement(None, vec![], vec![Verdict::Joined; 257]);
+    let joined = group.statement(None, vec![], vec![Verdict::Joined; 258]);
     let invalid = [
         content("no bytes", ""),
         content("a trailing byte", "04 00"),
@@ -158,7 +161,7 @@ pub fn all() -> Value {
         keyed("keys out of order", "02 0162 00 0161 00"),
         keyed("keys in the order of their text", "02 026161 00 0162 00"),
         keyed("a key twice", "02 0161 00 0161 00"),
-        invalid::<Frame>("Frame", "257 verdicts", &encoded(&Frame::Verdicts(joined))),
+        invalid::<Frame>("Frame", "258 verdicts", &encoded(&Frame::Verdicts(joined))),
     ];
     json!({ "valid": valid.concat(), "invalid": invalid })
 }
