@@ -23,8 +23,11 @@ pub enum Purpose {
     Reconnect,
     /// A reconnect by someone who may not be a member yet.
     Probe,
-    /// The client reopened a tail by itself.
-    Resume,
+    /// The client reopened a tail by itself. `quiet_since` is when that last delivered in good time,
+    /// unless the client only moved on to a new stream or a new tenure.
+    Resume {
+        quiet_since: Option<Micros>,
+    },
 }
 
 /// How a [`Visit`] ended.
@@ -132,6 +135,22 @@ pub struct Delivery {
     pub at: Micros,
 }
 
+/// A tail that owes a commit for this long has stalled.
+pub const STALL: Micros = 500_000;
+
+/// A spell in which one stream of a session may have stalled.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Delay {
+    pub reader: UserNumber,
+    pub stream: StreamNumber,
+    /// When the session had last delivered a commit in good time.
+    pub quiet_since: Micros,
+    /// Where the first batch that seemed late began, and when it came.
+    pub first: (u64, Micros),
+    /// The same for the last. `None` if the reader left at the time of `first`, without it.
+    pub last: Option<(u64, Micros)>,
+}
+
 /// One response to an observer in a twin run, with hashes, signatures, nonces and times masked.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Observation {
@@ -175,6 +194,7 @@ pub struct Record {
     pub visits: Vec<Visit>,
     pub pagers: Vec<Pager>,
     pub deliveries: Vec<Delivery>,
+    pub delays: Vec<Delay>,
     pub deliveries_by_bucket: Vec<u64>,
     pub observations: Vec<Observation>,
     pub handoffs: Vec<Handoff>,
@@ -191,7 +211,8 @@ impl Record {
         macro_rules! append {
             ($($list:ident),*) => { $(self.$list.append(&mut other.$list);)* };
         }
-        append!(visits, pagers, deliveries, observations, handoffs, faults, usage, crashes, notes);
+        append!(visits, pagers, deliveries, delays, observations);
+        append!(handoffs, faults, usage, crashes, notes);
         self.answers.merge(other.answers);
         self.void = self.void.take().or(other.void);
         for (bucket, count) in other.deliveries_by_bucket.into_iter().enumerate() {

@@ -74,20 +74,22 @@ impl<'a> Timeline<'a> {
             || handoffs.iter().any(takes_part)
     }
 
+    /// Whether a fault struck a server that this user needed for this group while it lasted.
+    pub fn needs(&self, user: Option<UserNumber>, group: GroupNumber, fault: &Fault) -> bool {
+        user.is_some_and(|user| self.plan.federation.home(user) == fault.server)
+            || self.governs(fault.server, group, fault.began, fault.ended.unwrap_or(NEVER))
+    }
+
     /// The times in which a whole server that this user needs for this group was lost.
     pub fn outages(
         &self,
         user: Option<UserNumber>,
         group: GroupNumber,
     ) -> impl Iterator<Item = (Micros, Micros)> {
-        let home = user.map(|user| self.plan.federation.home(user));
         self.faults.iter().filter_map(move |fault| {
             let down = self.plan.scenario.faults[fault.block].kind != FaultKind::SlowDisk;
-            let ended = fault.ended.unwrap_or(NEVER);
-            let needed = || {
-                home == Some(fault.server) || self.governs(fault.server, group, fault.began, ended)
-            };
-            (fault.whole_server && down && needed()).then_some((fault.began, ended))
+            let is_outage = fault.whole_server && down && self.needs(user, group, fault);
+            is_outage.then(|| (fault.began, fault.ended.unwrap_or(NEVER)))
         })
     }
 

@@ -6,6 +6,7 @@ mod clock;
 mod commits;
 mod crowd;
 mod cues;
+mod delays;
 mod faults;
 mod final_check;
 mod handoffs;

@@ -8,6 +8,7 @@ use guildhall_judge::{Rule, translate};
 use guildhall_protocol::StreamId;
 use guildhall_protocol::verify::{Commit, VerifiedSnapshot, VerifiedStream};
 
+use super::delays::Delays;
 use super::member::Member;
 use crate::plan::{MILLISECOND, Micros, StreamNumber};
 use crate::record::*;
@@ -39,15 +40,19 @@ pub struct Watcher {
     has_snapshot: bool,
     /// Since when the client has been reopening its tail by itself.
     resuming_since: Option<Micros>,
-    is_timed: bool,
+    /// The latest snapshot showed a new stream or tenure, which is reason enough to have reopened.
+    has_moved_on: bool,
+    /// The tenure of the latest snapshot.
+    tenure: u32,
+    /// From when it first caught up, unless the client is a slow one.
+    delays: Option<Delays>,
 }
 
 impl Watcher {
     /// `screens` are the streams whose first screens were asked for.
     pub fn new(member: Member, session: Session, cursors: Cursors, screens: Vec<StreamId>) -> Self {
-        let is_timed = member.world.plan.slowness(member.user).is_none();
-        let (streams, began, resuming_since) = Default::default();
-        let (is_caught_up, has_snapshot) = (false, false);
+        let (streams, began, resuming_since, tenure, delays) = Default::default();
+        let (is_caught_up, has_snapshot, has_moved_on) = (false, false, false);
         Self {
             member,
             session,
@@ -58,7 +63,9 @@ impl Watcher {
             is_caught_up,
             has_snapshot,
             resuming_since,
-            is_timed,
+            has_moved_on,
+            tenure,
+            delays,
         }
     }
 
@@ -106,6 +113,7 @@ impl Watcher {
     pub fn close(mut self) -> (Member, Cursors) {
         let unread =
             Vec::from_iter(self.streams.iter().filter(|one| one.1.is_unread).map(|one| *one.0));
+        let awaited = Vec::from_iter(self.streams.values().map(|one| (one.number, one.tail.end())));
         self.close_runs();
         self.cursors.retain(|stream, _| !unread.contains(stream));
         let world = &self.member.world;
@@ -119,6 +127,10 @@ impl Watcher {
                 if is_late { Outcome::Unfinished } else { Outcome::Abandoned },
             );
         }
+        self.delays
+            .take()
+            .into_iter()
+            .for_each(|delays| delays.close(world, awaited.iter().copied()));
         (self.member, self.cursors)
     }
 
@@ -141,6 +153,11 @@ impl Watcher {
                 if let Some(since) = self.resuming_since.take() {
                     self.record_resume(since, Outcome::Finished);
                 }
+                let reader = self.member.user;
+                if self.delays.is_none() && world.plan.slowness(reader).is_none() {
+                    self.delays = Some(Delays::new(reader, now));
+                }
+                self.has_moved_on = false;
             }
             // Before catching up it tells of an absence that the snapshot has already ended.
             Event::StreamRemoved(stream) if self.is_caught_up => {
@@ -178,6 +195,10 @@ impl Watcher {
         }
         let (world, reader) = (self.member.world.clone(), self.member.user);
         let statement = &snapshot.statement().value;
+        let is_new = |stream: &VerifiedStream| !self.cursors.contains_key(&stream.id());
+        self.has_moved_on = std::mem::replace(&mut self.tenure, statement.tenure)
+            != statement.tenure
+            || snapshot.streams().iter().any(is_new);
         let request = opens.iter().find(|open| Some(open.0) == statement.request);
         (self.began, self.is_caught_up) = (request.map_or(self.began, |open| open.1), false);
         let views = snapshot.streams().iter().filter_map(|stream| self.follow(stream)).collect();
@@ -245,25 +266,30 @@ impl Watcher {
         stream.is_unread = false;
         let screen = stream.screen.as_mut().filter(|_| origin == Origin::FirstScreen);
         world.push_commits(screen.unwrap_or(&mut stream.tail), stream.number, commits);
+        let (stream, at) = (stream.number, world.clock.now());
         if origin == Origin::Tail {
-            let (at, mut record) = (world.clock.now(), world.recorder.part());
-            record.count_deliveries(at, commits.len() as u64);
-            let is_timed = |position: &u64| {
-                self.is_timed
-                    && (position + u64::from(reader)).is_multiple_of(world.delivery_stride)
-            };
-            let timed = commits.iter().map(Commit::position).filter(is_timed);
-            record.deliveries.extend(timed.map(|position| Delivery {
-                stream: stream.number,
-                position,
-                at,
-            }));
+            world.recorder.part().count_deliveries(at, commits.len() as u64);
         }
+        // Until the session first catches up, it delivers what was saved while its reader was away.
+        let Some(delays) = self.delays.as_mut().filter(|_| origin != Origin::FirstScreen) else {
+            return;
+        };
+        delays.take(world, stream, commits, at);
+        let is_timed =
+            |position: &u64| (position + u64::from(reader)).is_multiple_of(world.delivery_stride);
+        let timed = commits.iter().map(Commit::position).filter(is_timed);
+        world.recorder.part().deliveries.extend(timed.map(|position| Delivery {
+            stream,
+            position,
+            at,
+        }));
     }
 
     fn record_resume(&self, since: Micros, outcome: Outcome) {
         let Member { world, user, number, tenure_known, .. } = &self.member;
-        let begun = Visit::begin(*user, *number, Purpose::Resume, since, since);
+        let quiet_since =
+            self.delays.as_ref().filter(|_| !self.has_moved_on).map(|one| one.quiet_since);
+        let begun = Visit::begin(*user, *number, Purpose::Resume { quiet_since }, since, since);
         let visit = Visit { ended: world.clock.now(), outcome, tenure: *tenure_known, ..begun };
         world.recorder.part().visits.push(visit);
     }

@@ -30,8 +30,6 @@ const PICK_AGAIN: Micros = 2 * MILLISECOND;
 
 /// Covers every first screen, and a second or two of the heaviest traffic.
 const SHARED_SIGNATURES: usize = 1 << 18;
-/// About this many tail deliveries are timed in a run.
-const DELIVERIES_TIMED: f64 = 500_000.0;
 
 /// Who governs a group, as far as the lab's own handoffs tell.
 #[derive(Clone)]
@@ -123,7 +121,7 @@ impl World {
             shared_check: Arc::new(SharedAuthorCheck::new(SHARED_SIGNATURES)),
             writers: Writers::default(),
             mocks: OnceLock::new(),
-            delivery_stride: delivery_stride(&plan),
+            delivery_stride: plan.delivery_stride(),
             governance: governance.collect(),
             creators: Mutex::default(),
             work: TaskTracker::new(),
@@ -253,18 +251,4 @@ impl World {
             self.clock.sleep_until(now + ((now - began) / 8).clamp(PICK_AGAIN, SECOND / 4)).await;
         }
     }
-}
-
-/// From a rough count of the deliveries to residents, and to joiners while they stay.
-fn delivery_stride(plan: &Plan) -> u64 {
-    let scenario = &plan.scenario;
-    let visitors =
-        plan.joins.len() as f64 * (scenario.clients.tail_hold_s / scenario.duration_s).min(1.0);
-    let deliveries = plan.commits.iter().map(|commit| {
-        let group = commit.arrival.group;
-        let readers = plan.group(group).online.len() as f64 + visitors;
-        readers * plan.stream(commit.author.stream).members.len() as f64
-            / plan.members(group).len() as f64
-    });
-    (deliveries.sum::<f64>() / DELIVERIES_TIMED) as u64 + 1
 }

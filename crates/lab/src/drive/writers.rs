@@ -11,6 +11,7 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
 use super::World;
+use super::delays::stamped_salt;
 use super::member::Style;
 use super::raw::VALID_S;
 use crate::plan::{Author, GroupNumber, Micros, ServerNumber, UserNumber};
@@ -84,7 +85,7 @@ impl World {
             key,
             group,
             self.stream_id(author.stream),
-            rand::random(),
+            stamped_salt(scheduled),
             deadline,
             content,
         );

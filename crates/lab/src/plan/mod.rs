@@ -28,6 +28,9 @@ use crate::scenario::{self, Scenario, SlowClients};
 pub const MILLISECOND: Micros = 1_000;
 pub const SECOND: Micros = 1_000_000;
 
+/// About this many tail deliveries are timed in a run.
+const DELIVERIES_TIMED: f64 = 500_000.0;
+
 /// Converts from seconds.
 pub fn micros(seconds: f64) -> Micros {
     (seconds * SECOND as f64) as Micros
@@ -184,6 +187,21 @@ impl Plan {
     /// When arrivals stop.
     pub fn duration(&self) -> Micros {
         micros(self.scenario.duration_s)
+    }
+
+    /// One tail delivery in this many is timed, by a rough count of the deliveries to residents, and
+    /// to joiners while they stay.
+    pub fn delivery_stride(&self) -> u64 {
+        let scenario = &self.scenario;
+        let visitors =
+            self.joins.len() as f64 * (scenario.clients.tail_hold_s / scenario.duration_s).min(1.0);
+        let deliveries = self.commits.iter().map(|commit| {
+            let group = commit.arrival.group;
+            let readers = self.group(group).online.len() as f64 + visitors;
+            readers * self.stream(commit.author.stream).members.len() as f64
+                / self.members(group).len() as f64
+        });
+        (deliveries.sum::<f64>() / DELIVERIES_TIMED) as u64 + 1
     }
 
     /// The `[[slow_clients]]` block that a user falls in.

@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use rustc_hash::FxHashMap;
 
 use super::samples::{Samples, best_rate_per_s, joins, latency};
-use super::switch;
+use super::{switch, tails};
 use crate::check::timeline::{self, Timeline};
 use crate::plan::{Micros, Plan, SECOND, micros};
 use crate::record::{BUCKET, Motive, Outcome, Purpose, ReadKind, Record, StartingStream, Visit};
+use guildhall_judge::model::Knowledge;
 
 /// Figures by their keys.
 pub type Figures = BTreeMap<&'static str, f64>;
@@ -25,6 +26,10 @@ pub(super) struct Measured<'a> {
     pub joins: Vec<&'a Visit>,
     /// Arrival and latency of the commits that the budgets apply to, in order of arrival.
     pub commits: Vec<(Micros, Micros)>,
+    /// The same for deliveries, which arrive when their commit is acknowledged.
+    pub tail_lags: Vec<(Micros, Micros)>,
+    /// By stream.
+    pub saved: Vec<Knowledge>,
 }
 
 impl<'a> Measured<'a> {
@@ -52,13 +57,18 @@ impl<'a> Measured<'a> {
             counts.then_some((write.scheduled, latency))
         }));
         commits.sort_unstable();
-        Self { plan, starting, record, timeline, all_joins, joins, commits }
+        let saved = record.answers.knowledge(plan.streams.len());
+        let tail_lags = tails::lags(plan, record, &saved);
+        Self { plan, starting, record, timeline, all_joins, joins, commits, tail_lags, saved }
     }
 
     pub fn figures(&self) -> Figures {
         let timeline = &self.timeline;
         let switch = switch::joins_in_switch(self);
-        let calm_commits = self.commits.iter().filter(|commit| timeline.is_calm(commit.0));
+        let calm_p99_ms = |timed: &[(Micros, Micros)]| {
+            let calm = timed.iter().filter(|one| timeline.is_calm(one.0));
+            Samples::from_iter(calm.map(|one| one.1)).p99_ms()
+        };
         let attempts = self.joins_where(|_| true).map(|join| join.attempts.into());
         let done =
             self.record.handoffs.iter().filter(|handoff| {
@@ -82,10 +92,10 @@ impl<'a> Measured<'a> {
             ("joins_in_switch", Some(switch.len() as f64).filter(|count| *count > 0.0)),
             ("join_p99_calm_ms", self.join_p99_ms(|at| timeline.is_calm(at))),
             ("join_p99_disturbed_ms", self.join_p99_ms(|at| timeline.is_disturbed(at))),
-            ("reconnect_p99_ms", self.reconnects().p99_ms()),
+            ("reconnect_p99_ms", tails::reconnects(self).p99_ms()),
             ("write_gap_ms", switch::write_gaps(self).max_ms()),
-            ("commit_p99_ms", Samples::from_iter(calm_commits.map(|commit| commit.1)).p99_ms()),
-            ("tail_lag_p99_ms", self.tail_lags().p99_ms()),
+            ("commit_p99_ms", calm_p99_ms(&self.commits)),
+            ("tail_lag_p99_ms", calm_p99_ms(&self.tail_lags)),
             ("attempts_per_join", Samples::from_iter(attempts).mean()),
             ("pager_slowdown", self.pager_slowdown()),
             ("pager_commits_per_s", self.pager_commits_per_s()),
@@ -109,44 +119,6 @@ impl<'a> Measured<'a> {
 
     fn join_p99_ms(&self, wanted: impl Fn(Micros) -> bool) -> Option<f64> {
         Samples::from_iter(self.joins_where(wanted).map(latency)).p99_ms()
-    }
-
-    /// A member can return only once a server that was lost and is needed is back.
-    fn reconnects(&self) -> Samples {
-        let visits = self.record.visits.iter().filter(|visit| {
-            let follows_fault = self.record.faults.iter().any(|fault| {
-                let ended =
-                    fault.ended.unwrap_or(fault.began) + micros(self.plan.scenario.recover_s());
-                (fault.began..=ended).contains(&visit.scheduled)
-            });
-            (visit.purpose == Purpose::Reconnect
-                || visit.purpose == Purpose::Resume && follows_fault)
-                && matches!(visit.outcome, Outcome::Finished | Outcome::Unfinished)
-                && self.plan.slowness(visit.user).is_none()
-                && !self.timeline.lapses(visit.scheduled, visit.ended)
-        });
-        Samples::from_iter(visits.map(|visit| {
-            let ends = self.timeline.outages(Some(visit.user), visit.group).map(|outage| outage.1);
-            let back = ends.filter(|end| *end <= visit.ended).fold(visit.scheduled, Micros::max);
-            latency(visit) - (back - visit.scheduled)
-        }))
-    }
-
-    fn tail_lags(&self) -> Samples {
-        let deliveries = &self.record.deliveries;
-        let mut answered =
-            FxHashMap::from_iter(deliveries.iter().map(|one| ((one.stream, one.position), None)));
-        for write in &self.record.answers.writes {
-            if let Some(receipt) = write.receipt() {
-                answered.entry((write.stream, receipt.position)).and_modify(|first| {
-                    *first = Some(write.answered.min(first.unwrap_or(Micros::MAX)));
-                });
-            }
-        }
-        Samples::from_iter(deliveries.iter().filter_map(|delivery| {
-            let answered = answered[&(delivery.stream, delivery.position)]?;
-            self.timeline.is_calm(answered).then_some((delivery.at - answered).max(0))
-        }))
     }
 
     fn pager_slowdown(&self) -> Option<f64> {

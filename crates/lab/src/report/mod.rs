@@ -5,6 +5,7 @@ mod plot;
 pub(crate) mod samples;
 mod summary;
 mod switch;
+mod tails;
 
 use std::collections::BTreeMap;
 

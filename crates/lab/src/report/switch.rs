@@ -8,7 +8,7 @@ use crate::check::timeline::{self, NEVER};
 use crate::plan::{GroupNumber, Micros, SECOND, micros};
 use crate::record::{Answer, Outcome, Purpose};
 
-/// Recovery is the start of the first window of this length that meets the calm budgets.
+/// Service is calm from the start of a window of this length that meets the calm budgets.
 const RECOVERY_WINDOW: Micros = SECOND;
 const RECOVERY_STEP: Micros = SECOND / 10;
 
@@ -96,7 +96,11 @@ pub(super) fn write_gaps(run: &Measured) -> Samples {
 pub(super) fn recoveries(run: &Measured) -> Samples {
     let joins = Vec::from_iter(run.joins.iter().map(|join| (join.scheduled, latency(join))));
     let budget = &run.plan.scenario.budget;
-    let limits = [("join_p99_calm_ms", &joins), ("commit_p99_ms", &run.commits)];
+    let limits = [
+        ("join_p99_calm_ms", &joins),
+        ("commit_p99_ms", &run.commits),
+        ("tail_lag_p99_ms", &run.tail_lags),
+    ];
     let limits = limits.iter().filter_map(|(key, requests)| Some((*budget.get(*key)?, *requests)));
     let limits = Vec::from_iter(limits);
     let is_calm = |from: &Micros| {
@@ -107,9 +111,16 @@ pub(super) fn recoveries(run: &Measured) -> Samples {
             p99_ms.is_none_or(|p99_ms| p99_ms <= *limit_ms)
         })
     };
-    let events = timeline::events(run.record).chain(timeline::overloads(run.plan));
-    let calm_again = events.filter(|_| !limits.is_empty()).map(|(_, ended)| {
-        let mut starts = (0..).map(|step| ended + step * RECOVERY_STEP);
+    let events = Vec::from_iter(timeline::events(run.record).chain(timeline::overloads(run.plan)));
+    let recover = micros(run.plan.scenario.recover_s());
+    let calm_again = events.iter().filter(|_| !limits.is_empty()).map(|&(_, ended)| {
+        // Until the disturbed period ends, no calm figure would show a relapse.
+        let next = events.iter().map(|event| event.0).filter(|began| *began > ended).min();
+        let until = (ended + recover).min(next.unwrap_or(NEVER) - SECOND) - RECOVERY_WINDOW;
+        let mut early =
+            (0..=(until - ended) / RECOVERY_STEP).map(|step| ended + step * RECOVERY_STEP);
+        let relapse = early.rfind(|start| !is_calm(start)).unwrap_or(ended);
+        let mut starts = (0..).map(|step| relapse + step * RECOVERY_STEP);
         starts.find(is_calm).map_or(NEVER, |start| start - ended)
     });
     let whole_again = run

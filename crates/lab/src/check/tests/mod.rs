@@ -4,6 +4,7 @@ mod figures;
 mod history;
 mod progress;
 mod reads;
+mod tails;
 
 use history::{CIRCLE, GROUPWIDE, History, JOINER, TAIL, at, join};
 
