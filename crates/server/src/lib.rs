@@ -20,8 +20,11 @@ mod config;
 #[cfg(test)]
 mod costs;
 mod dispatch;
-#[cfg(test)]
+#[cfg(any(test, feature = "fuzzing"))]
 mod fixture;
+#[cfg(any(test, feature = "fuzzing"))]
+#[doc(hidden)]
+pub mod fuzzing;
 mod handoff;
 mod history;
 mod home;
@@ -46,5 +49,5 @@ pub use status::{GroupStatus, Status};
 #[doc(hidden)]
 pub mod peers {
     pub use crate::machine::{Run, TenureId, Then};
-    pub use crate::peer::{Heard, PeerFrame, PeerRequest};
+    pub use crate::peer::{Heard, PeerFrame, PeerRequest, REPLICA_TAG, ReplicaRequest};
 }

@@ -74,6 +74,7 @@ pub fn part(
 
 /// From one replica to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[doc(hidden)]
 pub enum ReplicaRequest {
     /// Slots of a stream, from `start` and short of `end`, for a replica that is catching up.
     Slots { tenure: TenureId, stream: StreamId, start: u64, end: u64 },

@@ -8,7 +8,7 @@ use guildhall_protocol::PublicKey;
 use crate::Server;
 use crate::answer::Answer;
 use crate::authority::{Grant, Seat};
-use crate::machine::{Charge, Phase, TenureId};
+use crate::machine::{Charge, Group, Phase, TenureId, View};
 
 /// A way to sign heads that are not the group's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,6 +17,8 @@ pub enum Fault {
     HeadsStreamByStream,
     /// A server that has released a group keeps its copy, and goes on answering from it.
     ServeAfterRelease,
+    /// An import that fails leaves its entries in the retry index of a copy that is ready.
+    FailedImportLeavesRetries,
 }
 
 thread_local!(static HERE: Cell<Option<Fault>> = const { Cell::new(None) });
@@ -50,4 +52,16 @@ pub(crate) async fn tear(
         }
     }
     Ok(grants)
+}
+
+pub(crate) fn leak_retries(view: &mut View, failed: &Group) {
+    if HERE.get() == Some(Fault::FailedImportLeavesRetries)
+        && let Some(held) = view.groups.get_mut(&failed.id())
+    {
+        for (id, leaked) in &failed.streams {
+            if let Some(stream) = Arc::make_mut(held).streams.get_mut(id) {
+                Arc::make_mut(stream).take_retries(leaked);
+            }
+        }
+    }
 }

@@ -52,7 +52,8 @@ impl Seat {
             let Addressed { stream, entry } = &entries[index];
             let hashes = entry.hashes(group, *stream);
             // A former member may hold entries that are committed and still fresh.
-            let is_new = || cut.group.streams[stream].position_of(&hashes.entry).is_none();
+            let is_new =
+                || cut.group.streams[stream].position_of(&hashes.entry, entry.deadline).is_none();
             if *stream == group.stream() || is_new() && entry.author_claim(&hashes).holds() {
                 return Err(admission.refuse(loads[index]));
             }
@@ -141,8 +142,11 @@ fn prejudge(cut: &Cut, write: &Write, authentic: bool) -> Option<Written> {
     if !authentic {
         return Some(Written::Refused(Refusal::BadSignature));
     }
-    let earlier =
-        cut.group.streams.get(stream).and_then(|stream| stream.position_of(&write.hashes.entry));
+    let earlier = cut
+        .group
+        .streams
+        .get(stream)
+        .and_then(|stream| stream.position_of(&write.hashes.entry, entry.deadline));
     let refusal =
         entry.check_form(cut.time).err().filter(|refusal| *refusal != Refusal::DeadlineTooFar);
     // Whether an expired entry is still remembered depends on how busy its stream has been since.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use guildhall_protocol::StreamId;
 
 use crate::history::{Archive, Reach, ReadError, Reader};
-use crate::machine::Group;
+use crate::machine::{Group, Phase};
 use crate::peer::{Part, part};
 
 /// The slots in one request. The target applies them in one step, while other groups wait.
@@ -17,6 +17,12 @@ const OPENING_BYTES: usize = 2 << 10;
 /// A run waits at the target until the one before it is applied. This many streams take turns,
 /// which keeps the target busy, and bounds what its other groups' writes can find ahead of them.
 const STREAMS_AT_ONCE: usize = 8;
+
+/// Roughly the bytes that `parts` take on the wire.
+pub fn weight(parts: &[Part]) -> usize {
+    let opening = |opening: &Option<_>| opening.as_ref().map_or(0, |_| OPENING_BYTES);
+    parts.iter().map(|part| part.0.slots.0.len() + RUN_BYTES + opening(&part.1)).sum()
+}
 
 /// How much of each stream the target has been sent.
 pub type Sizes = BTreeMap<StreamId, u64>;
@@ -34,8 +40,10 @@ pub struct Pass {
 
 impl Pass {
     pub fn new(group: Arc<Group>, sizes: &Sizes) -> Self {
+        // A target that was ready holds all but the seals, whatever it says now.
+        let most = if matches!(group.charge.phase, Phase::Released { .. }) { 1 } else { u64::MAX };
         let left = group.streams.iter().map(|(id, stream)| {
-            (stream.size().saturating_sub(sizes.get(id).copied().unwrap_or(0)), *id)
+            (stream.size().saturating_sub(sizes.get(id).copied().unwrap_or(0)).min(most), *id)
         });
         let left = left.filter(|(count, _)| *count > 0).collect();
         Self { group, left, resting: VecDeque::new() }
@@ -61,10 +69,10 @@ impl Pass {
             let stream = &self.group.streams[&id];
             let reader = Reader::new(stream, archive, reach);
             let positions = stream.size() - count..stream.size();
-            let (run, opening) = part(&reader, id, positions, CHUNK_BYTES - bytes)?;
-            bytes += run.slots.0.len() + RUN_BYTES + opening.as_ref().map_or(0, |_| OPENING_BYTES);
-            unfinished = Some((count - run.slots.count(), id)).filter(|(count, _)| *count > 0);
-            parts.push((run, opening));
+            let part = part(&reader, id, positions, CHUNK_BYTES - bytes)?;
+            bytes += weight(std::slice::from_ref(&part));
+            unfinished = Some((count - part.0.slots.count(), id)).filter(|(count, _)| *count > 0);
+            parts.push(part);
         }
         rest.resting.push_back(unfinished);
         Ok((parts, rest))

@@ -31,8 +31,10 @@ const CHUNKS_IN_FLIGHT: usize = 28;
 const _: () = assert!(2 * CHUNKS_IN_FLIGHT < COPY_PIECES_MAX);
 /// The group freezes once a pass sends no more than this,
 const LAG_BYTES: usize = 128 << 10;
-/// or, if passes have stopped shrinking, this. After so many passes the link is too slow.
+/// or, if passes have stopped shrinking, this.
 const LAG_BYTES_MAX: usize = 8 << 20;
+/// An attempt is aborted after so many passes. One that breaks off counts too, if it won more time:
+/// otherwise a target could go on reading the group for ever, with no notice to its members.
 const PASSES_MAX: u32 = 100;
 
 enum Failure {
@@ -210,14 +212,18 @@ impl Driver {
 
     /// One pass while the group is served, and the freeze once little is left.
     async fn copy(&mut self, group: Arc<Group>) -> Result<(), Failure> {
-        let (_, bytes) = self.send(group, Then::Wait).await?;
+        if self.passes >= PASSES_MAX {
+            return Err(Failure::Final(HandoffOutcome::Stalled));
+        }
+        let deadline = *self.deadline.lock();
+        let sent = self.send(group, Then::Wait).await;
+        self.passes += u32::from(sent.is_ok() || *self.deadline.lock() != deadline);
+        let (_, bytes) = sent?;
         let has_levelled = bytes >= self.last_pass_bytes / 4 * 3 && bytes <= LAG_BYTES_MAX;
-        (self.passes, self.last_pass_bytes) = (self.passes + 1, bytes);
+        self.last_pass_bytes = bytes;
         if bytes <= LAG_BYTES || has_levelled {
             self.allow(FREEZE_WAIT);
             self.propose(SourceStep::Freeze).await?;
-        } else if self.passes >= PASSES_MAX {
-            return Err(Failure::Final(HandoffOutcome::Stalled));
         }
         Ok(())
     }

@@ -1,19 +1,20 @@
 //! What the incoming server answers, and how it learns that a copy is no longer wanted.
 
-use std::collections::BTreeMap;
+use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
 use guildhall_host::{Lane, Route};
 use guildhall_protocol::{
-    Chain, Frame, Hint, Order, Problem, PublicKey, Record, SecretKey, Signed, Succession,
+    Chain, ChainError, Frame, Hint, Order, Problem, PublicKey, Record, SecretKey, Signed,
+    Succession,
 };
 use tokio::time::{Instant, sleep, timeout};
 
+use super::copy::weight;
 use crate::Server;
 use crate::answer::{Answer, bad_request};
 use crate::authority::{Load, Seat};
-use crate::history::{Reader, Stream};
 use crate::machine::{
     Checked, Command, Group, Hashed, Incoming, Known, Outcome, Run, TargetStep, TenureId, Then,
     View,
@@ -22,6 +23,8 @@ use crate::peer::{Heard, Part, PeerFrame, PeerRequest, ReplicaRequest, all_repli
 
 /// How long a request waits for the ones before it, or for the disk to keep up.
 const TURN_WAIT: Duration = Duration::from_secs(5);
+/// A request this small is checked at once, and so waits for no other copy: about a millisecond.
+const INLINE_BYTES: usize = 16 << 10;
 const FATE_PAUSE: Duration = Duration::from_secs(1);
 /// A copy that is not ready is dropped when its source has been silent for this long.
 const ABANDONED: Duration = Duration::from_secs(600);
@@ -59,22 +62,25 @@ pub async fn offer(
     if let Some(answer) = held(&*shard.confirmed_view().await?) {
         return Ok(answer);
     }
-    let chain =
-        Chain::verify(id.group, &records).map_err(|error| bad_request(&error.to_string()))?;
+    // Any server can ask, so the signatures, of which there may be thousands, are checked last.
+    let unverified = |error: ChainError| bad_request(&error.to_string());
+    let claimed = Chain::restore(id.group, &records).map_err(unverified)?;
     let is_ordered =
-        order.value == chain.order(config.key.public()) && order.claim(chain.owner()).holds();
+        order.value == claimed.order(config.key.public()) && order.claim(claimed.owner()).holds();
     if !is_ordered
-        || [chain.current().server, source.server] != [caller; 2]
+        || [claimed.current().server, source.server] != [caller; 2]
         || !source.within_limits()
     {
         return Err(bad_request("the offer is not the authority's, on its owner's order"));
     }
     // Renewing a tenure key brings no new group in, and must work on a closed server too.
     let is_renewal = caller == config.key.public();
-    let is_admitted = config.handoffs.admits(&chain.owner()) || config.handoffs.admits(&caller);
+    let is_admitted = config.handoffs.admits(&claimed.owner()) || config.handoffs.admits(&caller);
     if !config.can_govern() || !(is_renewal || is_admitted) {
         return Err(Problem::NotAllowed.into());
     }
+    let chain = server.host.threads.bulk(move || Chain::verify(id.group, &records)).await;
+    let chain = chain.map_err(unverified)?;
     let key = SecretKey::from_seed(server.host.random.bytes());
     let succession = config.key.sign(Succession { order, key: key.public() });
     let known = Known { chain: Arc::new(chain), card: None };
@@ -106,29 +112,25 @@ async fn await_turn(
     Ok(copy(&view))
 }
 
-/// Hashes the whole blocks of `parts`, while earlier requests are still on their way to the log.
-async fn link(seat: &Seat, parts: Vec<Part>) -> Vec<Hashed> {
-    let (group, has_blocks) = (seat.id.group, parts.iter().any(|(_, opening)| opening.is_some()));
-    let link = move |(run, opening)| Hashed::new(group, run, opening);
-    let all = move || parts.into_iter().map(link).collect();
-    if has_blocks { seat.server.host.threads.bulk(all).await } else { all() }
+/// Checks and hashes `parts`, while earlier requests are still on their way to the log.
+async fn verify(seat: &Seat, parts: Vec<Part>) -> Result<Vec<Hashed>, impl Error + use<>> {
+    let (group, time_limit) = (seat.id.group, seat.shard().log.now().saturating_add(7200));
+    let is_small = weight(&parts) <= INLINE_BYTES;
+    let verify = move |part| Hashed::verified(group, part, time_limit);
+    let all = move || parts.into_iter().map(verify).collect::<Result<_, _>>();
+    if is_small { all() } else { seat.server.host.threads.bulk(all).await }
 }
 
-/// Adds what `runs` cite of the slots before them, which `group` holds.
-async fn cite(seat: &Seat, group: &Group, runs: Vec<Hashed>) -> Answer<Vec<Checked>> {
-    let earlier = |hashed: &Hashed| {
-        (group.streams.get(&hashed.run().stream).cloned(), hashed.earlier().to_vec())
-    };
-    let earlier: Vec<_> = runs.iter().map(earlier).collect();
+/// What `runs` add to `group`.
+async fn beyond(seat: &Seat, group: Arc<Group>, runs: Vec<Hashed>) -> Answer<Vec<Checked>> {
     let read = move |archive: &_, reach| {
-        let facts = |(stream, positions): &(Option<Arc<Stream>>, Vec<u64>)| match stream {
-            Some(stream) => Reader::new(stream, archive, reach).facts_at(positions),
-            None => Ok(BTreeMap::new()),
+        let beyond = |hashed: &Hashed| {
+            let held = group.streams.get(&hashed.run().stream);
+            hashed.beyond(held.map(Arc::as_ref), archive, reach)
         };
-        earlier.iter().map(facts).collect()
+        runs.iter().map(beyond).collect()
     };
-    let facts: Vec<_> = seat.shard().holdings.read(read).await?;
-    Ok(runs.into_iter().zip(facts).map(|(hashed, facts)| hashed.finish(facts)).collect())
+    Ok(seat.shard().holdings.read(read).await?)
 }
 
 /// `No` if the attempt is over, or its copy does not verify.
@@ -150,10 +152,19 @@ pub async fn copy(
         return Ok(if shard.view().has_activated(id) { PeerFrame::Yes } else { PeerFrame::No });
     }
     let _ticket = admission.admit(vec![Load::Copy(id.group.stream()), Load::Copies(caller)])?;
-    let (runs, mut outcome) = (link(seat, parts).await, Outcome::NotNow);
+    let propose = async |step| shard.propose(&Command::Target { tenure: id, attempt, step }).await;
+    let runs = match verify(seat, parts).await {
+        Ok(runs) => runs,
+        Err(flaw) => {
+            tracing::warn!(group = %id.group, %flaw, "a handoff's copy does not verify");
+            propose(TargetStep::Discard { even_ready: false }).await?;
+            return Ok(PeerFrame::No);
+        }
+    };
+    let mut outcome = Outcome::NotNow;
     if let Some(group) = await_turn(seat, caller, attempt, &runs).await? {
-        let step = TargetStep::Import { runs: cite(seat, &group, runs).await?, then: then.clone() };
-        outcome = shard.propose(&Command::Target { tenure: id, attempt, step }).await?;
+        let runs = beyond(seat, group, runs).await?;
+        outcome = propose(TargetStep::Import { runs, then: then.clone() }).await?;
     }
     let view = shard.view();
     Ok(match (then, incoming(&view, id, attempt, caller)) {
@@ -161,6 +172,10 @@ pub async fn copy(
         (Then::Wait, Some(_)) if matches!(outcome, Outcome::Done) => PeerFrame::Yes,
         (Then::Ready(heads), Some((group, incoming))) if incoming.ready == Some(heads) => {
             PeerFrame::Ready { heads, signature: group.charge.key.sign_digest(&heads) }
+        }
+        // Another request for the same slots got in first. The source will ask what is held.
+        (_, Some(_)) if matches!(outcome, Outcome::NotNow) => {
+            return Err(Problem::Unavailable.into());
         }
         _ => PeerFrame::No,
     })
@@ -183,24 +198,29 @@ pub async fn await_fate(seat: Seat, attempt: u64, source: Hint) {
         sleep(FATE_PAUSE).await;
         let request = PeerRequest::Fate { tenure: id, attempt }.to_bytes();
         let answer = server.call(&source, Route::Server, Lane::Live, request, TURN_WAIT).await;
-        let mut is_dead = false;
+        let Some(charge) = seat.glance().map(|cut| cut.group.charge.clone()) else { return };
+        let (mut is_dead, mut shown) = (false, None);
         match answer.ok().and_then(|(frame, _)| Heard::from_prefixed(&frame)) {
             Some(Heard::Peer(PeerFrame::Yes)) => heard = Instant::now(),
             Some(Heard::Peer(PeerFrame::No)) => is_dead = true,
             Some(Heard::Client(Frame::Chain(part))) => {
                 // The part continues the copy's chain, which is not in the directory.
-                let chain = seat.glance().map(|cut| cut.group.charge.chain.clone());
-                let ours = chain.map(|chain| Known { chain, card: None });
-                if let Some(shown) = Known::from_part(ours.as_ref(), id.group, &part) {
-                    server.learn(id.group, &shown.chain.part(0, shown.card));
+                let ours = Known { chain: charge.chain.clone(), card: None };
+                let verify = move || Known::from_part(Some(&ours), id.group, &part);
+                if let Some(known) = server.host.threads.bulk(verify).await {
+                    server.learn(id.group, &known.chain.part(0, known.card));
+                    shown = Some(known.chain);
                 }
             }
             _ => {}
         }
-        let named =
-            server.known(id.group).and_then(|known| Some(known.chain.tenure(id.number)?.key));
-        let own = seat.glance().map(|cut| cut.group.charge.key.public());
-        let even_ready = named.map_or(is_dead, |named| Some(named) != own);
+        // Anyone can file a chain, and one that forks from the copy's says nothing of this attempt.
+        let filed = server.known(id.group).map(|known| known.chain.clone());
+        let chains = shown.into_iter().chain(filed);
+        let named = chains
+            .filter(|chain| chain.records().starts_with(charge.chain.records()))
+            .find_map(|chain| Some(chain.tenure(id.number)?.key));
+        let even_ready = named.map_or(is_dead, |named| named != charge.key.public());
         if even_ready || heard.elapsed() > ABANDONED {
             let step = TargetStep::Discard { even_ready };
             let _ = seat.shard().propose(&Command::Target { tenure: id, attempt, step }).await;

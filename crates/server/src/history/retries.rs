@@ -1,59 +1,62 @@
 //! Which entries a stream committed lately, so that a retry lands once.
 
-use std::collections::{HashMap, VecDeque};
-
 use guildhall_protocol::limits::DEADLINE_S_MAX;
-use guildhall_protocol::{GroupId, Hash, Slot, StreamId, Time};
+use guildhall_protocol::{Hash, Slot, Time};
+use imbl::OrdMap;
 
-/// Holds at least every entry whose deadline has not passed. It may hold older ones, which the
-/// fold would refuse anyway, so replicas need not agree on exactly when they go.
+/// Entries by deadline, and then by hash. A clone shares nothing that either can change. Entries
+/// that arrive together have about the same deadline, so a write copies few nodes.
+///
+/// Replicas forget expired entries at different moments, and one may hold as withheld a slot that
+/// another saw whole. [`Self::find`] gives them all one answer for a deadline that has not passed.
 #[derive(Clone, Debug, Default)]
-pub struct Retries {
-    positions: HashMap<[u8; 16], u64>,
-    /// Keys with their deadlines, by position.
-    queue: VecDeque<([u8; 16], Time)>,
-    oldest: Option<u64>,
+pub struct Retries(OrdMap<Time, Bucket>);
+
+#[derive(Clone, Debug)]
+struct Bucket {
+    first_position: u64,
+    /// The position, and the latest deadline that the entry can have.
+    entries: OrdMap<Key, (u64, Time)>,
 }
 
-fn key(entry: &Hash) -> [u8; 16] {
-    std::array::from_fn(|index| entry.0[index])
+type Key = [u64; 2];
+
+fn key(entry: &Hash) -> Key {
+    let (words, _) = entry.0.as_chunks();
+    [words[0], words[1]].map(u64::from_le_bytes)
 }
 
-/// The latest time at which the slot's entry could be sent again.
-pub fn deadline(slot: &Slot) -> Time {
-    slot.entry().map_or(slot.time().saturating_add(DEADLINE_S_MAX), |entry| entry.deadline)
+/// A withheld slot shows no deadline. It goes in a coarse bucket, so that two lookups find it.
+fn coarse(deadline: Time) -> Time {
+    deadline.div_ceil(DEADLINE_S_MAX).saturating_mul(DEADLINE_S_MAX)
 }
 
 impl Retries {
-    pub fn find(&self, entry: &Hash) -> Option<u64> {
-        self.positions.get(&key(entry)).copied()
+    /// The position of the entry with this hash and deadline.
+    pub fn find(&self, entry: &Hash, deadline: Time) -> Option<u64> {
+        let buckets = [deadline, coarse(deadline), coarse(deadline.saturating_add(DEADLINE_S_MAX))];
+        let found = buckets.iter().filter_map(|at| self.0.get(at)?.entries.get(&key(entry)));
+        found.filter(|(_, latest)| deadline <= *latest).map(|(position, _)| *position).max()
     }
 
-    /// Notes an entry, and forgets those whose deadlines are before `now`.
-    pub fn note(&mut self, entry: &Hash, position: u64, deadline: Time, now: Time) {
-        while let Some((key, _)) = self.queue.pop_front_if(|(_, deadline)| *deadline < now) {
-            self.positions.remove(&key);
-            self.oldest = self.queue.front().map(|(key, _)| self.positions[key]);
+    /// Notes a slot, and forgets the entries that had expired by its time or by `now`. `entry`
+    /// gives its entry's hash, and is called only if that can still be sent again.
+    pub fn note(&mut self, slot: &Slot, position: u64, now: Time, entry: impl FnOnce() -> Hash) {
+        let now = now.max(slot.time());
+        while let Some(&(expired, _)) = self.0.get_min().filter(|(at, _)| *at < now) {
+            self.0.remove(&expired);
         }
-        if deadline >= now && self.positions.insert(key(entry), position).is_none() {
-            self.queue.push_back((key(entry), deadline));
-            self.oldest.get_or_insert(position);
-        }
-    }
-
-    /// [`Self::note`] for a slot, which is hashed only if its deadline has not passed.
-    pub fn note_slot(&mut self, names: (GroupId, StreamId), slot: &Slot, position: u64, now: Time) {
-        if deadline(slot) >= now {
-            let entry = match slot {
-                Slot::Full { entry, .. } => entry.hashes(names.0, names.1).entry,
-                Slot::Withheld { entry, .. } => *entry,
-            };
-            self.note(&entry, position, deadline(slot), now);
+        let deadline = slot.entry().map(|entry| entry.deadline);
+        let latest = deadline.unwrap_or(slot.time().saturating_add(DEADLINE_S_MAX));
+        if latest >= now {
+            let new = || Bucket { first_position: position, entries: OrdMap::new() };
+            let bucket = self.0.entry(deadline.unwrap_or(coarse(latest))).or_insert_with(new);
+            bucket.entries.insert(key(&entry()), (position, latest));
         }
     }
 
     /// The first position that is remembered.
     pub fn oldest(&self) -> Option<u64> {
-        self.oldest
+        self.0.values().map(|bucket| bucket.first_position).min()
     }
 }

@@ -1,56 +1,104 @@
-//! What is worked out of a copy's run beforehand, so that importing it needs no disk and little
-//! hashing.
+//! What is checked and worked out of a copy's run before its turn in the log, so that importing it
+//! needs no disk, no signature and little hashing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use guildhall_protocol::{Facts, GroupId, Opening, Slot, decode};
+use guildhall_protocol::{Claim, DecodeError, Facts, GroupId, Opening, Slot, Time, decode};
 use serde::{Deserialize, Serialize};
 
 use super::Run;
-use crate::history::Links;
+use crate::history::{Archive, Links, Reach, ReadError, Reader, Stream};
 
+/// A run that begins where its proposer's copy of the stream ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Checked {
     pub run: Run,
     pub links: Links,
-    /// What its purges are judged by.
+    /// What its purges are judged by: facts of the slots held, and of the run's own.
     pub cited: BTreeMap<u64, Facts>,
 }
 
-/// A run that still lacks the facts of the positions before it that it cites.
+/// Why another server's run is refused, whatever the stream holds.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Flaw {
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+    #[error("a stream does not begin with its creation, in a tenure that could have made it")]
+    Beginning,
+    #[error("a commit is dated {0} s later than this server accepts")]
+    Ahead(u32),
+    #[error("an entry is not signed by its author")]
+    Forged,
+}
+
+/// A run whose whole blocks have been hashed. It may overlap what is held.
 pub struct Hashed {
-    checked: Checked,
-    earlier: Vec<u64>,
+    run: Run,
+    links: Links,
+    cites: BTreeSet<u64>,
 }
 
 impl Hashed {
-    /// Does all that needs nothing of the stream. `opening` is that of the first whole block.
-    pub fn new(group: GroupId, run: Run, opening: Option<Opening>) -> Self {
+    /// Takes a fellow replica's run. `opening` is that of the first whole block.
+    pub fn trusted(group: GroupId, run: Run, opening: Option<Opening>) -> Self {
         let links = Links::check((group, run.stream), run.start, &run.slots, opening.as_ref());
-        let slots: Vec<&[u8]> = run.slots.encoded().collect();
-        let others = slots.iter().filter(|slot| Slot::message_time(slot).is_none());
+        let others = run.slots.encoded().filter(|slot| Slot::message_time(slot).is_none());
         let cites = others.filter_map(|slot| decode::<Slot>(slot).ok()?.entry()?.content.cites());
-        let (earlier, within): (Vec<_>, _) = cites.partition(|&position| position < run.start);
-        let facts = |position: u64| {
-            let slot: Slot = decode(slots.get((position - run.start) as usize)?).ok()?;
-            Some((position, slot.facts()))
-        };
-        let cited = within.into_iter().filter_map(facts).collect();
-        Self { checked: Checked { run, links, cited }, earlier }
+        Self { cites: cites.collect(), run, links }
+    }
+
+    /// Takes another server's run, if nothing in it is forged or later than `time_limit`. Messages
+    /// are checked too: readers would blame this server for one that is forged.
+    pub fn verified(
+        group: GroupId,
+        (run, opening): (Run, Option<Opening>),
+        time_limit: Time,
+    ) -> Result<Self, Flaw> {
+        let mut claims = Vec::new();
+        for (index, slot) in run.slots.iter().enumerate() {
+            let slot = slot?;
+            if slot.time() > time_limit {
+                return Err(Flaw::Ahead(slot.time() - time_limit));
+            }
+            // The fold never sees a withheld slot. A group-wide stream that began in a later tenure
+            // would lack the seals that bind the source to the history that it was given.
+            let is_late = run.stream == group.stream() && run.born > 0;
+            if (run.start, index) == (0, 0) && (slot.entry().is_none() || is_late) {
+                return Err(Flaw::Beginning);
+            }
+            if let Some(entry) = slot.entry() {
+                claims.extend(entry.claims(group, run.stream, &entry.hashes(group, run.stream)));
+            }
+        }
+        Claim::all_hold(&claims).then(|| Self::trusted(group, run, opening)).ok_or(Flaw::Forged)
     }
 
     pub fn run(&self) -> &Run {
-        &self.checked.run
+        &self.run
     }
 
-    /// The positions before the run that it cites.
-    pub fn earlier(&self) -> &[u64] {
-        &self.earlier
-    }
-
-    /// `facts` are those of [`Self::earlier`].
-    pub fn finish(mut self, facts: BTreeMap<u64, Facts>) -> Checked {
-        self.checked.cited.extend(facts);
-        self.checked
+    /// What the run adds to `held`, if that exists yet. The rest of the run is dropped first, because
+    /// nothing checks that it agrees with the slots held.
+    pub fn beyond(
+        &self,
+        held: Option<&Stream>,
+        archive: &Archive,
+        reach: Reach,
+    ) -> Result<Checked, ReadError> {
+        let start = held.map_or(0, Stream::size).max(self.run.start);
+        let slots = self.run.slots.slice(start - self.run.start, u64::MAX);
+        let mut cited = BTreeMap::new();
+        if !self.cites.is_empty() && !slots.0.is_empty() {
+            if let Some(held) = held {
+                let earlier = Vec::from_iter(self.cites.range(..start).copied());
+                cited = Reader::new(held, archive, reach).facts_at(&earlier)?;
+            }
+            let new = slots.encoded().zip(start..u64::MAX);
+            for (slot, position) in new.filter(|(_, position)| self.cites.contains(position)) {
+                cited.extend(decode::<Slot>(slot).ok().map(|slot| (position, slot.facts())));
+            }
+        }
+        let run = Run { start, slots, ..self.run };
+        Ok(Checked { run, links: self.links.clone(), cited })
     }
 }

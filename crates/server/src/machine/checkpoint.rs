@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use self::save::{Saved, save};
 use self::table::{Rows, fold};
 use super::{Charge, FORMAT, Group, Known, TenureId, View, format1};
-use crate::history::{Archive, Reach, Reader, SavedStream, Stream};
+use crate::history::{Archive, SavedStream, Stream};
 
 /// In every format, this value begins with the format's number.
 const ROOT: Key = Key { space: [0; 16], index: 0 };
@@ -97,10 +97,10 @@ pub(super) fn restore(
     saved: SavedStream,
     time: Time,
 ) -> Result<Stream, StoreError> {
-    let space = charge.space(saved.head.stream);
+    let (space, retries_from) = (charge.space(saved.head.stream), saved.retries_from);
     let mut stream = Stream::restore(space, charge.id.group, saved).map_err(damaged)?;
     stream.recall_makers(archive).map_err(damaged)?;
-    stream.recall_retries(&Reader::new(&stream, archive, Reach::Bulk), time).map_err(damaged)?;
+    stream.recall_retries(archive, retries_from, time).map_err(damaged)?;
     Ok(stream)
 }
 

@@ -1,7 +1,5 @@
 //! What goes through a log, and what its proposer learns.
 
-use std::collections::BTreeMap;
-
 use guildhall_protocol::{
     Addressed, Card, EntryHashes, Facts, Handoff, HandoffOutcome, Hash, Header, Hint, Order,
     PublicKey, Refusal, Salt, SecretKey, Signed, Slots, StreamId, Succession,
@@ -51,11 +49,6 @@ pub enum TargetStep {
         known: Known,
         key: SecretKey,
         incoming: Incoming,
-    },
-    /// An import with no links. None is proposed, but a log on disk may hold one.
-    ImportUnlinked {
-        runs: Vec<(Run, BTreeMap<u64, Facts>)>,
-        then: Then,
     },
     /// `even_ready` only once the attempt is known never to be released.
     Discard {

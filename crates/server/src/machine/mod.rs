@@ -163,7 +163,7 @@ impl guildhall_log::Machine for Machine {
     }
 
     fn fetch(&self, manifest: Bytes, from: usize) -> BoxFuture<'static, io::Result<Self::Staged>> {
-        Box::pin(crate::upkeep::catch_up(self.holdings.clone(), self.view.fork(), manifest, from))
+        Box::pin(crate::upkeep::catch_up(self.holdings.clone(), self.view.clone(), manifest, from))
     }
 
     fn install(&mut self, (staged, _hold): Self::Staged) {

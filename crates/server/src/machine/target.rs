@@ -2,17 +2,32 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::{Class, Content, Handoff, PublicKey, Record, Role, SecretKey, Time};
+use guildhall_protocol::{
+    Chain, Class, Content, Handoff, PublicKey, Record, Role, SecretKey, Slots, Time,
+};
 
 use super::group::RosterChange;
 use super::{
-    Changes, Charge, Checked, Group, Incoming, Known, Outcome, Phase, TargetStep, TenureId, Then,
-    View,
+    Changes, Charge, Checked, Group, Incoming, Known, Outcome, Phase, Run, TargetStep, TenureId,
+    Then, View,
 };
-use crate::history::{Links, Stream};
+use crate::history::Stream;
 
 /// Imports wait while this many blocks are only in memory: about 128 MiB of small messages.
 const UNSAVED_BLOCKS_MAX: usize = 8192;
+
+/// Why a copy is refused in its turn.
+#[derive(Debug, thiserror::Error)]
+enum Fault {
+    #[error(transparent)]
+    Import(Box<dyn std::error::Error>),
+    #[error("a seal does not name the server that follows it")]
+    Seal,
+    #[error("something other than a seal follows the heads that were ready")]
+    Late,
+    #[error("the streams do not end where the source says, or disagree with each other")]
+    Unfinished,
+}
 
 impl View {
     /// Whether the tenure began here. Once it has been handed on and erased, only the chain shows it.
@@ -41,18 +56,32 @@ impl View {
                 self.erase(id, changes);
                 Some(Outcome::Done)
             }
-            TargetStep::ImportUnlinked { runs, then } => {
-                let checked = |(run, cited)| Checked { run, links: Links::default(), cited };
-                let runs = runs.into_iter().map(checked).collect();
-                self.target_step(id, attempt, TargetStep::Import { runs, then }, changes)
-            }
             TargetStep::Import { runs, then } => {
-                // Nothing is kept of a command that fails, so a ready copy cannot be spoiled.
-                let mut group = (**held).clone();
-                for run in &runs {
-                    let imported = group.import(run, self.time, &mut self.erasures)?;
-                    if !imported {
-                        return Some(self.reject(id, &incoming, changes));
+                // Only this clone is changed, so a command that fails leaves nothing.
+                let (mut group, strict) = ((**held).clone(), !self.replays_format1);
+                for checked in &runs {
+                    let Run { stream, start, slots, .. } = &checked.run;
+                    let size = group.streams.get(stream).map_or(0, |held| held.size());
+                    let new = slots.slice(size.checked_sub(*start)?, u64::MAX);
+                    // Slots that come again may have been purged since they first came.
+                    self.erasures += u64::from(*start < size);
+                    if new.0.is_empty() {
+                        continue;
+                    }
+                    // Another run got in first, so this one's facts may be of slots that are not held.
+                    if strict && *start < size {
+                        return None;
+                    }
+                    let imported = group.import(checked, &new, self.time, &mut self.erasures);
+                    let is_sealing = || {
+                        let head = group.streams[stream].head();
+                        (head.class, head.position) == (Class::Seal, size)
+                    };
+                    let fault = imported.err().or_else(|| {
+                        (strict && incoming.ready.is_some() && !is_sealing()).then_some(Fault::Late)
+                    });
+                    if let Some(fault) = fault {
+                        return Some(self.reject(group, fault, changes));
                     }
                 }
                 self.finish_import(group, incoming, then, changes)
@@ -70,14 +99,20 @@ impl View {
     ) -> Option<Outcome> {
         let later = self.offers.get(&id.group).is_none_or(|latest| *latest < (id.number, attempt));
         // An offer of a tenure that is already in the chain, or from another chain, is ignored.
-        let extends = |ours: &Arc<Known>| known.chain.records().starts_with(ours.chain.records());
-        if !later || !self.directory.get(&id.group).is_none_or(extends) {
+        let extends = |ours: &Chain| known.chain.records().starts_with(ours.records());
+        let is_ours = self.directory.get(&id.group).is_none_or(|ours| extends(&ours.chain));
+        let held = self.groups.range(TenureId { number: 0, ..id }..=id);
+        let copies = held.filter_map(|(_, held)| Some((&held.charge, held.charge.incoming()?)));
+        let copies: Vec<_> = copies.collect();
+        // The source of a ready copy may have released it. Only that source's chain can say not.
+        let may_go = |(charge, copy): (&Arc<Charge>, &Incoming)| {
+            copy.ready.is_none() || extends(&charge.chain)
+        };
+        if !later || !is_ours || self.has_activated(id) || !copies.iter().copied().all(may_go) {
             return None;
         }
-        let held = self.groups.range(TenureId { number: 0, ..id }..=id);
-        let superseded =
-            held.filter(|(_, held)| held.charge.incoming().is_some()).map(|(id, _)| *id);
-        superseded.collect::<Vec<_>>().into_iter().for_each(|id| self.erase(id, changes));
+        let superseded: Vec<_> = copies.iter().map(|(charge, _)| charge.id).collect();
+        superseded.into_iter().for_each(|id| self.erase(id, changes));
         self.offers.insert(id.group, (id.number, attempt));
         let charge = Charge::new(id, attempt, known.chain.clone(), key, Phase::Incoming(incoming));
         self.groups.insert(id, Arc::new(Group::new(charge)));
@@ -89,9 +124,12 @@ impl View {
     }
 
     /// A copy that does not verify is dropped, unless the source may already rely on it.
-    fn reject(&mut self, id: TenureId, incoming: &Incoming, changes: &mut Changes) -> Outcome {
-        if incoming.ready.is_none() {
-            self.erase(id, changes);
+    fn reject(&mut self, failed: Group, fault: Fault, changes: &mut Changes) -> Outcome {
+        tracing::warn!(group = %failed.id().group, %fault, "a handoff's copy does not verify");
+        #[cfg(feature = "planted")]
+        crate::planted::leak_retries(self, &failed);
+        if failed.charge.incoming().is_some_and(|incoming| incoming.ready.is_none()) {
+            self.erase(failed.id(), changes);
         }
         Outcome::Rejected
     }
@@ -112,7 +150,7 @@ impl View {
             Then::Activate(handoff) => group.activate(handoff, &incoming),
         };
         if !fits {
-            return Some(self.reject(id, &incoming, changes));
+            return Some(self.reject(group, Fault::Unfinished, changes));
         }
         let chain = group.charge.chain.clone();
         self.groups.insert(id, Arc::new(group));
@@ -125,7 +163,21 @@ impl View {
             ),
             Then::Activate(_) => {
                 self.set_phase(id, Phase::Serving, changes);
-                Some(self.learn(Known { chain, card: None }, changes))
+                // A fork that was filed during the copy must not speak for a tenure served here.
+                let is_fork = |filed: &Arc<Known>| {
+                    filed
+                        .chain
+                        .records()
+                        .iter()
+                        .zip(chain.records())
+                        .any(|(one, other)| one != other)
+                };
+                let is_fork = self.directory.get(&id.group).is_some_and(is_fork);
+                let known = Known { chain, card: None };
+                if is_fork {
+                    self.directory.insert(id.group, Arc::new(known.clone()));
+                }
+                Some(self.learn(known, changes))
             }
         }
     }
@@ -148,42 +200,35 @@ impl Group {
         self.charge.incoming().is_some() && unsaved.sum::<usize>() >= UNSAVED_BLOCKS_MAX
     }
 
-    /// Appends what is new of `run`. `None` if it would leave a gap, and `false` if it is wrong.
+    /// Appends `slots`, which are what is new of a run. After an error the group must be dropped.
     fn import(
         &mut self,
         Checked { run, links, cited }: &Checked,
+        slots: &Slots,
         now: Time,
         erasures: &mut u64,
-    ) -> Option<bool> {
+    ) -> Result<(), Fault> {
         let charge = self.charge.clone();
-        let size = self.streams.get(&run.stream).map_or(0, |stream| stream.size());
-        let slots = run.slots.slice(size.checked_sub(run.start)?, u64::MAX);
-        // Slots that come again may have been purged since they first came.
-        *erasures += u64::from(run.start < size);
-        if slots.0.is_empty() {
-            return Some(true);
-        }
         let new = || {
             Arc::new(Stream::new(charge.space(run.stream), charge.id.group, run.stream, run.born))
         };
         let stream = Arc::make_mut(self.streams.entry(run.stream).or_insert_with(new));
         let (mut roster, mut tenure, mut seals_fit) = (Vec::new(), stream.tip().tenure(), true);
-        let imported = stream.import(&charge.chain, (&slots, links), cited, now, |entry| {
-            roster.extend(RosterChange::of(entry));
-            if let Content::Seal { server, .. } = entry.content {
-                tenure = tenure.saturating_add(1);
-                seals_fit &= charge.server_of(tenure) == Some(server);
-            }
-        });
-        if let Err(error) = &imported {
-            tracing::warn!(group = %charge.id.group, %error, "a handoff's copy does not verify");
-        }
+        stream
+            .import(&charge.chain, (slots, links), cited, now, |entry| {
+                roster.extend(RosterChange::of(entry));
+                if let Content::Seal { server, .. } = entry.content {
+                    tenure = tenure.saturating_add(1);
+                    seals_fit &= charge.server_of(tenure) == Some(server);
+                }
+            })
+            .map_err(|error| Fault::Import(error.into()))?;
         *erasures += u64::from(stream.has_purges());
         for change in roster {
             self.index(run.stream, change);
             self.note_standing(change.user);
         }
-        Some(imported.is_ok() && seals_fit)
+        seals_fit.then_some(()).ok_or(Fault::Seal)
     }
 
     /// Whether the copy ends at `heads`, in the outgoing tenure, with every withheld slot justified,

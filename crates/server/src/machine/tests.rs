@@ -1,4 +1,4 @@
-//! States that only a very large or a dishonest source of a handoff brings about.
+//! States that only a very large or a badly timed source of a handoff brings about.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -7,15 +7,15 @@ use std::sync::atomic::Ordering;
 
 use guildhall_log::Machine as _;
 use guildhall_protocol::{
-    Addressed, Chain, Content, Entry, Facts, Handoff, Hash, InviteTerms, Policy, Profile, Slot,
-    Slots, StreamId, Succession, Time, encode,
+    Addressed, Chain, Content, Entry, Facts, Hash, Policy, Profile, Slot, Slots, StreamId,
+    Succession, Time, encode,
 };
 use guildhall_store::PackStore;
 use guildhall_testhost::{World, run};
 
 use super::*;
 use crate::fixture::*;
-use crate::history::{Archive, BLOCK_SLOTS, Reach, Reader, Stream};
+use crate::history::{Archive, BLOCK_SLOTS, Stream};
 
 const NOW: Time = 1_000_000;
 
@@ -102,143 +102,5 @@ fn a_copy_that_waits_for_a_checkpoint_gets_one_however_large_the_states_are() {
         machine.checkpoint(Vec::new()).await.unwrap();
         machine.checkpoint_saved();
         assert!(!machine.view.groups[&id].awaits_checkpoint() && !machine.wants_checkpoint());
-    });
-}
-
-/// A source that commits whatever each stream's own fold allows, and its target. The guest is in
-/// the group, and has a circle.
-struct Handing {
-    source: Group,
-    circle: StreamId,
-    target: View,
-    holdings: Arc<Holdings>,
-    id: TenureId,
-}
-
-impl Handing {
-    fn new() -> Self {
-        let ((machine, id), chain) = (target(), chain());
-        let streams = [OWNER, GUEST].map(|who| created(&chain, who, NOW));
-        let (stream, circle) = (streams[0].0, streams[1].0);
-        let charge = Charge::new(TenureId::current(&chain), 0, chain, key(TENURE), Phase::Serving);
-        let source = Group::with_streams(Arc::new(charge), streams.into_iter().collect());
-        let mut handing =
-            Self { source, circle, target: machine.view, holdings: machine.holdings, id };
-        let terms = InviteTerms { expires: NOW, uses: None };
-        handing.commit(stream, OWNER, Content::Invite { key: key(INVITE).public(), terms });
-        handing.admit(GUEST);
-        handing
-    }
-
-    fn commit(&mut self, id: StreamId, who: u8, content: Content) {
-        let (group, stream) = (self.id.group, self.source.streams.get_mut(&id).unwrap());
-        let entry = Entry::sign(&key(who), group, id, [stream.size() as u8; 16], NOW, content);
-        let hashes = entry.hashes(group, id);
-        Arc::make_mut(stream).commit(&self.source.charge.chain, entry, &hashes, NOW, None).unwrap();
-    }
-
-    fn admit(&mut self, who: u8) {
-        let (group, profile) = (self.id.group, Profile::default());
-        let join = Content::join(group, group.stream(), &key(INVITE), key(who).public(), profile);
-        self.commit(group.stream(), who, join);
-    }
-
-    fn add_stranger(&mut self) {
-        self.commit(self.circle, GUEST, Content::Add { user: key(STRANGER).public() });
-    }
-
-    fn kick_guest(&mut self) {
-        self.commit(self.id.group.stream(), OWNER, Content::Kick { user: key(GUEST).public() });
-    }
-
-    /// Whether the target takes all that it lacks, and then the step.
-    fn send(&mut self, then: Then) -> bool {
-        let run = |(id, stream): (&StreamId, &Arc<Stream>)| {
-            let slots = Reader::new(stream, &self.holdings.archive, Reach::Memory)
-                .run(0..stream.size(), 1 << 20);
-            (Run { stream: *id, born: 0, start: 0, slots: slots.unwrap().0 }, BTreeMap::new())
-        };
-        let runs = self.source.streams.iter().map(run).collect();
-        let step = TargetStep::ImportUnlinked { runs, then };
-        let command = Command::Target { tenure: self.id, attempt: 1, step };
-        matches!(self.target.apply(NOW, command, &mut Changes::default()), Outcome::Done)
-    }
-
-    fn make_ready(&mut self) -> bool {
-        self.send(Then::Ready(self.source.heads_digest()))
-    }
-
-    fn activate(&mut self, named: u8) -> bool {
-        for (id, stream) in self.source.streams.clone() {
-            let (position, previous) = (stream.size(), stream.tip().previous());
-            self.commit(
-                id,
-                TENURE,
-                Content::Seal { position, previous, server: key(named).public() },
-            );
-        }
-        let succession = self.target.groups[&self.id].charge.incoming().unwrap().succession.clone();
-        self.send(Then::Activate(Handoff::release(succession, &key(TENURE))))
-    }
-
-    /// The target's copy, as a start or a refill makes it anew from its streams.
-    fn reopen(&mut self) {
-        let Group { charge, streams, .. } = (*self.target.groups[&self.id]).clone();
-        self.target = view_of(Group::with_streams(charge, streams));
-    }
-}
-
-#[test]
-fn a_copy_is_ready_only_if_its_streams_agree_with_each_other_and_with_the_chain() {
-    type Change = fn(&mut Handing);
-    let remove_guest: Change = |it| {
-        it.commit(it.circle, TENURE, Content::Removal { user: key(GUEST).public() });
-    };
-    let pass_ownership: Change = |it| {
-        let user = key(GUEST).public();
-        let record = Some(key(OWNER).sign(it.source.charge.chain.owner_change(user)));
-        it.commit(it.id.group.stream(), OWNER, Content::PassOwnership { user, record });
-    };
-    let cases: [(&str, &[Change], bool); 5] = [
-        ("a stranger in a circle", &[Handing::add_stranger], false),
-        ("a circle ahead of its group", &[Handing::add_stranger, |it| it.admit(STRANGER)], true),
-        ("a kick with no removal", &[Handing::kick_guest], false),
-        ("a group ahead of its circle", &[Handing::kick_guest, remove_guest], true),
-        ("an owner whom the chain lacks", &[pass_ownership], false),
-    ];
-    for ((why, changes, is_sound), reopens) in
-        cases.into_iter().flat_map(|it| [(it, false), (it, true)])
-    {
-        run(async {
-            let mut handing = Handing::new();
-            for change in changes {
-                change(&mut handing);
-                assert!(handing.send(Then::Wait), "{why}");
-                if reopens {
-                    handing.reopen();
-                }
-            }
-            assert_eq!(handing.make_ready(), is_sound, "{why}");
-            assert!(!is_sound || handing.activate(SERVER), "{why}");
-        });
-    }
-}
-
-#[test]
-fn nothing_but_the_seals_may_follow_the_heads_that_were_ready() {
-    run(async {
-        let mut handing = Handing::new();
-        assert!(handing.make_ready());
-        handing.add_stranger();
-        assert!(!handing.activate(SERVER));
-    });
-}
-
-#[test]
-fn a_seal_must_name_the_server_that_follows_it() {
-    run(async {
-        let mut handing = Handing::new();
-        assert!(handing.make_ready());
-        assert!(!handing.activate(STRANGER));
     });
 }

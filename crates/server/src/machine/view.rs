@@ -123,15 +123,4 @@ impl View {
             }
         }
     }
-
-    /// A clone whose streams can be written apart from this view's.
-    pub fn fork(&self) -> Self {
-        let group = |(id, group): (&TenureId, &Arc<Group>)| {
-            let mut fork = (**group).clone();
-            fork.streams =
-                group.streams.iter().map(|(id, stream)| (*id, Arc::new(stream.fork()))).collect();
-            (*id, Arc::new(fork))
-        };
-        Self { groups: self.groups.iter().map(group).collect(), ..self.clone() }
-    }
 }

@@ -10,7 +10,7 @@ use futures::future::join;
 use futures::{StreamExt, TryStreamExt, stream};
 use guildhall_protocol::{Head, Positions, StreamId, Time, decode};
 
-use crate::history::{Reach, Reader, Stream};
+use crate::history::{Reach, Stream};
 use crate::machine::{Charge, Checked, Hashed, Manifest, TenureId, View};
 use crate::peer::{Part, PeerFrame, ReplicaRequest, ask_replica};
 use crate::shard::Holdings;
@@ -30,7 +30,7 @@ struct CatchUp {
     hold: Arc<()>,
 }
 
-/// The view that `manifest` describes, built on `local`, which nothing else writes.
+/// The view that `manifest` describes, built on `local`.
 pub fn catch_up(
     holdings: Arc<Holdings>,
     local: View,
@@ -78,7 +78,7 @@ impl CatchUp {
         let tried = fetched.get(&space).filter(|(time, _)| *time <= now).map(|(_, tried)| tried);
         let bases = own.map(|own| &**own).into_iter().chain(tried);
         let bases = bases.filter(|base| base.space == space && base.size() <= head.position + 1);
-        bases.max_by_key(|base| base.size()).map(Stream::fork)
+        bases.max_by_key(|base| base.size()).cloned()
     }
 
     /// The stream up to `head`, as of the log's time `now`. Later parts are fetched and hashed
@@ -93,7 +93,7 @@ impl CatchUp {
         let mut stream = self.base(&charge, &head, now);
         let start = stream.as_ref().map_or(0, Stream::size);
         let group = charge.id.group;
-        let link = |(run, opening)| threads.bulk(move || Ok(Hashed::new(group, run, opening)));
+        let link = |(run, opening)| threads.bulk(move || Ok(Hashed::trusted(group, run, opening)));
         let parts =
             stream::try_unfold(start, |start| self.fetch(charge.id, head.stream, start..end));
         let mut parts = parts.map_ok(link).try_buffered(PARTS_AHEAD).boxed();
@@ -142,8 +142,8 @@ impl CatchUp {
         now: Time,
     ) -> io::Result<Stream> {
         let archive = &self.holdings.archive;
-        let facts = Reader::new(&stream, archive, Reach::Bulk).facts_at(hashed.earlier());
-        let Checked { run, links, cited } = hashed.finish(facts.map_err(io::Error::other)?);
+        let checked = hashed.beyond(Some(&stream), archive, Reach::Bulk);
+        let Checked { run, links, cited } = checked.map_err(io::Error::other)?;
         let imported = stream.import(&charge.chain, (&run.slots, &links), &cited, now, |_| {});
         imported.map_err(io::Error::other)?;
         if stream.unsaved_blocks()
@@ -160,7 +160,7 @@ impl CatchUp {
             archive.flush(&mut stream, writer).map_err(io::Error::other)?;
             let (applied, fetched) = &mut *self.holdings.fetched.lock();
             if *applied == self.applied {
-                fetched.insert(stream.space, (now, stream.fork()));
+                fetched.insert(stream.space, (now, stream.clone()));
             }
         }
         Ok(stream)

@@ -8,7 +8,7 @@ use guildhall_server::{Allow, Config};
 
 use crate::harness::*;
 
-async fn abort_notices(scene: &Scene) -> usize {
+pub async fn abort_notices(scene: &Scene) -> usize {
     let commits = history(&scene.owner, scene.stream).await;
     let contents = commits.iter().filter_map(|commit| Some(&commit.entry()?.content));
     contents.filter(|content| matches!(content, Content::HandoffAborted { .. })).count()

@@ -6,6 +6,7 @@ mod backups;
 mod bad_input;
 mod crowding;
 mod erasure;
+mod false_peers;
 mod former_authority;
 mod handoffs;
 mod harness;

@@ -6,7 +6,7 @@ use bytes::Buf;
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{Chain, Entry, Facts, Owed, ReplayError, Slot, Slots, Time, Tip, decode};
 
-use super::{Memo, Stream, note_purge};
+use super::{Memo, Stream, entry_hash, note_purge};
 use crate::history::links::{Link, Links};
 use crate::history::{BLOCK_SLOTS, Block};
 
@@ -60,6 +60,11 @@ impl Stream {
         Ok(())
     }
 
+    #[cfg(feature = "planted")]
+    pub fn take_retries(&mut self, other: &Self) {
+        self.retries = other.retries.clone();
+    }
+
     fn import_linked(
         &mut self,
         chain: &Chain,
@@ -68,10 +73,10 @@ impl Stream {
         now: Time,
         mut read: impl FnMut(&mut Owed, u64, &[u8]) -> Result<(Option<Facts>, Slot), ImportError>,
     ) -> Result<(), ImportError> {
-        let names = (self.tip().group(), self.tip().stream());
-        let end = Tip::open(names.0, names.1, &link.to).map_err(ReplayError::from)?;
+        let end = Tip::open(self.tip().group(), self.tip().stream(), &link.to);
+        let end = end.map_err(ReplayError::from)?;
         let is_old = end.time().saturating_add(DEADLINE_S_MAX) < now;
-        let (mut refold, mut retries) = (self.ledger.refold(chain), self.retries.lock());
+        let mut refold = self.ledger.refold(chain);
         let mut awaits_purge = self.owed.awaits(block.start()..end.size());
         for (position, encoded) in (block.start()..).zip(block.slots.encoded()) {
             if let Some(author) = Slot::message_author(encoded).filter(|_| is_old && !awaits_purge)
@@ -82,12 +87,10 @@ impl Stream {
             let (facts, slot) = read(&mut self.owed, position, encoded)?;
             awaits_purge |= Slot::purge_of(encoded).is_some_and(|purge| purge < end.size());
             refold.slot(&slot, facts)?;
-            retries.note_slot(names, &slot, position, now);
+            self.retries.note(&slot, position, now, || entry_hash(&slot, &end));
             note_purge(&slot, position, &mut self.purges, &mut self.expired);
         }
         refold.finish(end)?;
-        self.retries_from = retries.oldest().unwrap_or(link.to.position);
-        drop(retries);
         (self.head, self.memo) = (Some(link.head), Memo::default());
         self.close_block(block);
         Ok(())

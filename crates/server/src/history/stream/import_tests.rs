@@ -105,7 +105,7 @@ fn a_linked_import_makes_the_same_stream_and_knows_the_same_retries() {
         assert_eq!(linked.tip().opening(), plain.tip().opening());
         assert!(everything(&linked) == everything(&plain) && linked.is_settled());
         let sent = slots[80].entry().unwrap().hashes(story.chain.group(), story.id).entry;
-        assert_eq!(linked.position_of(&sent), (now == THEN).then_some(80));
+        assert_eq!(linked.position_of(&sent, THEN), (now == THEN).then_some(80));
     }
 }
 

@@ -14,13 +14,12 @@ use guildhall_protocol::{
 };
 use guildhall_store::Space;
 use imbl::OrdMap;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::block::{BLOCK_SLOTS, Block, stored_slot};
 use super::open_block::OpenBlock;
-use super::retries::{self, Retries};
-use super::{Purges, ReadError, Reader};
+use super::retries::Retries;
+use super::{Archive, Purges, Reach, ReadError, Reader};
 
 #[derive(Clone, Debug)]
 pub struct Stream {
@@ -41,9 +40,7 @@ pub struct Stream {
     expired: u64,
     /// Purges that imported slots name, and that have not come yet.
     pub owed: Owed,
-    /// Shared by all clones, and used only by the one that is being written.
-    retries: Arc<Mutex<Retries>>,
-    retries_from: u64,
+    retries: Retries,
     pub(super) memo: Memo,
 }
 
@@ -92,8 +89,7 @@ impl Stream {
             scrubbed: 0,
             expired: 0,
             owed: Owed::default(),
-            retries: Arc::default(),
-            retries_from: 0,
+            retries: Retries::default(),
             memo: Memo::default(),
         }
     }
@@ -123,14 +119,10 @@ impl Stream {
         self.owed.settled().is_ok()
     }
 
-    /// Where an entry with this hash was committed, if its deadline has not long passed.
-    pub fn position_of(&self, entry: &Hash) -> Option<u64> {
-        self.retries.lock().find(entry).filter(|&position| position < self.size())
-    }
-
-    /// A clone that can be written apart from this one.
-    pub fn fork(&self) -> Self {
-        Self { retries: Arc::new(Mutex::new(self.retries.lock().clone())), ..self.clone() }
+    /// Where the entry with this hash and deadline was committed. Replicas agree on the answer
+    /// until the log's time passes the deadline.
+    pub fn position_of(&self, entry: &Hash, deadline: Time) -> Option<u64> {
+        self.retries.find(entry, deadline).filter(|_| deadline >= self.tip().time())
     }
 
     pub fn commit(
@@ -152,10 +144,7 @@ impl Stream {
         self.memo = Memo::default();
         self.head = Some(header);
         self.open.push(packed, self.ledger.tip().previous().into());
-        let mut retries = self.retries.lock();
-        retries.note(&header.entry, header.position, retries::deadline(slot), now);
-        self.retries_from = retries.oldest().unwrap_or(header.position + 1);
-        drop(retries);
+        self.retries.note(slot, header.position, now, || header.entry);
         note_purge(slot, header.position, &mut self.purges, &mut self.expired);
         let (group, open) = (self.tip().group(), header.position / BLOCK_SLOTS * BLOCK_SLOTS);
         if self.purges.latest() == header.position
@@ -216,7 +205,7 @@ impl Stream {
     }
 
     pub fn save(&self) -> SavedStream {
-        let Self { expired, retries_from, .. } = *self;
+        let (expired, retries_from) = (self.expired, self.retries.oldest().unwrap_or(self.size()));
         let (state, head, owed) = (self.state().clone(), *self.head(), self.owed.clone());
         let purged = self.covered().clone();
         SavedStream { state, open: self.open.block(), head, expired, owed, retries_from, purged }
@@ -224,7 +213,7 @@ impl Stream {
 
     /// The stream of a checkpoint. It knows no retries until [`Self::recall_retries`].
     pub fn restore(space: Space, group: GroupId, saved: SavedStream) -> Result<Self, LinkFault> {
-        let SavedStream { state, open, head, expired, owed, retries_from, purged } = saved;
+        let SavedStream { state, open, head, expired, owed, purged, .. } = saved;
         let mut tip = Tip::open(group, head.stream, &open.opening)?;
         open.slots.encoded().try_for_each(|slot| tip.append(&stored_slot(slot)).map(drop))?;
         Ok(Self {
@@ -233,24 +222,27 @@ impl Stream {
             purges: Purges::restore(purged, head.position),
             expired,
             owed,
-            retries_from,
             ..Self::at(space, Ledger::restore(tip, state)?)
         })
     }
 
-    /// Rebuilds the retry index from the recent slots that `reader`, of this stream, finds.
-    pub fn recall_retries(&self, reader: &Reader<'_>, now: Time) -> Result<(), ReadError> {
+    /// Rebuilds the retry index of a restored stream, from the position that was saved for it.
+    pub fn recall_retries(
+        &mut self,
+        archive: &Archive,
+        from: u64,
+        now: Time,
+    ) -> Result<(), ReadError> {
         if self.tip().time().saturating_add(DEADLINE_S_MAX) < now {
             return Ok(());
         }
-        let names = (self.tip().group(), self.tip().stream());
-        let mut retries = self.retries.lock();
-        for index in self.retries_from / BLOCK_SLOTS..self.size().div_ceil(BLOCK_SLOTS) {
-            let block = reader.block(index)?;
-            for (position, slot) in (block.start()..).zip(block.slots.encoded().map(stored_slot)) {
-                retries.note_slot(names, &slot, position, now);
+        let (mut retries, mut positions) = (Retries::default(), from..self.size());
+        for piece in Reader::new(self, archive, Reach::Bulk).pieces(positions.clone()) {
+            for (slot, position) in piece?.encoded().map(stored_slot).zip(&mut positions) {
+                retries.note(&slot, position, now, || entry_hash(&slot, self.tip()));
             }
         }
+        self.retries = retries;
         Ok(())
     }
 }
@@ -261,5 +253,12 @@ fn note_purge(slot: &Slot, position: u64, purges: &mut Purges, expired: &mut u64
     content.purged().iter().for_each(|range| purges.add(range, position));
     if let Content::Expire { before, .. } = *content {
         *expired = before.max(*expired);
+    }
+}
+
+fn entry_hash(slot: &Slot, tip: &Tip) -> Hash {
+    match slot {
+        Slot::Full { entry, .. } => entry.hashes(tip.group(), tip.stream()).entry,
+        Slot::Withheld { entry, .. } => *entry,
     }
 }

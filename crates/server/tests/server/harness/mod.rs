@@ -1,5 +1,6 @@
 //! What every test starts from.
 
+mod peers;
 mod reading;
 mod scene;
 mod site;
@@ -9,6 +10,7 @@ mod wire;
 pub use std::time::Duration;
 
 pub use guildhall_testhost::run;
+pub use peers::*;
 pub use reading::*;
 pub use scene::*;
 pub use site::*;

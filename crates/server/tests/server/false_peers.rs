@@ -1,0 +1,162 @@
+//! The other side of a handoff may lie, or send anything at all.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use guildhall_client::Error;
+use guildhall_host::{Random, Route};
+use guildhall_protocol::{
+    Frame, Handoff, HandoffOutcome, Hint, Policy, Record, Request, Slots, Succession, Tag, hash,
+};
+use guildhall_server::peers::{Heard, PeerFrame, PeerRequest, Run, TenureId, Then};
+use guildhall_testhost::SeededRandom;
+
+use crate::harness::*;
+
+/// A group whose history takes two requests, and a target that accepts every offer and says each
+/// time that it holds nothing. `answer` gets the start of each request. Also counts their bytes.
+async fn false_target(
+    answer: fn(Option<u64>, Then) -> Option<PeerFrame>,
+) -> (Scene, Hint, Arc<AtomicUsize>) {
+    let scene = Scene::new(Policy::Full).await;
+    scene.repeat(scene.stream, &"x".repeat(20_000), 30).await;
+    let (mock, bytes) = (Mock::start(&scene, "mock", "mock:0"), Arc::new(AtomicUsize::new(0)));
+    let counted = bytes.clone();
+    mock.answer(move |request| {
+        counted.fetch_add(request.to_bytes().len(), Ordering::Relaxed);
+        let frame = match request {
+            PeerRequest::Offer { order, .. } => acceptance(order),
+            PeerRequest::Copy { runs, then, .. } => {
+                answer(runs.first().map(|(run, _)| run.start), then)?
+            }
+            _ => return None,
+        };
+        Some(frame.to_bytes())
+    });
+    (scene, mock.hint.clone(), bytes)
+}
+
+#[test]
+fn a_target_that_keeps_losing_its_copy_is_given_up_on_and_the_members_are_told() {
+    run(async {
+        let (scene, hint, _) =
+            false_target(|start, _| (start? == 0).then_some(PeerFrame::Yes)).await;
+        tokio::select! {
+            _ = scene.owner.hand_off(&hint) => {}
+            _ = within(seconds(5), "a copy", || scene.first.is_in_phase("sending")) => {}
+        }
+        within(HOUR / 2, "the attempt ends", || !scene.first.is_in_phase("")).await;
+        assert_eq!(crate::handoffs::abort_notices(&scene).await, 1);
+    });
+}
+
+#[test]
+fn a_target_that_is_never_ready_pauses_writes_once() {
+    run(async {
+        let (scene, hint, _) =
+            false_target(|_, then| matches!(then, Then::Wait).then_some(PeerFrame::Yes)).await;
+        let (handed, pause) = tokio::join!(scene.owner.hand_off(&hint), async {
+            within(seconds(5), "a freeze", || scene.first.is_in_phase("frozen")).await;
+            within(seconds(60), "an abort", || !scene.first.is_in_phase("")).await
+        });
+        assert_eq!(handed, Err(Error::HandoffFailed(HandoffOutcome::Stalled)));
+        assert!(pause < ms(3200), "{pause:?}");
+    });
+}
+
+#[test]
+fn a_target_that_was_ready_is_sent_nothing_but_the_seals() {
+    run(async {
+        let (scene, hint, bytes) = false_target(|_, then| match then {
+            Then::Wait => Some(PeerFrame::Yes),
+            Then::Ready(heads) => {
+                Some(PeerFrame::Ready { heads, signature: key_of("tenure").sign_digest(&heads) })
+            }
+            Then::Activate(_) => Some(PeerFrame::No),
+        })
+        .await;
+        tokio::select! {
+            _ = scene.owner.hand_off(&hint) => {}
+            _ = within(seconds(5), "a release", || scene.first.is_in_phase("released")) => {}
+        }
+        bytes.store(0, Ordering::Relaxed);
+        sleep(seconds(1)).await;
+        assert!((1..100_000).contains(&bytes.load(Ordering::Relaxed)), "{bytes:?}");
+    });
+}
+
+#[test]
+fn a_fork_of_the_chain_does_not_make_a_target_drop_a_ready_copy() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (second, owner) = (scene.site("second").await, key_of("owner"));
+        let founded = scene.owner.chain().unwrap();
+        let is_tenure = |key: &guildhall_protocol::SecretKey| key.public() == founded.current().key;
+        let tenure = scene.first.secrets().into_iter().find(is_tenure).unwrap();
+        let with = |record| (*founded).clone().appended(&[record]).unwrap();
+        let order = owner.sign(founded.order(key_of("mock").public()));
+        let succession = key_of("mock").sign(Succession { order, key: key_of("tenure").public() });
+        let fork = with(Record::Handoff(Handoff::release(succession, &tenure)));
+        let chain = with(Record::owner(owner.sign(founded.owner_change(owner.public())), &tenure));
+
+        let source = Mock::start(&scene, "first", "source:0");
+        source.answer(|_| Some(PeerFrame::Yes.to_bytes()));
+        let (wire, at) = (scene.wire(Some(scene.first.key())), (&second, 0));
+        let (records, order) = (chain.records().to_vec(), owner.sign(chain.order(second.key())));
+        let offer = PeerRequest::Offer { attempt: 1, records, order, source: source.hint.clone() };
+        let commits = history(&scene.owner, scene.stream).await;
+        let slots = Slots::from_iter(commits.iter().map(|commit| commit.slot()));
+        let heads = hash(Tag::Server, &("heads", wire.group, vec![commits.last().unwrap().id()]));
+        let runs = vec![(Run { stream: scene.stream, born: 0, start: 0, slots }, None)];
+        let tenure = TenureId::current(&chain).next();
+        let copy = PeerRequest::Copy { tenure, attempt: 1, runs, then: Then::Ready(heads) };
+        wire.raw(at, Route::Server, offer.to_bytes()).await;
+        let ready = Heard::from_prefixed(&wire.raw(at, Route::Server, copy.to_bytes()).await);
+        assert!(matches!(ready, Some(Heard::Peer(PeerFrame::Ready { .. }))));
+
+        let user = scene.resident(&second).await;
+        scene.join(&user).await;
+        let shown =
+            Request::Witness { group: wire.group, chain: fork.part(0, None), statement: None };
+        assert_eq!(scene.wire(None).call(at, &shown).await, Frame::Done);
+        sleep(seconds(10)).await;
+        assert!(second.is_in_phase("ready"));
+    });
+}
+
+/// Each sample, and `count` copies with a few bytes changed.
+fn mutations(samples: Vec<Vec<u8>>, count: usize) -> Vec<Vec<u8>> {
+    let random: &dyn Random = &SeededRandom::new(1);
+    let mut inputs = samples.clone();
+    for sample in samples.iter().cycle().take(count * samples.len()) {
+        let mut input = sample.clone();
+        for _ in 0..=random.below(3) {
+            // Counts, positions and variants are mostly near the start.
+            let span = input.len().min([128, usize::MAX][random.below(2) as usize]);
+            let [byte] = random.bytes();
+            input[random.below(span as u64) as usize] = [byte, 0, 0xff][random.below(3) as usize];
+        }
+        inputs.push(input);
+    }
+    inputs
+}
+
+#[test]
+fn changed_requests_from_servers_and_replicas_are_answered_and_stop_nothing() {
+    run(async {
+        let mut peers = Peers::new().await;
+        for input in mutations(peers.requests().await, 60) {
+            peers.request(&input).await;
+        }
+    });
+}
+
+#[test]
+fn changed_answers_from_either_side_of_a_handoff_stop_nothing() {
+    run(async {
+        let mut peers = Peers::new().await;
+        for input in mutations(peers.frames(), 20) {
+            peers.frame(&input).await;
+        }
+    });
+}
