@@ -15,8 +15,19 @@ impl Owed {
         if !self.0.is_empty()
             && let Some(runs) = self.0.remove(&position)
         {
-            let purges = |at| slot.entry().is_some_and(|entry| entry.content.purges(at));
-            if let Some(uncovered) = runs.into_iter().flatten().find(|&at| !purges(at)) {
+            let purged = slot.entry().map(|entry| entry.content.purged()).unwrap_or_default();
+            // The first position of a run that the purge leaves out. It steps by whole ranges.
+            let uncovered = |Positions { mut start, end }| {
+                let later = &purged[purged.partition_point(|range| range.end <= start)..];
+                for range in later {
+                    if start >= end || !range.contains(&start) {
+                        break;
+                    }
+                    start = range.end;
+                }
+                (start < end).then_some(start)
+            };
+            if let Some(uncovered) = runs.into_iter().find_map(uncovered) {
                 return Err(ReplayError::Unjustified(uncovered));
             }
         }
@@ -42,5 +53,26 @@ impl Owed {
     pub fn settled(&self) -> Result<(), ReplayError> {
         let first = self.0.values().filter_map(|runs| Some(runs.front()?.start)).min();
         first.map_or(Ok(()), |position| Err(ReplayError::Unjustified(position)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Content, Entry, GroupId, SecretKey, StreamId};
+
+    #[test]
+    fn a_purge_settles_a_run_of_any_length_at_once() {
+        const END: u64 = 1 << 50;
+        let settle = |ranges| {
+            let (key, content) = (SecretKey::from_seed([1; 32]), Content::Purge { ranges });
+            let entry = Entry::sign(&key, GroupId::ZERO, StreamId::ZERO, [0; 16], 0, content);
+            let mut owed = Owed(OrdMap::unit(END, Vector::from_iter([2..3, 5..END])));
+            owed.read(END, &Slot::Full { time: 0, entry, changes: Vec::new() })
+        };
+        assert_eq!(settle(vec![2..3, 4..9, 9..END]), Ok(()));
+        assert_eq!(settle(vec![0..9, 10..END]), Err(ReplayError::Unjustified(9)));
+        assert_eq!(settle(vec![3..9, 9..END]), Err(ReplayError::Unjustified(2)));
+        assert_eq!(settle(vec![0..1, 1..END - 1]), Err(ReplayError::Unjustified(END - 1)));
     }
 }

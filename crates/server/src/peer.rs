@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::Config;
 use crate::history::{Block, ReadError, Reader};
 use crate::machine::{Notice, Run, TenureId, Then};
+use crate::upkeep::Digests;
 
 /// The first byte of a [`PeerFrame`], which no client frame starts with.
 const PEER_TAG: u8 = 0x7f;
@@ -84,6 +85,8 @@ pub enum ReplicaRequest {
     Holds { tenure: TenureId },
     /// Did this replica's stores open whole?
     Intact,
+    /// The latest digests of the state of one log.
+    Digests { log: u8 },
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.
@@ -123,6 +126,7 @@ pub enum PeerFrame {
     },
     Part(Part),
     Block(Block),
+    Digests(Digests),
 }
 
 #[doc(hidden)]

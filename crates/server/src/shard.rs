@@ -17,6 +17,7 @@ use crate::Config;
 use crate::history::{Archive, Reach, ReadError, Stream};
 use crate::machine::{self, Changes, Command, Machine, Outcome, Saved, TenureId, View};
 use crate::tail::Hubs;
+use crate::upkeep::Comparison;
 
 const PAGE_BEAT: Duration = Duration::from_millis(10);
 const CONFIRM_PAUSE: Duration = Duration::from_millis(100);
@@ -61,6 +62,7 @@ pub struct Holdings {
     pub erase_now: Notify,
     /// Told when a checkpoint has been saved.
     pub tidy_now: Notify,
+    pub comparison: Comparison,
     next_page_beat: Mutex<Instant>,
 }
 
@@ -88,6 +90,7 @@ impl Holdings {
             erasure_due: Mutex::new(Erasure { everything: true, ..Erasure::default() }),
             erase_now: Notify::new(),
             tidy_now: Notify::new(),
+            comparison: Comparison::default(),
             next_page_beat: Mutex::new(Instant::now()),
         }
     }

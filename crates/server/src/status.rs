@@ -29,6 +29,8 @@ pub struct Status {
     pub open_tails: usize,
     /// Stored values that wait for repair.
     pub damaged_values: usize,
+    /// Logs that are stopped here because their state differs from both other replicas'.
+    pub diverged_logs: Vec<u8>,
     /// How often each limit has refused a request since the start.
     pub limits_fired: BTreeMap<String, u64>,
     /// Groups that are being handed off, or have stopped.
@@ -104,6 +106,11 @@ impl Server {
                 .iter()
                 .map(|shard| shard.holdings.archive.damaged().len())
                 .sum(),
+            diverged_logs: (0..)
+                .zip(&self.shards)
+                .filter(|(_, shard)| shard.holdings.comparison.has_diverged.load(Ordering::Relaxed))
+                .map(|(log, _)| log)
+                .collect(),
             limits_fired: self.admission.fired(),
             unsettled: groups().filter_map(GroupStatus::of).collect(),
         }

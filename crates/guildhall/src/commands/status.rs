@@ -102,6 +102,11 @@ fn describe(status: &Status) -> Vec<String> {
         (*damaged_values > 0)
             .then(|| format!("  damaged values awaiting repair: {damaged_values}")),
     );
+    lines.extend(status.diverged_logs.iter().map(|log| {
+        format!(
+            "  log {log} DIFFERS from both other replicas: move this one's data aside, and restart"
+        )
+    }));
     lines.extend(status.unsettled.iter().map(
         |GroupStatus { group, tenure, phase, other_server, commits }| {
             let other = other_server

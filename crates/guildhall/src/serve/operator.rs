@@ -55,6 +55,7 @@ fn publish(status: &Status) {
     gauge!("guildhall_accounts").set(status.accounts as f64);
     gauge!("guildhall_open_tails").set(status.open_tails as f64);
     gauge!("guildhall_damaged_values").set(status.damaged_values as f64);
+    gauge!("guildhall_diverged_logs").set(status.diverged_logs.len() as f64);
     for log in &status.logs {
         let labels = [("log", log.number.to_string())];
         let lag_entries = log.followers.iter().map(|follower| follower.lag_entries).max();

@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use guildhall_host::Disk;
 use guildhall_protocol::{
-    Addressed, Claim, Content, Hash, Role, Setting, Signature, Slot, Slots, StreamId,
+    Addressed, Claim, Closing, Content, Entry, FORMAT_1, Hash, Role, Setting, Signature, Slot,
+    Slots, StreamId, Time,
 };
 
 use self::source::{NOW, Source, text};
@@ -46,7 +47,8 @@ struct Script<'a> {
 /// gets in, or if a replica that restarts or is refilled would differ. `disk` makes an empty disk.
 pub fn import(bytes: &[u8], disk: fn() -> Arc<dyn Disk>) -> Reached {
     let mut bytes = bytes.iter();
-    let source = Source::new(NOW - [0, 400][bytes.next().map_or(0, |byte| byte % 2) as usize]);
+    let first = bytes.next().copied().unwrap_or_default();
+    let source = Source::new(NOW - 400 * Time::from(first % 2), FORMAT_1 + first / 2 % 2);
     let (fork, target) = (source.clone(), Target::new(&source, disk));
     let (sent, reached) = Default::default();
     let mut script = Script { bytes, source, fork, target, pending: None, sent, reached };
@@ -116,7 +118,7 @@ impl Script<'_> {
 
     fn commit(&mut self, stream: StreamId, mut who: u8) {
         let (user, position) = (key(self.user()).public(), self.position(stream));
-        let content = match self.byte() % 10 {
+        let content = match self.byte() % 16 {
             0 => Content::Add { user },
             1 => Content::Kick { user },
             2 => Content::Ban { user },
@@ -126,6 +128,10 @@ impl Script<'_> {
             6 => Content::Purge { ranges: vec![position / 2..position] },
             7 => Content::Expire { before: position, retention_s: 1 },
             8 => Content::Removal { user },
+            9 | 10 => Content::Upgrade,
+            11 => Content::Offer { user },
+            12 => Content::Accept,
+            13 => Content::Close(Closing { user, time: self.source.time }),
             _ => text("hello"),
         };
         if content.is_by_authority() {
@@ -242,9 +248,15 @@ impl Script<'_> {
         assert!(Claim::all_hold(&Vec::from_iter(claims)), "a forged entry was imported");
 
         // Whatever was sent may be submitted again, and anyone may be thrown out.
-        self.source.time = self.target.time;
+        let (id, owner) = (self.source.group(), key(OWNER));
         let bans = [GUEST, STRANGER].map(|who| Content::Ban { user: key(who).public() });
-        let bans = bans.map(|ban| self.source.sign(self.source.group().stream(), OWNER, ban));
+        let leaves = group.streams.keys().map(|stream| (*stream, Content::Leave));
+        let bans = bans.map(|ban| (id.stream(), ban)).into_iter().chain(leaves);
+        let bans = bans.map(|(stream, content)| {
+            let entry =
+                Entry::sign(&owner, id, stream, [0; 16], group.time(self.target.time), content);
+            Addressed { stream, entry }
+        });
         let writes = Vec::from_iter(self.sent.iter().rev().take(32).cloned().chain(bans));
         let replicas = [
             self.target.restarted(),

@@ -22,6 +22,8 @@ pub const SUCCESSOR: u8 = 10;
 pub struct Source {
     pub chain: Arc<Chain>,
     pub time: Time,
+    /// The format of the streams that it creates.
+    pub format: u8,
     /// Each stream, with its slots as they were committed.
     pub streams: BTreeMap<StreamId, (Stream, Vec<Slot>)>,
     salts: u128,
@@ -33,8 +35,8 @@ pub fn text(body: &str) -> Content {
 
 impl Source {
     /// A group whose owner has invited the guest.
-    pub fn new(time: Time) -> Self {
-        let mut source = Self { chain: chain(), time, streams: BTreeMap::new(), salts: 0 };
+    pub fn new(time: Time, format: u8) -> Self {
+        let mut source = Self { chain: chain(), time, format, streams: BTreeMap::new(), salts: 0 };
         let group_wide = source.group().stream();
         let create = source.sign(group_wide, OWNER, Self::creation());
         source.push(create);
@@ -58,7 +60,10 @@ impl Source {
     pub fn sign(&mut self, stream: StreamId, who: u8, content: Content) -> Addressed {
         self.salts += 1;
         let (salt, deadline) = (self.salts.to_le_bytes(), self.time + 100);
-        let entry = Entry::sign(&key(who), self.group(), stream, salt, deadline, content);
+        let held = self.streams.get(&stream).map(|(held, _)| held.state().settings.format);
+        let format = held.unwrap_or(self.format) + u8::from(content == Content::Upgrade);
+        let entry =
+            Entry::sign_in(format, &key(who), self.group(), stream, salt, deadline, content);
         Addressed { stream, entry }
     }
 

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use guildhall_host::{Disk, Random};
-use guildhall_protocol::{Addressed, Content, Hash, Record, Signature, Slot, Slots, StreamId};
+use guildhall_protocol::{
+    Addressed, Content, FORMAT_VERSION, Hash, Record, Signature, Slot, Slots, StreamId,
+};
 use guildhall_testhost::{MemoryDisk, SeededRandom};
 
 use super::source::{NOW, Source, text};
 use super::target::{AHEAD_S, Target};
 use crate::fixture::*;
-use crate::machine::{Command, Known, Outcome, Then};
+use crate::machine::{Command, Digest, Known, Outcome, Run, Then};
 
 fn disk() -> Arc<dyn Disk> {
     MemoryDisk::new(1).mount()
@@ -17,7 +19,7 @@ fn disk() -> Arc<dyn Disk> {
 
 /// A source whose guest has a circle with an invite, a target that holds it all, and the streams.
 fn copied() -> (Source, Target, [StreamId; 2]) {
-    let mut source = Source::new(NOW);
+    let mut source = Source::new(NOW, FORMAT_VERSION);
     let streams = [source.group().stream(), source.circle(GUEST)];
     source.invite(streams[1], GUEST);
     let mut target = Target::new(&source, disk);
@@ -39,7 +41,8 @@ fn random_scripts_break_nothing() {
     let reached = (0..400).map(|seed| {
         let mut bytes = [0; 250];
         SeededRandom::new(seed).fill(&mut bytes);
-        std::panic::catch_unwind(|| super::import(&bytes, disk)).expect(&format!("seed {seed}"))
+        std::panic::catch_unwind(|| super::import(&bytes, disk))
+            .unwrap_or_else(|_| panic!("seed {seed}"))
     });
     let reached: Vec<_> = reached.collect();
     let taken: u32 = reached.iter().map(|it| it.taken).sum();
@@ -121,7 +124,7 @@ fn no_kind_of_forged_entry_is_imported() {
     for (stream, who, content) in [
         (stream, STRANGER, uninvited(stream)),
         (circle, STRANGER, uninvited(circle)),
-        (circle, GUEST, Content::Add { user }),
+        (circle, GUEST, Content::Offer { user }),
         (stream, OWNER, Content::Kick { user: key(GUEST).public() }),
         (stream, OWNER, Content::Purge { ranges: vec![0..1] }),
         (stream, OWNER, text("I never said this")),
@@ -151,7 +154,7 @@ fn a_commit_dated_far_ahead_is_refused() {
 
 #[test]
 fn a_stream_must_begin_as_one_of_the_groups() {
-    let source = Source::new(NOW);
+    let source = Source::new(NOW, FORMAT_VERSION);
     let (target, stream) = (Target::new(&source, disk), source.group().stream());
     let [mut withheld, mut late, mut renamed] = [(); 3].map(|()| source.part(stream, 0..1));
     let slot = Slot::Withheld { time: 0, author: Hash::ZERO, entry: Hash::ZERO, purge: 9 };
@@ -225,7 +228,7 @@ fn forked(source: &Source, owner: u8) -> Source {
 
 #[test]
 fn an_offer_from_a_fork_of_the_chain_erases_no_ready_copy() {
-    let source = Source::new(NOW);
+    let source = Source::new(NOW, FORMAT_VERSION);
     let (mut truth, fork) = (forked(&source, OWNER), forked(&source, STRANGER));
     let mut target = Target::new(&truth, disk);
     assert!(target.takes(truth.parts(), truth.ready()));
@@ -245,4 +248,45 @@ fn a_fork_that_is_filed_during_the_copy_cannot_halt_the_tenure() {
     assert_eq!(*filed, target.group().unwrap().charge.chain);
     let entry: Addressed = source.sign(stream, OWNER, text("hello"));
     assert!(target.write(entry).contains("New("));
+}
+
+#[test]
+fn a_copy_that_puts_a_user_in_too_many_circles_is_refused() {
+    let (mut source, mut target, _) = copied();
+    let mut takes = |count| {
+        let circles = Vec::from_iter((0..count).map(|_| source.circle(GUEST)));
+        target.takes(circles.into_iter().map(|id| source.part(id, 0..1)).collect(), Then::Wait)
+    };
+    assert!(takes(4095) && !takes(1));
+}
+
+#[test]
+fn a_copy_of_few_large_messages_waits_for_a_checkpoint() {
+    let (mut source, mut target, [stream, _]) = copied();
+    let (body, mut count) = ("x".repeat(60_000), 0);
+    while !target.view.awaits_checkpoint(target.id) {
+        assert!(count * body.len() < 128 << 20);
+        let start = source.slots(stream).len() as u64;
+        count += (0..64).filter(|_| source.commit(stream, OWNER, text(&body))).count();
+        let slots = Slots::from_iter(&source.slots(stream)[start as usize..]);
+        assert!(target.takes(vec![(Run { stream, born: 0, start, slots }, None)], Then::Wait));
+    }
+}
+
+#[test]
+fn a_digest_costs_only_what_changed_and_does_not_depend_on_how_it_was_reached() {
+    let (mut source, mut target, [_, circle]) = copied();
+    (0..500).for_each(|_| _ = source.circle(OWNER));
+    assert!(target.takes(source.parts(), source.ready()) && activate(&mut source, &mut target));
+    let mut digest = Digest::default();
+    assert!(digest.move_to(Arc::new(target.view.clone())) > 500);
+    let before = digest.sum();
+    target.write(source.sign(circle, GUEST, text("hello")));
+    assert_eq!(digest.move_to(Arc::new(target.view.clone())), 4);
+    assert_ne!(digest.sum(), before);
+    for replica in [target.restarted(), target.refilled(1 << 20)] {
+        let mut fresh = Digest::default();
+        fresh.move_to(Arc::new(replica.view));
+        assert_eq!(fresh.sum(), digest.sum());
+    }
 }

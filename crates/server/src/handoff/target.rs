@@ -98,16 +98,16 @@ async fn await_turn(
     runs: &[Hashed],
 ) -> Answer<Option<Arc<Group>>> {
     let mut views = seat.shard().holdings.views();
-    let is_turn = |group: &Arc<Group>| {
+    let is_turn = |view: &View, group: &Group| {
         let reaches = |run: &Run| {
             run.start <= group.streams.get(&run.stream).map_or(0, |stream| stream.size())
         };
-        runs.iter().map(Hashed::run).all(reaches) && !group.awaits_checkpoint()
+        runs.iter().map(Hashed::run).all(reaches) && !view.awaits_checkpoint(seat.id)
     };
     let copy =
         |view: &View| incoming(view, seat.id, attempt, source).map(|(group, _)| group.clone());
-    let view =
-        timeout(TURN_WAIT, views.wait_for(|view| copy(view).as_ref().is_none_or(is_turn))).await;
+    let turn = views.wait_for(|view| copy(view).is_none_or(|group| is_turn(view, &group)));
+    let view = timeout(TURN_WAIT, turn).await;
     let view = view.ok().and_then(Result::ok).ok_or(Problem::Unavailable)?;
     Ok(copy(&view))
 }

@@ -12,14 +12,43 @@ use super::{Checked, Halt, Incoming, Known, TenureId};
 /// command may be applied twice. A `salt` seeds the entries that the tenure key signs.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Command {
-    Write { tenure: TenureId, writes: Vec<Write>, salt: Salt },
-    Expire { tenure: TenureId, stream: StreamId, before: u64, cited: Facts, salt: Salt },
-    Found { known: Known, key: SecretKey },
+    Write {
+        tenure: TenureId,
+        writes: Vec<Write>,
+        salt: Salt,
+    },
+    Expire {
+        tenure: TenureId,
+        stream: StreamId,
+        before: u64,
+        cited: Facts,
+        salt: Salt,
+    },
+    Found {
+        known: Known,
+        key: SecretKey,
+    },
     Learn(Known),
-    Register { user: PublicKey, handle: String },
-    Halt { tenure: TenureId, halt: Halt },
-    Source { tenure: TenureId, attempt: u64, step: SourceStep },
-    Target { tenure: TenureId, attempt: u64, step: TargetStep },
+    /// Only moves the time on.
+    Tick,
+    Register {
+        user: PublicKey,
+        handle: String,
+    },
+    Halt {
+        tenure: TenureId,
+        halt: Halt,
+    },
+    Source {
+        tenure: TenureId,
+        attempt: u64,
+        step: SourceStep,
+    },
+    Target {
+        tenure: TenureId,
+        attempt: u64,
+        step: TargetStep,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

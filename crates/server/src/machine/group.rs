@@ -160,6 +160,9 @@ pub struct Group {
     /// Those who are in a circle of an incoming copy and not in its group, as some are while one
     /// stream is ahead of another. Kept as the copy comes, so that the pause needs no search.
     outsiders: HashSet<PublicKey>,
+    /// How many streams of an incoming copy have their seals, so that a source which asks for
+    /// activation too early, again and again, causes no search.
+    pub(super) sealed: usize,
     /// Replaced whenever a member may have named another home.
     pub homes_mark: Arc<()>,
 }
@@ -173,7 +176,9 @@ impl Group {
         let circles = streams.iter().filter(|(_, stream)| !stream.tip().is_group_wide());
         let circles = Circles::new(circles.map(|(id, stream)| (*id, stream.state())));
         let outsiders = HashSet::new();
-        let mut group = Self { charge, streams, circles, outsiders, homes_mark: Arc::new(()) };
+        let sealed = streams.values().filter(|it| it.tip().tenure() == charge.id.number).count();
+        let mut group =
+            Self { charge, streams, circles, outsiders, sealed, homes_mark: Arc::new(()) };
         if group.charge.incoming().is_some() {
             group.circles.clone().users().for_each(|user| group.note_standing(*user));
         }

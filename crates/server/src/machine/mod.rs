@@ -6,6 +6,7 @@ mod checkpoint;
 mod circles;
 mod command;
 mod diff;
+mod digest;
 mod directory;
 mod format;
 mod format1;
@@ -19,7 +20,6 @@ mod target;
 mod tests;
 mod view;
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -35,6 +35,7 @@ pub use checked::{Checked, Hashed};
 pub use checkpoint::{Saved, load, remove_unused, save, unused};
 pub use command::{Command, Outcome, Run, SourceStep, TargetStep, Then, Write, Written};
 pub use diff::diff;
+pub use digest::{Digest, period};
 pub use directory::{Accounts, Directory, Known};
 pub use format::FORMAT;
 pub use group::{Attempt, Charge, Group, Halt, Incoming, Phase, TenureId};
@@ -62,8 +63,6 @@ pub struct Machine {
     bytes_since: usize,
     /// A stream has reached [`PENDING_RANGES_MAX`] since the last checkpoint ended.
     has_many_ranges: bool,
-    /// The incoming tenures that have had a step since the last checkpoint began.
-    copies_since: BTreeSet<TenureId>,
 }
 
 impl Machine {
@@ -79,7 +78,6 @@ impl Machine {
             saved_at: Instant::now(),
             bytes_since: 0,
             has_many_ranges: false,
-            copies_since: BTreeSet::new(),
         }
     }
 }
@@ -98,8 +96,9 @@ impl guildhall_log::Machine for Machine {
         self.bytes_since += command.len();
         let (format, command) = Command::decode(&command).expect("a replica proposed the command");
         self.view.replays_format1 = format == 1;
-        if let Command::Target { tenure, .. } = command {
-            self.copies_since.insert(tenure);
+        if period(time) != period(self.view.time) {
+            let sample = (period(time), Arc::new(self.view.clone()));
+            *self.holdings.comparison.sample.lock() = Some(sample);
         }
         self.view.apply(time, command, &mut self.changes)
     }
@@ -120,12 +119,13 @@ impl guildhall_log::Machine for Machine {
         let erasing = self.view.erasures != self.saved.erasures || self.holdings.has_strays();
         let rewriting = self.holdings.rewrite.load(Ordering::Relaxed);
         // A copy that waits adds no more bytes, so it could never make a checkpoint due by those.
-        let mut copies = self.copies_since.iter().filter_map(|id| self.view.groups.get(id));
+        let has_waiting_copy =
+            self.view.unsaved_copies.keys().any(|id| self.view.awaits_checkpoint(*id));
         // Replicas apply the same bytes, and should not all be busy saving at one moment.
         let due_bytes = CHECKPOINT_BYTES.max(4 * state_bytes);
         self.bytes_since >= due_bytes - due_bytes / 8 * self.holdings.config.replica
             || self.has_many_ranges
-            || copies.any(|copy| copy.awaits_checkpoint())
+            || has_waiting_copy
             || (erasing || rewriting) && self.saved_at.elapsed() >= CHECKPOINT_PAUSE
     }
 
@@ -134,7 +134,6 @@ impl guildhall_log::Machine for Machine {
         let (done, result) = oneshot::channel();
         self.saving = Some(result);
         (self.saved_at, self.bytes_since) = (Instant::now(), 0);
-        self.copies_since.clear();
         let (holdings, threads) = (self.holdings.clone(), self.holdings.host.threads.clone());
         let save = move || {
             let saved = holdings.save(&view, &last, mark).map_err(io::Error::other)?;
@@ -151,6 +150,7 @@ impl guildhall_log::Machine for Machine {
         let (view, Saved { streams, to_erase, .. }) =
             result.try_recv().expect("the checkpoint succeeded");
         self.view.forget(&streams);
+        self.view.forget_copies(&view);
         self.has_many_ranges = false;
         self.publish();
         self.holdings.checkpointed(to_erase);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use guildhall_protocol::limits::CIRCLES_MAX;
 use guildhall_protocol::{
     Chain, Class, Content, Handoff, PublicKey, Record, Role, SecretKey, Slots, Time,
 };
@@ -13,8 +14,12 @@ use super::{
 };
 use crate::history::Stream;
 
-/// Imports wait while this many blocks are only in memory: about 128 MiB of small messages.
-const UNSAVED_BLOCKS_MAX: usize = 8192;
+/// A copy waits while this much of it is only in memory.
+const UNSAVED_BYTES_MAX: usize = 128 << 20;
+/// The most circles that one user of a copy may be in. Entering one, and being removed from the
+/// group, take time in proportion. Format 1 did not hold to [`CIRCLES_MAX`], and while one stream is
+/// ahead of another a user can seem to be in twice as many as they are.
+const COPIED_CIRCLES_MAX: usize = 4 * CIRCLES_MAX;
 
 /// Why a copy is refused in its turn.
 #[derive(Debug, thiserror::Error)]
@@ -25,6 +30,8 @@ enum Fault {
     Seal,
     #[error("something other than a seal follows the heads that were ready")]
     Late,
+    #[error("a user is in more than {COPIED_CIRCLES_MAX} circles")]
+    Circles,
     #[error("the streams do not end where the source says, or disagree with each other")]
     Unfinished,
 }
@@ -36,6 +43,20 @@ impl View {
             Some(held) => held.charge.incoming().is_none(),
             None => self.directory.get(&id.group).is_some_and(|known| known.tenure() > id),
         }
+    }
+
+    /// Whether the copy takes no more until a checkpoint has stored its blocks.
+    pub fn awaits_checkpoint(&self, id: TenureId) -> bool {
+        self.unsaved_copies.get(&id).is_some_and(|bytes| *bytes >= UNSAVED_BYTES_MAX)
+    }
+
+    /// Stops counting what the checkpoint of `saved`, an earlier view, has stored of copies.
+    pub(super) fn forget_copies(&mut self, saved: &Self) {
+        let left = |(id, bytes): (&TenureId, &usize)| {
+            (*id, bytes - saved.unsaved_copies.get(id).unwrap_or(&0))
+        };
+        let left = self.unsaved_copies.iter().map(left).filter(|(_, bytes)| *bytes > 0);
+        self.unsaved_copies = left.collect();
     }
 
     /// `None` if the step is not for the attempt that this server holds.
@@ -58,36 +79,51 @@ impl View {
             }
             TargetStep::Import { runs, then } => {
                 // Only this clone is changed, so a command that fails leaves nothing.
-                let (mut group, strict) = ((**held).clone(), !self.replays_format1);
+                let (mut group, mut bytes) = ((**held).clone(), 0);
                 for checked in &runs {
-                    let Run { stream, start, slots, .. } = &checked.run;
-                    let size = group.streams.get(stream).map_or(0, |held| held.size());
-                    let new = slots.slice(size.checked_sub(*start)?, u64::MAX);
-                    // Slots that come again may have been purged since they first came.
-                    self.erasures += u64::from(*start < size);
-                    if new.0.is_empty() {
-                        continue;
-                    }
-                    // Another run got in first, so this one's facts may be of slots that are not held.
-                    if strict && *start < size {
-                        return None;
-                    }
-                    let imported = group.import(checked, &new, self.time, &mut self.erasures);
-                    let is_sealing = || {
-                        let head = group.streams[stream].head();
-                        (head.class, head.position) == (Class::Seal, size)
-                    };
-                    let fault = imported.err().or_else(|| {
-                        (strict && incoming.ready.is_some() && !is_sealing()).then_some(Fault::Late)
-                    });
-                    if let Some(fault) = fault {
-                        return Some(self.reject(group, fault, changes));
+                    match self.import_run(&mut group, checked)? {
+                        Ok(imported) => bytes += imported,
+                        Err(fault) => return Some(self.reject(group, fault, changes)),
                     }
                 }
-                self.finish_import(group, incoming, then, changes)
+                let outcome = self.finish_import(group, incoming, then, changes)?;
+                if matches!(outcome, Outcome::Done) {
+                    *self.unsaved_copies.entry(id).or_default() += bytes;
+                }
+                Some(outcome)
             }
             _ => None,
         }
+    }
+
+    /// Adds what is new of a run to `group`, and returns how many bytes that is. `None` if the run
+    /// does not begin where its stream ends.
+    fn import_run(&mut self, group: &mut Group, checked: &Checked) -> Option<Result<usize, Fault>> {
+        let Run { stream, start, ref slots, .. } = checked.run;
+        let size = group.streams.get(&stream).map_or(0, |held| held.size());
+        let new = slots.slice(size.checked_sub(start)?, u64::MAX);
+        // Slots that come again may have been purged since they first came.
+        self.erasures += u64::from(start < size);
+        if new.0.is_empty() {
+            return Some(Ok(0));
+        }
+        // Another run got in first, so this one's facts may be of slots that are not held.
+        if start < size && !self.replays_format1 {
+            return None;
+        }
+        let imported =
+            group.import(checked, &new, self.time, &mut self.erasures).and_then(|users| {
+                let head = group.streams[&stream].head();
+                let is_ready = group.charge.incoming().is_some_and(|copy| copy.ready.is_some());
+                let is_crowded = |user| group.circles_of(user).len() > COPIED_CIRCLES_MAX;
+                match (head.class, head.position) {
+                    _ if self.replays_format1 => Ok(()),
+                    last if is_ready && last != (Class::Seal, size) => Err(Fault::Late),
+                    _ if users.iter().any(is_crowded) => Err(Fault::Circles),
+                    _ => Ok(()),
+                }
+            });
+        Some(imported.map(|()| new.0.len()))
     }
 
     fn accept(
@@ -194,25 +230,21 @@ impl Charge {
 }
 
 impl Group {
-    /// Whether this is an incoming copy that takes no more until a checkpoint has stored its blocks.
-    pub fn awaits_checkpoint(&self) -> bool {
-        let unsaved = self.streams.values().map(|stream| stream.unsaved_blocks());
-        self.charge.incoming().is_some() && unsaved.sum::<usize>() >= UNSAVED_BLOCKS_MAX
-    }
-
-    /// Appends `slots`, which are what is new of a run. After an error the group must be dropped.
+    /// Appends `slots`, which are what is new of a run, and returns whose places they may have
+    /// changed. After an error the group must be dropped.
     fn import(
         &mut self,
         Checked { run, links, cited }: &Checked,
         slots: &Slots,
         now: Time,
         erasures: &mut u64,
-    ) -> Result<(), Fault> {
+    ) -> Result<Vec<PublicKey>, Fault> {
         let charge = self.charge.clone();
         let new = || {
             Arc::new(Stream::new(charge.space(run.stream), charge.id.group, run.stream, run.born))
         };
         let stream = Arc::make_mut(self.streams.entry(run.stream).or_insert_with(new));
+        let was_open = stream.tip().tenure() != charge.id.number;
         let (mut roster, mut tenure, mut seals_fit) = (Vec::new(), stream.tip().tenure(), true);
         stream
             .import(&charge.chain, (slots, links), cited, now, |entry| {
@@ -224,11 +256,12 @@ impl Group {
             })
             .map_err(|error| Fault::Import(error.into()))?;
         *erasures += u64::from(stream.has_purges());
-        for change in roster {
-            self.index(run.stream, change);
+        self.sealed += usize::from(was_open && stream.tip().tenure() == charge.id.number);
+        for change in &roster {
+            self.index(run.stream, *change);
             self.note_standing(change.user);
         }
-        seals_fit.then_some(()).ok_or(Fault::Seal)
+        seals_fit.then(|| roster.iter().map(|change| change.user).collect()).ok_or(Fault::Seal)
     }
 
     /// Whether the copy ends at `heads`, in the outgoing tenure, with every withheld slot justified,
@@ -254,6 +287,7 @@ impl Group {
         match chain {
             Ok(chain)
                 if handoff.succession == incoming.succession
+                    && self.sealed == self.streams.len()
                     && incoming.ready == Some(self.digest_of(|stream| stream.head().previous))
                     && self.streams.values().all(sealed) =>
             {

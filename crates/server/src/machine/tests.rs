@@ -93,14 +93,14 @@ fn import_blocks(machine: &mut Machine, tenure: TenureId, count: u64) {
 fn a_copy_that_waits_for_a_checkpoint_gets_one_however_large_the_states_are() {
     run(async {
         let (mut machine, id) = target();
-        machine.holdings.state_bytes.store(CHECKPOINT_BYTES, Ordering::Relaxed);
-        while !machine.view.groups[&id].awaits_checkpoint() {
+        machine.holdings.state_bytes.store(2 * CHECKPOINT_BYTES, Ordering::Relaxed);
+        while !machine.view.awaits_checkpoint(id) {
             assert!(!machine.wants_checkpoint());
             import_blocks(&mut machine, id, 512);
         }
         assert!(machine.wants_checkpoint());
         machine.checkpoint(Vec::new()).await.unwrap();
         machine.checkpoint_saved();
-        assert!(!machine.view.groups[&id].awaits_checkpoint() && !machine.wants_checkpoint());
+        assert!(!machine.view.awaits_checkpoint(id) && !machine.wants_checkpoint());
     });
 }

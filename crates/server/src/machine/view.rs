@@ -28,6 +28,8 @@ pub struct View {
     pub accounts: Arc<Accounts>,
     /// Rises whenever text or a key must leave the disk. Not replicated.
     pub erasures: u64,
+    /// The bytes of each incoming copy that no checkpoint has stored. Not replicated.
+    pub unsaved_copies: OrdMap<TenureId, usize>,
 }
 
 /// A member is in a circle since `joined`.
@@ -62,6 +64,7 @@ impl View {
                 self.expire(tenure, stream, (before, cited), salt, changes)
             }
             Command::Found { known, key } => self.found(known, key),
+            Command::Tick => Some(Outcome::Done),
             Command::Learn(known) => Some(self.learn(known, changes)),
             Command::Register { user, handle } => Some(self.register(user, handle)),
             Command::Halt { tenure, halt } => self.set_phase(tenure, Phase::Halted(halt), changes),

@@ -1,6 +1,7 @@
 //! Work that no request asks for: retention, erasure, repair, and catching up.
 
 mod catch_up;
+mod compare;
 mod currency;
 mod repair;
 mod retention;
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use catch_up::catch_up;
+pub use compare::{Comparison, Digests};
 
 use crate::Server;
 use crate::answer::Answer;
@@ -23,6 +25,7 @@ const TIDY_PAUSE: Duration = Duration::from_secs(2);
 const SLOTS_BYTES: usize = 1 << 20;
 
 pub fn start(server: &Arc<Server>, shard: &Shard) {
+    server.spawn(compare::compare(shard.clone()));
     server.spawn(currency::watch(shard.clone()));
     server.spawn(erase(shard.holdings.clone()));
     server.spawn(tidy(shard.holdings.clone()));
@@ -62,6 +65,10 @@ async fn tidy(holdings: Arc<Holdings>) {
 pub async fn answer_replica(server: &Server, request: ReplicaRequest) -> Answer<PeerFrame> {
     let (tenure, id, is_repair) = match request {
         ReplicaRequest::Intact => return Ok(PeerFrame::Yes),
+        ReplicaRequest::Digests { log } => {
+            let shard = server.shards.get(usize::from(log)).ok_or(PeerFrame::No)?;
+            return Ok(PeerFrame::Digests(shard.holdings.comparison.digests.lock().clone()));
+        }
         ReplicaRequest::Holds { tenure } => {
             let holds = server.shard(tenure.group).view().has_activated(tenure);
             return Ok(if holds { PeerFrame::Yes } else { PeerFrame::No });

@@ -5,6 +5,7 @@ mod backlogs;
 mod backups;
 mod bad_input;
 mod crowding;
+mod divergence;
 mod erasure;
 mod false_peers;
 mod former_authority;

@@ -119,7 +119,7 @@ impl Peers {
             ReplicaRequest::Slots { tenure, stream, start: 1, end: 68 },
             ReplicaRequest::Block { tenure, stream, index: 0 },
             ReplicaRequest::Holds { tenure },
-            ReplicaRequest::Intact,
+            ReplicaRequest::Digests { log: 0 },
         ];
         let to_replica = to_replica.map(|request| encode(&request).into());
         let kinds: [&[Bytes]; 3] = [&to_target, &to_authority, &to_replica];

@@ -1,0 +1,83 @@
+//! A digest of the replicated part of a view, by which replicas can tell that they agree.
+
+use std::sync::Arc;
+
+use guildhall_protocol::{Hash, Tag, Time, hash};
+use imbl::OrdMap;
+use serde::Serialize;
+
+use super::{Group, View, diff};
+
+/// Replicas compare their states this often, by the log's time.
+const PERIOD_S: Time = 10;
+
+/// The period that `time` is in. Commands bear their time, so a period begins at one place in the
+/// log on every replica, whenever each takes its checkpoints.
+pub fn period(time: Time) -> u32 {
+    time / PERIOD_S
+}
+
+/// The XOR of a hash of each row of a view. A stream's row is its head, whose id covers its history
+/// and its state. Moving to another view costs only the rows that differ.
+#[derive(Clone)]
+pub struct Digest {
+    view: Arc<View>,
+    sum: Hash,
+}
+
+impl Default for Digest {
+    fn default() -> Self {
+        Self { view: Arc::default(), sum: Hash::ZERO }
+    }
+}
+
+impl Digest {
+    pub fn sum(&self) -> Hash {
+        self.sum
+    }
+
+    pub fn is_of(&self, view: &Arc<View>) -> bool {
+        Arc::ptr_eq(&self.view, view)
+    }
+
+    /// Becomes the digest of `new`. Returns how many rows it hashed.
+    pub fn move_to(&mut self, new: Arc<View>) -> usize {
+        let (old, mut rows) = (std::mem::replace(&mut self.view, new.clone()), Vec::new());
+        let no_streams = OrdMap::new();
+        for (id, old, new) in diff(&old.groups, &new.groups) {
+            for charge in old.into_iter().chain(new).map(|group| &group.charge) {
+                let progress = (charge.arrival, charge.attempt, charge.chain.records().len());
+                rows.push(row("tenure", id, (progress, charge.key.public(), &charge.phase)));
+            }
+            let [old, new] = [old, new]
+                .map(|group: Option<&Arc<Group>>| group.map_or(&no_streams, |it| &it.streams));
+            changed(&mut rows, old, new, |name, it| row("stream", (id, name), it.tip().previous()));
+        }
+        changed(&mut rows, &old.directory, &new.directory, |group, known| {
+            row("chain", group, (known.chain.records().last(), &known.card))
+        });
+        changed(&mut rows, &old.offers, &new.offers, |group, offer| row("offer", group, offer));
+        let handles = [&old, &new].map(|view| view.accounts.handles());
+        changed(&mut rows, handles[0], handles[1], |handle, user| row("account", handle, user));
+        for row in &rows {
+            self.sum.0.iter_mut().zip(row.0).for_each(|(sum, byte)| *sum ^= byte);
+        }
+        rows.len()
+    }
+}
+
+fn row(table: &str, key: impl Serialize, value: impl Serialize) -> Hash {
+    hash(Tag::Server, &("digest", table, key, value))
+}
+
+/// Adds the old row and the new one of each key whose value differs.
+fn changed<K: Ord, V: PartialEq>(
+    rows: &mut Vec<Hash>,
+    old: &OrdMap<K, V>,
+    new: &OrdMap<K, V>,
+    row: impl Fn(&K, &V) -> Hash,
+) {
+    for (key, old, new) in diff(old, new) {
+        rows.extend(old.into_iter().chain(new).map(|value| row(key, value)));
+    }
+}

@@ -1,0 +1,80 @@
+//! A replica whose state differs from both others' stops, and they go on.
+
+use guildhall_protocol::{Chain, Content, Entry, Genesis, Policy, Record};
+use guildhall_server::Config;
+use guildhall_server::seed::Seed;
+use guildhall_testhost::Image;
+
+use crate::harness::*;
+
+/// The scene's group on a fresh server, whose replica `odd` has another text in its last commit.
+async fn planted(scene: &Scene, odd: usize) {
+    let (site, chain) = (&scene.first, Chain::clone(&scene.owner.chain().unwrap()));
+    let Record::Genesis(Genesis { key, .. }) = chain.records()[0] else { unreachable!() };
+    let tenure = site.secrets().into_iter().find(|secret| secret.public() == key).unwrap();
+    let (commits, now) = (history(&scene.owner, scene.stream).await, scene.wire(None).now());
+    site.crash_all();
+    for replica in site.replicas() {
+        let node = site.node(replica);
+        node.disk().restore(&Image::default());
+        let config = Config { replica, ..site.config.clone() };
+        let seed = Seed::create(node.disk().mount(), &config).unwrap();
+        let mut stream = seed.group(chain.clone(), tenure.clone()).stream(scene.stream, 0);
+        for commit in &commits {
+            stream.commit(commit.entry().unwrap().clone(), commit.header().time).unwrap();
+        }
+        let content: Content = text(if replica == odd { "odd" } else { "even" });
+        let entry =
+            Entry::sign(&key_of("owner"), chain.group(), scene.stream, [0; 16], now, content);
+        stream.commit(entry, now).unwrap();
+        stream.finish().unwrap();
+        seed.finish().unwrap();
+    }
+    site.start_all().await;
+}
+
+fn stopped(site: &Site) -> Vec<usize> {
+    let stopped = site.statuses().into_iter().filter(|status| status.diverged_logs == [0]);
+    stopped.filter(|status| !status.serving).map(|status| status.replica).collect()
+}
+
+#[test]
+fn a_replica_that_differs_stops_until_it_is_refilled_and_the_other_two_go_on() {
+    for odd in 0..3 {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let site = &scene.first;
+            planted(&scene, odd).await;
+            within(seconds(15), "the odd one stops", || stopped(site) == [odd]).await;
+            scene.say("onwards").await;
+            sleep(seconds(60)).await;
+            assert_eq!(stopped(site), [odd]);
+
+            site.crash(odd);
+            site.start(odd).await;
+            sleep(ms(1)).await;
+            assert_eq!(stopped(site), [odd]);
+
+            site.crash(odd);
+            site.node(odd).disk().restore(&Image::default());
+            site.start_all().await;
+            sleep(seconds(60)).await;
+            assert!(site.statuses().iter().all(|status| status.serving));
+            let commits = history(&scene.through(site, odd), scene.stream).await;
+            assert_eq!(texts(&commits), ["even", "onwards"]);
+        });
+    }
+}
+
+#[test]
+fn two_replicas_that_differ_wait_for_the_third_to_say_which_is_wrong() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        planted(&scene, 0).await;
+        scene.first.crash(2);
+        sleep(seconds(60)).await;
+        assert!(stopped(&scene.first).is_empty());
+        scene.first.start(2).await;
+        within(seconds(25), "the odd one stops", || stopped(&scene.first) == [0]).await;
+    });
+}
