@@ -1,5 +1,6 @@
 //! Fills `corpus/` from the vectors.
 
+use guildhall_fuzz::servers::with_peers;
 use guildhall_fuzz::{bytes, items, vectors};
 use guildhall_protocol::{InviteLink, WIRE_VERSION, encode};
 
@@ -22,6 +23,8 @@ fn main() {
     write("request", requests.map(|vector| [vec![WIRE_VERSION], bytes(&vector["hex"])].concat()));
     write("evidence", items(&evidence["evidence"]).iter().map(|vector| bytes(&vector["hex"])));
     write("history", items(&histories["streams"]).iter().map(|stream| bytes(&stream["slots"])));
+    write("peer_request", with_peers(async |peers| peers.requests().await).into_iter());
+    write("peer_frame", with_peers(async |peers| peers.frames()).into_iter());
     let link: InviteLink = links["text"].as_str().unwrap().parse().unwrap();
     let pastes = items(&links["pastes"]).iter().map(|paste| paste["text"].as_str().unwrap().into());
     write("link", pastes.chain([encode(&link), link.hints[0].to_string().into()]));

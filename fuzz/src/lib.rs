@@ -1,7 +1,10 @@
-//! Sets the protocol's own test targets up from the vectors.
+//! Sets the crates' own test targets up: the protocol's from the vectors.
 
+#[path = "../../crates/server/tests/server/harness/mod.rs"]
+pub mod harness;
 #[path = "../../crates/protocol/tests/protocol/reader.rs"]
 pub mod reader;
+pub mod servers;
 #[path = "../../crates/protocol/tests/protocol/targets.rs"]
 pub mod targets;
 
