@@ -74,6 +74,7 @@ impl Target {
         Ok(Command::Target { tenure: self.id, attempt: 1, step })
     }
 
+    #[cfg(test)]
     pub fn takes(&mut self, parts: Vec<Part>, then: Then) -> bool {
         self.propose(parts, then).is_ok_and(|command| matches!(self.apply(&command), Outcome::Done))
     }
