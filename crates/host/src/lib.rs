@@ -4,6 +4,7 @@
 //! through these interfaces, so a simulation can run them unchanged. Timers and monotonic time
 //! come from `tokio::time`, which a simulation controls.
 
+mod aside;
 mod disk;
 mod frames;
 mod net;
@@ -12,6 +13,7 @@ mod threads;
 
 use std::sync::Arc;
 
+pub use aside::{erase_set_aside, set_aside};
 pub use disk::{Disk, File, SystemDisk};
 pub use frames::Frames;
 pub use net::{Call, Handler, Incoming, Lane, Net, NetError, Reply, Response, Route, ServerKey};

@@ -23,18 +23,16 @@ const BACKLOG_ENTRIES_MAX: u64 = 256;
 impl Replica {
     /// The chunks of the response. A request that makes no sense gets none.
     pub async fn respond(self: Arc<Self>, message: Bytes) -> Vec<Bytes> {
-        let Some(Letter::<Request> { from, to, nonce, clock, body }) = Letter::decode(&message)
-        else {
-            return Vec::new();
-        };
+        let Some(letter) = Letter::<Request>::decode(&message) else { return Vec::new() };
+        let Letter { from, to, nonce, .. } = letter;
         drop(message);
         let peer = usize::from(from);
         let is_ours =
             usize::from(to) == self.config.replica && self.config.peers().any(|p| p == peer);
-        if !is_ours || !body.is_sound(from) || self.state.lock().stopped {
+        if !is_ours || !letter.body.is_sound(from) || self.state.lock().stopped {
             return Vec::new();
         }
-        self.clocks.lock().hear(peer, clock);
+        let body = self.open_letter(letter);
         if !matches!(body, Request::Append(_) | Request::Ping) {
             self.wake();
         }
@@ -50,7 +48,7 @@ impl Replica {
         attachment: &mut Vec<Bytes>,
     ) -> Option<Answer> {
         match request {
-            Request::Standing => Some(Answer::Standing(self.standing(peer).await)),
+            Request::Standing => self.standing(peer).await.map(Answer::Standing),
             Request::Vote { ballot, last, handed_by, is_trial } => {
                 let request = VoteRequest {
                     vote: ballot.into(),
@@ -82,13 +80,22 @@ impl Replica {
         }
     }
 
-    /// Always answered, even while starting, but only once all that it covers is synced.
-    async fn standing(&self, peer: usize) -> Standing {
+    /// Answered even while starting, but only once all that it covers is synced. A damaged replica
+    /// has no answer, so that no peer starts on its word.
+    async fn standing(&self, peer: usize) -> Option<Standing> {
+        if self.wal.progress().damaged {
+            return None;
+        }
         self.peer_started[peer].notify_one();
-        // The term is read last, so that it is no older than the last entry.
-        let standing = Standing { last: self.wal.progress().last, term: self.wal.ballot().term };
+        let standing = self.own_standing();
         self.wal.sync().await;
-        standing
+        Some(standing)
+    }
+
+    pub fn own_standing(&self) -> Standing {
+        // The term is read last, so that it is no older than the last entry.
+        let Progress { last, is_own, .. } = self.wal.progress();
+        Standing { last, is_own, term: self.wal.ballot().term }
     }
 
     async fn append(&self, leader: usize, append: Append) -> Option<Answer> {

@@ -54,6 +54,8 @@ pub struct Applier<M: Machine> {
     /// When to repeat a checkpoint that failed.
     retry_at: Option<Instant>,
     turn: (Instant, usize),
+    /// Outcomes that wait for the next publication.
+    answers: Answers<M::Outcome>,
 }
 
 struct Saving {
@@ -88,6 +90,7 @@ impl<M: Machine> Applier<M> {
             unsaved_weight: 0,
             retry_at: None,
             turn: (Instant::now(), 0),
+            answers: Vec::new(),
         }
     }
 
@@ -121,7 +124,6 @@ impl<M: Machine> Applier<M> {
     }
 
     async fn apply(&mut self, entries: Vec<Entry>) {
-        let mut answers = Vec::new();
         self.turn.0 = Instant::now();
         for entry in entries {
             self.unsaved_weight += entry.weight();
@@ -129,7 +131,14 @@ impl<M: Machine> Applier<M> {
             if let Some(content) = entry.content {
                 self.applied.time = self.applied.time.max(content.time);
                 // No reader may see a command from a time that `now` has not reached.
-                self.replica.clocks.lock().reach(self.applied.time);
+                self.replica.time.lock().reach(self.applied.time);
+                if let Some(term) =
+                    content.batch.loss_term().filter(|term| *term > self.applied.loss_term)
+                {
+                    self.machine.apply_loss();
+                    self.applied.loss_term = term;
+                    self.replica.losses.record(term);
+                }
                 let callers = self.proposals.claim(&content.batch);
                 let mut outcomes = Vec::new();
                 for command in &content.batch.commands {
@@ -137,15 +146,15 @@ impl<M: Machine> Applier<M> {
                     outcomes.extend(callers.is_some().then_some(outcome));
                     gave_way |= self.give_way().await;
                 }
-                answers.extend(callers.map(|callers| (callers, outcomes)));
+                self.answers.extend(callers.map(|callers| (callers, outcomes)));
             }
             self.applied.position = Some(entry.position);
             if gave_way {
-                self.publish(std::mem::take(&mut answers));
+                self.publish();
             }
         }
         if *self.replica.applied.borrow() != count_through(self.applied.position) {
-            self.publish(answers);
+            self.publish();
         }
         // A backlog is always ready, so the loop above this would not yield by itself.
         if *self.replica.committed.borrow() > count_through(self.applied.position) {
@@ -164,10 +173,13 @@ impl<M: Machine> Applier<M> {
         is_over
     }
 
-    fn publish(&mut self, answers: Answers<M::Outcome>) {
+    fn publish(&mut self) {
+        if self.replica.losses.unrecorded().is_some() {
+            return;
+        }
         self.machine.publish();
         self.replica.applied.send_replace(count_through(self.applied.position));
-        answers.into_iter().for_each(|(callers, outcomes)| callers.tell(outcomes));
+        self.answers.drain(..).for_each(|(callers, outcomes)| callers.tell(outcomes));
     }
 
     /// Returns whom to tell, if the order was to stop.
@@ -191,9 +203,10 @@ impl<M: Machine> Applier<M> {
                 if mark.position > self.applied.position {
                     self.machine.install(*staged.downcast().expect("this machine staged it"));
                     self.applied = mark;
-                    self.replica.clocks.lock().reach(mark.time);
+                    self.replica.time.lock().reach(mark.time);
+                    self.replica.losses.record(mark.loss_term);
                     self.proposals.abandon();
-                    self.publish(Vec::new());
+                    self.publish();
                 }
                 self.save_all().await;
                 let _ = done.send(());
@@ -209,6 +222,8 @@ impl<M: Machine> Applier<M> {
     fn consider_checkpoint(&mut self, despite_refill: bool) {
         let is_due = match self.retry_at {
             _ if self.saving.is_some() || self.applied.position.is_none() => false,
+            // Its end would publish what precedes the loss's record.
+            _ if self.replica.losses.unrecorded().is_some() => false,
             Some(at) => Instant::now() >= at,
             None => self.machine.wants_checkpoint() || self.unsaved_weight >= CHECKPOINT_WEIGHT,
         };

@@ -32,8 +32,16 @@ pub enum CallError {
 
 impl Replica {
     pub fn letter<T>(&self, to: usize, nonce: u64, body: T) -> Letter<T> {
-        let clock = self.clocks.lock().reading(self.host.clock.wall());
-        Letter { from: self.config.replica as u8, to: to as u8, nonce, clock, body }
+        let clock = self.time.lock().reading(self.host.clock.wall());
+        let loss_term = self.losses.latest();
+        Letter { from: self.config.replica as u8, to: to as u8, nonce, clock, loss_term, body }
+    }
+
+    /// Takes in what every message says, before anything is done about its body.
+    pub fn open_letter<T>(&self, letter: Letter<T>) -> T {
+        self.time.lock().hear(letter.from.into(), letter.clock);
+        self.losses.find(letter.loss_term);
+        letter.body
     }
 
     pub async fn call(
@@ -92,8 +100,7 @@ impl Replica {
         if usize::from(letter.from) != peer || letter.nonce != nonce {
             return Err(CallError::Unfitting);
         }
-        self.clocks.lock().hear(peer, letter.clock);
-        match letter.body {
+        match self.open_letter(letter) {
             Answer::Refused => {
                 let _ = frames.next().await;
                 Err(CallError::Refused)

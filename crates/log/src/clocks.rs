@@ -1,68 +1,72 @@
-//! Agreed time: the latest second that two replicas' clocks are known to have reached.
+//! The three replicas' wall clocks, as far as this one has heard them.
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 /// An older reading may come from a clock that has been set right since.
 const READING_LIFETIME: Duration = Duration::from_secs(3);
 
-/// What every message says about time.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Reading {
-    wall_ms: u64,
-    /// Followers hear only their leader, so they learn of the third clock through this.
-    agreed: u32,
-}
-
 pub struct Clocks {
     alone: bool,
-    /// Each peer's clock when its last message left, and when that arrived.
-    heard: [Option<(Duration, Instant)>; 3],
-    agreed: u32,
+    heard: [Option<Heard>; 3],
+}
+
+/// A peer's last message.
+#[derive(Clone, Copy)]
+struct Heard {
+    wall: Duration,
+    median: Option<Duration>,
+    at: Instant,
+}
+
+/// Where the real time lies, unless two clocks are wrong.
+#[derive(Clone, Copy)]
+pub struct Bounds {
+    pub earliest: Duration,
+    pub latest: Duration,
 }
 
 impl Clocks {
-    pub fn new(alone: bool, agreed: u32) -> Self {
-        Self { alone, heard: [None; 3], agreed }
+    pub fn new(alone: bool) -> Self {
+        Self { alone, heard: [None; 3] }
     }
 
-    pub fn hear(&mut self, peer: usize, reading: Reading) {
-        self.heard[peer] = Some((Duration::from_millis(reading.wall_ms), Instant::now()));
-        self.reach(reading.agreed);
+    pub fn hear(&mut self, peer: usize, wall: Duration, median: Option<Duration>) {
+        self.heard[peer] = Some(Heard { wall, median, at: Instant::now() });
     }
 
-    /// Takes in a time that was agreed elsewhere.
-    pub fn reach(&mut self, agreed: u32) {
-        self.agreed = self.agreed.max(agreed);
+    /// The middle one of three clocks, given this replica's own, if it hears both peers itself.
+    pub fn median(&self, wall: Duration) -> Option<Duration> {
+        let mut peers = (0..3).filter_map(|peer| self.of(peer));
+        let (one, other) = (peers.next()?.wall, peers.next()?.wall);
+        Some(wall.clamp(one.min(other), one.max(other)))
     }
 
-    /// The median of three clocks or the lower of two, given this replica's own. It never falls.
-    pub fn now(&mut self, wall: Duration) -> u32 {
-        let mut clocks = [Some(wall), self.of(0), self.of(1), self.of(2)];
-        clocks.sort_unstable_by(|one, other| other.cmp(one));
-        if let Some(reached) = clocks[usize::from(!self.alone)] {
-            self.reach(reached.as_secs().try_into().unwrap_or(u32::MAX));
+    /// A follower hears only its leader, so it takes the median from there.
+    pub fn bounds(&self, wall: Duration) -> Option<Bounds> {
+        let peer = (0..3).find_map(|peer| self.of(peer));
+        match self.alone.then_some(wall).or(self.median(wall)).or_else(|| peer?.median) {
+            Some(time) => Some(Bounds { earliest: time, latest: time }),
+            None => {
+                peer.map(|it| Bounds { earliest: wall.min(it.wall), latest: wall.max(it.wall) })
+            }
         }
-        self.agreed
-    }
-
-    pub fn reading(&mut self, wall: Duration) -> Reading {
-        Reading { wall_ms: wall.as_millis() as u64, agreed: self.now(wall) }
     }
 
     /// How far a peer's clock is ahead of `wall`.
     pub fn offset_ms(&self, peer: usize, wall: Duration) -> Option<i64> {
-        Some((self.of(peer)?.as_millis() as i64).saturating_sub(wall.as_millis() as i64))
+        Some((self.of(peer)?.wall.as_millis() as i64).saturating_sub(wall.as_millis() as i64))
     }
 
     pub fn heard_within(&self, peer: usize, span: Duration) -> bool {
-        self.heard[peer].is_some_and(|(_, at)| at.elapsed() < span)
+        self.heard[peer].is_some_and(|heard| heard.at.elapsed() < span)
     }
 
-    fn of(&self, peer: usize) -> Option<Duration> {
-        let (wall, at) = self.heard[peer]?;
-        Some(at.elapsed()).filter(|age| *age < READING_LIFETIME).map(|age| wall + age)
+    /// What a peer would say now.
+    fn of(&self, peer: usize) -> Option<Heard> {
+        let Heard { wall, median, at } = self.heard[peer]?;
+        let age = Some(at.elapsed()).filter(|age| *age < READING_LIFETIME)?;
+        Some(Heard { wall: wall + age, median: median.map(|median| median + age), at })
     }
 }

@@ -47,6 +47,17 @@ pub struct Batch {
     pub commands: Vec<Bytes>,
 }
 
+impl Batch {
+    /// The record of a loss found in `term`: the one kind of batch with no commands.
+    pub fn of_loss(term: u64) -> Self {
+        Self { origin: 0, sequence: term, commands: Vec::new() }
+    }
+
+    pub fn loss_term(&self) -> Option<u64> {
+        self.commands.is_empty().then_some(self.sequence)
+    }
+}
+
 /// A batch with the time that its leader gave it.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Stamped {
@@ -92,17 +103,25 @@ impl Entry {
 pub struct Mark {
     pub position: Option<Position>,
     pub time: u32,
+    /// The latest loss that the machine was told of, or 0.
+    pub loss_term: u64,
 }
 
 impl Mark {
-    pub const VERSION: u8 = 1;
+    pub const VERSION: u8 = 2;
 
     pub fn encode(self) -> Vec<u8> {
         bcs::to_bytes(&(Self::VERSION, self)).expect("a mark has a fixed shape")
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (version, mark): (u8, Self) = bcs::from_bytes(bytes).ok()?;
-        (version == Self::VERSION).then_some(mark)
+        match bytes.split_first()? {
+            (&Self::VERSION, mark) => bcs::from_bytes(mark).ok(),
+            (1, mark) => {
+                let (position, time) = bcs::from_bytes(mark).ok()?;
+                Some(Self { position, time, loss_term: 0 })
+            }
+            _ => None,
+        }
     }
 }

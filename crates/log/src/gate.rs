@@ -12,6 +12,9 @@
 //!
 //! The sixth step is kept in `raft`: a leader commits only what its own disk holds, and lowers a
 //! follower's match index when that rejects an entry.
+//!
+//! That is enough while two replicas have data of their own. So each stamps its directory, before
+//! the first entry or else once it has caught up, and the gate counts the stamps: see `loss`.
 
 use std::collections::BTreeMap;
 
@@ -24,6 +27,18 @@ use crate::entry::Position;
 pub struct Standing {
     pub term: u64,
     pub last: Option<Position>,
+    /// Its data is whole and its own: not empty, still being filled, or a copy of another's.
+    pub is_own: bool,
+}
+
+/// What the three standings say of the log as a whole.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Finding {
+    Sound,
+    /// Nobody has an entry, and none may be made until all three have stamped their directories.
+    New,
+    /// These replicas, two or three, have no data of their own.
+    Loss(Vec<usize>),
 }
 
 #[derive(Debug)]
@@ -71,6 +86,20 @@ impl Gate {
         self.answers.values().try_fold(own_term, |term, answer| Some(term.max((*answer)?.term)))
     }
 
+    /// What both peers' answers and the standing of this `replica` add up to.
+    pub fn finding(&self, replica: usize, own: Standing) -> Finding {
+        let mut all: BTreeMap<_, _> =
+            self.answers.iter().filter_map(|(peer, answer)| Some((*peer, (*answer)?))).collect();
+        all.insert(replica, own);
+        let is_new = all.values().all(|standing| standing.last.is_none());
+        all.retain(|_, standing| !standing.is_own);
+        match all.len() {
+            1.. if is_new => Finding::New,
+            2.. => Finding::Loss(all.into_keys().collect()),
+            _ => Finding::Sound,
+        }
+    }
+
     /// The spent vote is durable.
     pub fn adopted(&mut self) {
         assert!(self.waiting_for().is_empty(), "a term is adopted only after every answer");
@@ -109,21 +138,21 @@ mod tests {
     #[test]
     fn needs_both_answers_to_this_start() {
         let mut gate = Gate::new(7, [1, 2].into_iter());
-        gate.hear(1, 7, Standing { term: 4, last: None });
-        gate.hear(2, 6, Standing { term: 9, last: None });
-        gate.hear(0, 7, Standing { term: 9, last: None });
+        gate.hear(1, 7, Standing { term: 4, last: None, is_own: true });
+        gate.hear(2, 6, Standing { term: 9, last: None, is_own: true });
+        gate.hear(0, 7, Standing { term: 9, last: None, is_own: true });
         assert_eq!((gate.waiting_for(), gate.term_to_adopt(1)), (vec![2], None));
         gate.synced(at(9, 9));
         assert!(!gate.may_vote_for(at(9, 9)));
-        gate.hear(2, 7, Standing { term: 3, last: None });
+        gate.hear(2, 7, Standing { term: 3, last: None, is_own: true });
         assert_eq!((gate.term_to_adopt(1), gate.term_to_adopt(5)), (Some(4), Some(5)));
     }
 
     #[test]
     fn holds_everyone_to_the_best_log_until_it_has_that_itself() {
         let mut gate = Gate::new(7, [1, 2].into_iter());
-        gate.hear(1, 7, Standing { term: 3, last: at(2, 50) });
-        gate.hear(2, 7, Standing { term: 3, last: at(3, 10) });
+        gate.hear(1, 7, Standing { term: 3, last: at(2, 50), is_own: true });
+        gate.hear(2, 7, Standing { term: 3, last: at(3, 10), is_own: true });
         gate.adopted();
         assert!(!gate.may_vote_for(at(2, 50)) && !gate.may_vote_for(at(3, 9)));
         assert!(gate.may_vote_for(at(3, 10)));

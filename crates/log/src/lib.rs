@@ -5,12 +5,13 @@
 //! | Job | Modules |
 //! |---|---|
 //! | The start rule | `gate` decides, `start` carries it out |
+//! | Fewer than two replicas with data of their own | `loss` |
 //! | Durable entries and votes | `wal` |
 //! | Callers' writes and reads | `proposals`, `reads` |
 //! | Driving the [`Machine`] | `applier`, `refill` |
 //! | When to campaign, hand over, trim or refuse | `watchman` and `rest`, with the figures in `timing` |
 //! | Longer waits under overload | `strain`, `soundings` |
-//! | Agreed time | `clocks` |
+//! | Agreed time | `time`, `clocks` |
 //! | Messages between replicas | `wire`, `calls`, `answers` |
 //! | openraft's view of all that | `raft` |
 
@@ -22,6 +23,7 @@ mod config;
 mod entry;
 mod gate;
 mod log;
+mod loss;
 mod machine;
 #[cfg(feature = "planted")]
 pub mod planted;
@@ -35,6 +37,7 @@ mod soundings;
 mod start;
 mod status;
 mod strain;
+mod time;
 mod timing;
 mod votes;
 mod wal;

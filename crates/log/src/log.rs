@@ -16,7 +16,9 @@ use crate::proposals::Proposals;
 use crate::reads::{READERS_MAX, Reader};
 use crate::replica::{Replica, Service};
 use crate::wal::{Opened, Wal};
-use crate::{Config, Machine, OpenError, Status, reads, refill, soundings, start, watchman};
+use crate::{
+    Config, Machine, OpenError, Status, loss, reads, refill, soundings, start, time, watchman,
+};
 
 /// How long a shutdown waits for the disk.
 const SHUTDOWN_WAIT: Duration = Duration::from_secs(5);
@@ -50,12 +52,12 @@ impl<M: Machine> Log<M> {
     pub async fn open(host: Host, config: Config, machine: M) -> Result<Self, OpenError> {
         config.check()?;
         let mark = read_mark(&config, machine.opened_mark())?;
-        let Opened { wal, writer, damage } = Wal::open(&host, &config, mark.position).await?;
+        let Opened { wal, writer, time } = Wal::open(&host, &config, mark.position).await?;
         let proposals = Arc::new(Proposals::new(u64::from_le_bytes(host.random.bytes())));
         let (orders, order_queue) = mpsc::unbounded_channel();
         let (readers, reader_queue) = mpsc::channel(READERS_MAX);
-        let replica = Arc::new(Replica::new(host, config, wal, mark, orders));
-        replica.report_damage(damage);
+        let replica = Arc::new(Replica::new(host, config, wal, mark, time, orders));
+        replica.report_damage();
         let applier = Applier::new(replica.clone(), proposals.clone(), machine, mark);
         let disk_tasks = Mutex::new(vec![writer, Task::spawn(applier.run(order_queue))]);
         let tasks = Mutex::new(vec![
@@ -65,6 +67,8 @@ impl<M: Machine> Log<M> {
             Task::spawn(reads::run(replica.clone(), reader_queue)),
             Task::spawn(refill::run(replica.clone())),
             Task::spawn(soundings::run(replica.clone())),
+            Task::spawn(loss::run(replica.clone())),
+            Task::spawn(time::run(replica.clone())),
         ]);
         Ok(Self(Arc::new(Inner { replica, proposals, readers, tasks, disk_tasks })))
     }
@@ -86,10 +90,47 @@ impl<M: Machine> Log<M> {
         confirmed.await.map_err(|_| Unavailable)
     }
 
-    /// Unix seconds that two replicas' clocks have reached. It never falls, is never below the time
-    /// of a published command, and advances without entries. It is 0 until anything is known.
+    /// The agreed time in Unix seconds. It follows two replicas' clocks, but not through a leap
+    /// that nobody has confirmed. It never falls or stands still, is never below the time of a
+    /// published command, and advances without entries. It is 0 until anything is known.
     pub fn now(&self) -> u32 {
         self.0.replica.now()
+    }
+
+    /// The time that the clocks claim, while they are further ahead of [`Self::now`] than is
+    /// believed. The real time may be either.
+    pub fn unconfirmed_time(&self) -> Option<u32> {
+        self.0.replica.time.lock().unconfirmed(self.0.replica.host.clock.wall())
+    }
+
+    /// Takes the operator's word that it is about `time`. Returns whether the clocks say so too, in
+    /// which case they are believed from here on.
+    pub fn confirm_time(&self, time: u32) -> bool {
+        self.0.replica.time.lock().confirm(self.0.replica.host.clock.wall(), time)
+    }
+
+    /// The latest command time that is certainly `age_s` in the past. Commands from before a leap
+    /// was confirmed bear too early a time, so this can be less than `now() - age_s`.
+    pub fn cutoff(&self, age_s: u32) -> Option<u32> {
+        self.0.replica.time.lock().cutoff(self.0.replica.host.clock.wall(), age_s)
+    }
+
+    /// The latest time that something made by another server may bear.
+    pub fn time_limit(&self) -> u32 {
+        self.now().saturating_add(time::FOREIGN_LEAD_S_MAX)
+    }
+
+    /// Whether this replica's files are whole and its own, so that a damaged peer can rely on them.
+    pub fn is_whole(&self) -> bool {
+        let held = self.0.replica.wal.progress();
+        held.is_own && !held.damaged
+    }
+
+    /// Waits until this replica has stopped by itself, and says why. Its process should then end.
+    pub async fn failure(&self) -> String {
+        let mut failure = self.0.replica.failure.subscribe();
+        let reason = failure.wait_for(Option::is_some).await.expect("the sender is in self");
+        reason.clone().unwrap_or_default()
     }
 
     /// Whether this replica believes that it leads. Two may believe so for a moment.

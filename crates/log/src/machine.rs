@@ -20,6 +20,11 @@ pub trait Machine: Send + 'static {
     /// `time` is in Unix seconds, is the same on every replica, and never falls.
     fn apply(&mut self, time: u32, command: Bytes) -> Self::Outcome;
 
+    /// Commands that were acknowledged after this point may have been lost, because fewer than two
+    /// replicas had data of their own. Called at the same position on every replica, and before
+    /// anything more is published.
+    fn apply_loss(&mut self) {}
+
     /// Shows readers all that was applied. Called before any proposer or reader is woken.
     fn publish(&mut self);
 

@@ -2,13 +2,17 @@
 
 use std::cell::Cell;
 
-/// A way to lose acknowledged commands.
+/// A way to lose acknowledged commands, or to stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     /// A leader applies and acknowledges what only its own disk holds.
     AcknowledgeBeforeQuorum,
     /// A starting replica trusts its own disk, and asks nobody.
     SkipStartRule,
+    /// A log with anything but zeros or half a record past its synced end is dropped whole.
+    DropLogAtHole,
+    /// Raft's storage reports an error, which Raft cannot survive.
+    FailStorage,
 }
 
 thread_local!(static HERE: Cell<Option<Fault>> = const { Cell::new(None) });

@@ -76,7 +76,8 @@ impl<Outcome> Proposals<Outcome> {
 
     /// The callers of `batch`, if it was proposed here and this is its first time.
     pub fn claim(&self, batch: &Batch) -> Option<Callers<Outcome>> {
-        (batch.origin == self.origin).then(|| self.in_flight.lock().remove(&batch.sequence))?
+        (batch.origin == self.origin && batch.loss_term().is_none())
+            .then(|| self.in_flight.lock().remove(&batch.sequence))?
     }
 
     /// Gives up on the batches on their way, whose outcomes will never be known here.
@@ -156,8 +157,13 @@ impl<Outcome> Proposals<Outcome> {
 }
 
 impl Replica {
-    /// Stamps a batch and waits until it is committed, if this replica leads.
+    /// Waits until a callers' batch is committed, if this replica leads. It follows any loss.
     pub async fn commit_as_leader(&self, batch: Arc<Batch>) -> Option<()> {
+        self.record_loss().await?;
+        self.commit_stamped(batch).await
+    }
+
+    pub async fn commit_stamped(&self, batch: Arc<Batch>) -> Option<()> {
         let (raft, stamped) = (self.raft()?, Stamped { time: self.now(), batch });
         let is_answered = *self.leads.borrow();
         if !is_answered || raft.client_write(stamped.clone()).await.is_err() {

@@ -83,7 +83,7 @@ async fn until_gone(replica: &Replica, source: usize) {
         let is_replaced = replica.lacking.borrow().is_some_and(|(leader, _)| leader != source);
         if is_replaced { REPLACED_GONE_AFTER } else { GONE_AFTER }
     };
-    while replica.clocks.lock().heard_within(source, patience()) {
+    while replica.time.lock().clocks.heard_within(source, patience()) {
         sleep(PING).await;
         let _ = replica.call(source, Request::Ping, PING).await;
     }
@@ -94,7 +94,7 @@ impl Replica {
     pub fn awaits_refill(&self) -> bool {
         let followers = self.state.lock().followers;
         self.config.peers().any(|peer| {
-            followers[peer].is_refilling() && self.clocks.lock().heard_within(peer, GONE_AFTER)
+            followers[peer].is_refilling() && self.time.lock().clocks.heard_within(peer, GONE_AFTER)
         })
     }
 }

@@ -10,24 +10,28 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::applier::Order;
-use crate::clocks::Clocks;
 use crate::entry::{Ballot, Mark, Position, count_through};
 use crate::gate::{Gate, Stage};
+use crate::loss::Losses;
 use crate::raft::{Follower, Raft};
 use crate::strain::Strain;
+use crate::time::{AgreedTime, SavedTime};
 use crate::wal::Wal;
 use crate::{Config, timing};
 
 /// The pause before a leader that refused is asked again.
 const RETRY: Duration = Duration::from_millis(5);
 
-/// `state` is locked before `clocks` or anything in `wal`.
+/// `state` is locked before `time` or anything in `wal`.
 pub struct Replica {
     pub host: Host,
     pub config: Config,
     pub wal: Arc<Wal>,
     pub state: Mutex<State>,
-    pub clocks: Mutex<Clocks>,
+    pub time: Mutex<AgreedTime>,
+    pub losses: Losses,
+    /// Why this replica has stopped by itself.
+    pub failure: watch::Sender<Option<String>>,
     pub leads: watch::Sender<bool>,
     /// How many entries are known to be committed.
     pub committed: watch::Sender<u64>,
@@ -131,6 +135,7 @@ impl Replica {
         config: Config,
         wal: Arc<Wal>,
         mark: Mark,
+        time: Option<SavedTime>,
         orders: mpsc::UnboundedSender<Order>,
     ) -> Self {
         let state = State {
@@ -158,7 +163,9 @@ impl Replica {
             damage_found: None,
         };
         Self {
-            clocks: Mutex::new(Clocks::new(config.is_alone(), mark.time)),
+            time: Mutex::new(AgreedTime::new(config.is_alone(), mark.time, time)),
+            losses: Losses::new(mark.loss_term),
+            failure: watch::Sender::new(None),
             host,
             config,
             wal,
@@ -182,7 +189,7 @@ impl Replica {
     }
 
     pub fn now(&self) -> u32 {
-        self.clocks.lock().now(self.host.clock.wall())
+        self.time.lock().now(self.host.clock.wall())
     }
 
     pub fn service(&self) -> Service {
@@ -255,6 +262,15 @@ impl Replica {
             state.stopped = true;
             state.raft.take()
         })
+    }
+
+    /// Stops for a reason that only a new process can get past, unless it was stopping anyway.
+    pub fn fail(&self, reason: String) {
+        if !self.state.lock().stopped {
+            tracing::error!(log = self.config.number, reason, "the log has failed");
+            self.stop();
+            self.failure.send_replace(Some(reason));
+        }
     }
 
     pub async fn until_service(&self, mut holds: impl FnMut(Service) -> bool) -> Service {

@@ -1,5 +1,6 @@
 //! Carries out the start rule, and runs Raft behind it.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::applier::Order;
 use crate::entry::{Ballot, Mark};
-use crate::gate::Gate;
+use crate::gate::{Finding, Gate, Standing};
 use crate::raft::{self, Raft};
 use crate::replica::Replica;
 use crate::timing;
@@ -16,7 +17,7 @@ use crate::wire::{Answer, Request};
 
 const ASK_PAUSE_FIRST: Duration = Duration::from_millis(20);
 const ASK_PAUSE_MAX: Duration = Duration::from_millis(500);
-/// Keeps a Raft that fails at once from spinning.
+/// Keeps a round that ends at once from spinning.
 const RESTART_PAUSE: Duration = Duration::from_millis(100);
 
 /// Each round is a start. There is another if the rule calls for one, or entries prove unreadable.
@@ -26,8 +27,11 @@ pub async fn run(replica: Arc<Replica>) {
             if replica.config.is_alone() {
                 return;
             }
-            let damage = replica.wal.reset(checkpoint.position);
-            replica.report_damage(damage);
+            if replica.report_damage() {
+                // Until two others are whole, the damaged files may be the best there are.
+                ask_both(&replica, |standing| standing.is_own).await;
+            }
+            replica.wal.reset(checkpoint.position);
             // The machine may have applied more since that checkpoint.
             continue;
         }
@@ -37,66 +41,104 @@ pub async fn run(replica: Arc<Replica>) {
             checkpoint.position.inspect(|position| replica.wal.trim(*position));
             std::future::pending().await
         };
-        tokio::select! {
+        let is_loss = tokio::select! {
             biased;
-            () = pass_gate(&replica) => {}
-            () = trim => {}
+            is_loss = pass_gate(&replica) => is_loss,
+            never = trim => never,
+        };
+        if let Err(error) = take_part(&replica, checkpoint, is_loss).await {
+            return replica.fail(format!("Raft has stopped: {error}"));
         }
-        take_part(&replica, checkpoint).await;
         sleep(RESTART_PAUSE).await;
     }
 }
 
-async fn pass_gate(replica: &Replica) {
+/// Returns whether it found a loss.
+async fn pass_gate(replica: &Replica) -> bool {
+    let mut finding = Finding::Sound;
+    let is_loss = loop {
+        let is_new = finding == Finding::New;
+        ask_both(replica, |standing| !is_new || standing.is_own || standing.last.is_some()).await;
+        let own = replica.own_standing();
+        let found = replica.state.lock().gate.finding(replica.config.replica, own);
+        match &found {
+            Finding::Sound => break false,
+            Finding::New => replica.wal.claim().await,
+            // Asked twice, because one answer may be from before a refill and one from after.
+            Finding::Loss(replicas) if found == finding => {
+                let log = replica.config.number;
+                tracing::error!(
+                    log,
+                    ?replicas,
+                    "these have no data of their own: commits may be lost"
+                );
+                break true;
+            }
+            Finding::Loss(_) => {}
+        }
+        finding = found;
+    };
+    replica.time.lock().heard_both();
+    let term = replica.state.lock().gate.term_to_adopt(replica.wal.ballot().term);
+    let term = term.expect("both peers have answered") + u64::from(is_loss);
+    if is_loss {
+        replica.losses.find(term);
+    }
+    replica.save_ballot(Ballot::spent(term)).await;
+    replica.state.lock().gate.adopted();
+    is_loss
+}
+
+/// Closes the gate, and asks each peer until it gives an answer that `suffices`.
+async fn ask_both(replica: &Replica, suffices: impl Fn(Standing) -> bool) {
     let nonce = replica.close_gate();
     let peers = replica.state.lock().gate.waiting_for();
-    join_all(peers.into_iter().map(|peer| ask(replica, peer, nonce))).await;
-    let term = replica.state.lock().gate.term_to_adopt(replica.wal.ballot().term);
-    replica.save_ballot(Ballot::spent(term.expect("both peers have answered"))).await;
-    replica.state.lock().gate.adopted();
-}
-
-async fn ask(replica: &Replica, peer: usize, nonce: u64) {
-    let mut pause = ASK_PAUSE_FIRST;
-    loop {
-        if let Ok(Answer::Standing(standing)) =
-            replica.call(peer, Request::Standing, timing::DISK_CALL).await
-        {
-            return replica.state.lock().gate.hear(peer, nonce, standing);
+    let ask = async |peer| {
+        let mut pause = ASK_PAUSE_FIRST;
+        loop {
+            if let Ok(Answer::Standing(standing)) =
+                replica.call(peer, Request::Standing, timing::DISK_CALL).await
+                && suffices(standing)
+            {
+                return replica.state.lock().gate.hear(peer, nonce, standing);
+            }
+            let _ = timeout(pause, replica.peer_started[peer].notified()).await;
+            pause = ASK_PAUSE_MAX.min(pause * 2);
         }
-        let _ = timeout(pause, replica.peer_started[peer].notified()).await;
-        pause = ASK_PAUSE_MAX.min(pause * 2);
-    }
+    };
+    join_all(peers.into_iter().map(ask)).await;
 }
 
-async fn take_part(replica: &Arc<Replica>, checkpoint: Mark) {
-    let raft = match raft::start(replica, checkpoint.position).await {
-        Ok(raft) => raft,
-        Err(error) => return tracing::error!(log = replica.config.number, %error, "cannot start"),
-    };
+/// Runs Raft until the rule must begin again. An error is one that no new start would mend.
+async fn take_part(replica: &Arc<Replica>, checkpoint: Mark, is_loss: bool) -> io::Result<()> {
+    let raft = raft::start(replica, checkpoint.position).await?;
     let is_first_in_line = replica.config.succession().next() == Some(replica.config.replica);
     replica.update(|state| {
         state.raft = Some(raft.clone()).filter(|_| !state.stopped);
-        state.gate.synced(replica.wal.progress().synced);
+        let held = replica.wal.progress();
+        if held.is_own {
+            state.gate.synced(held.synced);
+        }
         // If all three are starting, this lets the log's preferred leader win.
         let wait = if is_first_in_line { Duration::ZERO } else { timing::CAMPAIGN_AFTER };
         state.campaign_after = Instant::now() + wait + 4 * state.ballot_sync_time;
         state.contact_at = None;
     });
     replica.reconsider.notify_one();
-    tokio::select! {
+    let result = tokio::select! {
         biased;
-        _ = replica.wal.until(|held| held.damaged) => {}
-        () = ended(&raft) => {}
-        () = catch_up(replica) => {}
-    }
+        _ = replica.wal.until(|held| held.damaged) => Ok(()),
+        error = ended(&raft) => Err(error),
+        () = catch_up(replica, is_loss) => Ok(()),
+    };
     let _no_install = replica.installing.lock().await;
     replica.close_gate();
     let _ = raft.shutdown().await;
+    result
 }
 
 /// Opens the gate once the log has caught up. Returns only if the rule must begin again first.
-async fn catch_up(replica: &Replica) {
+async fn catch_up(replica: &Replica, is_loss: bool) {
     let (best, began) = (replica.state.lock().gate.best(), Instant::now());
     let leaderless = async {
         loop {
@@ -111,17 +153,26 @@ async fn catch_up(replica: &Replica) {
     tokio::select! {
         biased;
         held = replica.wal.until(|held| held.synced >= best) => {
+            // The stamp comes first, or the next replica to be replaced would find a loss. But
+            // after a real one, this replica may have to lead before the loss can be recorded.
+            if !is_loss {
+                replica.wal.claim().await;
+            }
             replica.update(|state| state.gate.synced(held.synced));
             tracing::info!(log = replica.config.number, "caught up");
+            replica.losses.until_recorded().await;
+            replica.wal.claim().await;
             std::future::pending().await
         }
         () = leaderless => {}
     }
 }
 
-async fn ended(raft: &Raft) {
+async fn ended(raft: &Raft) -> io::Error {
     let mut votes = raft.watch_vote_progress();
     while votes.changed().await.is_ok() {}
+    let fatal = raft.with_raft_state(|_| ()).await.err();
+    fatal.map_or_else(|| io::Error::other("it gave no reason"), io::Error::other)
 }
 
 impl Replica {
@@ -134,10 +185,17 @@ impl Replica {
         nonce
     }
 
-    pub fn report_damage(&self, damage: Option<String>) {
-        if let Some(damage) = damage {
-            tracing::warn!(log = self.config.number, damage, "refilling a damaged log from peers");
-            self.state.lock().damage_found = Some(damage);
+    /// Returns whether the files are damaged.
+    pub fn report_damage(&self) -> bool {
+        let Some(damage) = self.wal.damage() else { return false };
+        if self.state.lock().damage_found.replace(damage.clone()).as_ref() != Some(&damage) {
+            let log = self.config.number;
+            tracing::warn!(
+                log,
+                damage,
+                "the log will be refilled once both other replicas are whole"
+            );
         }
+        true
     }
 }

@@ -34,7 +34,11 @@ pub struct Status {
     pub elections: u64,
     /// How far each replica's clock is ahead of this one's, if it was heard just now.
     pub clock_offsets_ms: Vec<Option<i64>>,
-    /// The last damage for which this process dropped its entries to fetch them again.
+    /// The agreed time, in Unix seconds.
+    pub time: u32,
+    /// What the clocks claim instead, if that is a leap which the operator has not confirmed.
+    pub unconfirmed_time: Option<u32>,
+    /// The last damage that this process found in its files.
     pub damage_found: Option<String>,
 }
 
@@ -47,6 +51,14 @@ pub enum Phase {
         /// The replicas that have not answered.
         waiting_for: Vec<usize>,
     },
+    /// Its files are damaged. It leaves them alone, and takes no part, until both peers have said
+    /// that theirs are whole.
+    Damaged {
+        /// What was found.
+        damage: String,
+        /// The replicas that have not said so.
+        waiting_for: Vec<usize>,
+    },
     /// It lacks entries that a peer has, and serves nobody.
     CatchingUp,
     /// It has caught up.
@@ -56,7 +68,7 @@ pub enum Phase {
         /// What the disk said.
         error: String,
     },
-    /// It was shut down, or its machine panicked.
+    /// It was shut down, or has failed.
     Stopped,
 }
 
@@ -86,13 +98,12 @@ pub struct FollowerStatus {
 impl fmt::Display for Phase {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Starting { waiting_for } => match waiting_for[..] {
-                [] => write!(formatter, "starting"),
-                [peer] => write!(formatter, "starting, waiting for replica {peer}"),
-                [one, other, ..] => {
-                    write!(formatter, "starting, waiting for replicas {one} and {other}")
-                }
-            },
+            Self::Starting { waiting_for } => write!(formatter, "starting{}", waiting(waiting_for)),
+            Self::Damaged { damage, waiting_for } => write!(
+                formatter,
+                "damaged ({damage}); shut until both others are whole{}",
+                waiting(waiting_for)
+            ),
             Self::CatchingUp => write!(formatter, "catching up"),
             Self::Ready => write!(formatter, "ready"),
             Self::DiskTrouble { error } => write!(formatter, "disk trouble: {error}"),
@@ -101,20 +112,32 @@ impl fmt::Display for Phase {
     }
 }
 
+fn waiting(peers: &[usize]) -> String {
+    match peers {
+        [] => String::new(),
+        [peer] => format!(", waiting for replica {peer}"),
+        [one, other, ..] => format!(", waiting for replicas {one} and {other}"),
+    }
+}
+
 impl Replica {
     pub fn status(&self) -> Status {
         let wall = self.host.clock.wall();
         let offset = |peer| match peer == self.config.replica {
             true => Some(0),
-            false => self.clocks.lock().offset_ms(peer, wall),
+            false => self.time.lock().clocks.offset_ms(peer, wall),
         };
         let clock_offsets_ms = (0..self.config.addresses.len()).map(offset).collect();
+        let (time, unconfirmed_time) = (self.now(), self.time.lock().unconfirmed(wall));
         let (held, applied_index) = (self.wal.progress(), *self.applied.borrow());
         let last_index = crate::entry::count_through(held.last);
         let state = self.state.lock();
         let trouble = self.wal.trouble().or_else(|| state.checkpoint_error.clone());
         let phase = match (trouble, state.gate.stage()) {
             _ if state.stopped => Phase::Stopped,
+            (Some(damage), _) if held.damaged && !self.config.is_alone() => {
+                Phase::Damaged { damage, waiting_for: state.gate.waiting_for() }
+            }
             (Some(error), _) => Phase::DiskTrouble { error },
             (None, Stage::Asking) => Phase::Starting { waiting_for: state.gate.waiting_for() },
             (None, _) if state.is_caught_up() => Phase::Ready,
@@ -144,6 +167,8 @@ impl Replica {
             followers: self.config.peers().filter(|_| role == Role::Leader).map(follower).collect(),
             elections: state.elections,
             clock_offsets_ms,
+            time,
+            unconfirmed_time,
             damage_found: state.damage_found.clone(),
         }
     }

@@ -9,11 +9,11 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::clocks::Reading;
 use crate::entry::{Ballot, Batch, Entry, Mark, Position, count_through};
 use crate::gate::Standing;
+use crate::time::Reading;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// Far more than any log reaches, and far enough from overflow.
 const COUNTER_MAX: u64 = 1 << 60;
 
@@ -25,6 +25,8 @@ pub struct Letter<T> {
     /// The caller's start nonce, which the answer echoes.
     pub nonce: u64,
     pub clock: Reading,
+    /// The latest loss that the sender knows of, or 0.
+    pub loss_term: u64,
     pub body: T,
 }
 
@@ -118,6 +120,7 @@ impl Request {
                     && owns(ballot, *committed)
                     && entries.iter().try_fold(*previous, follows).is_some()
             }
+            Self::Propose(batch) => batch.loss_term().is_none(),
             _ => true,
         }
     }

@@ -9,6 +9,7 @@ use guildhall_host::{Disk, File};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::SeededRandom;
+use crate::contents::Contents;
 
 /// A disk in memory. Directories are durable as soon as they are made; files and their names follow
 /// the rules of [`Disk`].
@@ -47,15 +48,6 @@ struct State {
 
 type Inode = Arc<Mutex<Contents>>;
 
-#[derive(Default)]
-struct Contents {
-    bytes: Vec<u8>,
-    /// This much of `bytes` is durable.
-    synced_bytes: usize,
-    /// What follows that part on the platter, if a truncation has not been synced.
-    cut_off: Vec<u8>,
-}
-
 impl MemoryDisk {
     /// An empty disk. `seed` decides what each power loss keeps.
     pub fn new(seed: u64) -> Self {
@@ -80,7 +72,8 @@ impl MemoryDisk {
         self.0.lock().mount += 1;
     }
 
-    /// Each unsynced name reverts or not, and each file keeps none, some or all of its unsynced end.
+    /// Each unsynced name reverts or not. Each file keeps none, some or all of its unsynced end, or
+    /// keeps it with holes: pages of zeros, of garbage, or from elsewhere.
     pub fn power_loss(&self) {
         let state = &mut *self.0.lock();
         state.mount += 1;
@@ -94,20 +87,7 @@ impl MemoryDisk {
         }
         state.names = state.synced_names.clone();
         for inode in state.names.values() {
-            let contents = &mut *inode.lock();
-            let unsynced = contents.bytes.len() - contents.synced_bytes;
-            match state.random.below(4) {
-                0 => {}
-                1 => {
-                    let lost = state.random.below(unsynced as u64 + 1) as usize;
-                    contents.bytes.truncate(contents.bytes.len() - lost);
-                }
-                _ => {
-                    contents.bytes.truncate(contents.synced_bytes);
-                    contents.bytes.append(&mut contents.cut_off);
-                }
-            }
-            contents.sync();
+            inode.lock().power_loss(&state.random);
         }
     }
 
@@ -122,11 +102,7 @@ impl MemoryDisk {
     /// Replaces everything with `image`. Edit its files first to cut or remove some.
     pub fn restore(&self, image: &Image) {
         let state = &mut *self.0.lock();
-        let inode = |bytes: &Vec<u8>| {
-            let contents =
-                Contents { bytes: bytes.clone(), synced_bytes: bytes.len(), cut_off: Vec::new() };
-            Arc::new(Mutex::new(contents))
-        };
+        let inode = |bytes: &Vec<u8>| Arc::new(Mutex::new(Contents::durable(bytes.clone())));
         state.mount += 1;
         state.directories = image.directories.clone();
         state.names =
@@ -190,13 +166,6 @@ impl State {
 
     fn require_directory(&self, path: &Path) -> io::Result<()> {
         if self.directories.contains(path) { Ok(()) } else { Err(ErrorKind::NotFound.into()) }
-    }
-}
-
-impl Contents {
-    fn sync(&mut self) {
-        self.synced_bytes = self.bytes.len();
-        self.cut_off = Vec::new();
     }
 }
 
@@ -312,13 +281,7 @@ impl File for Handle {
 
     fn truncate(&self, size: u64) -> io::Result<()> {
         self.mount.change(|_| {
-            let (contents, size) = (&mut *self.inode.lock(), size as usize);
-            if size < contents.synced_bytes {
-                let cut = contents.bytes[size..contents.synced_bytes].iter().copied();
-                contents.cut_off.splice(..0, cut);
-                contents.synced_bytes = size;
-            }
-            contents.bytes.resize(size, 0);
+            self.inode.lock().truncate(size as usize);
             Ok(())
         })
     }

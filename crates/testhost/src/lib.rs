@@ -14,6 +14,7 @@
 //! });
 //! ```
 
+mod contents;
 mod disk;
 mod net;
 mod node;

@@ -58,3 +58,20 @@ fn power_loss_keeps_what_was_synced_and_may_lose_the_rest() {
     let sizes: Vec<_> = sizes.collect();
     assert_eq!((sizes.iter().min(), sizes.iter().max()), (Some(&4), Some(&8)));
 }
+
+#[test]
+fn power_loss_leaves_holes_before_what_it_keeps_but_none_in_what_was_synced() {
+    let has_hole = |seed: &u64| {
+        let disk = MemoryDisk::new(*seed);
+        let (mount, path) = (disk.mount(), Path::new("/d/f"));
+        mount.create_dir(Path::new("/d")).unwrap();
+        let file = mount.create(path).unwrap();
+        file.append(&[1; 100]).and(file.sync()).and(mount.sync_dir(Path::new("/d"))).unwrap();
+        file.append(&[2; 20_000]).unwrap();
+        disk.power_loss();
+        let bytes = disk.image().files.remove(path).unwrap();
+        assert_eq!(bytes[..100], [1; 100]);
+        bytes.windows(4).any(|window| window == [0, 0, 2, 2])
+    };
+    assert!((0..40).filter(has_hole).count() >= 5);
+}

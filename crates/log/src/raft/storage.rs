@@ -72,6 +72,10 @@ impl RaftLogStorage<Types> for Entries {
         I: IntoIterator<Item = EntryOf<Types>> + Send,
         I::IntoIter: Send,
     {
+        #[cfg(feature = "planted")]
+        if crate::planted::has(crate::planted::Fault::FailStorage) {
+            return Err(io::Error::other("a planted failure"));
+        }
         let entries = entries.into_iter().map(Into::into).collect();
         self.0.wal.append(entries, move || callback.io_completed(Ok(())));
         #[cfg(feature = "planted")]

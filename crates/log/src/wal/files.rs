@@ -4,130 +4,100 @@ use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use guildhall_host::{Disk, File};
+use guildhall_host::{Disk, File, Host, Random, erase_set_aside, set_aside};
 
-use super::format::{self, FrameError, HEADER_BYTES, INDEX_NAME, Index, Owner, Record};
-use crate::entry::{Ballot, Entry, Position, count_through};
+use super::format::{self, INDEX_NAME, Index, Owner, Record};
+use super::segment::{Place, Segment};
+use crate::Config;
+use crate::entry::{Ballot, Position, count_through};
+use crate::time::SavedTime;
 
 /// Bounds what a trim has to copy, and what a start reads at once.
 const SEGMENT_BYTES: u64 = 32 << 20;
 
 pub struct Files {
     pub disk: Arc<dyn Disk>,
+    random: Arc<dyn Random>,
     pub directory: PathBuf,
     pub owner: Owner,
+    pub replica: u8,
+    pub stamp: Option<u8>,
+    pub time: Option<SavedTime>,
     pub ballot: Ballot,
     pub trimmed: Option<Position>,
     /// Oldest first. Records go to the last.
     pub segments: Vec<Segment>,
     /// Above the number of every file that the index on disk might name.
     pub next_number: u64,
-    /// Whether the last segment may hold bytes beyond its `size`.
-    ragged: bool,
-    /// A finished segment that a failed call has yet to enter in the index.
-    prepared: Option<Segment>,
+    pub index: IndexState,
+    /// A finished segment that a failed call has yet to enter in the index, with its records.
+    prepared: Option<(Segment, Vec<Place>)>,
 }
 
-#[derive(Clone)]
-pub struct Segment {
-    pub number: u64,
-    pub file: Arc<dyn File>,
-    /// How much is synced.
-    pub size: u64,
-    /// The least index ever written here, void entries included.
-    pub lowest_index: u64,
-}
-
-/// Where a synced entry lies.
-#[derive(Clone)]
-pub struct Place {
-    pub file: Arc<dyn File>,
-    pub segment: u64,
-    pub offset: u64,
-    pub size: usize,
-}
-
-impl Segment {
-    pub fn place(&self, offset: u64, size: usize) -> Place {
-        Place { file: self.file.clone(), segment: self.number, offset, size }
-    }
-}
-
-impl Place {
-    fn bytes(&self) -> io::Result<Vec<u8>> {
-        let mut bytes = vec![0; self.size];
-        self.file.read_at(self.offset, &mut bytes).map(|()| bytes)
-    }
-
-    pub fn read(&self, position: Position) -> io::Result<Entry> {
-        match format::read_frame(&self.bytes()?) {
-            Ok((Record::Entry(entry), _)) if entry.position == position => Ok(entry),
-            Ok(_) | Err(FrameError::Incomplete | FrameError::Corrupt) => {
-                let name = format::segment_name(self.segment);
-                Err(io::Error::other(format!("{name} fails its checksum at byte {}", self.offset)))
-            }
-        }
-    }
+/// What a start found.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum IndexState {
+    Current,
+    /// There is none, or it lacks the stamp that it gets on its first opening.
+    Unwritten,
+    /// Nothing may be changed until the files are set aside.
+    Damaged,
 }
 
 impl Files {
-    pub fn new(disk: Arc<dyn Disk>, directory: PathBuf, owner: Owner) -> Self {
+    pub fn new(host: &Host, config: &Config) -> Self {
+        let log = Some((config.server, config.number));
         Self {
-            disk,
-            directory,
-            owner,
+            disk: host.disk.clone(),
+            random: host.random.clone(),
+            directory: config.directory.clone(),
+            owner: Owner { log, replicas: config.addresses.len() as u8 },
+            replica: config.replica as u8,
+            stamp: config.is_alone().then_some(0),
+            time: None,
             ballot: Ballot::spent(0),
             trimmed: None,
             segments: Vec::new(),
             next_number: 0,
-            ragged: false,
+            index: IndexState::Unwritten,
             prepared: None,
         }
+    }
+
+    pub fn is_own(&self) -> bool {
+        self.stamp == Some(self.replica)
     }
 
     /// Makes durable whatever the last process left unsynced, since all that was read counts.
     pub fn settle(&mut self) -> io::Result<()> {
         self.disk.create_dir(&self.directory)?;
         self.disk.sync_dir(&self.directory)?;
-        for parent in self.directory.ancestors().skip(1).take(2) {
-            // The parents may be the operator's, and unreadable.
-            let _ = self.disk.sync_dir(parent);
+        if self.index == IndexState::Damaged {
+            return Ok(());
         }
-        if let Some(last) = self.segments.last() {
-            last.file.truncate(last.size)?;
+        if let Some(last) = self.segments.last_mut() {
+            last.cut()?;
             last.file.sync()?;
-            self.sweep()?;
         }
-        Ok(())
+        if self.index == IndexState::Unwritten {
+            self.pin()?;
+        }
+        if self.is_own() {
+            erase_set_aside(&*self.disk, &self.directory)?;
+        }
+        self.sweep()
     }
 
     /// Writes `records` with one sync, and says where each went.
     pub fn append(&mut self, records: &[Record]) -> io::Result<Vec<Place>> {
-        if self.segments.last().is_none_or(|last| last.size >= SEGMENT_BYTES) {
+        let is_closed = |last: &Segment| last.size >= SEGMENT_BYTES || last.salt.is_none();
+        if self.segments.last().is_none_or(is_closed) {
             self.roll()?;
         }
-        let last = self.segments.last_mut().expect("a segment was just made");
-        let weight = |record: &Record| if let Record::Entry(e) = record { e.weight() } else { 32 };
-        let mut buffer = Vec::with_capacity(records.iter().map(weight).sum());
-        let mut places = Vec::with_capacity(records.len());
+        let places = self.segments.last_mut().expect("a segment was just made").append(records)?;
         for record in records {
-            let start = buffer.len();
-            format::push_frame(&mut buffer, record);
-            places.push(last.place(last.size + start as u64, buffer.len() - start));
-        }
-        // After a failed sync the kernel may have forgotten the pages, so they are written anew.
-        if std::mem::replace(&mut self.ragged, true) {
-            last.file.truncate(last.size)?;
-        }
-        last.file.append(&buffer)?;
-        last.file.sync()?;
-        self.ragged = false;
-        last.size += buffer.len() as u64;
-        for record in records {
-            match record {
-                Record::Ballot(ballot) => self.ballot = *ballot,
-                Record::Entry(e) => last.lowest_index = last.lowest_index.min(e.position.index),
-                Record::Truncate(_) => {}
+            if let Record::Ballot(ballot) = record {
+                self.ballot = *ballot;
             }
         }
         Ok(places)
@@ -135,28 +105,28 @@ impl Files {
 
     /// Starts a new segment, unless the last is still empty.
     pub fn roll(&mut self) -> io::Result<()> {
-        if self.segments.last().is_some_and(|last| last.size == HEADER_BYTES as u64) {
+        let is_fresh = |last: &Segment| !last.has_records && last.salt.is_some();
+        if self.index == IndexState::Damaged || self.segments.last().is_some_and(is_fresh) {
             return Ok(());
         }
-        let segment = self.prepare(&[], u64::MAX)?;
+        self.flush()?;
+        let (segment, _) = self.prepare(&[])?;
         self.adopt([self.segments.clone(), vec![segment]].concat(), self.trimmed)
     }
 
     /// Lets go of every byte up to `trimmed`. `kept` are the entries after it that share a segment
     /// with the first of them. Returns their new places, if they had to move.
     pub fn trim(&mut self, trimmed: Option<Position>, kept: &[Place]) -> io::Result<Vec<Place>> {
+        self.flush()?;
         let first = kept.first().map(|place| place.segment);
         let later = self.segments.iter().skip_while(|segment| Some(segment.number) != first);
         let mut segments: Vec<_> = later.cloned().collect();
         let mut moved = Vec::new();
         if segments.first().is_none_or(|first| first.lowest_index < count_through(trimmed)) {
-            let lowest_index = if kept.is_empty() { u64::MAX } else { count_through(trimmed) };
-            let copy = self.prepare(kept, lowest_index)?;
-            let mut offset = HEADER_BYTES as u64;
-            for place in kept {
-                moved.push(copy.place(offset, place.size));
-                offset += place.size as u64;
-            }
+            let mut copy;
+            (copy, moved) = self.prepare(kept)?;
+            // The first of them counts even if it was unreadable.
+            copy.lowest_index = if kept.is_empty() { u64::MAX } else { count_through(trimmed) };
             segments.splice(..segments.len().min(1), [copy]);
         }
         self.adopt(segments, trimmed).map(|()| moved)
@@ -164,7 +134,26 @@ impl Files {
 
     /// Notes the last segment's size in the index, so that cutting it shorter would show.
     pub fn pin(&mut self) -> io::Result<()> {
+        if self.index == IndexState::Damaged {
+            return Ok(());
+        }
+        self.flush()?;
         self.adopt(self.segments.clone(), self.trimmed)
+    }
+
+    /// Stamps the data as this replica's own and whole, after which what was set aside can go.
+    pub fn claim(&mut self) -> io::Result<()> {
+        self.stamp = Some(self.replica);
+        self.pin()?;
+        erase_set_aside(&*self.disk, &self.directory)
+    }
+
+    /// Renames every file of the log, and begins again with none. A crash leaves it damaged or empty.
+    pub fn set_aside(&mut self) -> io::Result<()> {
+        let is_ours = |name: &str| name == INDEX_NAME || format::segment_number(name).is_some();
+        set_aside(&*self.disk, &self.directory, is_ours)?;
+        (self.segments, self.stamp, self.index) = (Vec::new(), None, IndexState::Unwritten);
+        Ok(())
     }
 
     /// Removes the segments that the index does not name.
@@ -176,36 +165,46 @@ impl Files {
         self.disk.sync_dir(&self.directory)
     }
 
+    fn flush(&mut self) -> io::Result<()> {
+        self.segments.last_mut().map_or(Ok(()), Segment::flush)
+    }
+
     /// A durable segment with copies of `entries`, which the index does not name yet.
-    fn prepare(&mut self, entries: &[Place], lowest_index: u64) -> io::Result<Segment> {
+    fn prepare(&mut self, entries: &[Place]) -> io::Result<(Segment, Vec<Place>)> {
         if self.prepared.is_none() {
-            let mut bytes = format::header();
-            for place in entries {
-                // An unreadable entry must not stop all writes. It fails its checksum when needed.
-                bytes.extend(place.bytes().unwrap_or_else(|_| vec![0xFF; place.size]));
-            }
-            let (number, size) = (self.next_number, bytes.len() as u64);
-            let file = self.write(&format::segment_name(number), &bytes)?;
+            let bytes = format::empty_segment(u64::from_le_bytes(self.random.bytes()));
+            let start = format::read_segment_start(&bytes).expect("it was just written");
+            let file = self.create(&format::segment_name(self.next_number), &bytes)?;
+            let mut segment = Segment::new(self.next_number, file, start);
+            let places = segment.append_copies(entries)?;
             self.disk.sync_dir(&self.directory)?;
             self.next_number += 1;
-            self.prepared = Some(Segment { number, file, size, lowest_index });
+            self.prepared = Some((segment, places));
         }
         Ok(self.prepared.clone().expect("it was just set"))
     }
 
     /// Replaces the index. A crash leaves the old one or the new, each with all its segments.
     fn adopt(&mut self, segments: Vec<Segment>, trimmed: Option<Position>) -> io::Result<()> {
-        let sizes = segments.iter().map(|segment| (segment.number, segment.size)).collect();
-        let index = Index { owner: self.owner, ballot: self.ballot, trimmed, segments: sizes };
+        let index = Index {
+            owner: self.owner,
+            ballot: self.ballot,
+            trimmed,
+            segments: segments.iter().map(|segment| (segment.number, segment.size)).collect(),
+            stamp: self.stamp,
+            time: self.time.clone(),
+        };
         let draft = format!("{INDEX_NAME}.new");
-        self.write(&draft, &format::index_file(&index))?;
+        self.create(&draft, &format::index_file(&index))?.sync()?;
         self.disk.rename(&self.directory.join(draft), &self.directory.join(INDEX_NAME))?;
         self.disk.sync_dir(&self.directory)?;
         (self.segments, self.trimmed, self.prepared) = (segments, trimmed, None);
+        self.index = IndexState::Current;
         Ok(())
     }
 
-    fn write(&self, name: &str, bytes: &[u8]) -> io::Result<Arc<dyn File>> {
+    /// A new file of unsynced `bytes`, in place of any that a failed call left.
+    fn create(&self, name: &str, bytes: &[u8]) -> io::Result<Arc<dyn File>> {
         let path = self.directory.join(name);
         let file = match self.disk.create(&path) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {
@@ -214,7 +213,6 @@ impl Files {
             }
             created => created?,
         };
-        file.append(bytes)?;
-        file.sync().map(|()| file)
+        file.append(bytes).map(|()| file)
     }
 }

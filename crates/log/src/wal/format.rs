@@ -1,22 +1,30 @@
 //! The bytes of the log's files.
 //!
 //! ```text
-//! file  = "guildwal" version:u32 crc:u32 frame*
-//! frame = length:u32 crc(length):u32 body crc(body):u32 0xA5
+//! header  = "guildwal" version:u32 crc:u32
+//! index   = header frame(Index)
+//! segment = header frame(salt:u64) (frame(Record) | sync_mark)*
+//! frame   = length:u32 crc(length):u32 body crc(body):u32 0xA5
+//! sync_mark = salt:u64 offset:u64
 //! ```
 //!
-//! A write that was cut short leaves a file that ends early or in zeros. A whole frame ends in a
-//! byte that is not zero, and its length has a checksum of its own, so one flipped bit can never
-//! pass for that.
+//! A power cut may leave anything past the synced end, so the log says where that was: a sync mark
+//! is written after each sync. A bad frame before a mark is damage. With none after it, it is part
+//! of a write that was cut short. The salt is random, so no command can hold a mark.
+//!
+//! In a segment each body's checksum continues from the one before, so a stale page cannot pass
+//! for the next record. Format 1 has no salt and no marks, and each of its checksums starts at 0.
 
 use guildhall_host::ServerKey;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{Ballot, Entry, Position};
+use crate::time::SavedTime;
 
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 pub const HEADER_BYTES: usize = 16;
+pub const SYNC_MARK_BYTES: usize = 16;
 pub const INDEX_NAME: &str = "wal.index";
 const MAGIC: &[u8; 8] = b"guildwal";
 const FRAME_END: u8 = 0xA5;
@@ -39,7 +47,13 @@ pub struct Index {
     pub trimmed: Option<Position>,
     /// Each segment's number and synced size, oldest first. Only the last may have grown since.
     pub segments: Vec<(u64, u64)>,
+    /// The replica whose own data this is. `None` while an empty directory is being filled.
+    pub stamp: Option<u8>,
+    pub time: Option<SavedTime>,
 }
+
+/// The fields of an [`Index`] that format 1 has.
+type IndexFormat1 = (Owner, Ballot, Option<Position>, Vec<(u64, u64)>);
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owner {
@@ -54,9 +68,10 @@ impl Owner {
     }
 }
 
-pub enum FrameError {
-    Incomplete,
-    Corrupt,
+pub struct Frame<T> {
+    pub body: T,
+    pub size: usize,
+    pub checksum: u32,
 }
 
 pub fn segment_name(number: u64) -> String {
@@ -69,11 +84,40 @@ pub fn segment_number(name: &str) -> Option<u64> {
 
 pub fn index_file(index: &Index) -> Vec<u8> {
     let mut bytes = header();
-    push_frame(&mut bytes, index);
+    push_frame(&mut bytes, 0, index);
     bytes
 }
 
-pub fn header() -> Vec<u8> {
+pub fn read_index(file: &[u8]) -> Option<Index> {
+    if version(file)? > 1 {
+        return Some(read_frame(&file[HEADER_BYTES..], 0)?.body);
+    }
+    let (owner, ballot, trimmed, segments): IndexFormat1 =
+        read_frame(&file[HEADER_BYTES..], 0)?.body;
+    Some(Index { owner, ballot, trimmed, segments, stamp: None, time: None })
+}
+
+pub fn empty_segment(salt: u64) -> Vec<u8> {
+    let mut bytes = header();
+    push_frame(&mut bytes, 0, &salt);
+    bytes
+}
+
+/// What precedes a segment's records, with the salt if it has one.
+pub fn read_segment_start(file: &[u8]) -> Option<Frame<Option<u64>>> {
+    if version(file)? == 1 {
+        return Some(Frame { body: None, size: HEADER_BYTES, checksum: 0 });
+    }
+    let Frame { body, size, checksum } = read_frame(&file[HEADER_BYTES..], 0)?;
+    Some(Frame { body: Some(body), size: HEADER_BYTES + size, checksum })
+}
+
+/// Says that all before `offset`, where it stands, was synced.
+pub fn sync_mark(salt: u64, offset: u64) -> [u8; SYNC_MARK_BYTES] {
+    (u128::from(offset) << 64 | u128::from(salt)).to_le_bytes()
+}
+
+fn header() -> Vec<u8> {
     let mut bytes = [&MAGIC[..], &VERSION.to_le_bytes()].concat();
     bytes.extend(checksum(&bytes));
     bytes
@@ -86,31 +130,42 @@ pub fn version(file: &[u8]) -> Option<u32> {
     (checksum(checked) == *crc).then_some(u32::from_le_bytes(version))
 }
 
-pub fn push_frame(buffer: &mut Vec<u8>, body: &impl Serialize) {
+/// Returns the body's checksum, which continues from `previous`.
+pub fn push_frame(buffer: &mut Vec<u8>, previous: u32, body: &impl Serialize) -> u32 {
     let start = buffer.len();
     buffer.extend([0; 8]);
     bcs::serialize_into(&mut *buffer, body).expect("records are far below the encoding's limits");
     let length = ((buffer.len() - start - 8) as u32).to_le_bytes();
     buffer[start..start + 8].copy_from_slice(&[length, checksum(&length)].concat());
-    buffer.extend(checksum(&buffer[start + 8..]));
+    let body_checksum = checksum_after(previous, &buffer[start + 8..]);
+    buffer.extend(body_checksum.to_le_bytes());
     buffer.push(FRAME_END);
+    body_checksum
 }
 
-/// The first frame of `bytes`, and its size.
-pub fn read_frame<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, usize), FrameError> {
-    let (length, rest) = bytes.split_first_chunk::<4>().ok_or(FrameError::Incomplete)?;
-    let (length_crc, rest) = rest.split_first_chunk::<4>().ok_or(FrameError::Incomplete)?;
-    if checksum(length) != *length_crc {
-        return Err(FrameError::Corrupt);
+/// The first frame of `bytes`, if it is whole and follows the one with the checksum `previous`.
+pub fn read_frame<T: DeserializeOwned>(bytes: &[u8], previous: u32) -> Option<Frame<T>> {
+    let length = body_length(bytes)?;
+    let (body, end) = bytes.get(8..length + 13)?.split_at(length);
+    let checksum = checksum_after(previous, body);
+    if end[..4] != checksum.to_le_bytes() || end[4] != FRAME_END {
+        return None;
     }
-    let length = u32::from_le_bytes(*length) as usize;
-    let (body, end) = rest.get(..length + 5).ok_or(FrameError::Incomplete)?.split_at(length);
-    if end[..4] != checksum(body) || end[4] != FRAME_END {
-        return Err(FrameError::Corrupt);
-    }
-    Ok((bcs::from_bytes(body).map_err(|_| FrameError::Corrupt)?, length + 13))
+    Some(Frame { body: bcs::from_bytes(body).ok()?, size: length + 13, checksum })
+}
+
+/// The length that the first frame of `bytes` claims, if that is intact.
+pub fn body_length(bytes: &[u8]) -> Option<usize> {
+    let (length, rest) = bytes.split_first_chunk::<4>()?;
+    rest.starts_with(&checksum(length)).then_some(u32::from_le_bytes(*length) as usize)
 }
 
 fn checksum(bytes: &[u8]) -> [u8; 4] {
     crc32fast::hash(bytes).to_le_bytes()
+}
+
+fn checksum_after(previous: u32, bytes: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(previous);
+    hasher.update(bytes);
+    hasher.finalize()
 }

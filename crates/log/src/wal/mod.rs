@@ -8,6 +8,7 @@ mod files;
 mod format;
 mod recover;
 mod seed;
+mod segment;
 mod slots;
 mod writer;
 
@@ -21,11 +22,13 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::Instant;
 
+use self::files::Files;
 use self::format::Record;
 use self::recover::{Recovered, recover};
 pub use self::seed::seed;
 use self::slots::{Slot, Slots};
 use crate::entry::{Ballot, Entry, Position, count_through};
+use crate::time::SavedTime;
 use crate::timing::DISK_STALL;
 use crate::{Config, OpenError};
 
@@ -41,8 +44,10 @@ pub struct Progress {
     pub trimmed: Option<Position>,
     pub synced: Option<Position>,
     pub last: Option<Position>,
-    /// An entry could not be read back.
+    /// The files were found damaged, and have not been set aside yet.
     pub damaged: bool,
+    /// The files bear this replica's stamp: they are not empty, being filled, or another's copy.
+    pub is_own: bool,
 }
 
 struct State {
@@ -53,6 +58,7 @@ struct State {
     writing_since: Option<Instant>,
     write_error: Option<String>,
     damage: Option<String>,
+    is_own: bool,
 }
 
 enum Change {
@@ -62,13 +68,15 @@ enum Change {
     Roll,
     Trim,
     Pin,
+    Time(SavedTime),
+    Claim,
+    SetAside,
 }
 
 pub struct Opened {
     pub wal: Arc<Wal>,
     pub writer: Task,
-    /// Why the entries on disk were dropped, if they were.
-    pub damage: Option<String>,
+    pub time: Option<SavedTime>,
 }
 
 impl Wal {
@@ -77,17 +85,19 @@ impl Wal {
         config: &Config,
         checkpoint: Option<Position>,
     ) -> Result<Opened, OpenError> {
-        let (disk, wanted) = (host.disk.clone(), config.clone());
+        let files = Files::new(host, config);
         let Recovered { files, slots, damage } =
-            host.threads.blocking(move || recover(disk, &wanted, checkpoint)).await?;
+            host.threads.blocking(move || recover(files, checkpoint)).await?;
+        let time = files.time.clone();
         let state = State {
+            queue: (slots.trimmed > files.trimmed).then_some(Change::Trim).into_iter().collect(),
             slots,
             ballot: files.ballot,
-            queue: damage.iter().map(|_| Change::Trim).collect(),
             next_ticket: 1,
             writing_since: None,
             write_error: None,
-            damage: None,
+            damage,
+            is_own: files.is_own(),
         };
         let wal = Arc::new(Self {
             threads: host.threads.clone(),
@@ -97,7 +107,7 @@ impl Wal {
         });
         wal.change(|_| ());
         let writer = Task::spawn(writer::run(wal.clone(), files, config.is_alone()));
-        Ok(Opened { wal, writer, damage })
+        Ok(Opened { wal, writer, time })
     }
 
     pub fn progress(&self) -> Progress {
@@ -116,6 +126,10 @@ impl Wal {
     /// Whether the log can continue from `position`.
     pub fn meets(&self, position: Option<Position>) -> bool {
         self.state.lock().slots.meets(position)
+    }
+
+    pub fn damage(&self) -> Option<String> {
+        self.state.lock().damage.clone()
     }
 
     /// Why the disk cannot be relied on just now.
@@ -165,13 +179,31 @@ impl Wal {
         });
     }
 
-    /// Drops all entries, to continue from a saved checkpoint. Returns the damage that this ends.
-    pub fn reset(&self, checkpoint: Option<Position>) -> Option<String> {
+    /// Drops all entries, to continue from a saved checkpoint. Damaged files are set aside.
+    pub fn reset(&self, checkpoint: Option<Position>) {
         self.change(|state| {
             state.slots = Slots::new(checkpoint);
+            if state.damage.take().is_some() {
+                state.is_own = false;
+                state.queue.push_back(Change::SetAside);
+            }
             state.queue.push_back(Change::Trim);
-            state.damage.take()
-        })
+        });
+    }
+
+    /// Durably stamps the files as this replica's own, and erases what was set aside.
+    pub async fn claim(&self) {
+        if !self.progress().is_own {
+            self.change(|state| state.queue.push_back(Change::Claim));
+            self.sync().await;
+            self.change(|state| state.is_own = true);
+        }
+    }
+
+    /// Notes the agreed time for the next start.
+    pub async fn save_time(&self, time: SavedTime) {
+        self.change(|state| state.queue.push_back(Change::Time(time)));
+        self.sync().await;
     }
 
     /// Ends the segment here, so that a later trim to about this point has little to copy.
@@ -233,6 +265,7 @@ impl Wal {
             synced: slots.synced(),
             last: slots.last(),
             damaged,
+            is_own: state.is_own,
         };
         self.progress.send_if_modified(|progress| std::mem::replace(progress, now) != now);
         if !state.queue.is_empty() {

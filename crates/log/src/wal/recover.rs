@@ -4,39 +4,49 @@ use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::sync::Arc;
 
-use guildhall_host::{Disk, File};
+use guildhall_host::File;
 
-use super::files::{Files, Segment};
-use super::format::{self, FrameError, HEADER_BYTES, INDEX_NAME, Index, Owner, Record};
+use super::files::{Files, IndexState};
+use super::format::{self, HEADER_BYTES, INDEX_NAME, Index, Record};
+use super::segment::Segment;
 use super::slots::{Slot, Slots};
+use crate::OpenError;
 use crate::entry::{Ballot, Position, count_through};
-use crate::{Config, OpenError};
 
 pub struct Recovered {
     pub files: Files,
     pub slots: Slots,
-    /// Why the entries were dropped, if they were.
+    /// Why the entries cannot be used, if they cannot.
     pub damage: Option<String>,
 }
 
 /// Reads the log that should continue from the machine's `checkpoint`. With peers to refill from,
-/// a damaged log comes back empty, which is no worse than an old disk.
-pub fn recover(
-    disk: Arc<dyn Disk>,
-    config: &Config,
-    checkpoint: Option<Position>,
-) -> Result<Recovered, OpenError> {
-    let owner =
-        Owner { log: Some((config.server, config.number)), replicas: config.addresses.len() as u8 };
-    let mut files = Files::new(disk, config.directory.clone(), owner);
+/// a damaged log opens with no entries, and waits for them.
+pub fn recover(mut files: Files, checkpoint: Option<Position>) -> Result<Recovered, OpenError> {
+    let is_alone = files.owner.replicas == 1;
     let found = files.read_all().and_then(|slots| match slots.meets(checkpoint) {
         true => Ok(slots),
+        // A peer's state was saved, and the entries that it replaces had not gone yet.
+        false if !is_alone && files.index == IndexState::Current && checkpoint > slots.trimmed => {
+            Ok(Slots::new(checkpoint))
+        }
         false => Err(files.damaged("it does not meet the checkpoint".into())),
     });
     match found {
         Ok(slots) => Ok(Recovered { files, slots, damage: None }),
-        Err(OpenError::Damaged { damage, .. }) if !config.is_alone() => {
-            files.segments.clear();
+        // It never had a segment, so it is as good as empty.
+        Err(OpenError::Damaged { .. })
+            if !is_alone
+                && files.next_number == 0
+                && checkpoint.is_none()
+                && files.trimmed.is_none() =>
+        {
+            (files.stamp, files.index) = (None, IndexState::Unwritten);
+            Ok(Recovered { files, slots: Slots::new(None), damage: None })
+        }
+        Err(OpenError::Damaged { damage, .. }) if !is_alone => {
+            (files.segments, files.stamp, files.index) = (Vec::new(), None, IndexState::Damaged);
+            files.trimmed = checkpoint;
             let term = checkpoint.map_or(0, |position| position.term);
             files.ballot = Ballot::spent(files.ballot.term.max(term));
             Ok(Recovered { files, slots: Slots::new(checkpoint), damage: Some(damage) })
@@ -63,10 +73,14 @@ impl Files {
             return Ok(Slots::new(None));
         }
         let index = self.read_index()?;
-        (self.ballot, self.trimmed) = (index.ballot, index.trimmed);
+        (self.ballot, self.trimmed, self.time) = (index.ballot, index.trimmed, index.time);
         let mut entries = BTreeMap::new();
         for (rank, (number, size)) in index.segments.iter().enumerate() {
             self.read_segment(*number, *size, rank + 1 == index.segments.len(), &mut entries)?;
+        }
+        #[cfg(feature = "planted")]
+        if self.is_dropped_at_hole()? {
+            return Ok(Slots::new(None));
         }
         let mut slots = Slots::new(self.trimmed);
         for (index, slot) in entries.split_off(&count_through(self.trimmed)) {
@@ -78,14 +92,20 @@ impl Files {
         Ok(slots)
     }
 
-    fn read_index(&self) -> Result<Index, OpenError> {
+    fn read_index(&mut self) -> Result<Index, OpenError> {
         let (_, bytes) = self.read_file(INDEX_NAME, usize::MAX)?;
-        let frame = format::version(&bytes).map(|_| format::read_frame(&bytes[HEADER_BYTES..]));
-        match frame {
-            Some(Ok((index @ Index { owner, .. }, _))) if owner.admits(self.owner) => Ok(index),
-            Some(Ok(_)) => Err(OpenError::Foreign { directory: self.directory.clone() }),
-            _ => Err(self.damaged(format!("{INDEX_NAME} fails its checksum"))),
+        let index = format::read_index(&bytes)
+            .ok_or_else(|| self.damaged(format!("{INDEX_NAME} fails its checksum")))?;
+        if !index.owner.admits(self.owner) {
+            return Err(OpenError::Foreign { directory: self.directory.clone() });
         }
+        // Format 1 and a seed name no replica, so they belong to the first that opens them.
+        (self.stamp, self.index) =
+            match format::version(&bytes) == Some(1) || index.owner.log.is_none() {
+                true => (Some(self.replica), IndexState::Unwritten),
+                false => (index.stamp, IndexState::Current),
+            };
+        Ok(index)
     }
 
     fn read_segment(
@@ -96,40 +116,42 @@ impl Files {
         entries: &mut BTreeMap<u64, Slot>,
     ) -> Result<(), OpenError> {
         let name = format::segment_name(number);
-        let (file, bytes) = self.read_file(&name, usize::MAX)?;
-        if format::version(&bytes).is_none() {
-            return Err(self.damaged(format!("{name} has no valid header")));
-        }
-        let written = bytes.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
-        let end = if is_last { written } else { written.min(synced_size as usize) };
-        let mut segment =
-            Segment { number, file, size: HEADER_BYTES as u64, lowest_index: u64::MAX };
-        loop {
-            let rest = bytes.get(segment.size as usize..end).unwrap_or_default();
-            let (record, size) = match format::read_frame(rest) {
-                Ok(frame) => frame,
-                Err(FrameError::Incomplete) if segment.size >= synced_size => break,
-                Err(FrameError::Incomplete) => {
-                    return Err(self.damaged(format!("{name} is cut off")));
-                }
-                Err(FrameError::Corrupt) => {
-                    let damage = format!("{name} fails its checksum at byte {}", segment.size);
-                    return Err(self.damaged(damage));
-                }
-            };
+        let (file, bytes) =
+            self.read_file(&name, if is_last { usize::MAX } else { synced_size as usize })?;
+        let start = format::read_segment_start(&bytes)
+            .ok_or_else(|| self.damaged(format!("{name} has no valid header")))?;
+        let mut segment = Segment::new(number, file, start);
+        while let Some((record, place)) = segment.read_next(&bytes) {
             match record {
                 Record::Ballot(ballot) => self.ballot = ballot,
                 Record::Truncate(index) => drop(entries.split_off(&index)),
                 Record::Entry(entry) => {
-                    segment.lowest_index = segment.lowest_index.min(entry.position.index);
-                    let slot = Slot::on_disk(&entry, segment.place(segment.size, size));
-                    entries.insert(entry.position.index, slot);
+                    entries.insert(entry.position.index, Slot::on_disk(&entry, place));
                 }
             }
-            segment.size += size as u64;
+        }
+        if (bytes.len() as u64) < synced_size {
+            return Err(self.damaged(format!("{name} is cut off")));
+        }
+        if segment.size < synced_size || segment.is_marked_later(&bytes) {
+            return Err(self.damaged(format!("{name} fails its checksum at byte {}", segment.size)));
         }
         self.segments.push(segment);
         Ok(())
+    }
+
+    #[cfg(feature = "planted")]
+    fn is_dropped_at_hole(&mut self) -> Result<bool, OpenError> {
+        let is_planted = crate::planted::has(crate::planted::Fault::DropLogAtHole);
+        let Some(last) = self.segments.last().filter(|_| is_planted) else { return Ok(false) };
+        let (_, bytes) = self.read_file(&format::segment_name(last.number), usize::MAX)?;
+        let written = bytes.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
+        let tail = bytes.get(last.size as usize..written).unwrap_or_default();
+        let is_torn = tail.len() < 8 || format::body_length(tail).is_some();
+        if !is_torn {
+            (self.segments, self.trimmed, self.index) = (Vec::new(), None, IndexState::Unwritten);
+        }
+        Ok(!is_torn)
     }
 
     fn read_file(

@@ -15,12 +15,14 @@ pub fn seed(disk: &dyn Disk, directory: &Path, replicas: usize, time: u32) -> io
     if !matches!(replicas, 1 | 3) {
         return Err(io::Error::new(io::ErrorKind::InvalidInput, "a log has 1 or 3 replicas"));
     }
-    let mark = Mark { position: Some(Position { term: 1, index: 0 }), time };
+    let mark = Mark { position: Some(Position { term: 1, index: 0 }), time, loss_term: 0 };
     let index = Index {
         owner: Owner { log: None, replicas: replicas as u8 },
         ballot: Ballot::spent(1),
         trimmed: mark.position,
         segments: Vec::new(),
+        stamp: None,
+        time: None,
     };
     disk.create_dir(directory)?;
     let file = disk.create(&directory.join(INDEX_NAME))?;

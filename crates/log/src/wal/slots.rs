@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use super::files::Place;
+use super::segment::Place;
 use crate::entry::{Entry, Position, count_through};
 
 /// The newest entries stay in memory up to this weight. Unsynced ones always do.

@@ -38,6 +38,12 @@ pub async fn run(wal: Arc<Wal>, files: Files, alone: bool) {
             Some(Change::Roll) => writer.persist(Files::roll).await,
             Some(Change::Trim) => writer.trim().await,
             Some(Change::Pin) => writer.persist(Files::pin).await,
+            Some(Change::Time(time)) => {
+                writer.files.lock().time = Some(time);
+                writer.persist(Files::pin).await;
+            }
+            Some(Change::Claim) => writer.persist(Files::claim).await,
+            Some(Change::SetAside) => writer.persist(Files::set_aside).await,
             None if wants_pin => {
                 if timeout(PIN_AFTER_IDLE, writer.wal.work.notified()).await.is_err() {
                     writer.wal.pin();

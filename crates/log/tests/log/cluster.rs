@@ -11,7 +11,7 @@ use guildhall_testhost::{Node, World};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::ledger::{Ledger, Line, Window};
+use crate::ledger::{LOSS, Ledger, Line, Window};
 
 pub const KEY: [u8; 32] = [7; 32];
 
@@ -58,6 +58,8 @@ pub struct Record {
     /// The most lines that any caller has seen.
     seen_lines: usize,
     pub violations: Vec<String>,
+    /// Whether the test has left fewer than two replicas with data of their own.
+    pub expects_loss: bool,
 }
 
 impl Record {
@@ -244,6 +246,10 @@ impl Cluster {
             let (lines, first) = (self.lines(*replica), self.lines(served[0]));
             if lines.iter().zip(&first).any(|(one, other)| one != other) {
                 found.insert(format!("forked: replica {replica} differs from {}", served[0]));
+            }
+            let is_recorded = lines.iter().any(|(id, _)| *id == LOSS);
+            if is_recorded != self.record.lock().expects_loss {
+                found.insert(format!("replica {replica} has recorded a loss: {is_recorded}"));
             }
             if !lines.is_sorted_by_key(|(_, time)| *time) {
                 found.insert(format!("time fell on replica {replica}"));

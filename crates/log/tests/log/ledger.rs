@@ -14,6 +14,9 @@ use parking_lot::Mutex;
 
 pub const CHECKPOINT: &str = "/machine/checkpoint";
 
+/// The number in the line that records a loss.
+pub const LOSS: u64 = u64::MAX;
+
 /// The number in a command's first eight bytes, and the time that it was given.
 pub type Line = (u64, u32);
 
@@ -75,6 +78,10 @@ impl Machine for Ledger {
     fn apply(&mut self, time: u32, command: Bytes) -> usize {
         self.lines.push((u64::from_le_bytes(*command.first_chunk().unwrap()), time));
         self.lines.len() - 1
+    }
+
+    fn apply_loss(&mut self) {
+        self.lines.push((LOSS, self.lines.last().map_or(0, |(_, time)| *time)));
     }
 
     fn publish(&mut self) {

@@ -8,6 +8,8 @@ mod disks;
 mod failover;
 mod full_links;
 mod ledger;
+mod losses;
+mod power_cuts;
 mod service;
 mod starts;
 mod time;

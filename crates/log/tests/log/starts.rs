@@ -47,6 +47,8 @@ fn acknowledging_before_a_quorum_is_found_as_a_loss() {
     let cut_off_the_leader = async || {
         let cluster = Cluster::running(1).await;
         cluster.write(0, 3).await;
+        // Batches that are still on their way would hold up the next.
+        sleep(ms(50)).await;
         cluster.world.isolate("r0");
         let _ = timeout(seconds(1), cluster.propose(0, b"")).await;
         cluster.kill(0);
@@ -54,7 +56,8 @@ fn acknowledging_before_a_quorum_is_found_as_a_loss() {
     };
     assert_eq!(run(cut_off_the_leader()), "");
     planted::set(Some(Fault::AcknowledgeBeforeQuorum));
-    assert!(run(cut_off_the_leader()).contains("lost"));
+    let found = run(cut_off_the_leader());
+    assert!(found.contains("lost"), "{found}");
 }
 
 #[test]
@@ -96,6 +99,7 @@ fn two_empty_disks_follow_the_third_and_start_no_history_of_their_own() {
     run(async {
         let cluster = Cluster::running(1).await;
         cluster.write(2, 5).await;
+        cluster.record.lock().expects_loss = true;
         cluster.kill(2);
         for replica in [0, 1] {
             cluster.kill(replica);

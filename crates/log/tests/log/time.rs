@@ -1,12 +1,15 @@
 //! Agreed time.
 
+use std::sync::Arc;
+
 use guildhall_testhost::{START_UNIX_SECONDS, run};
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{Cluster, seconds};
+use crate::cluster::{Cluster, ms, seconds};
 
 const HOUR: i64 = 3600;
-const YEAR: i64 = 365 * 24 * HOUR;
+const DAY: i64 = 24 * HOUR;
+const YEAR: i64 = 365 * DAY;
 
 #[test]
 fn one_wrong_clock_neither_advances_nor_stops_time() {
@@ -51,5 +54,147 @@ fn time_does_not_fall_when_every_clock_does() {
         cluster.start_all().await;
         cluster.check().await;
         assert_eq!(cluster.lines(1).last().unwrap().1, before);
+    });
+}
+
+/// A log that has run for long enough to have saved its time.
+struct Timed {
+    cluster: Arc<Cluster>,
+    began: Instant,
+}
+
+impl Timed {
+    async fn new(replicas: usize) -> Self {
+        let (cluster, began) = (Cluster::new(1, replicas, 0), Instant::now());
+        cluster.start_all().await;
+        sleep(seconds(3)).await;
+        Self { cluster, began }
+    }
+
+    async fn set_clocks(&self, replicas: &[usize], offset: i64) {
+        replicas.iter().for_each(|replica| self.cluster.node(*replica).set_clock_offset(offset));
+        sleep(seconds(5)).await;
+    }
+
+    /// Stops every replica, and starts them with their clocks this far ahead.
+    async fn switch_off(&self, offset: i64) {
+        for replica in self.cluster.replicas() {
+            self.cluster.node(replica).power_loss();
+            self.cluster.node(replica).set_clock_offset(offset);
+        }
+        self.cluster.start_all().await;
+        sleep(seconds(5)).await;
+    }
+
+    /// Checks how far each replica's time, and a command's, is from the time that has passed.
+    async fn assert_time(&self, offsets: std::ops::RangeInclusive<i64>, unconfirmed: Option<i64>) {
+        for replica in self.cluster.replicas() {
+            let (_, stamped) = self.cluster.propose(replica, b"").await.unwrap();
+            let truth = (START_UNIX_SECONDS + self.began.elapsed().as_secs()) as i64;
+            let status = self.cluster.status(replica);
+            for time in [stamped, status.time] {
+                let offset = i64::from(time) - truth;
+                assert!(offsets.contains(&offset), "replica {replica} is off by {offset}");
+            }
+            let claimed = status.unconfirmed_time.map(|time| i64::from(time) - truth);
+            assert_eq!(claimed.map(|it| (it + 5) / 10 * 10), unconfirmed, "replica {replica}");
+        }
+    }
+}
+
+#[test]
+fn a_leap_of_two_clocks_or_a_lone_one_is_not_believed() {
+    let cases: [(usize, &[usize]); 5] =
+        [(1, &[0]), (3, &[0, 1]), (3, &[1, 2]), (3, &[0, 2]), (3, &[0, 1, 2])];
+    for ((replicas, wrong), leap) in cases.into_iter().flat_map(|it| [(it, YEAR), (it, HOUR)]) {
+        run(async {
+            let log = Timed::new(replicas).await;
+            log.set_clocks(wrong, leap).await;
+            log.assert_time(-1..=0, Some(leap)).await;
+            if replicas == 3 {
+                // A replica that starts meanwhile goes by those that kept running.
+                log.cluster.start(wrong[0]).await;
+                log.cluster.check().await;
+                log.cluster.node(wrong[1]).disk().wipe();
+                log.cluster.start(wrong[1]).await;
+                sleep(seconds(60)).await;
+                log.assert_time(-1..=0, Some(leap)).await;
+            }
+            log.set_clocks(wrong, 0).await;
+            log.assert_time(-1..=0, None).await;
+        });
+    }
+}
+
+#[test]
+fn a_leap_is_not_believed_after_restarts_either() {
+    for (replicas, all) in [(1, &[0][..]), (3, &[0, 1, 2])] {
+        run(async {
+            let log = Timed::new(replicas).await;
+            for _ in 0..3 {
+                log.switch_off(YEAR).await;
+                log.assert_time(-20..=0, Some(YEAR)).await;
+            }
+            log.set_clocks(all, 0).await;
+            log.assert_time(-1..=0, None).await;
+        });
+    }
+}
+
+#[test]
+fn ordinary_outages_and_corrections_need_no_operator_even_on_an_idle_log() {
+    run(async {
+        let log = Timed::new(1).await;
+        for outages in 1..=3 {
+            log.switch_off(outages * 6 * DAY).await;
+        }
+        // This and the last outage together are longer than is believed.
+        sleep(seconds(3 * HOUR as u64)).await;
+        let offset = 25 * DAY - 2 * HOUR;
+        log.switch_off(offset).await;
+        log.set_clocks(&[0], offset + 300).await;
+        log.assert_time(offset + 299..=offset + 300, None).await;
+        assert_eq!(log.cluster.log(0).cutoff(60), Some(log.cluster.log(0).now() - 60));
+    });
+}
+
+#[test]
+fn after_a_long_outage_it_serves_and_what_it_dated_too_early_does_not_age_by_the_leap() {
+    for replicas in [1, 3] {
+        run(async {
+            let (log, outage) = (Timed::new(replicas).await, 30 * DAY);
+            let (_, old) = log.cluster.propose(0, b"").await.unwrap();
+            sleep(seconds(HOUR as u64 + 10)).await;
+            log.switch_off(outage).await;
+            log.assert_time(-20..=0, Some(outage)).await;
+            let (_, new) = log.cluster.propose(0, b"").await.unwrap();
+
+            let last = log.cluster.log(replicas - 1);
+            let claimed = last.unconfirmed_time().unwrap();
+            assert!(!last.confirm_time(claimed - DAY as u32) && last.confirm_time(claimed - 60));
+            sleep(seconds(3)).await;
+            log.assert_time(outage - 1..=outage, None).await;
+            log.switch_off(outage).await;
+            for replica in log.cluster.replicas() {
+                assert!((old..new).contains(&log.cluster.log(replica).cutoff(60).unwrap()));
+            }
+            sleep(seconds(60)).await;
+            assert!(log.cluster.log(0).cutoff(60).unwrap() > new);
+        });
+    }
+}
+
+#[test]
+fn time_runs_on_when_the_clocks_go_back_and_meets_them_if_they_are_near() {
+    run(async {
+        let log = Timed::new(3).await;
+        log.set_clocks(&[0, 1, 2], -YEAR).await;
+        sleep(seconds(100)).await;
+        log.assert_time(-1..=0, None).await;
+        log.set_clocks(&[0, 1, 2], -10).await;
+        sleep(seconds(80) - ms(1)).await;
+        log.assert_time(-6..=-4, None).await;
+        sleep(seconds(200)).await;
+        log.assert_time(-11..=-10, None).await;
     });
 }

@@ -1,0 +1,247 @@
+//! Agreed time: it runs by the monotonic clock, and the wall clocks only correct it.
+//!
+//! It moves up to the second that two clocks have reached, unless that is a leap far beyond the
+//! time that has really passed. Then it runs on as it was, until the clocks come back or the
+//! operator confirms them. It never falls: when it is a little ahead of the clocks, it runs slower.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use crate::clocks::{Bounds, Clocks};
+use crate::replica::Replica;
+
+/// The longest leap that is believed while any replica has kept running.
+const LEAP_MAX: Duration = Duration::from_secs(600);
+/// The longest after all were stopped, when an outage and a wrong clock look alike.
+const OUTAGE_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
+/// How far the time that an operator confirms may be from the clocks'.
+const CONFIRMATION_ERROR_MAX: Duration = Duration::from_secs(3600);
+/// How far another server's time may be ahead of this one's.
+pub const FOREIGN_LEAD_S_MAX: u32 = 2 * 3600;
+/// While it is ahead of the clocks, time loses one part in this many.
+const SLEW: u32 = 16;
+const LEAPS_KEPT: usize = 16;
+const CHECK_PAUSE: Duration = Duration::from_secs(1);
+const SAVE_PAUSE_S: u32 = 3600;
+
+/// What the time rests on, which decides how long a leap is believed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Basis {
+    /// A new log, or one that has never saved its time.
+    Nothing,
+    /// The time at which the replicas stopped.
+    Saved,
+    /// It has met the clocks, and some replica has been running ever since.
+    Running,
+}
+
+/// When commands were given too early a time.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Doubts {
+    /// Since when the time has been out of step with the clocks.
+    since: Option<u32>,
+    /// The latest of those spans that ended in a leap: their starts, and the times leapt to.
+    leaps: BTreeSet<(u32, u32)>,
+}
+
+/// What a start knows of the time before it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedTime {
+    time: u32,
+    doubts: Doubts,
+}
+
+/// What every message says about time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reading {
+    wall_ms: u64,
+    median_ms: Option<u64>,
+    time_ms: u64,
+    basis: Basis,
+    doubts: Doubts,
+}
+
+pub struct AgreedTime {
+    pub clocks: Clocks,
+    /// The time as of `at`, or zero until anything is known.
+    time: Duration,
+    at: Instant,
+    /// How much it has yet to lose to the clocks.
+    excess: Duration,
+    basis: Basis,
+    /// Until both peers were heard, one of them may have a better basis.
+    has_heard_both: bool,
+    doubts: Doubts,
+}
+
+fn seconds(time: Duration) -> u32 {
+    time.as_secs().try_into().unwrap_or(u32::MAX)
+}
+
+impl AgreedTime {
+    /// `reached` is the time of the last command in the checkpoint.
+    pub fn new(alone: bool, reached: u32, saved: Option<SavedTime>) -> Self {
+        let time = saved.as_ref().map_or(reached, |saved| saved.time.max(reached));
+        Self {
+            clocks: Clocks::new(alone),
+            time: Duration::from_secs(time.into()),
+            at: Instant::now(),
+            excess: Duration::ZERO,
+            basis: if saved.is_some() { Basis::Saved } else { Basis::Nothing },
+            has_heard_both: alone,
+            doubts: saved.map(|saved| saved.doubts).unwrap_or_default(),
+        }
+    }
+
+    pub fn heard_both(&mut self) {
+        self.has_heard_both = true;
+    }
+
+    pub fn hear(&mut self, peer: usize, reading: Reading) {
+        let Reading { wall_ms, median_ms, time_ms, basis, doubts } = reading;
+        self.clocks.hear(
+            peer,
+            Duration::from_millis(wall_ms),
+            median_ms.map(Duration::from_millis),
+        );
+        self.raise(Duration::from_millis(time_ms));
+        if self.basis < Basis::Running {
+            self.doubts.since = self.doubts.since.into_iter().chain(doubts.since).min();
+        }
+        doubts.leaps.into_iter().for_each(|leap| self.note_leap(leap));
+        self.basis = self.basis.max(basis);
+    }
+
+    /// Takes in a command's time.
+    pub fn reach(&mut self, time: u32) {
+        self.raise(Duration::from_secs(time.into()));
+    }
+
+    /// The time, given this replica's own clock.
+    pub fn now(&mut self, wall: Duration) -> u32 {
+        self.raise(Duration::ZERO);
+        self.excess = Duration::ZERO;
+        if let Some(bounds) = self.bounds(wall) {
+            self.correct(bounds);
+        }
+        seconds(self.time)
+    }
+
+    pub fn reading(&mut self, wall: Duration) -> Reading {
+        self.now(wall);
+        let ms = |time: Duration| time.as_millis() as u64;
+        Reading {
+            wall_ms: ms(wall),
+            median_ms: self.clocks.median(wall).map(ms),
+            time_ms: ms(self.time),
+            basis: self.basis,
+            doubts: self.doubts.clone(),
+        }
+    }
+
+    /// What the clocks claim, if that is a leap which is not believed.
+    pub fn unconfirmed(&mut self, wall: Duration) -> Option<u32> {
+        self.now(wall);
+        let Bounds { earliest, latest } = self.bounds(wall)?;
+        // After an outage, nothing speaks against the later of two clocks that differ.
+        let claimed = if self.basis == Basis::Running { earliest } else { latest };
+        (claimed > self.time + LEAP_MAX).then(|| seconds(claimed))
+    }
+
+    pub fn confirm(&mut self, wall: Duration, time: u32) -> bool {
+        self.now(wall);
+        let time = Duration::from_secs(time.into());
+        let fits = |bounds: &Bounds| bounds.earliest.abs_diff(time) <= CONFIRMATION_ERROR_MAX;
+        self.bounds(wall).filter(fits).map(|bounds| self.leap(bounds.earliest)).is_some()
+    }
+
+    pub fn cutoff(&mut self, wall: Duration, age_s: u32) -> Option<u32> {
+        let cutoff = self.now(wall).checked_sub(age_s)?;
+        // A command from within a span counts as made when that ended.
+        self.doubts.leaps.iter().rev().try_fold(cutoff, |cutoff, &(start, end)| {
+            if (start..end).contains(&cutoff) { start.checked_sub(1) } else { Some(cutoff) }
+        })
+    }
+
+    fn bounds(&self, wall: Duration) -> Option<Bounds> {
+        self.clocks.bounds(wall).filter(|_| self.has_heard_both || self.basis == Basis::Running)
+    }
+
+    /// Lets the time that has really passed pass, and makes the time at least `floor`.
+    fn raise(&mut self, floor: Duration) {
+        let now = Instant::now();
+        let elapsed = now - std::mem::replace(&mut self.at, now);
+        let lost = self.excess.min(elapsed / SLEW);
+        self.excess -= lost;
+        if !self.time.is_zero() {
+            self.time += elapsed - lost;
+        }
+        self.time = self.time.max(floor);
+    }
+
+    fn correct(&mut self, Bounds { earliest, latest }: Bounds) {
+        let leap_max = match self.basis {
+            Basis::Nothing => Duration::MAX,
+            Basis::Saved => OUTAGE_MAX,
+            Basis::Running => LEAP_MAX,
+        };
+        if earliest.saturating_sub(self.time) <= leap_max {
+            self.leap(earliest);
+        }
+        // Clocks that are further behind were reset, and there would be no meeting them.
+        let excess = self.time.saturating_sub(latest);
+        self.excess = if excess <= OUTAGE_MAX { excess } else { Duration::ZERO };
+        let agree = latest - earliest <= LEAP_MAX;
+        if agree {
+            self.basis = self.basis.max(Basis::Saved);
+        }
+        if earliest <= self.time && excess <= LEAP_MAX && (agree || self.basis == Basis::Running) {
+            (self.basis, self.doubts.since) = (Basis::Running, None);
+        } else {
+            self.doubts.since.get_or_insert(seconds(self.time));
+        }
+    }
+
+    fn leap(&mut self, to: Duration) {
+        if let Some(since) = self.doubts.since.filter(|_| to > self.time + LEAP_MAX) {
+            self.note_leap((since, seconds(to)));
+        }
+        self.time = self.time.max(to);
+    }
+
+    fn note_leap(&mut self, leap: (u32, u32)) {
+        self.doubts.leaps.insert(leap);
+        if self.doubts.leaps.len() > LEAPS_KEPT {
+            self.doubts.leaps.pop_first();
+        }
+    }
+
+    fn saved(&mut self, wall: Duration) -> Option<SavedTime> {
+        let time = self.now(wall);
+        (self.basis > Basis::Nothing).then(|| SavedTime { time, doubts: self.doubts.clone() })
+    }
+}
+
+/// Saves the time now and then, so that a log with no entries to date it knows when it stopped.
+pub async fn run(replica: Arc<Replica>) {
+    let mut last: Option<SavedTime> = None;
+    loop {
+        sleep(CHECK_PAUSE).await;
+        let wall = replica.host.clock.wall();
+        let Some(next) = replica.time.lock().saved(wall) else { continue };
+        let is_stale =
+            |last: &SavedTime| last.doubts != next.doubts || next.time - last.time >= SAVE_PAUSE_S;
+        if last.as_ref().is_none_or(is_stale) {
+            if let Some(claimed) = replica.time.lock().unconfirmed(wall) {
+                let (log, time) = (replica.config.number, next.time);
+                tracing::warn!(log, time, claimed, "the clocks have leapt; see `guildhall status`");
+            }
+            replica.wal.save_time(next.clone()).await;
+            last = Some(next);
+        }
+    }
+}
