@@ -35,7 +35,7 @@ pub fn read_text_file(path: &Path) -> Outcome<String> {
     File::open(path).and_then(read_text).at("read", path)
 }
 
-/// Creates a directory and its parents, private to this user.
+/// Durably creates a directory and its parents, private to this user.
 pub fn create_directory(path: &Path) -> Outcome {
     SystemDisk.create_dir(path).at("create", path)
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 /// A file system. Every call may block. A created, renamed or removed name survives a power
 /// loss only after [`Disk::sync_dir`], and written bytes only after [`File::sync`].
 pub trait Disk: Send + Sync + 'static {
-    /// Creates a directory and its parents, private to this user.
+    /// Durably creates a directory and its parents, private to this user.
     fn create_dir(&self, path: &Path) -> io::Result<()>;
     /// The names in a directory, sorted.
     fn list(&self, path: &Path) -> io::Result<Vec<String>>;
@@ -44,7 +44,7 @@ pub struct SystemDisk;
 
 impl Disk for SystemDisk {
     fn create_dir(&self, path: &Path) -> io::Result<()> {
-        DirBuilder::new().recursive(true).mode(0o700).create(path)
+        create_durably(path, |ancestor| self.sync_dir(ancestor))
     }
 
     fn list(&self, path: &Path) -> io::Result<Vec<String>> {
@@ -77,6 +77,25 @@ impl Disk for SystemDisk {
     }
 }
 
+/// An empty directory may be new, or left by a call that was cut short, so the path to it is synced.
+/// An ancestor that we may not read, or that cannot be synced at all, is not one that we made.
+fn create_durably(path: &Path, mut sync: impl FnMut(&Path) -> io::Result<()>) -> io::Result<()> {
+    use io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    if fs::read_dir(path)?.next().is_some() {
+        return Ok(());
+    }
+    for ancestor in path.ancestors().skip(1) {
+        let ancestor = if ancestor.as_os_str().is_empty() { Path::new(".") } else { ancestor };
+        if let Err(error) = sync(ancestor)
+            && !matches!(error.kind(), InvalidInput | PermissionDenied | ReadOnlyFilesystem)
+        {
+            return Err(error);
+        }
+    }
+    Ok(())
+}
+
 impl File for fs::File {
     fn size(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
@@ -98,4 +117,16 @@ impl File for fs::File {
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
     }
+}
+
+#[test]
+fn every_parent_of_a_new_directory_is_synced() {
+    let root = std::env::temp_dir().join(format!("guildhall-host-{}", std::process::id()));
+    let (path, mut synced) = (root.join("profile/groups"), Vec::new());
+    let note = |ancestor: &Path| {
+        synced.push(ancestor.to_owned());
+        Ok(())
+    };
+    create_durably(&path, note).and_then(|()| fs::remove_dir_all(&root)).unwrap();
+    assert!(synced.iter().eq(path.ancestors().skip(1)));
 }

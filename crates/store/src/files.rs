@@ -46,12 +46,7 @@ impl Files {
     ) -> io::Result<Self> {
         let mut directories = vec![directory.to_owned(), sealed_directory.to_owned()];
         directories.dedup();
-        for directory in &directories {
-            disk.create_dir(directory)?;
-            if disk.list(directory)?.is_empty() {
-                sync_ancestors(&*disk, directory)?;
-            }
-        }
+        directories.iter().try_for_each(|directory| disk.create_dir(directory))?;
         Ok(Self { disk, directories, open_files_max, cache: Mutex::default() })
     }
 
@@ -183,22 +178,4 @@ fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         other => other.map(Some),
     }
-}
-
-/// Makes the path to a new directory durable. An ancestor that we may not read, or that cannot be
-/// synced at all, is not one that we made.
-fn sync_ancestors(disk: &dyn Disk, directory: &Path) -> io::Result<()> {
-    use ErrorKind::{InvalidInput, NotFound, PermissionDenied, ReadOnlyFilesystem};
-    for ancestor in directory.ancestors().skip(1) {
-        let ancestor = if ancestor.as_os_str().is_empty() { Path::new(".") } else { ancestor };
-        if let Err(error) = disk.sync_dir(ancestor)
-            && !matches!(
-                error.kind(),
-                InvalidInput | NotFound | PermissionDenied | ReadOnlyFilesystem
-            )
-        {
-            return Err(error);
-        }
-    }
-    Ok(())
 }

@@ -4,8 +4,11 @@
 use std::collections::HashMap;
 use std::fs::{self, File, Metadata};
 use std::io::{self, Read};
-use std::os::unix::fs::MetadataExt;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+
+const PAGE_BYTES: u64 = 4096;
 
 /// See `shim/disk.rs`.
 pub const SHIM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/disk_shim.so"));
@@ -75,6 +78,20 @@ impl Image {
     }
 }
 
+/// The file keeps its length, as when that reached the disk before the data. Of each three
+/// `unsynced` pages, one holds garbage, one zeros, and one what was written.
+fn leave_holes(file: &File, unsynced: Range<u64>) -> io::Result<()> {
+    let pages = (unsynced.start / PAGE_BYTES..unsynced.end.div_ceil(PAGE_BYTES)).map(|page| {
+        (page * PAGE_BYTES).max(unsynced.start)..((page + 1) * PAGE_BYTES).min(unsynced.end)
+    });
+    for (page, filler) in pages.zip([Some(0x5A), Some(0), None].into_iter().cycle()) {
+        if let Some(filler) = filler {
+            file.write_all_at(&vec![filler; (page.end - page.start) as usize], page.start)?;
+        }
+    }
+    Ok(())
+}
+
 /// The lab's side of the disk shim for one replica.
 pub struct DiskControl {
     pub directory: PathBuf,
@@ -100,7 +117,7 @@ impl DiskControl {
         iops.map_or_else(|| fs::remove_file(&path), |iops| fs::write(&path, iops.to_string()))
     }
 
-    /// Cuts each file of a dead replica back to what was synced. Returns the bytes lost.
+    /// Takes from each file of a dead replica what was not synced. Returns the bytes lost.
     pub fn lose_unsynced(&self, data: &Path) -> io::Result<u64> {
         let read = |name| fs::read_to_string(self.directory.join(name));
         let lines = read("found")? + &read("synced")?;
@@ -118,10 +135,25 @@ impl DiskControl {
         for (name, file) in files(data) {
             let kept = durable.get(&file.ino()).copied().unwrap_or(0);
             if kept < file.len() {
-                File::options().write(true).open(data.join(name))?.set_len(kept)?;
+                leave_holes(&File::options().write(true).open(data.join(name))?, kept..file.len())?;
                 lost += file.len() - kept;
             }
         }
         Ok(lost)
     }
+}
+
+#[test]
+fn a_power_cut_keeps_what_was_synced_and_leaves_holes_in_the_rest() {
+    let root = tempfile::tempdir().unwrap();
+    let (data, disk) = (root.path().join("data"), DiskControl { directory: root.path().join("c") });
+    let path = with_parents(data.join("file")).unwrap();
+    fs::write(&path, [1; 100]).unwrap();
+    disk.reset(&data).unwrap();
+    fs::write(disk.directory.join("synced"), "").unwrap();
+    fs::write(&path, [1; 9000]).unwrap();
+    assert_eq!(disk.lose_unsynced(&data).unwrap(), 8900);
+    let bytes = fs::read(&path).unwrap();
+    let runs: Vec<_> = bytes.chunk_by(u8::eq).map(|run| (run[0], run.len())).collect();
+    assert_eq!(runs, [(1, 100), (0x5A, 3996), (0, 4096), (1, 808)]);
 }
