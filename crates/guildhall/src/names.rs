@@ -3,6 +3,7 @@
 use std::fmt::Display;
 
 use unicode_normalization::UnicodeNormalization;
+use unicode_security::skeleton;
 
 use crate::failure::{Failure, Outcome};
 use crate::output::quoted;
@@ -15,30 +16,36 @@ const MATCHES_SHOWN_MAX: usize = 8;
 
 /// A search through candidates, in constant memory.
 ///
-/// Anyone can take any name, also one that looks like another's id. So a name never wins over a
-/// prefix or the other way round: two matches of any kind are an error. Only a whole id is
-/// beyond doubt.
+/// Anyone can take any name, also one that looks like another's name or id. So a name never wins
+/// over a prefix, nor an exact name over one that only looks like it: two matches of any kind are
+/// an error. Only a whole id is beyond doubt.
 pub struct Search<'a, Id> {
     kind: &'static str,
     wanted: &'a str,
     folded: String,
+    looks: Looks,
     matches: Vec<(Id, String)>,
     count: usize,
+    /// Whether any match is more than a lookalike.
+    is_named: bool,
 }
 
 impl<'a, Id: Display> Search<'a, Id> {
     /// Starts looking for a `kind` of thing.
     pub fn new(kind: &'static str, wanted: &'a str) -> Self {
-        Self { kind, wanted, folded: fold(wanted), matches: Vec::new(), count: 0 }
+        let (folded, looks) = (fold(wanted), Looks::of(wanted));
+        Self { kind, wanted, folded, looks, matches: Vec::new(), count: 0, is_named: false }
     }
 
     /// Considers one candidate.
     pub fn offer(&mut self, id: Id, name: &str) {
         let is_whole_id = self.folded.parse::<guildhall_protocol::Hash>().is_ok();
-        let by_name = !is_whole_id && !name.is_empty() && fold(name) == self.folded;
+        let has_name = !is_whole_id && !name.is_empty();
         let by_id =
             || self.folded.len() >= PREFIX_DIGITS_MIN && id.to_string().starts_with(&self.folded);
-        if by_name || by_id() {
+        let is_named = has_name && fold(name) == self.folded || by_id();
+        if is_named || has_name && self.looks.resemble(&Looks::of(name)) {
+            self.is_named |= is_named;
             self.count += 1;
             if self.matches.len() < MATCHES_SHOWN_MAX {
                 self.matches.push((id, name.into()));
@@ -47,28 +54,68 @@ impl<'a, Id: Display> Search<'a, Id> {
     }
 
     /// The one match. `list` is the command that shows what there is.
-    pub fn finish(mut self, list: &str) -> Outcome<Id> {
+    pub fn finish(self, list: &str) -> Outcome<Id> {
+        self.finish_with_name(list).map(|(id, _)| id)
+    }
+
+    /// As [`Search::finish`], with the match's own name.
+    pub fn finish_with_name(mut self, list: &str) -> Outcome<(Id, String)> {
         let (kind, wanted, count) = (self.kind, quoted(self.wanted), self.count);
-        match count {
-            1 => Ok(self.matches.remove(0).0),
-            0 => Err(Failure::usage(format_args!("no {kind} has the name or id {wanted}")).next(
-                format_args!(
-                    "see `guildhall {list}`; an id needs {PREFIX_DIGITS_MIN} digits or more"
-                ),
-            )),
-            _ => {
-                let rows = self.matches.iter().map(|(id, name)| format!("\n{id} {}", quoted(name)));
-                let rows: String = rows.collect();
-                Err(Failure::usage(format_args!("{wanted} fits {count} {kind}s:{rows}"))
-                    .next("give the id of the one you mean"))
+        let rows = self.matches.iter().map(|(id, name)| format!("\n{id} {}", quoted(name)));
+        let rows: String = rows.collect();
+        let cause = match count {
+            0 => {
+                return Err(Failure::usage(format_args!("no {kind} has the name or id {wanted}"))
+                    .next(format_args!(
+                        "see `guildhall {list}`; an id needs {PREFIX_DIGITS_MIN} digits or more"
+                    )));
             }
-        }
+            1 if self.is_named => return Ok(self.matches.remove(0)),
+            // The one that was meant may have left, and this may be someone else.
+            1 => format!("no {kind} has the name {wanted}, but one has a name like it:{rows}"),
+            _ => format!("{wanted} fits {count} {kind}s:{rows}"),
+        };
+        Err(Failure::usage(cause).next("give the id of the one you mean"))
     }
 }
 
 /// Ignores case, outer spaces, and whether an accent is typed with its letter or after it.
 fn fold(name: &str) -> String {
     name.trim().nfc().collect::<String>().to_lowercase()
+}
+
+/// What a name can be taken for, by the skeletons of Unicode's TR39, in any letter case.
+struct Looks {
+    /// A letter and its capital may resemble different letters: Greek ν is like v, and Ν like N.
+    /// So one skeleton is of the name with case ignored first, and one with case ignored last.
+    skeletons: [String; 2],
+    /// A right-to-left override can show the letters in another order.
+    is_reordered: bool,
+}
+
+impl Looks {
+    fn of(name: &str) -> Self {
+        // The skeleton drops the other invisible characters. U+2800 is the blank Braille cell.
+        let is_blank = |c: &char| c.is_whitespace() || c.is_control() || *c == '\u{2800}';
+        let shape = |text: &str| skeleton(text).collect::<String>();
+        let caseless = |text: &str| shape(&shape(&text.to_uppercase()).to_lowercase());
+        let visible: String = name.chars().filter(|c| !is_blank(c)).collect();
+        let plain: String = visible.nfkc().filter(|c| !is_blank(c)).collect();
+        let skeletons = [caseless(&plain), caseless(&shape(&visible).nfkc().collect::<String>())];
+        Self { skeletons, is_reordered: name.contains('\u{202e}') }
+    }
+
+    fn resemble(&self, other: &Self) -> bool {
+        let sorted = |text: &str| {
+            let mut letters: Vec<char> = text.chars().collect();
+            letters.sort_unstable();
+            letters
+        };
+        let alike = |ours: &str, theirs: &str| {
+            ours == theirs || other.is_reordered && sorted(ours) == sorted(theirs)
+        };
+        self.skeletons.iter().any(|ours| other.skeletons.iter().any(|theirs| alike(ours, theirs)))
+    }
 }
 
 /// The start of an id.
@@ -98,6 +145,52 @@ mod tests {
         assert_eq!(find("ABAB", "x"), Ok(ADA));
         assert!(find("aba", "x").unwrap_err().starts_with("no user"));
         assert!(find("", "").unwrap_err().starts_with("no user"));
+    }
+
+    fn find_among(wanted: &str, names: [&str; 2]) -> Result<PublicKey, String> {
+        let mut search = Search::new("user", wanted);
+        search.offer(ADA, names[0]);
+        search.offer(OTHER, names[1]);
+        search.finish("roster").map_err(|failure| failure.cause)
+    }
+
+    #[test]
+    fn names_that_look_alike_are_ambiguous() {
+        let twins = [
+            ("Mark", "M\u{430}rk"),
+            ("Mark", "\u{41c}ark"),
+            ("mark", "rnark"),
+            ("Mark", "Ma\u{200b}rk"),
+            ("Mark", "Mark\u{fe0f}\u{3164}"),
+            ("Mark", "Ma\u{200a}rk\u{2800}"),
+            ("Mark", "\u{ff2d}\u{1d5ba}rk"),
+            ("Mark", "\u{202e}kraM"),
+            ("Ian", "lan"),
+            ("Eve", "E\u{3bd}e"),
+            ("Nora", "\u{39d}0ra"),
+            ("Weiß", "WEISS"),
+        ];
+        for (name, twin) in twins {
+            for wanted in [name.to_owned(), name.to_lowercase()] {
+                let error = find_among(&wanted, [name, twin]).unwrap_err();
+                assert!(error.contains("fits 2 users"), "{twin}: {error}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_lookalike_alone_is_shown_and_not_chosen() {
+        let error = find("Mark", "M\u{430}rk").unwrap_err();
+        assert!(error.contains("a name like it") && error.contains(&OTHER.to_string()), "{error}");
+    }
+
+    #[test]
+    fn names_that_differ_to_the_eye_stay_apart() {
+        for names in [["Mark", "Marc"], ["Rene", "René"], ["Mark", "Марк"], ["名前", "名字"]]
+        {
+            assert_eq!(find_among(names[0], names), Ok(ADA));
+            assert_eq!(find_among(names[1], names), Ok(OTHER));
+        }
     }
 
     #[test]

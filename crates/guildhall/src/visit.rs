@@ -35,6 +35,13 @@ pub struct Visit {
     pub stream: StreamId,
 }
 
+/// The row of a map that an argument means.
+pub struct Found {
+    pub key: PublicKey,
+    /// A member's name, unless they have none or were named by their whole key.
+    pub name: Option<String>,
+}
+
 impl Visit {
     /// The stream's state.
     pub fn state(&self) -> &VerifiedStream {
@@ -53,7 +60,7 @@ impl Visit {
     }
 
     /// A whole key, or the one member of the group with this name or key prefix.
-    pub async fn find_user(&self, wanted: &str) -> Outcome<PublicKey> {
+    pub async fn find_user(&self, wanted: &str) -> Outcome<Found> {
         self.find("member", wanted, self.group.id().stream(), MapName::Roster, "roster GROUP").await
     }
 
@@ -65,9 +72,9 @@ impl Visit {
         stream: StreamId,
         map: MapName,
         list: &str,
-    ) -> Outcome<PublicKey> {
+    ) -> Outcome<Found> {
         if let Ok(key) = wanted.parse() {
-            return Ok(key);
+            return Ok(Found { key, name: None });
         }
         let mut search = Search::new(kind, wanted);
         let mut pages = self.group.list(stream, map, LISTING_ROWS_MAX);
@@ -80,7 +87,8 @@ impl Visit {
                 Rows::Invites(rows) => rows.iter().for_each(|(key, _)| search.offer(*key, "")),
             }
         }
-        search.finish(list)
+        let (key, name) = search.finish_with_name(list)?;
+        Ok(Found { key, name: Some(name).filter(|name| !name.is_empty()) })
     }
 }
 

@@ -5,7 +5,7 @@ use guildhall_protocol::{HandoffOutcome, Hint};
 use serde_json::json;
 
 use super::members::Subject;
-use super::saved;
+use super::saved_about;
 use crate::account::Account;
 use crate::failure::{Failure, Kind, Outcome};
 use crate::names::short;
@@ -33,11 +33,8 @@ impl GovernanceCommand {
             Self::Owner(Subject { place, user }) => {
                 let visit = account.visit(&place).await?;
                 let user = visit.find_user(&user).await?;
-                saved(
-                    account.output,
-                    "Ownership passed",
-                    visit.group.pass_ownership(visit.stream, user).await?,
-                )
+                let receipt = visit.group.pass_ownership(visit.stream, user.key).await?;
+                saved_about(account.output, "Ownership passed to", &user, receipt)
             }
             Self::Handoff { group, server, .. } => hand_off(account, &group, server).await,
         }

@@ -171,7 +171,7 @@ async fn revoke(account: &mut Account, place: &Place, wanted: &str) -> Outcome {
         false => {
             let key =
                 visit.find("invite", wanted, visit.stream, MapName::Invites, "invite list PLACE");
-            vec![(visit.stream, key.await?)]
+            vec![(visit.stream, key.await?.key)]
         }
     };
     // One that is gone already must not leave the link's others standing.

@@ -7,7 +7,7 @@ use guildhall_protocol::verify::Rows;
 use guildhall_protocol::{Content, MapName, PublicKey, Role, Time};
 use serde_json::json;
 
-use super::saved;
+use super::{saved, saved_about};
 use crate::account::Account;
 use crate::commits::role_name;
 use crate::failure::{Failure, Outcome};
@@ -74,7 +74,8 @@ impl Subject {
     ) -> Outcome {
         let visit = account.visit(&self.place).await?;
         let user = visit.find_user(&self.user).await?;
-        saved(account.output, done, visit.group.write(visit.stream, content(user)).await?)
+        let receipt = visit.group.write(visit.stream, content(user.key)).await?;
+        saved_about(account.output, done, &user, receipt)
     }
 }
 
@@ -104,14 +105,15 @@ impl MemberCommand {
                 let visit = account.visit(&place).await?;
                 let user =
                     visit.find("ban", &user, visit.stream, MapName::Bans, "bans PLACE").await?;
-                saved(account.output, "Unbanned", visit.group.unban(visit.stream, user).await?)
+                let receipt = visit.group.unban(visit.stream, user.key).await?;
+                saved_about(account.output, "Unbanned", &user, receipt)
             }
             Self::Role { subject, role } => {
                 let role = match role {
                     Rank::Member => Role::Member,
                     Rank::Moderator => Role::Moderator,
                 };
-                subject.write(account, "Role set", |user| Content::SetRole { user, role }).await
+                subject.write(account, "Role set for", |user| Content::SetRole { user, role }).await
             }
         }
     }

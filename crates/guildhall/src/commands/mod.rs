@@ -28,6 +28,7 @@ use crate::output::{self, Output};
 use crate::process;
 use crate::serve::Serve;
 use crate::store::Store;
+use crate::visit::Found;
 
 const AFTER_HELP: &str = "\
 Start with `guildhall demo`, or with `guildhall join LINK` if you were sent an invite.
@@ -177,12 +178,25 @@ impl UserCommand {
 
 /// Prints the receipt for a write, after the word for what it did.
 fn saved(output: Output, done: &str, receipt: Receipt) -> Outcome {
+    output.emit(receipt_json(&receipt), receipt_line(done, &receipt))
+}
+
+/// As [`saved`], for a write about a user, whom it names.
+fn saved_about(output: Output, done: &str, user: &Found, receipt: Receipt) -> Outcome {
+    let Found { key, name } = user;
+    let mut value = receipt_json(&receipt);
+    (value["user"], value["name"]) = (json!(key), json!(name));
+    let name = name.as_ref().map(|name| format!(" {}", output::quoted(name))).unwrap_or_default();
+    output.emit(value, receipt_line(&format!("{done} {key}{name}"), &receipt))
+}
+
+fn receipt_json(receipt: &Receipt) -> serde_json::Value {
     let (header, id) = (receipt.header(), receipt.id());
-    let position = header.position;
-    output.emit(
-        json!({ "stream": header.stream, "position": position, "id": id, "tenure": header.tenure }),
-        format_args!("{done}: saved at position {position}, commit {id:.8}"),
-    )
+    json!({ "stream": header.stream, "position": header.position, "id": id, "tenure": header.tenure })
+}
+
+fn receipt_line(done: &str, receipt: &Receipt) -> String {
+    format!("{done}: saved at position {}, commit {:.8}", receipt.position(), receipt.id())
 }
 
 #[test]
