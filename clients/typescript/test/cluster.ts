@@ -38,16 +38,18 @@ export async function startCluster() {
   assert.ok(kept?.directory, "the demo ended early");
   const { directory, web, processes } = kept;
 
-  /** Runs a command as the user of that profile, and gives its last result. */
-  async function as(profile: string, ...command: string[]) {
+  /** Runs a command as the user of that profile, and gives its results. */
+  async function lines(profile: string, ...command: string[]) {
     const { stdout } = await promisify(execFile)(program, [
       "--json",
       "--profile",
       join(directory, profile),
       ...command,
     ]);
-    return JSON.parse(stdout.trim().split("\n").at(-1) || "null");
+    return stdout.split("\n").flatMap((line) => (line ? [JSON.parse(line)] : []));
   }
+  /** The same, for its last result. */
+  const as = async (profile: string, ...command: string[]) => (await lines(profile, ...command)).at(-1) ?? null;
   const owner = (...command: string[]) => as("owner", ...command);
   const hintOf = async (name: string): Promise<string> =>
     (await owner("server", "show", "--config", join(directory, name, "guildhall.toml"))).server;
@@ -57,6 +59,7 @@ export async function startCluster() {
     ember,
     frost,
     hearth,
+    lines,
     as,
     owner,
     /** The home's page with an invite to the demo's own group, as the demo prints it. */

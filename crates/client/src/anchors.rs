@@ -1,6 +1,5 @@
 //! Holding each snapshot to the heads that were verified before it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use guildhall_protocol::verify::{Lie, VerifiedSnapshot, Verifier};
@@ -29,8 +28,11 @@ impl Anchors {
     pub fn of(group: &Group, stream: Option<StreamId>) -> Self {
         let streams = stream.unwrap_or(StreamId::ZERO)..=stream.unwrap_or(StreamId([0xff; 32]));
         let heads = &group.knowledge().heads;
-        let [proven, receipts] = [&heads.proven, &heads.receipts]
-            .map(|heads| heads.range(streams.clone()).map(|(_, head)| head.clone()).collect());
+        let proven = heads.proven.range(streams).map(|(_, head)| head.clone()).collect();
+        let receipts = match stream {
+            Some(stream) => heads.receipts.of(stream).to_vec(),
+            None => heads.receipts.all().cloned().collect(),
+        };
         Self { proven, receipts }
     }
 
@@ -43,6 +45,20 @@ impl Anchors {
         self.all().filter(|SignedHead { head: old, .. }| {
             let earlier = |head: &Head| head.stream == old.stream && head.position < old.position;
             statement.heads.iter().any(earlier)
+        })
+    }
+
+    fn has_receipt_beyond_seal(
+        &self,
+        chain: &Chain,
+        statement: &Statement,
+        parts: &[StreamSnapshot],
+    ) -> bool {
+        let mut ended =
+            self.receipts.iter().filter(|old| old.statement.value.tenure < statement.tenure);
+        ended.any(|old| {
+            part_for(old, statement, parts)
+                .is_some_and(|(_, part)| beyond_seal(chain, old, part).is_some())
         })
     }
 
@@ -61,6 +77,9 @@ impl Anchors {
             Ok(_) if !self.receipts.is_empty() && self.beyond(&kept.value).next().is_some() => {
                 Err(Lie::Rollback)
             }
+            Ok(_) if self.has_receipt_beyond_seal(verifier.chain, &kept.value, parts) => {
+                Err(Lie::Fork)
+            }
             checked => checked,
         };
         let snapshot = snapshot.map_err(|lie| match lie {
@@ -69,8 +88,20 @@ impl Anchors {
         })?;
         let knowledge = &mut *group.knowledge();
         knowledge.set_time(snapshot.time());
+        for (stream, &head) in snapshot.streams().iter().zip(&kept.value.heads) {
+            knowledge.heads.agree(verifier.chain, &SignedHead { head, statement: kept.clone() })?;
+            if let Some(lost) = knowledge.heads.contradicted(head.stream, stream.page()) {
+                return Err(Setback::Disowned(Lie::Fork, vec![lost.statement.clone()]));
+            }
+        }
         for &head in &kept.value.heads {
             knowledge.heads.prove(verifier.chain, SignedHead { head, statement: kept.clone() })?;
+        }
+        for stream in snapshot.streams() {
+            let (id, floor) = (stream.id(), stream.member().floor);
+            knowledge.heads.receipts.confirm(id, stream.page());
+            // The user left and came back, and may no longer see those commits.
+            knowledge.heads.receipts.remove(id, |receipt| receipt.position < floor);
         }
         // Only an open lists all of the user's streams, and so shows which they have left.
         if matches!(ask.operation, Operation::Open(_)) {
@@ -91,15 +122,16 @@ impl Anchors {
     ) -> Setback {
         for old in self.all() {
             let Head { stream, position, .. } = old.head;
-            let mut parts = statement.value.heads.iter().zip(parts);
-            let Some((head, part)) = parts.find(|(head, _)| head.stream == stream) else {
-                continue;
-            };
+            let Some((head, part)) = part_for(old, &statement.value, parts) else { continue };
             if let Some(evidence) = beyond_seal(chain, old, part) {
                 // The seal outranks the head, so the next snapshot is accepted from there.
                 let mut knowledge = group.knowledge();
                 knowledge.heads.forget(stream);
-                rewind(&mut knowledge.cursors, &evidence);
+                if let Some((_, seal)) = seal_passed(&evidence)
+                    && let Some(cursor) = knowledge.cursors.0.get_mut(&stream)
+                {
+                    *cursor = cursor.map(|next| next.min(seal));
+                }
                 return Error::Forked(Box::new(evidence)).into();
             }
             let rival = head.position == position && head.id != old.head.id;
@@ -116,6 +148,15 @@ impl Anchors {
     }
 }
 
+/// The head and the part that a snapshot has for the stream of `old`.
+fn part_for<'a>(
+    old: &SignedHead,
+    statement: &'a Statement,
+    parts: &'a [StreamSnapshot],
+) -> Option<(&'a Head, &'a StreamSnapshot)> {
+    statement.heads.iter().zip(parts).find(|(head, _)| head.stream == old.head.stream)
+}
+
 fn beyond_seal(chain: &Chain, old: &SignedHead, part: &StreamSnapshot) -> Option<Evidence> {
     let span = part.seal.as_ref().filter(|span| span.opening.position < old.head.position)?;
     let entry = span.slots.iter().next()?.ok()?.entry()?.clone();
@@ -126,13 +167,10 @@ fn beyond_seal(chain: &Chain, old: &SignedHead, part: &StreamSnapshot) -> Option
     evidence.check().is_ok().then_some(evidence)
 }
 
-/// Moves a cursor back to the seal, if `evidence` shows that what it passed there was no part of
-/// the stream.
-pub(crate) fn rewind(cursors: &mut BTreeMap<StreamId, u64>, evidence: &Evidence) {
-    if let Evidence::BeyondSeal { seal, .. } = evidence
-        && let Content::Seal { position, .. } = seal.entry.content
-        && let Some(cursor) = cursors.get_mut(&seal.stream)
-    {
-        *cursor = position.min(*cursor);
-    }
+/// The stream and position of a seal, if `evidence` shows that what was delivered from there on
+/// was no part of the stream.
+pub(crate) fn seal_passed(evidence: &Evidence) -> Option<(StreamId, u64)> {
+    let Evidence::BeyondSeal { seal, .. } = evidence else { return None };
+    let Content::Seal { position, .. } = seal.entry.content else { return None };
+    Some((seal.stream, position))
 }

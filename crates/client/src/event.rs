@@ -12,11 +12,12 @@ pub enum Event {
     /// Its pages are taken out, and follow as [`Event::Commits`].
     Snapshot(Arc<VerifiedSnapshot>),
     /// The next commits of a stream, ascending. None comes twice, and none is left out unless the
-    /// tail's mode skips it. In a tail of heads there may be only the head.
+    /// tail's mode skips it or it is a message that an earlier session delivered. In a tail of
+    /// heads there may be only the head.
     Commits {
         /// The stream.
         stream: StreamId,
-        /// How far the stream has now been delivered.
+        /// How far the session has now got.
         head: Head,
         /// The commits.
         commits: Vec<Commit>,

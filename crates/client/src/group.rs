@@ -1,6 +1,6 @@
 //! One user's knowledge of one group.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +14,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
+use crate::cursor::{Cursor, Cursors};
 use crate::directory::Directory;
 use crate::heads::Heads;
 use crate::outage::Outage;
@@ -44,8 +45,7 @@ struct Shared {
 pub(crate) struct Knowledge {
     pub directory: Directory,
     pub heads: Heads,
-    /// For each stream, the first position that no session has handed to the application.
-    pub cursors: BTreeMap<StreamId, u64>,
+    pub cursors: Cursors,
     pub counts: Counts,
     pub home_rests_until: Option<Instant>,
     pub outage: Outage,
@@ -126,16 +126,26 @@ impl Group {
     /// Sets the next position that the next session delivers of `stream`. With `None` the stream
     /// counts as unread. The verified heads stay, so a rollback is still caught.
     pub fn set_cursor(&self, stream: StreamId, next: Option<u64>) {
-        let cursors = &mut self.knowledge().cursors;
         match next {
-            Some(next) => cursors.insert(stream, next),
-            None => cursors.remove(&stream),
-        };
+            Some(next) => self.restore_cursor(stream, Cursor::at(next)),
+            None => drop(self.knowledge().cursors.0.remove(&stream)),
+        }
+    }
+
+    /// How far `stream` has been delivered, for an application that stores this apart.
+    pub fn cursor(&self, stream: StreamId) -> Option<Cursor> {
+        self.knowledge().cursors.0.get(&stream).copied()
+    }
+
+    /// Puts back what [`Group::cursor`] gave.
+    pub fn restore_cursor(&self, stream: StreamId, cursor: Cursor) {
+        let commits = cursor.commits.min(cursor.messages);
+        self.knowledge().cursors.0.insert(stream, Cursor { commits, ..cursor });
     }
 
     /// Forgets every read position, so that the next session starts with first screens.
     pub fn clear_cursors(&self) {
-        self.knowledge().cursors.clear();
+        self.knowledge().cursors.0.clear();
     }
 
     /// What its requests have cost.

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{Chain, Evidence, Head, Signed, Statement, StreamId};
+use guildhall_protocol::{Chain, Evidence, Head, Header, Signed, Statement, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
+use crate::receipts::{Receipts, is_among};
 
 #[derive(Clone)]
 pub(crate) struct SignedHead {
@@ -19,9 +20,7 @@ pub(crate) struct SignedHead {
 pub(crate) struct Heads {
     /// Each is proven to descend from the one that it replaced.
     pub proven: BTreeMap<StreamId, SignedHead>,
-    /// The user's last commit, while it is beyond the proven head. A receipt comes with no proof
-    /// of descent, so putting it in that head's place could hide a fork.
-    pub receipts: BTreeMap<StreamId, SignedHead>,
+    pub receipts: Receipts,
 }
 
 /// [`Heads`] with each statement written once.
@@ -34,27 +33,37 @@ pub(crate) struct StoredHeads {
 
 impl Heads {
     fn of(&self, stream: StreamId) -> impl Iterator<Item = &SignedHead> {
-        self.proven.get(&stream).into_iter().chain(self.receipts.get(&stream))
+        self.proven.get(&stream).into_iter().chain(self.receipts.of(stream))
+    }
+
+    /// The furthest that the authority has said `stream` goes, by a head or a receipt.
+    pub fn latest(&self, stream: StreamId) -> Option<Head> {
+        self.of(stream).map(|kept| kept.head).max_by_key(|head| head.position)
     }
 
     /// Keeps a head that is proven to descend from the one kept when it was asked for.
     pub fn prove(&mut self, chain: &Chain, new: SignedHead) -> Result<(), Error> {
         self.agree(chain, &new)?;
         let Head { stream, position, .. } = new.head;
-        if self.receipts.get(&stream).is_some_and(|old| old.head.position <= position) {
-            self.receipts.remove(&stream);
-        }
+        self.receipts.remove(stream, |old| *old == new.head);
         if self.proven.get(&stream).is_none_or(|old| old.head.position < position) {
             self.proven.insert(stream, new);
         }
         Ok(())
     }
 
-    /// Keeps a receipt.
-    pub fn receive(&mut self, chain: &Chain, new: SignedHead) -> Result<(), Error> {
+    /// Keeps the receipt that `statement` gives for `header`.
+    pub fn receive(
+        &mut self,
+        chain: &Chain,
+        header: &Header,
+        statement: Arc<Signed<Statement>>,
+    ) -> Result<(), Error> {
+        let new = SignedHead { head: header.head(), statement };
         self.agree(chain, &new)?;
-        if self.of(new.head.stream).all(|old| old.head.position < new.head.position) {
-            self.receipts.insert(new.head.stream, new);
+        if self.proven.get(&header.stream).is_none_or(|old| old.head != new.head) {
+            self.receipts.remove_parent(header);
+            self.receipts.insert(new);
         }
         Ok(())
     }
@@ -69,27 +78,21 @@ impl Heads {
         }
     }
 
-    /// Whether any of `commits`, which ascend, stands where another is kept.
-    pub fn contradict(&self, stream: StreamId, commits: &[Commit]) -> bool {
-        self.of(stream).any(|SignedHead { head, .. }| {
-            let index = commits.binary_search_by_key(&head.position, Commit::position);
-            index.is_ok_and(|index| commits[index].id() != head.id)
-        })
+    /// A kept head at whose position `commits`, which ascend, have another.
+    pub fn contradicted(&self, stream: StreamId, commits: &[Commit]) -> Option<&SignedHead> {
+        self.of(stream).find(|old| is_among(&old.head, commits) == Some(false))
     }
 
     pub fn forget(&mut self, stream: StreamId) {
         self.proven.remove(&stream);
-        self.receipts.remove(&stream);
+        self.receipts.remove(stream, |_| true);
     }
 
     pub fn merge(&mut self, other: Self) {
-        for (ours, theirs) in
-            [(&mut self.proven, other.proven), (&mut self.receipts, other.receipts)]
-        {
-            for (stream, new) in theirs {
-                if ours.get(&stream).is_none_or(|old| old.head.position < new.head.position) {
-                    ours.insert(stream, new);
-                }
+        other.receipts.all().for_each(|receipt| self.receipts.insert(receipt.clone()));
+        for (stream, new) in other.proven {
+            if self.proven.get(&stream).is_none_or(|old| old.head.position < new.head.position) {
+                self.proven.insert(stream, new);
             }
         }
     }
@@ -105,21 +108,20 @@ impl Heads {
             (*head, index as u32)
         };
         let proven = self.proven.values().map(&mut row).collect();
-        let receipts = self.receipts.values().map(&mut row).collect();
+        let receipts = self.receipts.all().map(&mut row).collect();
         StoredHeads { statements, proven, receipts }
     }
 }
 
 impl From<StoredHeads> for Heads {
     fn from(StoredHeads { statements, proven, receipts }: StoredHeads) -> Self {
-        let load = |rows: Vec<(Head, u32)>| {
-            let row = |(head, index): (Head, u32)| {
-                let statement = statements.get(index as usize)?.clone();
-                Some((head.stream, SignedHead { head, statement }))
-            };
-            rows.into_iter().filter_map(row).collect()
+        let load = |(head, index): (Head, u32)| {
+            Some(SignedHead { head, statement: statements.get(index as usize)?.clone() })
         };
-        Self { proven: load(proven), receipts: load(receipts) }
+        let proven = proven.into_iter().filter_map(load).map(|kept| (kept.head.stream, kept));
+        let mut heads = Self { proven: proven.collect(), ..Self::default() };
+        receipts.into_iter().filter_map(load).for_each(|receipt| heads.receipts.insert(receipt));
+        heads
     }
 }
 

@@ -146,6 +146,17 @@ impl Group {
         window: Window,
         authors: &dyn AuthorCheck,
     ) -> Result<Reading, Error> {
+        let reading = self.read_page(stream, window, authors).await?;
+        self.check_receipts(reading.stream.head()).await.map(|()| reading)
+    }
+
+    /// One request. Receipts outside the page are not checked.
+    pub(crate) async fn read_page(
+        &self,
+        stream: StreamId,
+        window: Window,
+        authors: &dyn AuthorCheck,
+    ) -> Result<Reading, Error> {
         self.exchange(&mut Read { stream, window, authors, asker: Asker::default() }).await
     }
 

@@ -45,7 +45,7 @@ impl Listings {
     /// The next page, or `None` after the last. Safe to cancel.
     pub async fn next(&mut self) -> Result<Option<VerifiedListing>, Error> {
         let Self { stream, map, rows, from: Some(from), .. } = *self else { return Ok(None) };
-        let known = self.group.knowledge().heads.proven.get(&stream).map(|known| known.head);
+        let known = self.group.knowledge().heads.latest(stream);
         let operation = Operation::List { stream, map, from, rows };
         let mut list = List { operation, known, asker: Asker::default() };
         let listing = self.group.exchange(&mut list).await?;

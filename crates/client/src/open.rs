@@ -67,6 +67,7 @@ impl Opener {
         let (mut snapshot, connection) = Exchange::new(&group, &mut self).run().await?;
         let mut pages = Vec::with_capacity(snapshot.streams().len());
         for stream in snapshot.streams_mut() {
+            group.check_receipts(stream.head()).await?;
             let mut page = stream.take_page();
             if let Some(&window @ Window::Before { count, .. }) = self.windows.get(&stream.id()) {
                 let wanted = window.within(stream.readable());
@@ -198,6 +199,9 @@ impl Group {
     /// The current state of all the user's streams, with no commits.
     pub async fn snapshot(&self) -> Result<VerifiedSnapshot, Error> {
         let snapshot = self.exchange(&mut Opener::resuming(&BTreeMap::new(), None)).await?;
+        for stream in snapshot.streams() {
+            self.check_receipts(stream.head()).await?;
+        }
         if snapshot.streams().is_empty() { Err(Error::NotMember) } else { Ok(snapshot) }
     }
 
@@ -209,7 +213,7 @@ impl Group {
         if invites.len() > ENTRIES_MAX {
             return Err(Refusal::TooLarge.into());
         }
-        let cursors = self.knowledge().cursors.clone();
+        let cursors = self.knowledge().cursors.starts(view.tail.unwrap_or(TailMode::Full));
         let mut opener = Opener::resuming(&cursors, view.tail);
         let joined = invites.iter().map(|(stream, _)| *stream);
         let usual = || joined.chain([self.id().stream()]).collect();

@@ -11,10 +11,10 @@ use guildhall_protocol::verify::{Commit, Follower, VerifiedSnapshot, VerifiedStr
 use guildhall_protocol::{Entry, Head, Refusal, StreamId, TailMode, Window};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::anchors::rewind;
+use crate::anchors::seal_passed;
 use crate::open::{Opened, Opener};
 use crate::tail::{End, News, Tail};
-use crate::{Error, Event, Fault, Group, Incident, Origin};
+use crate::{Cursor, Error, Event, Fault, Group, Incident, Origin};
 
 /// A tail that ends sooner than this adds to a streak, which slows reopening down.
 const BRIEF: Duration = Duration::from_secs(1);
@@ -32,12 +32,24 @@ enum Done {
     Read(Vec<Commit>),
 }
 
+struct Queued {
+    event: Event,
+    /// For [`Event::Commits`], the first position that it covers, delivered or skipped.
+    start: u64,
+}
+
+impl From<Event> for Queued {
+    fn from(event: Event) -> Self {
+        Self { event, start: 0 }
+    }
+}
+
 /// A stream of [`Event`]s. Dropping it closes its connection.
 pub struct Session {
     group: Group,
     mode: Option<TailMode>,
     snapshot: Arc<VerifiedSnapshot>,
-    events: VecDeque<Event>,
+    events: VecDeque<Queued>,
     /// For each of the user's streams, the first position that is not in an event yet.
     cursors: BTreeMap<StreamId, u64>,
     /// Heads of the snapshot that their cursors have not reached.
@@ -117,15 +129,8 @@ impl Session {
     /// caught up. After an error, calling again tries again with no gap. Safe to cancel.
     pub async fn next(&mut self) -> Result<Option<Event>, Error> {
         loop {
-            if let Some(event) = self.events.pop_front() {
-                match event {
-                    Event::Commits { stream, head, .. } => {
-                        self.group.set_cursor(stream, Some(head.position + 1));
-                    }
-                    Event::StreamRemoved(stream) => self.group.set_cursor(stream, None),
-                    _ => {}
-                }
-                return Ok(Some(event));
+            if let Some(queued) = self.events.pop_front() {
+                return Ok(Some(self.hand_over(queued)));
             }
             if let Some(work) = &mut self.work {
                 let done = work.await;
@@ -155,6 +160,21 @@ impl Session {
         }
     }
 
+    /// Moves the group's cursor past what the application is about to get.
+    fn hand_over(&self, Queued { mut event, start }: Queued) -> Event {
+        let cursors = &mut self.group.knowledge().cursors.0;
+        match &mut event {
+            Event::Commits { stream, head, commits, .. } => {
+                let cursor = cursors.entry(*stream).or_insert(Cursor::at(start));
+                let mode = self.mode.unwrap_or(TailMode::Full);
+                cursor.deliver(mode, (start, head.position + 1), commits);
+            }
+            Event::StreamRemoved(stream) => drop(cursors.remove(stream)),
+            _ => {}
+        }
+        event
+    }
+
     fn finish(&mut self, done: Result<Done, Error>) -> Result<(), Error> {
         match done {
             Ok(Done::Opened(Opened { snapshot, pages, connection })) => {
@@ -172,8 +192,10 @@ impl Session {
             Ok(Done::Read(commits)) => self.fill_gap(commits),
             Err(Error::Refused(Refusal::NoAccess)) if !self.gaps.is_empty() => self.reopen(),
             Err(error) => {
-                if let Error::Forked(evidence) = &error {
-                    rewind(&mut self.cursors, evidence);
+                if let Error::Forked(evidence) = &error
+                    && let Some((stream, seal)) = seal_passed(evidence)
+                {
+                    self.cursors.entry(stream).and_modify(|next| *next = seal.min(*next));
                 }
                 return Err(error);
             }
@@ -197,7 +219,7 @@ impl Session {
         let snapshot = self.snapshot.clone();
         let mut before = std::mem::take(&mut self.cursors);
         let resumed = !before.is_empty();
-        self.events.push_back(Event::Snapshot(snapshot.clone()));
+        self.events.push_back(Event::Snapshot(snapshot.clone()).into());
         for (stream, page) in snapshot.streams().iter().zip(pages) {
             let (id, member) = (stream.id(), stream.member());
             let cursor = before.remove(&id);
@@ -206,15 +228,15 @@ impl Session {
                     Some(old) => old.member().joined != member.joined,
                     None => (1..member.floor).contains(&cursor),
                 });
-            self.events.extend(rejoined.then_some(Event::StreamRemoved(id)));
+            self.events.extend(rejoined.then_some(Event::StreamRemoved(id).into()));
             if rejoined || resumed && cursor.is_none() {
-                self.events.push_back(Event::StreamAdded(id));
+                self.events.push_back(Event::StreamAdded(id).into());
             }
             self.absorb_stream(stream, page, cursor, resumed);
         }
-        self.events.extend(before.into_keys().map(Event::StreamRemoved));
+        self.events.extend(before.into_keys().map(|id| Event::StreamRemoved(id).into()));
         if self.gaps.is_empty() {
-            self.events.push_back(Event::CaughtUp);
+            self.events.push_back(Event::CaughtUp.into());
         }
     }
 
@@ -230,13 +252,15 @@ impl Session {
         let (start, origin) = match cursor {
             Some(cursor) => (cursor.clamp(member.floor, end), Origin::Gap),
             None if resumed && page.is_empty() => (member.joined, Origin::Gap),
-            None => (end, Origin::FirstScreen),
+            None => (page.first().map_or(end, Commit::position), Origin::FirstScreen),
         };
         self.cursors.insert(id, start);
         if let Some(last) = page.last() {
             self.deliver(last.header().head(), page, origin);
         } else if start == end {
-            self.group.set_cursor(id, Some(end));
+            let mut knowledge = self.group.knowledge();
+            let cursor = knowledge.cursors.0.entry(id).or_insert(Cursor::at(end));
+            *cursor = cursor.map(|next| next.min(end));
         } else if self.mode == Some(TailMode::Heads) {
             self.deliver(head, Vec::new(), origin);
         }
@@ -246,8 +270,10 @@ impl Session {
     }
 
     fn deliver(&mut self, head: Head, commits: Vec<Commit>, origin: Origin) {
-        self.cursors.insert(head.stream, head.position + 1);
-        self.events.push_back(Event::Commits { stream: head.stream, head, commits, origin });
+        let (stream, end) = (head.stream, head.position + 1);
+        let start = self.cursors.insert(stream, end).unwrap_or(end);
+        let event = Event::Commits { stream, head, commits, origin };
+        self.events.push_back(Queued { event, start });
     }
 
     fn read_gap(&mut self, gap: Head) {
@@ -272,7 +298,7 @@ impl Session {
         self.deliver(head, commits, Origin::Gap);
         if head.position == gap.position {
             self.gaps.pop();
-            self.events.extend(self.gaps.is_empty().then_some(Event::CaughtUp));
+            self.events.extend(self.gaps.is_empty().then_some(Event::CaughtUp.into()));
         }
     }
 
@@ -286,13 +312,13 @@ impl Session {
         self.deliver(commits[index].header().head(), commits, Origin::Tail);
         self.cursors.remove(&head.stream);
         self.tail.iter_mut().for_each(|tail| tail.unfollow(head.stream));
-        self.events.push_back(Event::StreamRemoved(head.stream));
+        self.events.push_back(Event::StreamRemoved(head.stream).into());
     }
 
     fn announce_tenures(&mut self) {
         let Some(chain) = self.group.chain() else { return };
         let new = chain.tenures().iter().skip(self.tenure as usize + 1);
-        self.events.extend(new.copied().map(Event::Handoff));
+        self.events.extend(new.map(|tenure| Event::Handoff(*tenure).into()));
         self.tenure = chain.current().number;
     }
 

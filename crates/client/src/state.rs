@@ -1,13 +1,13 @@
 //! What is kept of a group between runs.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use guildhall_protocol::verify::check_statement;
-use guildhall_protocol::{Card, Chain, GroupId, Head, Hint, Signed, Statement, StreamId};
+use guildhall_protocol::{Card, Chain, GroupId, Head, Hint, Signed, Statement};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
+use crate::cursor::Cursors;
 use crate::heads::{Heads, SignedHead, StoredHeads};
 
 /// What to store of a group between runs: its chain, addresses, signed heads and read positions.
@@ -20,12 +20,12 @@ pub struct GroupState {
     pub(crate) card: Option<Signed<Card>>,
     pub(crate) hints: Vec<Hint>,
     pub(crate) heads: StoredHeads,
-    pub(crate) cursors: BTreeMap<StreamId, u64>,
+    pub(crate) cursors: Cursors,
 }
 
 impl GroupState {
     pub(crate) fn new(id: GroupId, least_tenure: u32, hints: &[Hint]) -> Self {
-        let (hints, heads, cursors) = (hints.to_vec(), StoredHeads::default(), BTreeMap::new());
+        let (hints, heads, cursors) = (hints.to_vec(), StoredHeads::default(), Cursors::default());
         Self { id, least_tenure, chain: None, card: None, hints, heads, cursors }
     }
 
@@ -50,7 +50,7 @@ impl GroupState {
     }
 
     /// Adds what another process has stored of the same group since this one loaded its state:
-    /// the longer chain, and in each stream the later head and read position.
+    /// the longer chain, and in each stream the later head and read position, and all receipts.
     pub fn merge(&mut self, other: Self) {
         if other.id != self.id {
             return;
@@ -67,9 +67,7 @@ impl GroupState {
         let mut heads = Heads::from(std::mem::take(&mut self.heads));
         heads.merge(other.heads.into());
         self.heads = heads.store();
-        for (stream, next) in other.cursors {
-            self.cursors.entry(stream).and_modify(|ours| *ours = next.max(*ours)).or_insert(next);
-        }
+        self.cursors.merge(other.cursors);
     }
 
     /// The group.

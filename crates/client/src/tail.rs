@@ -170,13 +170,14 @@ impl Tail {
         if frame.steps.is_empty() {
             return Ok(None);
         }
-        let contradicted = knowledge.heads.contradict(head.stream, update.commits());
+        let contradicted = knowledge.heads.contradicted(head.stream, update.commits()).is_some();
         let signed = SignedHead { head, statement: Arc::new(checked.into_frame().statement) };
         if contradicted {
             knowledge.heads.agree(&chain, &signed).map_err(End::Final)?;
             return Err(Lie::Fork.into());
         }
         knowledge.heads.prove(&chain, signed).map_err(End::Final)?;
+        knowledge.heads.receipts.confirm(head.stream, update.commits());
         Ok(Some(News::Advanced(head, update.into_commits())))
     }
 }

@@ -13,7 +13,6 @@ use guildhall_protocol::{
 
 use crate::ask::{LIFETIME_S, unexpected};
 use crate::exchange::Exchange;
-use crate::heads::SignedHead;
 use crate::question::{Manner, Question, Setback};
 use crate::{Error, Group};
 
@@ -60,8 +59,7 @@ impl Question for Submission {
         knowledge.set_time(verdicts.time());
         for (Addressed { entry, .. }, result) in self.0.entries.iter().zip(verdicts.results()) {
             if let (Ok(receipt), true) = (result, entry.author == group.client().user()) {
-                let (head, statement) = (receipt.header().head(), statement.clone());
-                knowledge.heads.receive(verifier.chain, SignedHead { head, statement })?;
+                knowledge.heads.receive(verifier.chain, receipt.header(), statement.clone())?;
             }
         }
         Ok(verdicts)
@@ -109,6 +107,9 @@ impl Group {
     ) -> Result<(VerifiedVerdicts, Vec<Addressed>), Error> {
         if entries.len() > ENTRIES_MAX {
             return Err(Refusal::TooLarge.into());
+        }
+        for own in entries.iter().filter(|sent| sent.entry.author == self.client().user()) {
+            self.make_room_for_receipt(own.stream).await?;
         }
         let nonce = self.client().random().bytes();
         let mut submission = Submission(Submit { group: self.id(), tenure: 0, nonce, entries });

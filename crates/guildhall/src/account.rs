@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use guildhall_client::{Client, Environment, Fault, Group, Options};
+use guildhall_client::{Client, Cursor, Environment, Fault, Group, Options};
 use guildhall_host::{SystemClock, SystemRandom};
 use guildhall_net::{HttpNet, NetOptions};
 use guildhall_protocol::verify::VerifiedSnapshot;
@@ -22,7 +22,7 @@ struct Opened {
     /// Set once this run has seen it.
     name: Option<String>,
     /// How far this run's `tail` has got.
-    unread: BTreeMap<StreamId, u64>,
+    unread: BTreeMap<StreamId, Cursor>,
     /// The saved state that this run builds on, to tell whether another has saved since.
     basis: Option<Vec<u8>>,
 }
@@ -145,9 +145,11 @@ impl Account {
             .for_each(|stream| self.name_group(&stream.settings().name));
     }
 
-    /// Notes that a stream of the group opened last has been shown up to `next`.
-    pub fn shown(&mut self, stream: StreamId, next: u64) {
-        self.opened.last_mut().map(|opened| opened.unread.insert(stream, next));
+    /// Notes that a stream of the group opened last has been shown up to its cursor.
+    pub fn shown(&mut self, stream: StreamId) {
+        if let Some(Opened { group, unread, .. }) = self.opened.last_mut() {
+            unread.extend(group.cursor(stream).map(|cursor| (stream, cursor)));
+        }
     }
 
     /// Saves what has been verified, and warns of each lie that was worked around.
@@ -184,17 +186,20 @@ impl Account {
 impl Opened {
     fn merge(&mut self, saved: Option<SavedGroup>) -> SavedGroup {
         let mut state = self.group.state();
-        let (mut name, mut unread) = Default::default();
+        let (mut name, mut unread, mut skipped) = Default::default();
         let own = encode(&state);
         if let Some(saved) = saved {
             if self.basis != Some(encode(&saved.state)) {
                 state.merge(saved.state);
             }
-            (name, unread) = (saved.name, saved.unread);
+            (name, unread, skipped) = (saved.name, saved.unread, saved.skipped);
         }
         self.basis = Some(own);
-        BTreeMap::append(&mut unread, &mut self.unread);
-        SavedGroup { name: self.name.clone().unwrap_or(name), unread, state }
+        let name = self.name.clone().unwrap_or(name);
+        let mut saved = SavedGroup { name, unread, skipped, state };
+        let shown = std::mem::take(&mut self.unread);
+        shown.into_iter().for_each(|(stream, cursor)| saved.set_cursor(stream, cursor));
+        saved
     }
 }
 

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use guildhall_client::GroupState;
+use guildhall_client::{Cursor, GroupState};
 use guildhall_host::{Disk, SystemDisk};
 use guildhall_protocol::{Evidence, GroupId, Hint, StreamId, Tag, hash};
 use serde::de::DeserializeOwned;
@@ -29,9 +29,26 @@ pub struct Home {
 pub struct SavedGroup {
     /// Its name when it was last seen.
     pub name: String,
-    /// For each stream, the first position that `tail` has not shown.
+    /// For each stream, the position before which `tail` has shown every message.
     pub unread: BTreeMap<StreamId, u64>,
+    /// The first commit that `tail --light` has skipped, if that is earlier.
+    #[serde(default)]
+    pub skipped: BTreeMap<StreamId, u64>,
     pub state: GroupState,
+}
+
+impl SavedGroup {
+    /// How far `tail` has shown a stream.
+    pub fn cursor(&self, stream: StreamId) -> Option<Cursor> {
+        let messages = *self.unread.get(&stream)?;
+        Some(Cursor { commits: self.skipped.get(&stream).copied().unwrap_or(messages), messages })
+    }
+
+    pub fn set_cursor(&mut self, stream: StreamId, Cursor { commits, messages }: Cursor) {
+        self.unread.insert(stream, messages);
+        self.skipped.remove(&stream);
+        self.skipped.extend((commits < messages).then_some((stream, commits)));
+    }
 }
 
 #[derive(Serialize, Deserialize)]

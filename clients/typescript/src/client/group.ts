@@ -1,4 +1,3 @@
-import { base64urlnopad } from "@scure/base";
 import { signEntry } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
 import { SecretKey } from "../rules/keys.js";
@@ -11,28 +10,19 @@ import type { Commit } from "../verify/slots.js";
 import type { Snapshot, StreamView } from "../verify/snapshot.js";
 import type { Receipt } from "../verify/statement.js";
 import type { Verified } from "../verify/verified.js";
-import { decode, encode, list, pair, struct, u8, u64, utf8 } from "../wire/bcs.js";
-import { type Addressed, type Content, Head } from "../wire/entries.js";
+import { utf8 } from "../wire/bcs.js";
+import type { Addressed, Content } from "../wire/entries.js";
 import type { Refusal } from "../wire/frames.js";
-import { type Card, ChainPart, Hint } from "../wire/records.js";
+import type { Card, Hint } from "../wire/records.js";
 import type { MapName, Window } from "../wire/requests.js";
-import { Hash, type Signed } from "../wire/state.js";
+import type { Hash, Signed } from "../wire/state.js";
 import { Directory, type User } from "./directory.js";
 import { OutcomeUnknown, Refused, Stopped, Unreachable } from "./errors.js";
 import { GroupReader, NO_SLOTS } from "./reader.js";
 import { isAboutTime, Requester } from "./requester.js";
+import { readSaved, writeSaved } from "./saved.js";
 import { Follower, type GroupParts, type Session, type View } from "./session.js";
 import { never } from "./timing.js";
-
-const SAVED_VERSION = 1;
-const Saved = struct({
-  version: u8,
-  group: Hash,
-  chain: ChainPart,
-  hints: list(Hint),
-  heads: list(Head),
-  cursors: list(pair(Hash, u64)),
-});
 
 /** One user's way into one group. The group-wide stream's id is `id`. */
 export class Group {
@@ -53,26 +43,26 @@ export class Group {
   static restore(user: User, text: string): Group {
     const saved = readSaved(text);
     const group = new Group(user, saved.group, saved.hints);
-    const { directory, reader, cursors } = group.parts;
+    const { directory, requester, reader, cursors } = group.parts;
     if (saved.chain.records.length > 0) directory.learn(saved.chain);
     for (const head of saved.heads) reader.hold(head);
+    for (const receipt of saved.receipts) requester.ledger.receipts.add(receipt);
     for (const [stream, cursor] of saved.cursors) cursors.set(stream, cursor);
     return group;
   }
 
-  /** What to store between runs: the chain, the verified heads, and how far events were delivered. No secret. */
+  /** What to store between runs: the chain, the verified heads, receipts, and how far events were delivered. No secret. */
   save(): string {
-    const { directory, reader, cursors } = this.parts;
+    const { directory, requester, reader, cursors } = this.parts;
     const chain = { skipped: 0, records: directory.chain?.records ?? [], card: directory.card };
-    const saved = {
-      version: SAVED_VERSION,
+    return writeSaved({
       group: this.id,
       chain,
       hints: directory.hints,
       heads: [...reader.heads.values()],
+      receipts: requester.ledger.receipts.all(),
       cursors: [...cursors],
-    };
-    return base64urlnopad.encode(encode(Saved, saved));
+    });
   }
 
   /** The longest chain that has verified. */
@@ -170,6 +160,7 @@ export class Group {
   async submit(entries: readonly Addressed[]): Promise<(Receipt | Refusal)[]> {
     if (entries.length < 1 || entries.length > LIMITS.entries)
       throw new RangeError(`submit 1 to ${LIMITS.entries} entries`);
+    for (const { stream } of entries) await this.parts.reader.makeRoomForReceipt(stream, never());
     return this.parts.requester.submit(entries, never()).catch((error: unknown) => {
       throw error instanceof Unreachable || error instanceof Stopped ? new OutcomeUnknown(entries, error) : error;
     });
@@ -194,14 +185,4 @@ export class Group {
       throw error;
     }
   }
-}
-
-function readSaved(text: string) {
-  try {
-    const saved = decode(Saved, base64urlnopad.decode(text.trim()));
-    if (saved.version === SAVED_VERSION) return saved;
-  } catch {
-    // Reported below, since no server is to blame.
-  }
-  throw new RangeError("this is not a saved group, or it is from another version");
 }

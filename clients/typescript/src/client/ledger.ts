@@ -1,5 +1,6 @@
 // What the authority has signed lately, to catch it signing something else.
 
+import { headNamedBy } from "../rules/tip.js";
 import type { Chain } from "../verify/chain.js";
 import type { Commit } from "../verify/slots.js";
 import { type VerifiedStatement, vouched } from "../verify/statement.js";
@@ -8,17 +9,22 @@ import type { Head } from "../wire/entries.js";
 import { Evidence } from "../wire/frames.js";
 import type { Hash } from "../wire/state.js";
 import { Forked } from "./errors.js";
+import { Receipts } from "./receipts.js";
 
 const HEADS_MAX = 4096;
 
 /** Receipts, pages and the tail are each verified alone. This is where they meet. */
 export class Ledger {
+  readonly receipts = new Receipts();
   private readonly heads = new Map<string, { id: Hash; statement: VerifiedStatement | null }>();
 
   /** Throws `Forked` if the statement, or a commit under it, contradicts what came before. */
   record(chain: Chain, statement: VerifiedStatement, commits: readonly Commit[] = []): void {
     for (const head of vouched(statement)) this.note(chain, head, statement);
     for (const commit of commits) this.note(chain, commit, null);
+    for (const verdict of statement.value.verdicts) {
+      if (verdict.kind === "Committed") this.receipts.add(headNamedBy(verdict.value), verdict.value.previous);
+    }
     for (const name of this.heads.keys()) {
       if (this.heads.size <= HEADS_MAX) break;
       this.heads.delete(name);
@@ -32,6 +38,7 @@ export class Ledger {
     if (earlier && earlier.id !== id) {
       throw new Forked(first && second ? encode(Evidence, { kind: "Fork", group, records, first, second }) : null);
     }
+    if (this.receipts.of(stream).some((kept) => kept.position === position && kept.id !== id)) throw new Forked(null);
     if (!first) this.heads.set(name, { id, statement: second });
   }
 }

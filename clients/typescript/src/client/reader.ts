@@ -1,13 +1,18 @@
 // Snapshots, pages and listings, each checked against the heads that the user already holds.
 
+import { check } from "../lie.js";
 import type { Row } from "../rules/map.js";
+import type { Chain } from "../verify/chain.js";
 import { type Listing, type MapValues, verifyListing } from "../verify/listing.js";
 import type { Commit } from "../verify/slots.js";
 import { type Snapshot, type StreamView, verifySnapshot } from "../verify/snapshot.js";
 import type { Head } from "../wire/entries.js";
-import type { MapName, Operation, Window } from "../wire/requests.js";
+import type { Frame } from "../wire/frames.js";
+import type { Ask, MapName, Operation, Window } from "../wire/requests.js";
 import { type Hash, ZERO } from "../wire/state.js";
 import type { Won } from "./caller.js";
+import { Refused } from "./errors.js";
+import { RECEIPTS_MAX } from "./receipts.js";
 import type { Reply, Requester } from "./requester.js";
 
 /** Small enough that checking a page's signatures does not hold up a browser for long. */
@@ -29,8 +34,10 @@ export type Opening = Omit<Extract<Operation, { kind: "Open" }>, "kind" | "wants
 export class GroupReader {
   /** Each stream's last verified head. Every later one must descend from it. */
   readonly heads = new Map<Hash, Head>();
-  /** While a tail is followed it alone moves the heads, so that they stay on one line of descent. */
+  /** While a tail is followed, a read moves the heads only to vouch for a receipt that it has checked. */
   tailing = false;
+  /** The read that is checking a stream's receipts, so that concurrent calls do not all ask for the same page. */
+  private readonly checks = new Map<Hash, Promise<unknown>>();
 
   constructor(private readonly requester: Requester) {}
 
@@ -41,10 +48,54 @@ export class GroupReader {
   async open({ expected, windowOf, joins, tail }: Opening, signal: AbortSignal): Promise<Won<Reply<Snapshot>>> {
     const streams = [...new Set([...this.heads.keys(), ...expected])];
     const wants = streams.map((stream) => this.want(stream, windowOf(stream)));
-    return this.snapshot({ kind: "Open", joins, wants, tail }, signal);
+    const won = await this.snapshot({ kind: "Open", joins, wants, tail }, signal);
+    try {
+      for (const { state } of won.value.answer.streams) await this.checkReceipts(state.head, signal);
+    } catch (error) {
+      won.hangUp();
+      throw error;
+    }
+    return won;
   }
 
   async read(stream: Hash, window: Window, signal: AbortSignal): Promise<StreamView> {
+    const view = await this.readPage(stream, window, signal);
+    await this.checkReceipts(view.state.head, signal);
+    return view;
+  }
+
+  /** Checks receipts of `stream` until there is room for another. */
+  makeRoomForReceipt(stream: Hash, signal: AbortSignal): Promise<void> {
+    const { receipts } = this.requester.ledger;
+    const next = () => (receipts.of(stream).length < RECEIPTS_MAX ? null : receipts.oldestWindow(stream, 2n ** 53n));
+    return this.readReceipts(stream, next, signal);
+  }
+
+  /** Throws unless every receipt up to the head is part of the verified history. */
+  private checkReceipts({ stream, position }: Head, signal: AbortSignal): Promise<void> {
+    return this.readReceipts(stream, () => this.requester.ledger.receipts.oldestWindow(stream, position), signal);
+  }
+
+  /** A page starts where it was asked to, or at the floor, so each read throws or settles the oldest receipt. */
+  private async readReceipts(stream: Hash, next: () => Window | null, signal: AbortSignal): Promise<void> {
+    for (let window = next(); window; window = next()) {
+      const running = this.checks.get(stream);
+      if (running) {
+        await running.catch(() => {});
+        continue;
+      }
+      const reading = this.readPage(stream, window, signal).finally(() => this.checks.delete(stream));
+      this.checks.set(stream, reading);
+      await reading.catch((error: unknown) => {
+        if (!(error instanceof Refused && error.refusal === "NoAccess")) throw error;
+        // The user has left the stream, and can no longer be shown any of it.
+        this.requester.ledger.receipts.remove(stream, () => true);
+      });
+    }
+  }
+
+  /** One request. Receipts outside the page are not checked. */
+  private async readPage(stream: Hash, window: Window, signal: AbortSignal): Promise<StreamView> {
     const { value, hangUp } = await this.snapshot({ kind: "Read", value: this.want(stream, window) }, signal);
     hangUp();
     // The verifier has checked that there is exactly one.
@@ -72,11 +123,14 @@ export class GroupReader {
     let next: Hash | null = ZERO;
     while (next !== null) {
       const operation: Operation = { kind: "List", stream, map, from: next, rows: LISTING_ROWS };
-      const { value, hangUp }: Won<Reply<Listing<Name>>> = await this.requester.ask(
-        operation,
-        (chain, ask, frame) => verifyListing(chain, ask, map, frame),
-        signal,
-      );
+      const held = this.heads.get(stream);
+      const promised = [...this.requester.ledger.receipts.of(stream), ...(held ? [held] : [])];
+      const verify = (chain: Chain, ask: Ask, frame: Frame) => {
+        const listing = verifyListing(chain, ask, map, frame);
+        checkNotBefore(promised, [listing.head]);
+        return listing;
+      };
+      const { value, hangUp }: Won<Reply<Listing<Name>>> = await this.requester.ask(operation, verify, signal);
       hangUp();
       yield* value.answer.rows;
       next = value.answer.next;
@@ -88,12 +142,14 @@ export class GroupReader {
   }
 
   private async snapshot(operation: Operation, signal: AbortSignal): Promise<Won<Reply<Snapshot>>> {
-    const held = new Map(this.heads);
-    const won = await this.requester.ask(
-      operation,
-      (chain, ask, frame) => verifySnapshot(chain, ask, held, frame),
-      signal,
-    );
+    const { receipts } = this.requester.ledger;
+    const [held, promised] = [new Map(this.heads), receipts.all()];
+    const verify = (chain: Chain, ask: Ask, frame: Frame) => {
+      const snapshot = verifySnapshot(chain, ask, held, frame);
+      checkNotBefore(promised, snapshot.statement.value.heads);
+      return snapshot;
+    };
+    const won = await this.requester.ask(operation, verify, signal);
     const { answer, chain } = won.value;
     try {
       this.requester.ledger.record(
@@ -105,9 +161,24 @@ export class GroupReader {
       won.hangUp();
       throw forked;
     }
-    if (!this.tailing || (operation.kind === "Open" && operation.tail)) {
-      for (const { state } of answer.streams) this.hold(state.head);
+    const holdsAll = !this.tailing || (operation.kind === "Open" && operation.tail);
+    for (const { state, member, page } of answer.streams) {
+      if (receipts.confirm(state.head, page) || holdsAll) this.hold(state.head);
+      // The user left and came back, and may no longer see those commits.
+      receipts.remove(state.head.stream, ({ position }) => position < member.floor);
+    }
+    if (operation.kind === "Open") {
+      // Only an open lists all of the user's streams, and so shows which they have left.
+      const present = new Set(answer.streams.map(({ state }) => state.head.stream));
+      for (const gone of promised)
+        if (!present.has(gone.stream)) receipts.remove(gone.stream, ({ id }) => id === gone.id);
     }
     return won;
   }
+}
+
+/** No head may be earlier than what the authority had signed for its stream when it was asked. */
+function checkNotBefore(promised: readonly Head[], heads: readonly Head[]): void {
+  const reached = new Map(heads.map(({ stream, position }) => [stream, position]));
+  for (const { stream, position } of promised) check(position <= (reached.get(stream) ?? position), "Rollback");
 }

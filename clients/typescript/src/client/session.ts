@@ -8,6 +8,7 @@ import type { Addressed } from "../wire/entries.js";
 import type { TailMode, Window } from "../wire/requests.js";
 import type { Hash, Key } from "../wire/state.js";
 import type { Route, Won } from "./caller.js";
+import { type Cursor, cursorAfter, cursorAt, wasDelivered } from "./cursors.js";
 import type { Directory, User } from "./directory.js";
 import { Declined, Forked, Refused, Stopped } from "./errors.js";
 import { retryPauseMs } from "./outage.js";
@@ -56,8 +57,7 @@ export interface GroupParts {
   readonly directory: Directory;
   readonly requester: Requester;
   readonly reader: GroupReader;
-  /** Each stream's first position that has not been handed to the application. */
-  readonly cursors: Map<Hash, bigint>;
+  readonly cursors: Map<Hash, Cursor>;
 }
 
 /** A group's events, for `for await`. Leaving the loop closes it. It ends once the user is in no stream. */
@@ -125,8 +125,9 @@ export class Follower {
 
   private windowOf(stream: Hash): Window {
     if (this.mode === "Heads") return NO_SLOTS;
-    const start = this.parts.cursors.get(stream);
-    return start === undefined ? this.screen : { kind: "From", start, count: PAGE_SLOTS };
+    const cursor = this.parts.cursors.get(stream);
+    if (!cursor) return this.screen;
+    return { kind: "From", start: this.mode === "Full" ? cursor.commits : cursor.messages, count: PAGE_SLOTS };
   }
 
   private async *events(first: Opened): AsyncGenerator<Event, void> {
@@ -190,10 +191,19 @@ export class Follower {
     for (const stream of [...this.parts.cursors.keys()]) if (!this.followed.has(stream)) yield this.remove(stream);
     yield { kind: "Snapshot", snapshot };
     for (const view of snapshot.streams) {
-      const { state } = view;
-      if (this.mode !== "Heads")
-        for await (const commits of this.backlog(view)) yield this.deliver(commits, state, commits.at(-1));
-      this.parts.cursors.set(state.head.stream, state.head.position + 1n);
+      const { state, member } = view;
+      const { stream, position } = state.head;
+      const size = position + 1n;
+      if (this.mode === "Heads") {
+        // A later session in another mode starts with the screen that this one would have shown.
+        const { start } = windowRange(this.screen, member.floor, size);
+        if (!this.parts.cursors.has(stream)) this.parts.cursors.set(stream, cursorAt(start));
+        continue;
+      }
+      for await (const commits of this.backlog(view)) {
+        yield this.deliver(commits, state, commits[0]?.position ?? size, commits.at(-1));
+      }
+      if (!this.parts.cursors.has(stream)) this.parts.cursors.set(stream, cursorAt(size));
     }
     yield { kind: "CaughtUp" };
   }
@@ -208,9 +218,12 @@ export class Follower {
     yield* reader.pages(head.stream, (page.at(-1) ?? head).position + 1n, size, this.signal);
   }
 
-  private deliver(commits: readonly Commit[], state: StreamState, through = state.head): Event {
-    this.parts.cursors.set(through.stream, through.position + 1n);
-    return { kind: "Commits", stream: through.stream, commits, state };
+  /** `commits` are what the session's mode has of the positions from `start` up to `through`. */
+  private deliver(commits: readonly Commit[], state: StreamState, start: bigint, through = state.head): Event {
+    const { stream, position } = through;
+    const before = this.parts.cursors.get(stream) ?? cursorAt(start);
+    this.parts.cursors.set(stream, cursorAfter(before, this.mode, start, position + 1n, commits));
+    return { kind: "Commits", stream, commits: commits.filter((commit) => !wasDelivered(before, commit)), state };
   }
 
   private remove(stream: Hash): Event {
@@ -243,10 +256,11 @@ export class Follower {
       requester.ledger.record(chain, statement, commits);
       // A former tenure that kept its key could go on signing heartbeats.
       if (statement.value.tenure === chain.current.number) pulse.beat(stream, statement.value.time);
-      const moved = state.head.id !== this.followed.get(stream)?.head.id;
+      const start = (this.followed.get(stream) ?? state).head.position + 1n;
       this.followed.set(stream, state);
       reader.hold(state.head);
-      if (moved) yield this.deliver(commits, state);
+      requester.ledger.receipts.confirm(state.head, commits);
+      if (start <= state.head.position) yield this.deliver(commits, state, start);
       if (removes(update, user.key.public)) yield this.remove(stream);
     }
   }

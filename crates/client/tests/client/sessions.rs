@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use guildhall_client::{Event, Fault, GroupState, View};
-use guildhall_protocol::{Class, Frame, Policy, Setting, TailMode};
+use guildhall_protocol::{Class, Frame, Policy, Setting, TailMode, decode, encode};
 use guildhall_testhost::{Node, run};
 use tokio::time::{Instant, timeout};
 
@@ -208,4 +208,41 @@ fn a_direct_session_learns_new_addresses_when_it_reconnects() {
         assert!(timeout(Duration::from_secs(6), session.next()).await.is_err());
         assert_eq!(session.group().card().unwrap().hint.addresses, moved);
     });
+}
+
+#[test]
+fn only_delivery_moves_a_cursor_for_every_pair_of_modes() {
+    const MODES: [TailMode; 3] = [TailMode::Full, TailMode::Messages, TailMode::Heads];
+    for (first, second) in MODES.into_iter().flat_map(|first| MODES.map(|second| (first, second))) {
+        run(async {
+            let world = Federation::new(Policy::SinceJoin).await;
+            let (user, session) = world.member(false).await;
+            let start = head(&session, world.stream) + 1;
+            let mut stored = encode(&session.group().state());
+            drop(session);
+            let (mut delivered, mut posted) = (Vec::new(), Vec::new());
+            for mode in [first, second, TailMode::Full] {
+                let group = user.client.restore(decode(&stored).unwrap());
+                let view = View { tail: Some(mode), ..View::default() };
+                let mut session = group.resume(&view).await.unwrap();
+                let mut events = catch_up(&mut session).await;
+                if mode != TailMode::Heads {
+                    let seen = [delivered.clone(), positions(&events, world.stream)].concat();
+                    assert!(posted.iter().all(|at| seen.contains(at)), "{first:?}, {second:?}");
+                }
+                for _ in 0..5 {
+                    world.member(false).await;
+                    posted.push(world.post(1).await);
+                }
+                events.extend(reach(&mut session, world.stream, posted[posted.len() - 1]).await);
+                delivered.extend(positions(&events, world.stream));
+                stored = encode(&group.state());
+            }
+            let messages: Vec<_> = delivered.iter().filter(|at| posted.contains(at)).collect();
+            assert_eq!(messages, Vec::from_iter(&posted), "{first:?}, {second:?}");
+            delivered.sort();
+            delivered.dedup();
+            assert_eq!(delivered, span(start..=posted[14]), "{first:?}, {second:?}");
+        });
+    }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use guildhall_client::{Error, GroupState, Options, View};
 use guildhall_protocol::verify::Lie;
-use guildhall_protocol::{Evidence, Frame, Policy, Request};
+use guildhall_protocol::{Evidence, Frame, MapName, Policy, Request, Window, decode, encode};
 use guildhall_testhost::{Image, Node, run};
 use tokio::time::sleep;
 
@@ -31,11 +31,69 @@ fn a_lost_receipt_is_a_rollback_and_stops_the_server() {
         session.group().send_text(world.stream, "saved").await.unwrap();
         restore(&world, &images).await;
         let lied = Error::Lied { server: world.first.server, lie: Lie::Rollback };
+        let listing = session.group().list(world.stream, MapName::Roster, 1).next().await;
+        assert_eq!(listing.err(), Some(lied.clone()));
         assert_eq!(session.group().snapshot().await.err(), Some(lied));
         let shown =
             |request: &Request| matches!(request, Request::Witness { statement: Some(_), .. });
         assert!(user.net.sent_to(&world.first).iter().any(shown));
         assert!(world.homeless().client.join(&world.link, &View::default()).await.is_err());
+    });
+}
+
+#[test]
+fn a_lost_receipt_is_caught_after_others_write_past_it() {
+    for call in ["resume", "snapshot", "read", "write, then snapshot", "write only"] {
+        run(async {
+            let world = Federation::new(Policy::Full).await;
+            let (user, session) = world.member(false).await;
+            let (group, images) = (session.group().clone(), back_up(&world));
+            drop(session);
+            group.send_text(world.stream, "saved").await.unwrap();
+            restore(&world, &images).await;
+            world.post(3).await;
+
+            let group = user.client.restore(decode(&encode(&group.state())).unwrap());
+            let write = async || {
+                world.post(1).await;
+                group.send_text(world.stream, "later").await.err()
+            };
+            let error = match call {
+                "resume" => group.resume(&View::default()).await.err(),
+                "snapshot" => group.snapshot().await.err(),
+                "read" => group.read(world.stream, Window::newest(1)).await.err(),
+                "write, then snapshot" => write().await.or(group.snapshot().await.err()),
+                _ => {
+                    let mut error = None;
+                    for _ in 0..32 {
+                        error = error.or(write().await);
+                    }
+                    error
+                }
+            };
+            let lied = Error::Lied { server: world.first.server, lie: Lie::Fork };
+            assert_eq!(error, Some(lied), "{call}");
+        });
+    }
+}
+
+#[test]
+fn a_member_who_only_writes_keeps_a_bounded_state() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (_user, session) = world.member(false).await;
+        let (group, mut sizes) = (session.group(), Vec::new());
+        let blank = encode(&group.state()).len();
+        for _ in 0..200 {
+            world.post(1).await;
+            group.send_text(world.stream, "mine").await.unwrap();
+            sizes.push(encode(&group.state()).len());
+        }
+        assert!(sizes[199 - 32..].iter().max() <= sizes[..64].iter().max(), "{sizes:?}");
+        // One open, the writes, and a read for each 32 of them.
+        assert_eq!(group.counts().attempts, 1 + 200 + 6);
+        group.snapshot().await.unwrap();
+        assert!(encode(&group.state()).len() <= blank);
     });
 }
 

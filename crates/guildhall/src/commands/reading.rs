@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use guildhall_client::{Event, Group, Session, View};
+use guildhall_client::{Cursor, Event, Group, Session, View};
 use guildhall_protocol::verify::Commit;
 use guildhall_protocol::{StreamId, TailMode};
 use serde_json::json;
@@ -60,7 +60,7 @@ impl Screen {
             {
                 Ok(())
             }
-            Event::Commits { stream, head, commits, .. } => {
+            Event::Commits { stream, commits, .. } => {
                 if !output.json
                     && !commits.is_empty()
                     && self.current.replace(stream) != Some(stream)
@@ -68,7 +68,7 @@ impl Screen {
                     output.emit((), format_args!("-- {}", self.label(stream)))?;
                 }
                 self.print(&commits)?;
-                account.shown(stream, head.position + 1);
+                account.shown(stream);
                 Ok(())
             }
             Event::CaughtUp if output.json => output.emit(json!({ "event": "caught_up" }), ""),
@@ -134,16 +134,16 @@ impl Tail {
         let only = self.place.circle.as_ref().map(|_| visit.stream);
         let mut screen = Screen { only, ..Screen::new(account.output, group).await? };
         let saved = account.store.group(group.id())?.filter(|_| self.resume);
-        let unread = saved.map(|saved| saved.unread).unwrap_or_default();
         for stream in visit.snapshot.streams() {
             let (id, readable) = (stream.id(), stream.readable());
             let newest = readable.end.saturating_sub(self.last.into()).max(readable.start);
-            let mut start = readable.end;
             if only.is_none_or(|only| only == id) {
-                start = unread.get(&id).copied().unwrap_or(newest);
-                account.shown(id, start);
+                let cursor = saved.as_ref().and_then(|saved| saved.cursor(id));
+                group.restore_cursor(id, cursor.unwrap_or(Cursor::at(newest)));
+                account.shown(id);
+            } else {
+                group.set_cursor(id, Some(readable.end));
             }
-            group.set_cursor(id, Some(start));
         }
         let mode = if self.light { TailMode::Messages } else { TailMode::Full };
         let view = View { tail: (!self.no_follow).then_some(mode), ..View::default() };

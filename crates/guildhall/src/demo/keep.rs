@@ -23,8 +23,12 @@ pub async fn offer(
     let link = group.invite(&[group.id().stream(), owner.plans], INVITE_LIFETIME, None).await?;
     let store = Store::at(Some(directory.join("owner")))?;
     files::save_key(&store.key_file(), &owner.key)?;
-    let saved =
-        SavedGroup { name: GROUP_NAME.into(), unread: Default::default(), state: group.state() };
+    let saved = SavedGroup {
+        name: GROUP_NAME.into(),
+        unread: Default::default(),
+        skipped: Default::default(),
+        state: group.state(),
+    };
     store.update_group(group.id(), |_| saved)?;
 
     let program = shell_word(&std::env::current_exe().cannot("find this program")?);

@@ -85,6 +85,27 @@ fn a_server_takes_only_what_its_operator_allows() {
 }
 
 #[test]
+fn a_receipt_in_the_profile_is_checked_after_others_write_past_it() {
+    let world = World::new();
+    let mut server = world.server("ember", 3);
+    let (ada, link) = world.guild(&server);
+    let bob = world.member("bob", &link);
+    let data = server.config.directory(0).parent().unwrap().to_owned();
+    stop_all(&mut server, Signal::TERM);
+    copy_tree(&data, &world.path().join("earlier"));
+    start(&mut server);
+    ada.ok("send Guild saved");
+
+    stop_all(&mut server, Signal::TERM);
+    fs::remove_dir_all(&data).unwrap();
+    copy_tree(&world.path().join("earlier"), &data);
+    start(&mut server);
+    bob.ok("send Guild another history");
+    bob.ok("send Guild and more");
+    ada.fails("tail Guild --resume --no-follow", Kind::ServerLied, "");
+}
+
+#[test]
 fn a_forking_server_is_caught_with_evidence() {
     let world = World::new();
     let mut server = world.server("ember", 3);

@@ -132,6 +132,51 @@ fn moderators_invite_remove_and_purge() {
 }
 
 #[test]
+fn lookalikes_are_ambiguous_and_a_moderator_is_told_whom_they_hit() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, link) = world.guild(&server);
+    let [mark, twin, _] =
+        ["Mark", "M\u{430}rk", "Ma\u{200b}rk"].map(|name| world.member(name, &link));
+    let error = ada.fails("ban Guild Mark", Kind::Usage, "fits 3 members");
+    assert!(error.contains(&mark.key()) && error.contains(&twin.key()), "{error}");
+    assert!(ada.json("bans Guild").is_empty());
+
+    let banned = ada.ok(&format!("ban Guild {}", &twin.key()[..8]));
+    assert!(
+        banned.starts_with(&format!("Banned {} \"M\u{430}rk\": saved", twin.key())),
+        "{banned}"
+    );
+    let prefix = &mark.key()[..8];
+    for command in [format!("role Guild {prefix} moderator"), format!("owner Guild {prefix}")] {
+        let done = ada.json(&command).remove(0);
+        assert!(done["user"] == mark.key() && done["name"] == "Mark", "{done}");
+    }
+
+    for name in ["Plans", "PIans"] {
+        ada.ok(&format!("circle create Guild {name}"));
+    }
+    ada.fails("send Guild/Plans hello", Kind::Usage, "fits 2 circles");
+    ada.ok(&format!("group create Gui1d --server {}", server.hint));
+    ada.fails("send Guild hello", Kind::Usage, "fits 2 groups");
+}
+
+#[test]
+fn what_a_light_tail_skipped_is_shown_by_the_next_full_one() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, link) = world.guild(&server);
+    let light = ada.spawn("tail Guild --light");
+    light.until(|line| line["event"] == "caught_up");
+    world.member("bob", &link).ok("send Guild hello");
+    light.until(|line| line["text"] == "hello");
+    assert!(light.signal(Signal::TERM).success());
+    let resume = || ada.column("tail Guild --resume --no-follow", "kind");
+    assert_eq!(resume(), ["join"]);
+    assert!(resume().is_empty());
+}
+
+#[test]
 fn a_long_export_is_whole_and_in_order() {
     const COUNT: u64 = 5000;
     let world = World::new();

@@ -1,0 +1,47 @@
+// How far each stream has been handed to the application.
+
+import type { Commit } from "../verify/slots.js";
+import { type Infer, struct, u64 } from "../wire/bcs.js";
+import type { TailMode } from "../wire/requests.js";
+
+/**
+ * Only delivery moves a cursor, so it stays before what a light tail skips. `commits` is the first commit that was not
+ * delivered. Every message and purge before `messages` was, which is never less.
+ */
+export const Cursor = struct({ commits: u64, messages: u64 });
+export type Cursor = Infer<typeof Cursor>;
+
+export function cursorAt(next: bigint): Cursor {
+  return { commits: next, messages: next };
+}
+
+/** The cursor after `commits`, which is what a session in `mode` has of `start..end`. */
+export function cursorAfter(
+  before: Cursor,
+  mode: TailMode,
+  start: bigint,
+  end: bigint,
+  commits: readonly Commit[],
+): Cursor {
+  const unbrokenFrom = (first: bigint) =>
+    commits.reduce((next, { position }) => (position === next ? next + 1n : next), first);
+  switch (mode) {
+    case "Full":
+      return { commits: end, messages: larger(end, before.messages) };
+    case "Messages":
+      return { commits: before.commits < before.messages ? before.commits : unbrokenFrom(start), messages: end };
+    case "Heads": {
+      const next = unbrokenFrom(before.commits);
+      return { commits: next, messages: larger(next, unbrokenFrom(before.messages)) };
+    }
+  }
+}
+
+/** Whether a light session delivered this message or purge, after skipping something before it. */
+export function wasDelivered({ commits, messages }: Cursor, { position, header }: Commit): boolean {
+  return commits <= position && position < messages && (header.class === "Message" || header.class === "Purge");
+}
+
+function larger(one: bigint, other: bigint): bigint {
+  return one > other ? one : other;
+}

@@ -1,0 +1,93 @@
+// What a saved group remembers: receipts, and how far it has been delivered.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { Forked, type Group, SecretKey, type TailMode } from "../src/index.js";
+import { type Fixture, startFixture } from "./fixture.js";
+
+const limit = { timeout: 120_000 };
+let fixture: Fixture;
+
+before(async () => {
+  fixture = await startFixture();
+});
+
+after(() => fixture.stop());
+
+/** A new member with no open session, who has been shown everything so far. */
+async function member(servers = fixture) {
+  const key = new SecretKey();
+  const client = await servers.client(key.public.slice(0, 16), key);
+  const { group, session } = await client.join(servers.read("links/after-handoff"), { screen: 1 });
+  for await (const { kind } of session) if (kind === "CaughtUp") break;
+  return { client, group, joined: session.snapshot.streams[0]?.member.joined ?? assert.fail() };
+}
+
+/** The member whom the fixture has for this library. */
+async function tess(servers: Fixture, saved = servers.read("libraries/typescript")): Promise<Group> {
+  const group = (await servers.client("tess", new SecretKey(servers.read("users/tess/user.key")))).restore(saved);
+  await group.locate();
+  return group;
+}
+
+test("a lost receipt is caught after others write past it", limit, async (context) => {
+  const original = await startFixture();
+  context.after(original.stop);
+  const writer = await tess(original);
+  await writer.sendText(writer.id, "saved");
+  await original.stop();
+
+  const restored = await startFixture();
+  context.after(restored.stop);
+  const { group: other } = await member(restored);
+  const post = () => other.sendText(other.id, "another history");
+  for (let count = 0; count < 4; count++) await post();
+  const calls: ((group: Group) => Promise<unknown>)[] = [
+    (group) => group.resume().then((session) => session.close()),
+    (group) => group.resume({ mode: "Heads" }).then((session) => session.close()),
+    (group) => group.snapshot(),
+    (group) => group.read(group.id, { kind: "From", start: 0n, count: 1 }),
+  ];
+  for (const call of calls) await assert.rejects(call(await tess(restored, writer.save())), Forked);
+});
+
+test("a member who only writes keeps a bounded state", limit, async () => {
+  const [{ group }, { group: other }] = [await member(), await member()];
+  const sizes = [group.save().length];
+  for (let count = 0; count < 100; count++) {
+    await other.sendText(group.id, "theirs");
+    await group.sendText(group.id, "mine");
+    sizes.push(group.save().length);
+  }
+  assert.equal(Math.max(...sizes), sizes[32]);
+  await group.snapshot();
+  assert.equal(group.save().length, sizes[0]);
+});
+
+const MODES = ["Full", "Messages", "Heads"] as const;
+for (const modes of MODES.flatMap((first) => MODES.map((second): TailMode[] => [first, second, "Full"]))) {
+  test(`only delivery moves a cursor: ${modes.join(", ")}`, limit, async () => {
+    const { client, group, joined } = await member();
+    let saved = group.save();
+    const [delivered, posted]: [bigint[], bigint[]] = [[], []];
+    for (const mode of modes) {
+      const reader = client.restore(saved);
+      let last: bigint | undefined;
+      for await (const event of await reader.resume({ mode })) {
+        if (event.kind === "Commits") delivered.push(...event.commits.map(({ position }) => position));
+        if (event.kind === "Commits" && event.state.head.position === last) break;
+        if (event.kind !== "CaughtUp" || last !== undefined) continue;
+        assert.ok(mode === "Heads" || posted.every((position) => delivered.includes(position)));
+        const { group: newcomer } = await member();
+        for (let count = 0; count < 5; count++) posted.push((await newcomer.sendText(group.id, "hello")).position);
+        last = posted.at(-1);
+      }
+      saved = reader.save();
+    }
+    assert.deepEqual(
+      delivered.filter((position) => posted.includes(position)),
+      posted,
+    );
+    assert.equal(BigInt(new Set(delivered).size), (posted.at(-1) ?? 0n) - joined);
+  });
+}

@@ -1,0 +1,118 @@
+//! The user's receipts, kept until each is shown to be part of the history that they follow.
+//!
+//! A receipt comes with no proof of descent, and a later head says nothing about it either. Only
+//! a verified commit at its position does. A tail or a gap usually brings that commit, and
+//! otherwise it is read.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use guildhall_protocol::verify::Commit;
+use guildhall_protocol::{Head, Header, Refusal, StreamId, Window};
+
+use crate::heads::SignedHead;
+use crate::{Error, Group};
+
+/// With this many unchecked in a stream, a write there first checks the oldest.
+const RECEIPTS_MAX: usize = 32;
+/// Receipts within this many positions share one read.
+const WINDOW_SLOTS: u64 = 256;
+
+/// Each stream's unchecked receipts, by ascending position.
+#[derive(Default)]
+pub(crate) struct Receipts {
+    streams: BTreeMap<StreamId, Vec<SignedHead>>,
+    /// Held during a check's read, so that concurrent calls do not all ask for the same page.
+    turn: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Receipts {
+    pub fn of(&self, stream: StreamId) -> &[SignedHead] {
+        self.streams.get(&stream).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &SignedHead> {
+        self.streams.values().flatten()
+    }
+
+    pub fn insert(&mut self, new: SignedHead) {
+        let kept = self.streams.entry(new.head.stream).or_default();
+        if kept.iter().all(|old| old.head != new.head) {
+            kept.insert(kept.partition_point(|old| old.head.position < new.head.position), new);
+        }
+    }
+
+    /// Drops the receipts of `stream` that are `done` with.
+    pub fn remove(&mut self, stream: StreamId, done: impl Fn(&Head) -> bool) {
+        let Some(kept) = self.streams.get_mut(&stream) else { return };
+        kept.retain(|old| !done(&old.head));
+        if kept.is_empty() {
+            self.streams.remove(&stream);
+        }
+    }
+
+    /// Drops the receipt that `header` links to, since checking `header` will check both.
+    pub fn remove_parent(&mut self, header: &Header) {
+        self.remove(header.stream, |old| old.id == header.previous);
+    }
+
+    /// Drops the receipts that are among `commits`, which ascend.
+    pub fn confirm(&mut self, stream: StreamId, commits: &[Commit]) {
+        self.remove(stream, |head| is_among(head, commits) == Some(true));
+    }
+
+    /// A window that starts at the oldest receipt, if that is before `end`.
+    fn oldest_window(&self, stream: StreamId, end: u64) -> Option<Window> {
+        let positions = self.of(stream).iter().map(|receipt| receipt.head.position);
+        let start = positions.clone().next()?;
+        let end = end.min(start.saturating_add(WINDOW_SLOTS));
+        let last = positions.take_while(|position| *position < end).last()?;
+        Some(Window::From { start, count: (last - start + 1) as u32 })
+    }
+}
+
+/// Whether the commit at `head`'s position is `head`, if the ascending `commits` have one.
+pub(crate) fn is_among(head: &Head, commits: &[Commit]) -> Option<bool> {
+    let index = commits.binary_search_by_key(&head.position, Commit::position).ok()?;
+    Some(commits[index].id() == head.id)
+}
+
+impl Group {
+    /// Fails unless every receipt up to `head` is part of the verified history.
+    pub(crate) async fn check_receipts(&self, head: Head) -> Result<(), Error> {
+        let next = |receipts: &Receipts| receipts.oldest_window(head.stream, head.position + 1);
+        self.read_receipts(head.stream, next).await
+    }
+
+    /// Checks receipts of `stream` until there is room for another.
+    pub(crate) async fn make_room_for_receipt(&self, stream: StreamId) -> Result<(), Error> {
+        let next = |receipts: &Receipts| {
+            let is_full = receipts.of(stream).len() >= RECEIPTS_MAX;
+            is_full.then(|| receipts.oldest_window(stream, u64::MAX))?
+        };
+        self.read_receipts(stream, next).await
+    }
+
+    /// Reads each `next` window. A page starts where it was asked to, or at the floor, so each
+    /// read fails or settles the oldest receipt.
+    async fn read_receipts(
+        &self,
+        stream: StreamId,
+        next: impl Fn(&Receipts) -> Option<Window>,
+    ) -> Result<(), Error> {
+        let next = || next(&self.knowledge().heads.receipts);
+        while next().is_some() {
+            let turn = self.knowledge().heads.receipts.turn.clone();
+            let _turn = turn.lock().await;
+            let Some(window) = next() else { break };
+            match self.read_page(stream, window, &*self.client().options().authors).await {
+                // The user has left the stream, and can no longer be shown any of it.
+                Err(Error::Refused(Refusal::NoAccess)) => {
+                    self.knowledge().heads.receipts.remove(stream, |_| true);
+                }
+                read => drop(read?),
+            }
+        }
+        Ok(())
+    }
+}
