@@ -1,24 +1,23 @@
 // A group on screen: it turns a session's events into streams, and the composer's text into entries.
 
 import {
-  type Addressed,
   type Commit,
   type Event,
   type Group,
   type Hash,
   hash,
   type Key,
-  LIMITS,
-  OutcomeUnknown,
   Refused,
   type Session,
   type StreamState,
   type StreamView,
 } from "guildhall";
 import type { Checks } from "./checks.js";
+import { Composer } from "./composer.js";
 import { button, byId, count, element, nextTask, quoted } from "./dom.js";
+import { Outbox } from "./outbox.js";
 import { People } from "./people.js";
-import { clearProblem, explain, showProblem } from "./problems.js";
+import { explain, showProblem } from "./problems.js";
 import type { RowContext } from "./rows.js";
 import { saveGroup } from "./storage.js";
 import { Timeline } from "./timeline.js";
@@ -35,11 +34,12 @@ export class Hall {
   private readonly streams = new Map<Hash, Stream>();
   private readonly people: People;
   private readonly context: RowContext;
+  private readonly composer: Composer;
+  private readonly outbox: Outbox;
+  /** Changes only by the user's choice, so it may be a stream that they have been removed from. */
   private selected: Hash;
   private verifiedCommits = 0;
   private caughtUp = false;
-  /** A message with no receipt yet. Sending the same text again submits the same entry, which lands once. */
-  private unsure: { text: string; entry: Addressed } | null = null;
   private drawnStreams = "";
 
   constructor(
@@ -50,12 +50,18 @@ export class Hall {
     this.selected = group.id;
     this.people = new People(group);
     this.context = { me, checks, people: this.people, retract: (commit) => this.retract(commit) };
+    this.composer = new Composer(group.id, (stream, text) => this.send(stream, text));
+    this.outbox = new Outbox(group, (stream) => {
+      this.streams.get(stream)?.timeline.scrollToEnd();
+      this.save();
+    });
   }
 
   /** Runs until the user is in no stream. */
   async follow(session: Session): Promise<void> {
     byId("hall").hidden = false;
-    this.listen();
+    byId("notice").addEventListener("click", () => byId("notice").replaceChildren());
+    this.composer.focus();
     const [wide] = session.snapshot.streams;
     if (wide) this.people.load(wide.state.head.position).catch(showProblem);
     if (session.snapshot.refusals.some((refusal) => refusal && refusal !== "AlreadyMember")) {
@@ -64,13 +70,17 @@ export class Hall {
     for await (const event of session) {
       this.handle(event);
       this.draw();
-      const name = this.streams.get(this.group.id)?.state.settings.name;
-      if (name !== undefined) saveGroup(this.group, name);
+      this.save();
       await nextTask();
     }
-    byId("compose").hidden = true;
+    this.composer.close();
     this.checks.set("tail", "waiting", "Ended");
     byId("notice").replaceChildren("You are no longer a member of this group.");
+  }
+
+  private save(): void {
+    const name = this.streams.get(this.group.id)?.state.settings.name;
+    if (name !== undefined) saveGroup(this.group, name);
   }
 
   private handle(event: Event): void {
@@ -131,7 +141,6 @@ export class Hall {
     stream.timeline.root.remove();
     this.streams.delete(id);
     byId("notice").replaceChildren("You are no longer in ", quoted(stream.state.settings.name), ".");
-    if (id === this.selected) this.select(this.group.id);
   }
 
   private add(id: Hash, commits: readonly Commit[], state: StreamState): void {
@@ -139,6 +148,7 @@ export class Hall {
     if (!stream) return;
     stream.state = state;
     this.noteVerified(id, commits);
+    this.outbox.saw(commits);
     stream.timeline.append(commits);
     if (this.caughtUp && id !== this.selected)
       stream.unread += commits.filter(({ header }) => header.class === "Message").length;
@@ -152,6 +162,7 @@ export class Hall {
 
   private select(id: Hash): void {
     this.selected = id;
+    this.composer.show(id);
     for (const [other, { timeline }] of this.streams) timeline.root.hidden = other !== id;
     const stream = this.streams.get(id);
     if (stream) stream.unread = 0;
@@ -192,38 +203,10 @@ export class Hall {
     byId("streams").replaceChildren(...items);
   }
 
-  private listen(): void {
-    const form = byId<HTMLFormElement>("compose");
-    const draft = byId<HTMLTextAreaElement>("draft");
-    draft.addEventListener("keydown", (event) => {
-      if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
-      event.preventDefault();
-      form.requestSubmit();
-    });
-    form.addEventListener("submit", async (event) => {
-      event.preventDefault();
-      if (draft.readOnly || !draft.value.trim()) return;
-      draft.readOnly = true;
-      clearProblem();
-      await this.send(this.selected, draft.value).then(() => form.reset(), showProblem);
-      draft.readOnly = false;
-    });
-    byId("notice").addEventListener("click", () => byId("notice").replaceChildren());
-    draft.focus();
-  }
-
-  private async send(stream: Hash, text: string): Promise<void> {
-    const body = new TextEncoder().encode(text);
-    if (body.length > LIMITS.bodyBytes)
-      throw new RangeError(`a message has at most ${count(LIMITS.bodyBytes, "byte")}`);
-    const again = this.unsure?.text === text && this.unsure.entry.stream === stream ? this.unsure.entry : null;
-    const entry = again ?? (await this.group.sign(stream, { kind: "Message", content_type: "text/plain", body }));
-    this.unsure = { text, entry };
-    const [result] = await this.group.submit([entry]);
-    this.unsure = null;
-    if (result === "DeadlinePassed") throw new OutcomeUnknown([entry], new Refused(result));
-    if (typeof result === "string") throw new Refused(result);
-    this.streams.get(stream)?.timeline.scrollToEnd();
+  private send(id: Hash, text: string): void {
+    const stream = this.streams.get(id);
+    if (!stream) throw new Refused("NoAccess");
+    this.outbox.add(id, stream.state.settings.name, text);
   }
 
   private retract({ stream, position, entry }: Commit): void {

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, before, type TestContext, test } from "node:test";
-import type { Browser, Page } from "playwright-core";
+import type { Browser, Page, Route } from "playwright-core";
 import { type Cluster, startCluster } from "../../clients/typescript/test/cluster.js";
 import { launch } from "./browser.js";
 
@@ -43,7 +43,7 @@ async function say(page: Page, text: string): Promise<void> {
   await page.getByLabel("Message").fill(text);
   await page.getByLabel("Message").press("Enter");
   await sees(page, ".text", text);
-  await page.waitForFunction('document.getElementById("draft").value === ""');
+  assert.equal(await page.getByLabel("Message").inputValue(), "");
 }
 
 function sees(page: Page, selector: string, hasText: string | RegExp = ""): Promise<void> {
@@ -127,6 +127,89 @@ test("a handoff and a purge show as they happen, and a reload returns as the sam
   await sees(page, "#notice", "no longer a member");
 });
 
+/** The texts of a stream's messages, as its owner reads them. */
+async function messages(place: string): Promise<string[]> {
+  return (await cluster.lines("owner", "history", place)).flatMap(({ text }) => text ?? []);
+}
+
+/** Holds each `Submit` back until `handle` lets it go on. */
+function interceptWrites(page: Page, handle: (route: Route) => Promise<void>) {
+  return page.route("**/v1/client", (route) =>
+    route.request().postDataBuffer()?.[1] === 2 ? handle(route) : route.continue(),
+  );
+}
+
+test("a draft stays with its stream, and goes nowhere once the user is removed from it", async (context) => {
+  const page = await newcomer(context);
+  const draft = page.getByLabel("Message");
+  await join(page, await cluster.found("Drafts"));
+  await sees(page, "#check-tail.passed");
+  await cluster.owner("circle", "create", "Drafts", "Secret");
+  const { link } = await cluster.owner("invite", "create", "Drafts", "--with", "Secret");
+  await page.goto("about:blank");
+  await join(page, link);
+
+  await page.getByRole("button", { name: "Secret" }).click();
+  await draft.fill("for the circle");
+  await page.getByRole("button", { name: "Drafts" }).click();
+  assert.equal(await draft.inputValue(), "");
+  await draft.fill("for the group");
+  await page.getByRole("button", { name: "Secret" }).click();
+  assert.equal(await draft.inputValue(), "for the circle");
+
+  await draft.press("End");
+  await cluster.owner("kick", "Drafts/Secret", "Wren");
+  await sees(page, "#notice", "no longer in Secret");
+  await page.keyboard.type(" only\n");
+  await sees(page, "#problem", "not a member here");
+  assert.equal(await draft.inputValue(), "for the circle only");
+
+  await page.getByRole("button", { name: "Drafts" }).click();
+  await draft.press("Enter");
+  await sees(page, ".text", "for the group");
+  assert.deepEqual(await messages("Drafts"), ["for the group"]);
+});
+
+test("typing goes on while a receipt is awaited, and messages keep their order", async (context) => {
+  const page = await newcomer(context);
+  await join(page, await cluster.found("Typing"));
+  await sees(page, "#check-tail.passed");
+  let release = () => {};
+  const released = new Promise<void>((resolve) => {
+    release = resolve;
+  });
+  await interceptWrites(page, (route) => released.then(() => route.continue()));
+  await page.keyboard.type("ok\ndon't come at 5\ncome at");
+  assert.deepEqual(await page.locator("#outbox .unsent").allTextContents(), ["ok", "don't come at 5"]);
+  release();
+  await sees(page, ".text", "don't come at 5");
+  await page.locator("#outbox li").waitFor({ state: "detached" });
+  assert.equal(await page.getByLabel("Message").inputValue(), "come at");
+  assert.deepEqual(await messages("Typing"), ["ok", "don't come at 5"]);
+});
+
+test("a send that fails keeps its text and the next draft, and can be repeated", async (context) => {
+  const page = await newcomer(context);
+  await page.clock.install();
+  await join(page, await cluster.found("Failing"));
+  await sees(page, "#check-tail.passed");
+  let failing = true;
+  await interceptWrites(page, async (route) => {
+    if (!failing) return route.continue();
+    // Takes the request past its time limit.
+    await page.clock.fastForward(5000);
+    await route.abort();
+  });
+  await page.keyboard.type("first\nsecond");
+  await sees(page, "#outbox .failed", /first.*may or may not be saved/);
+  assert.equal(await page.getByLabel("Message").inputValue(), "second");
+  failing = false;
+  await page.getByRole("button", { name: "Send again" }).click();
+  await sees(page, ".text", "first");
+  await page.locator("#outbox li").waitFor({ state: "detached" });
+  assert.deepEqual(await messages("Failing"), ["first"]);
+});
+
 test("a damaged or revoked invite is explained", async (context) => {
   const link = await cluster.found("Closed");
   await cluster.owner("invite", "revoke", "Closed", link);
@@ -143,10 +226,10 @@ test("a damaged or revoked invite is explained", async (context) => {
 test("a false answer from the home is thrown away, and the page goes to the authority", async (context) => {
   const page = await newcomer(context);
   const link = await cluster.found("Honest");
-  // The home is played by this route: it gives chains truly, and answers every `Ask` with a false `Done`.
+  // The home is played by this route: it gives chains truly, and answers every `ViaHome` with a false `Done`.
   let lies = 0;
   await page.route(`${new URL(cluster.web).origin}/v1/client`, (route) => {
-    if (route.request().postDataBuffer()?.[1] !== 3) return route.continue();
+    if (route.request().postDataBuffer()?.[1] !== 8) return route.continue();
     lies++;
     return route.fulfill({ body: Buffer.from("0100000006", "hex") });
   });

@@ -1,0 +1,56 @@
+// The box that the user types in. A draft belongs to the stream that it was typed in, and goes to no other.
+
+import { type Hash, LIMITS } from "guildhall";
+import { byId, count } from "./dom.js";
+import { clearProblem, showProblem } from "./problems.js";
+
+export class Composer {
+  private readonly box = byId<HTMLTextAreaElement>("draft");
+  /** The drafts of the streams that are not shown. */
+  private readonly drafts = new Map<Hash, string>();
+
+  /** `send` takes the text over, or throws, which leaves it in the box. */
+  constructor(
+    private stream: Hash,
+    private readonly send: (stream: Hash, text: string) => void,
+  ) {
+    const form = byId<HTMLFormElement>("compose");
+    this.box.addEventListener("keydown", (event) => {
+      if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+      event.preventDefault();
+      form.requestSubmit();
+    });
+    form.addEventListener("submit", (event) => {
+      event.preventDefault();
+      if (this.box.value.trim()) this.submit();
+    });
+  }
+
+  focus(): void {
+    this.box.focus();
+  }
+
+  /** Only the user's own choice may call this, or words typed for one stream would go on in another. */
+  show(stream: Hash): void {
+    this.drafts.set(this.stream, this.box.value);
+    this.stream = stream;
+    this.box.value = this.drafts.get(stream) ?? "";
+  }
+
+  /** Hides the box, unless it holds text that the user may want to copy. */
+  close(): void {
+    byId("compose").hidden = !this.box.value;
+  }
+
+  private submit(): void {
+    clearProblem();
+    try {
+      if (new TextEncoder().encode(this.box.value).length > LIMITS.bodyBytes)
+        throw new RangeError(`a message has at most ${count(LIMITS.bodyBytes, "byte")}`);
+      this.send(this.stream, this.box.value);
+      this.box.value = "";
+    } catch (error) {
+      showProblem(error);
+    }
+  }
+}
