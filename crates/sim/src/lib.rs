@@ -11,6 +11,7 @@ mod actions;
 mod blame;
 mod cast;
 mod check;
+mod delivered;
 mod dice;
 mod dishonest;
 mod faults;

@@ -8,6 +8,7 @@ use guildhall_protocol::{StreamId, TailMode};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
+use crate::delivered::Delivered;
 use crate::dice::{ms, seconds};
 use crate::record::{Seen, Tick};
 use crate::{Cast, Stage};
@@ -19,7 +20,8 @@ struct App {
     cast: Arc<Cast>,
     handle: Group,
     progress: Progress,
-    /// The same for what has been delivered, which must go on from here.
+    delivered: BTreeMap<StreamId, Delivered>,
+    /// Where the open session must go on in each stream.
     cursors: BTreeMap<StreamId, u64>,
     /// No later than the request behind the latest snapshot, and so behind what follows it.
     opened: Tick,
@@ -28,7 +30,8 @@ struct App {
 pub async fn run(cast: Arc<Cast>, group: usize, user: usize, progress: Progress) {
     let (Stage { dice, record, .. }, link) = (&*cast.stage, &cast.groups[group].link);
     let handle = cast.users[user].client.invited(link);
-    let mut app = App { cast: cast.clone(), handle, progress, cursors: BTreeMap::new(), opened: 0 };
+    let (delivered, cursors) = Default::default();
+    let mut app = App { cast: cast.clone(), handle, progress, delivered, cursors, opened: 0 };
     let mut is_member = false;
     loop {
         dice.pause(50..2000).await;
@@ -63,6 +66,7 @@ impl App {
     /// Reads for a while, or for good once the faults are over. `false` if the user was removed.
     async fn follow(&mut self, mut session: Session, mode: TailMode, mut began: Tick) -> bool {
         let stage = self.cast.stage.clone();
+        self.cursors = self.delivered.iter().map(|(id, got)| (*id, got.start(mode))).collect();
         let mut until = Instant::now() + ms(stage.dice.pick(&[500, 5000, 60_000, 60_000]));
         loop {
             let Ok(next) = timeout_at(until, session.next()).await else {
@@ -103,7 +107,16 @@ impl App {
             Event::Commits { stream, head, commits, .. } => {
                 let from = self.cursors.insert(stream, head.position + 1);
                 reach(stream, head.position + 1);
-                record.see(&self.handle, self.opened, Seen::Delivery { mode, from, head, commits });
+                let runs = match self.delivered.get_mut(&stream).zip(from) {
+                    Some((delivered, from)) => delivered.take(mode, from, head, commits),
+                    None => {
+                        let cursor =
+                            self.handle.cursor(stream).expect("a delivery leaves a cursor");
+                        self.delivered.insert(stream, Delivered::new(cursor, &commits));
+                        vec![Seen::Delivery { mode, from, head, commits }]
+                    }
+                };
+                runs.into_iter().for_each(|run| record.see(&self.handle, self.opened, run));
             }
             Event::CaughtUp => {
                 session
@@ -115,6 +128,7 @@ impl App {
             Event::StreamRemoved(stream) => {
                 record.count("session: removed from a stream");
                 self.cursors.remove(&stream);
+                self.delivered.remove(&stream);
             }
             Event::StreamAdded(_) => record.count("session: added to a stream"),
             Event::Handoff(_) => record.count("session: crossed a handoff"),
