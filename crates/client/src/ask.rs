@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use guildhall_protocol::verify::{Lie, Verifier};
-use guildhall_protocol::{Ask, Frame, Open, Operation, PublicKey, Refusal, Request, Time, Verdict};
+use guildhall_protocol::{
+    Ask, Frame, Open, Operation, PublicKey, Refusal, Relayed, Request, Time, Verdict,
+};
 
 use crate::question::{Manner, Question, Setback};
 use crate::{Error, Fault, Group};
@@ -67,7 +69,12 @@ fn sign(
     let (user, secret) = (client.user(), client.random().bytes());
     let nonce = Ask::nonce_of(&secret);
     let ask = Ask { group: group.id(), tenure, user, via, nonce, expires, operation };
-    (Request::for_ask(client.key().sign(ask.clone()), secret).to_bytes(), ask)
+    let signed = client.key().sign(ask.clone());
+    let request = match via {
+        Some(home) => group.via_home(home, Relayed::Ask { ask: signed, secret }),
+        None => Request::Ask(signed),
+    };
+    (request.to_bytes(), ask)
 }
 
 /// The fault in a frame of the wrong kind. A chain that got this far brought no later tenure.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use guildhall_flow::backoff;
 use guildhall_host::{Clock, Host, Lane, Net, Random, Route};
 use guildhall_protocol::verify::{AuthorCheck, CheckAll, Lie};
 use guildhall_protocol::{
@@ -13,13 +14,12 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::link::decode_frame;
-use crate::outage::retry_pause;
-use crate::{Delay, Error, Fault, Group, GroupState, Incident, Link, Session, View};
+use crate::{Error, Fault, Group, GroupState, Incident, Link, Session, View};
 
 /// Links that a client remembers the health of.
 const LINKS_MAX: usize = 256;
-/// A server cannot make a client wait longer than this between tries.
-const BUSY_WAIT_MAX: Duration = Duration::from_secs(5);
+/// The longest wait between tries, whatever a server asks for.
+const PAUSE_MAX: Duration = Duration::from_secs(8);
 
 /// What a client needs of its machine.
 #[allow(missing_docs)]
@@ -52,6 +52,8 @@ pub struct Options {
     pub time_limit: Duration,
     /// How long it keeps trying while every server that could help refuses connections or lies.
     pub outage_limit: Duration,
+    /// An open tail gets a spot check after this long, and at random up to as long again.
+    pub spot_check_after: Duration,
 }
 
 impl Default for Options {
@@ -63,6 +65,7 @@ impl Default for Options {
             authors: Arc::new(CheckAll),
             time_limit: Duration::from_secs(20),
             outage_limit: Duration::from_secs(2),
+            spot_check_after: Duration::from_secs(60),
         }
     }
 }
@@ -77,17 +80,15 @@ struct Shared {
     options: Options,
     home: Option<Arc<Link>>,
     links: Mutex<Vec<Arc<Link>>>,
-    delay: Arc<Delay>,
 }
 
 impl Client {
     /// A client for the user with `key`. It opens nothing yet.
     pub fn new(key: SecretKey, environment: Environment, options: Options) -> Self {
         let Environment { net, random, .. } = &environment;
-        let (links, delay) = <(Mutex<_>, Arc<Delay>)>::default();
-        let link = |home| Link::new(home, net.clone(), &**random).sharing(delay.clone());
+        let link = |home| Link::new(home, net.clone(), random.clone());
         let home = options.home.as_ref().map(link).map(Arc::new);
-        Self(Arc::new(Shared { key, environment, options, home, links, delay }))
+        Self(Arc::new(Shared { key, environment, options, home, links: Mutex::default() }))
     }
 
     /// The user.
@@ -169,6 +170,10 @@ impl Client {
         &*self.0.environment.random
     }
 
+    pub(crate) fn forget_connections(&self) {
+        self.0.environment.net.forget_connections();
+    }
+
     pub(crate) fn clock(&self) -> &dyn Clock {
         &*self.0.environment.clock
     }
@@ -187,26 +192,34 @@ impl Client {
         if links.len() == LINKS_MAX {
             links.remove(0);
         }
-        let link = Link::new(hint, self.0.environment.net.clone(), self.random());
-        let link = Arc::new(link.sharing(self.0.delay.clone()));
+        let Environment { net, random, .. } = &self.0.environment;
+        let link = Arc::new(Link::new(hint, net.clone(), random.clone()));
         links.push(link.clone());
         link
     }
 
-    /// The wait before another try, spread so that clients turned away together come back apart.
-    pub(crate) fn pause(&self, fault: &Fault, elapsed: Duration) -> Duration {
+    /// A random time up to `most`.
+    pub(crate) fn jitter(&self, most: Duration) -> Duration {
+        Duration::from_micros(self.random().below(most.as_micros() as u64))
+    }
+
+    /// The wait before another try, after so many `failures` in a row.
+    pub(crate) fn pause(&self, fault: &Fault, failures: u32) -> Duration {
         // A request must get a few tries within its time limit, however long the outage.
-        let mut pause = retry_pause(elapsed.min(self.options().time_limit / 2));
-        if let Fault::Problem(Problem::Busy { retry_after_ms }) = *fault {
-            pause = Duration::from_millis(retry_after_ms.into()).min(BUSY_WAIT_MAX).max(pause);
-        }
-        pause + Duration::from_micros(self.random().below(pause.as_micros() as u64 / 2))
+        let most = PAUSE_MAX.min(self.options().time_limit / 2);
+        let asked = match *fault {
+            Fault::Problem(Problem::Busy { retry_after_ms }) => retry_after_ms.into(),
+            _ => 0,
+        };
+        let random = u64::from_le_bytes(self.random().bytes());
+        Duration::from_millis(asked).min(PAUSE_MAX) + backoff(failures, most, random)
     }
 
     /// Sends a request that only one server can answer.
     async fn call(&self, link: &Link, request: &Request) -> Result<Frame, Error> {
         let Options { time_limit, outage_limit, .. } = *self.options();
         let (began, body) = (Instant::now(), request.to_bytes());
+        let mut failures = 0;
         loop {
             let left = time_limit.saturating_sub(began.elapsed());
             let call = link.call(Route::Client, Lane::Live, body.clone());
@@ -224,7 +237,8 @@ impl Client {
                 Fault::Call(_) => outage_limit.min(time_limit),
                 _ => Duration::ZERO,
             };
-            let pause = self.pause(&fault, began.elapsed());
+            failures += 1;
+            let pause = self.pause(&fault, failures);
             if began.elapsed() + pause >= limit {
                 return Err(Incident { server: link.server(), fault }.into());
             }

@@ -4,11 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use guildhall_host::{Lane, Route};
 use guildhall_protocol::{Chain, Hint, InviteLink, Tenure, Time};
 use tokio::time::{Instant, timeout};
 
-use crate::search::{chain_part, chain_request, is_home};
+use crate::search::is_home;
 use crate::{Client, Error, Fault, Group};
 
 /// How long each source is given.
@@ -55,10 +54,8 @@ impl Client {
 
     async fn examine(&self, link: &InviteLink, hint: &Hint, all: &Group) -> SourceReport {
         let (alone, source, began) = (self.invited(link), self.link(hint), Instant::now());
-        let call = source.call(Route::Client, Lane::Live, chain_request(&alone, &source));
-        let called = timeout(SOURCE_LIMIT, call).await.or(Err(Fault::Silent));
-        let tenure = called.and_then(|called| {
-            let part = chain_part(&alone, called)?;
+        let part = timeout(SOURCE_LIMIT, alone.ask_chain(&source)).await.or(Err(Fault::Silent));
+        let tenure = part.flatten().and_then(|part| {
             alone.learn(&part, &source)?;
             all.learn(&part, &source)?;
             let usable = alone.knowledge().directory.usable().map(|chain| *chain.current());

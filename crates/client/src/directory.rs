@@ -42,6 +42,11 @@ impl Directory {
         self.chain.as_ref().filter(|chain| chain.current().number >= self.least_tenure)
     }
 
+    /// The tenure that requests name: the last one known, or else the invite's.
+    pub fn tenure(&self) -> u32 {
+        self.usable().map_or(self.least_tenure, |chain| chain.current().number)
+    }
+
     /// How many records are known.
     pub fn records(&self) -> u32 {
         self.chain.as_ref().map_or(0, |chain| chain.records().len() as u32)

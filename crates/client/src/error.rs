@@ -123,7 +123,7 @@ pub enum Fault {
     /// None of its replicas answered.
     #[error(transparent)]
     Call(#[from] CallError),
-    /// It had not answered, or its tail had stalled, when time ran out.
+    /// It had not answered when time ran out, or its tail fell silent.
     #[error("no answer in time")]
     Silent,
     /// It answered with a problem.
@@ -132,6 +132,9 @@ pub enum Fault {
     /// Its chain is true, but ends before the tenure that is needed.
     #[error("its chain is out of date")]
     Behind,
+    /// Its tail did not bring what a spot check showed.
+    #[error("it held back commits or news of a circle")]
+    Withheld,
     /// The group's roster names another home for the user.
     #[error("it is not your home in this group")]
     WrongHome,

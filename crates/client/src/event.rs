@@ -32,6 +32,8 @@ pub enum Event {
     StreamRemoved(StreamId),
     /// The group has a new authority.
     Handoff(Tenure),
+    /// The user's home has lost the authority, or found it again. The tail stays open meanwhile.
+    Reachable(bool),
 }
 
 /// See [`Event::Commits`].

@@ -1,81 +1,42 @@
 //! Getting one verified answer from a group's authority, wherever it is now.
 //!
-//! There are two legs: through the home, and direct. One goes first, and the other joins it when
-//! it fails or is slow. From then on sources are asked for a longer chain too. A new tenure ends
-//! both legs and starts them again at once.
+//! A request goes through the user's home, which holds it through outages and carries it across
+//! handoffs. It also goes direct, after a random wait, if the home is silent, refuses it or lies,
+//! or says nothing but "wait" for most of the time limit. Going direct means asking every source
+//! for the chain, and calling its last tenure's server.
 
-use std::future::poll_fn;
-use std::pin::pin;
+use std::future::pending;
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::Duration;
 
-use guildhall_host::Lane;
+use guildhall_host::{Lane, Route};
+use guildhall_protocol::limits::STATUS_PERIOD;
 use guildhall_protocol::verify::{Lie, Verifier};
-use guildhall_protocol::{Chain, Frame, Problem, Request, Signed, Statement};
-use tokio::time::{Instant, sleep_until};
+use guildhall_protocol::{Frame, Problem, Signed, Statement};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::link::Pulse;
+use crate::progress::{Progress, Way};
 use crate::question::{Connection, Manner, Question, Setback};
-use crate::search::{Called, Channel, Scope, Search, first_frame, is_home};
-use crate::{CallError, Error, Fault, Group, Incident, Link};
+use crate::search::{Search, first_frame};
+use crate::{CallError, Error, Fault, Group, Link};
 
-/// How long the home alone is given to find the chain. It covers a hedge to a second replica.
-const LOOKUP_SLOW: Duration = Duration::from_millis(600);
-/// How long a leg goes alone. It covers an election or a handoff's pause, which would otherwise
-/// send every client of every home to the authority at its worst moment.
-const LIVE_SLOW: Duration = Duration::from_millis(1500);
-const HISTORY_SLOW: Duration = Duration::from_secs(8);
-/// A server that only drips a page is gone around after this long.
-const FLOWING_SLOW: Duration = Duration::from_secs(30);
-/// A home that says nothing but "busy" is gone around after this long.
-const BUSY_SLOW: Duration = Duration::from_secs(8);
-/// This long before it would be gone around, the home is asked whether the authority is crowded.
-/// If so it counts as busy: a connection from each of its users would only crowd the authority more.
-const INQUIRY_LEAD: Duration = Duration::from_millis(500);
+/// Users whose home has died go direct at random moments within this long.
+const SPREAD: Duration = Duration::from_millis(500);
+/// A longer time limit does not make a user trust a home's "wait" any longer.
+const HELD_MAX: Duration = Duration::from_secs(60);
 /// Stands for "no limit".
 const FOREVER: Duration = Duration::from_secs(365 * 24 * 3600);
 
-const HOME: usize = 0;
-const DIRECT: usize = 1;
-
-struct Leg<Sent> {
-    channel: Channel,
-    sent: Option<Sent>,
-}
-
-/// Telling a home that is behind where the group is, which is tried once for each tenure.
-#[derive(Clone, Copy, PartialEq)]
-enum Briefing {
-    NotTried,
-    UnderWay,
-    Done,
-}
-
-enum Happened {
-    Leg(usize, Called),
-    Source(usize, Called),
-    Inquiry(Called),
-}
+type Answered<Q> = (<Q as Question>::Answer, Connection);
 
 pub(crate) struct Exchange<'a, Q: Question> {
     group: &'a Group,
-    question: &'a mut Q,
-    /// The chain whose last tenure the legs are asking.
-    chain: Option<Arc<Chain>>,
-    legs: [Option<Leg<Q::Sent>>; 2],
-    search: Search,
-    /// Made once for each tenure.
-    inquiry: Option<Channel>,
-    began: Instant,
-    /// When both legs and all sources come in.
-    slow_at: Instant,
-    /// The last sign that a server which could help is running.
-    alive_at: Instant,
-    briefing: Briefing,
-    /// The authority itself has answered badly, so only a longer chain can help.
-    hopeless: bool,
-    /// Whether a request may have reached anyone.
-    pub delivered: bool,
+    question: Mutex<&'a mut Q>,
+    manner: Manner,
+    limit: Duration,
+    pub progress: Progress,
 }
 
 impl Group {
@@ -86,351 +47,245 @@ impl Group {
 
 impl<'a, Q: Question> Exchange<'a, Q> {
     pub fn new(group: &'a Group, question: &'a mut Q) -> Self {
-        let now = Instant::now();
-        Self {
-            group,
-            question,
-            chain: None,
-            legs: [None, None],
-            search: Search::default(),
-            inquiry: None,
-            began: now,
-            slow_at: now + LOOKUP_SLOW,
-            alive_at: now,
-            briefing: Briefing::NotTried,
-            hopeless: false,
-            delivered: false,
-        }
+        let (manner, limit) = (question.manner(), group.client().options().time_limit);
+        let limit = if manner == Manner::Patient { FOREVER } else { limit.min(FOREVER) };
+        Self { group, question: Mutex::new(question), manner, limit, progress: Progress::default() }
     }
 
-    pub async fn run(&mut self) -> Result<(Q::Answer, Connection), Error> {
-        let mut changes = self.group.changes();
-        let mut timer = pin!(sleep_until(self.slow_at));
-        loop {
-            changes.mark_unchanged();
-            let wake = self.plan().inspect_err(|_| self.abandon_legs())?;
-            timer.as_mut().reset(wake);
-            let happened = tokio::select! {
-                biased;
-                happened = poll_fn(|context| self.poll(context)) => happened,
-                _ = changes.changed() => continue,
-                () = &mut timer => continue,
+    pub async fn run(&self) -> Result<Answered<Q>, Error> {
+        let client = self.group.client();
+        let home_first = client.home().is_some()
+            && !self.group.is_home_resting()
+            && matches!(self.manner, Manner::Live | Manner::History);
+        let (search, pulses) = (Search::default(), [Pulse::default(), Pulse::default()]);
+        let by_home = async {
+            let Some(home) = client.home() else { return pending().await };
+            if !home_first {
+                self.until_failing(Way::Direct, &pulses[1]).await;
+                self.group.until(|known| known.directory.usable().is_some()).await;
+            }
+            self.by_home(home, &pulses[0]).await
+        };
+        let direct = async {
+            if home_first {
+                self.until_around_home(&pulses[0]).await;
+            }
+            let sources = async {
+                if self.way_direct().is_some() {
+                    self.until_failing(Way::Direct, &pulses[1]).await;
+                }
+                search.run(self.group, &self.progress, !home_first).await
             };
-            match happened {
-                Happened::Source(index, called) => self.source_replied(index, called),
-                Happened::Inquiry(called) => self.inquiry_replied(called),
-                Happened::Leg(leg, called) => {
-                    if let Some(answer) = self.leg_replied(leg, called).await? {
-                        self.search.correct(self.group);
-                        return Ok(answer);
-                    }
+            // Boxed, because few requests get this far.
+            Box::pin(async {
+                tokio::select! {
+                    biased;
+                    answer = self.direct(&pulses[1]) => answer,
+                    never = sources => match never {},
+                }
+            })
+            .await
+        };
+        let ways = async {
+            tokio::select! {
+                biased;
+                answer = by_home => Some(answer),
+                answer = direct => Some(answer),
+                () = self.progress.until_hopeless(client.options().outage_limit.min(FOREVER)) => None,
+            }
+        };
+        let answer = timeout(self.limit, ways).await.ok().flatten();
+        let answer =
+            answer.ok_or_else(|| self.progress.failure(self.group.chain().is_some()))??;
+        self.group.knowledge().failures = 0;
+        if let (false, Some(incident)) = (answer.1.via_home, self.progress.incident(Way::Home)) {
+            self.group.note_incident(incident.server, &incident.fault);
+            self.group.rest_home(&incident.fault);
+        }
+        search.correct(self.group);
+        Ok(answer)
+    }
+
+    fn lane(&self) -> Lane {
+        if self.manner == Manner::History { Lane::History } else { Lane::Live }
+    }
+
+    /// Returns when `way` has a fault that waiting will not mend, which it returns, or has given
+    /// no sign of life for longer than a failover takes.
+    async fn until_failing(&self, way: Way, pulse: &Pulse) -> Option<Fault> {
+        let silence = async {
+            let mut heard = Instant::now();
+            loop {
+                let link = match way {
+                    Way::Home => self.group.client().home().cloned(),
+                    _ => self.way_direct().map(|(_, link)| link),
+                };
+                let link = link.map(|link| link.silence_limit(self.lane(), STATUS_PERIOD));
+                let due = heard + link.unwrap_or(STATUS_PERIOD) + STATUS_PERIOD / 2;
+                sleep_until(due).await;
+                match pulse.last().max(self.progress.busy_until(way)).filter(|at| *at > heard) {
+                    Some(at) => heard = at,
+                    None => return,
                 }
             }
+        };
+        tokio::select! {
+            biased;
+            fault = self.progress.until_failed(way) => Some(fault),
+            () = silence => None,
         }
     }
 
-    fn poll(&mut self, context: &mut std::task::Context<'_>) -> Poll<Happened> {
-        for (index, leg) in self.legs.iter_mut().enumerate() {
-            if let Some(called) = leg.as_mut().and_then(|leg| leg.channel.poll(context)) {
-                return Poll::Ready(Happened::Leg(index, called));
+    async fn until_around_home(&self, pulse: &Pulse) {
+        let client = self.group.client();
+        let failing = async {
+            if let None | Some(Fault::Call(_)) = self.until_failing(Way::Home, pulse).await {
+                let wait = client.jitter(SPREAD.min(self.limit / 8));
+                self.progress.alive_until(Instant::now() + wait);
+                sleep(wait).await;
             }
-        }
-        if let Some(called) = self.inquiry.as_mut().and_then(|inquiry| inquiry.poll(context)) {
-            return Poll::Ready(Happened::Inquiry(called));
-        }
-        let replied = self.search.poll(context);
-        replied
-            .map_or(Poll::Pending, |(index, called)| Poll::Ready(Happened::Source(index, called)))
-    }
-
-    fn channels(&self) -> impl Iterator<Item = &Channel> {
-        self.legs.iter().rev().flatten().map(|leg| &leg.channel).chain(self.search.channels())
-    }
-
-    fn abandon_legs(&mut self) {
-        self.delivered |= self.legs.iter().flatten().any(|leg| leg.channel.is_calling());
-        self.legs = [None, None];
-    }
-
-    /// Starts whatever is due, or gives up. Returns when to look again.
-    fn plan(&mut self) -> Result<Instant, Error> {
-        let (now, manner, client) = (Instant::now(), self.question.manner(), self.group.client());
-        let resting = self.group.knowledge().home_rests_until.is_some_and(|until| now < until);
-        self.follow_chain(now);
-        self.wait_for_flowing_page();
-        let slow = now >= self.slow_at;
-        let home_first = client.home().is_some()
-            && !resting
-            && (self.chain.is_none() || matches!(manner, Manner::Live | Manner::History));
-        let options = client.options();
-        let limit =
-            if manner == Manner::Patient { FOREVER } else { options.time_limit.min(FOREVER) };
-        let mut wake = self.began + limit;
-        let mut scope = if home_first { Scope::Home } else { Scope::Everyone };
-        if let Some(tenure) = self.chain.as_ref().map(|chain| chain.current().number) {
-            let briefing = self.briefing == Briefing::UnderWay;
-            let mut links = [client.home().cloned(), None];
-            if slow || !home_first {
-                links[DIRECT] = self.group.knowledge().directory.authority(client);
+        };
+        // A home that lies cannot hold its user for good, and an outage that is shorter than this
+        // costs the authority no connection.
+        let limit = self.limit.min(HELD_MAX);
+        let held = async {
+            sleep(limit * 3 / 5 + client.jitter(limit / 4)).await;
+            // An answer that is coming over a slow link would only come later if asked for again.
+            if pulse.is_answering() {
+                sleep(limit).await;
             }
-            if home_first || links[DIRECT].is_some() {
-                scope = if briefing { Scope::Home } else { Scope::Nobody };
-                links[HOME].take_if(|_| !slow && !home_first);
-            }
-            links[HOME].take_if(|_| briefing);
-            for (leg, link) in links.into_iter().enumerate() {
-                let Some(link) = link else { continue };
-                wake = self.plan_leg(leg, link, tenure, now)?.map_or(wake, |due| due.min(wake));
-            }
-        }
-        if home_first && manner == Manner::Live && !slow {
-            wake = self.plan_inquiry(now).map_or(wake, |due| due.min(wake));
-        }
-        let scope = if slow { Scope::Everyone } else { scope };
-        wake = self.search.plan(self.group, scope, now).map_or(wake, |due| due.min(wake));
-
-        let grace = if self.hopeless { Duration::ZERO } else { options.outage_limit.min(FOREVER) };
-        let idle = !self.channels().any(Channel::is_calling);
-        let outage_at = self.alive_at + grace;
-        if now >= self.began + limit || idle && now >= outage_at {
-            return Err(self.failure());
-        }
-        let moments = [(!slow).then_some(self.slow_at), idle.then_some(outage_at)];
-        Ok(moments.into_iter().flatten().fold(wake, Instant::min))
-    }
-
-    fn plan_inquiry(&mut self, now: Instant) -> Option<Instant> {
-        let home = self.legs[HOME].as_ref().filter(|_| self.inquiry.is_none())?;
-        if now + INQUIRY_LEAD < self.slow_at {
-            return Some(self.slow_at - INQUIRY_LEAD);
-        }
-        let inquiry = self.inquiry.insert(Channel::new(home.channel.link.clone(), now));
-        inquiry.start(
-            self.group,
-            Lane::Live,
-            Request::Crowded { group: self.group.id() }.to_bytes(),
-        );
-        None
-    }
-
-    fn inquiry_replied(&mut self, called: Called) {
-        let is_crowded =
-            matches!(first_frame(self.group, called), Err(Fault::Problem(Problem::Busy { .. })));
-        if is_crowded && Instant::now() < self.slow_at {
-            self.slow_at = self.slow_at.max(self.busy_until());
+        };
+        tokio::select! {
+            biased;
+            () = failing => {}
+            () = held => {}
         }
     }
 
-    /// Half of the time limit is kept for going direct.
-    fn busy_until(&self) -> Instant {
-        self.began + BUSY_SLOW.min(self.group.client().options().time_limit / 2)
-    }
-
-    /// A page that is coming over a slow link would only come later if it were asked for again.
-    fn wait_for_flowing_page(&mut self) {
-        if let (Manner::History, [Some(leg), None] | [None, Some(leg)]) =
-            (self.question.manner(), &self.legs)
-            && leg.channel.is_calling()
-            && leg.channel.fault.is_none()
-        {
-            let awaited = leg.channel.link.awaits_page(self.began);
-            self.slow_at = self.slow_at.max(awaited.min(self.began + FLOWING_SLOW));
-        }
-    }
-
-    /// Starts afresh if the group has a new tenure. Returns whether it has.
-    fn follow_chain(&mut self, now: Instant) -> bool {
-        let chain = self.group.knowledge().directory.usable().cloned();
-        let tenure =
-            |chain: &Option<Arc<Chain>>| chain.as_ref().map(|chain| chain.current().number);
-        if tenure(&chain) == tenure(&self.chain) {
-            return false;
-        }
-        self.abandon_legs();
-        self.inquiry = None;
-        let home_silent = self.chain.is_none()
-            && self.search.channels().any(|way| way.is_calling() && is_home(self.group, &way.link));
-        self.slow_at = if home_silent && now >= self.slow_at { now } else { now + self.patience() };
-        (self.chain, self.alive_at, self.briefing, self.hopeless) =
-            (chain, now, Briefing::NotTried, false);
-        true
-    }
-
-    fn patience(&self) -> Duration {
-        match self.question.manner() {
-            Manner::Live | Manner::Direct => LIVE_SLOW,
-            Manner::History => HISTORY_SLOW,
-            Manner::Patient => FOREVER,
-        }
-    }
-
-    fn plan_leg(
-        &mut self,
-        index: usize,
-        link: Arc<Link>,
-        tenure: u32,
-        now: Instant,
-    ) -> Result<Option<Instant>, Error> {
-        let fresh = || Leg { channel: Channel::new(link.clone(), now), sent: None };
-        let leg = self.legs[index].get_or_insert_with(fresh);
-        if leg.channel.is_calling() && !Arc::ptr_eq(&leg.channel.link, &link) {
-            (*leg, self.delivered) = (fresh(), true);
-        }
-        if leg.channel.is_due(now) && !self.hopeless {
-            let via = (index == HOME).then(|| link.server());
-            let (body, sent) = self.question.request(self.group, tenure, via)?;
-            let history = self.question.manner() == Manner::History;
-            (leg.channel.link, leg.sent) = (link, Some(sent));
-            leg.channel.start(self.group, if history { Lane::History } else { Lane::Live }, body);
-            self.group.knowledge().counts.attempts += 1;
-        }
-        Ok(leg.channel.due.filter(|_| !self.hopeless))
-    }
-
-    fn source_replied(&mut self, index: usize, called: Called) {
-        let channel = self.search.take(self.group, index, called, self.began.elapsed());
-        if !is_home(self.group, &channel.link) {
-            return;
-        }
-        let (fault, due) = (channel.fault.clone(), channel.due);
-        if self.briefing == Briefing::UnderWay {
-            self.briefing = Briefing::Done;
-        }
-        if let Some(fault) = fault
-            && !self.wait_out(&fault, due)
-        {
-            self.slow_at = Instant::now();
-            // A home that cannot find the group may still serve it once it is shown the way.
-            if !fault.is_behind() {
+    async fn by_home(&self, home: &Arc<Link>, pulse: &Pulse) -> Result<Answered<Q>, Error> {
+        loop {
+            let fault = match self.ask(Way::Home, home, pulse).await {
+                Ok(answer) => return Ok(answer),
+                Err(Setback::Final(error)) => return Err(error),
+                Err(Setback::Again) => continue,
+                Err(Setback::Fault(fault)) => fault,
+                // A home can spoil a proof of descent, but not lower a signed head.
+                Err(Setback::Disowned(Lie::Fork, _)) => Lie::Fork.into(),
+                Err(Setback::Disowned(lie, statements)) => {
+                    self.confront(home, lie, statements).await;
+                    return pending().await;
+                }
+            };
+            // A home that cannot find the group may still serve it once the user has.
+            if !fault.is_passing() && !fault.is_behind() {
                 self.group.rest_home(&fault);
             }
+            self.progress.pause(self.group, (Way::Home, home), fault).await;
         }
     }
 
-    /// Whether `fault` is one that passes, so that no other way is called for yet.
-    fn wait_out(&mut self, fault: &Fault, due: Option<Instant>) -> bool {
-        let now = Instant::now();
-        match fault {
-            Fault::Problem(Problem::Busy { .. }) => {
-                self.alive_at = due.unwrap_or(now);
-                let put_off = (self.alive_at + LIVE_SLOW).min(self.busy_until());
-                if now < self.slow_at {
-                    self.slow_at = self.slow_at.max(put_off);
-                }
-            }
-            _ if fault.is_passing() => self.alive_at = due.unwrap_or(now),
-            _ => return false,
-        }
-        true
+    /// The last tenure, and a way to its server.
+    fn way_direct(&self) -> Option<(u32, Arc<Link>)> {
+        let directory = &mut self.group.knowledge().directory;
+        Some((directory.usable()?.current().number, directory.authority(self.group.client())?))
     }
 
-    async fn leg_replied(
-        &mut self,
-        index: usize,
-        called: Called,
-    ) -> Result<Option<(Q::Answer, Connection)>, Error> {
-        self.delivered |= !called.as_ref().is_err_and(CallError::is_unsent);
-        let Some(leg) = &mut self.legs[index] else { return Ok(None) };
-        let (link, sent) = (leg.channel.link.clone(), leg.sent.take());
-        let reply = first_frame(self.group, called).and_then(|(frame, frames)| {
-            if let Frame::Chain(part) = &frame {
-                self.group.learn(part, &link)?;
-                self.search.redirected(&link);
+    async fn direct(&self, pulse: &Pulse) -> Result<Answered<Q>, Error> {
+        let mut changes = self.group.changes();
+        loop {
+            let way = self.way_direct();
+            let moved = async {
+                let is_same = |now: Option<(u32, Arc<Link>)>| match (&way, now) {
+                    (Some(old), Some(now)) => old.0 == now.0 && Arc::ptr_eq(&old.1, &now.1),
+                    (old, now) => old.is_none() && now.is_none(),
+                };
+                while changes.changed().await.is_ok() && is_same(self.way_direct()) {}
+            };
+            let Some((_, link)) = &way else {
+                moved.await;
+                continue;
+            };
+            tokio::select! {
+                biased;
+                answer = self.try_direct(link, pulse) => if let Some(answer) = answer? {
+                    return Ok(answer);
+                },
+                () = moved => self.progress.moved(),
             }
-            Ok((frame, frames))
-        });
-        // Whatever an ended tenure says is dropped, so that a client never goes back to it.
-        let (false, Some(chain), Some(sent)) =
-            (self.follow_chain(Instant::now()), self.chain.clone(), sent)
-        else {
-            return Ok(None);
-        };
-        let verifier = Verifier { chain: &chain, authors: &*self.group.client().options().authors };
-        let checked = reply.map_err(Setback::Fault).and_then(|(frame, frames)| {
-            Ok((self.question.check(self.group, verifier, sent, frame)?, frames))
-        });
-        match checked {
-            Ok((answer, frames)) => {
-                if let (DIRECT, Some(home)) = (index, &self.legs[HOME])
-                    && let Some(Incident { server, fault }) = home.channel.incident()
-                {
-                    self.group.note_incident(server, &fault);
-                    self.group.rest_home(&fault);
-                }
-                self.group.knowledge().outage.end();
-                let (replica, via_home) = (link.replica(), index == HOME);
-                return Ok(Some((answer, Connection { frames, link, replica, via_home })));
-            }
+        }
+    }
+
+    /// `None` once it is time to try again.
+    async fn try_direct(
+        &self,
+        link: &Arc<Link>,
+        pulse: &Pulse,
+    ) -> Result<Option<Answered<Q>>, Error> {
+        if self.progress.is_refused_by(link.server()) {
+            return pending().await;
+        }
+        let fault = match self.ask(Way::Direct, link, pulse).await {
+            Ok(answer) => return Ok(Some(answer)),
             Err(Setback::Final(error)) => return Err(error),
-            Err(Setback::Again) => self.legs[index] = None,
-            Err(Setback::Fault(fault)) => self.leg_failed(index, fault),
-            // A home can spoil a proof of descent, but not lower a signed head.
-            Err(Setback::Disowned(Lie::Fork, _)) if index == HOME => {
-                self.leg_failed(index, Lie::Fork.into());
+            Err(Setback::Again) => return Ok(None),
+            Err(Setback::Fault(fault)) => fault,
+            Err(Setback::Disowned(lie, statements)) => {
+                self.confront(link, lie, statements).await;
+                return Ok(None);
             }
-            Err(Setback::Disowned(lie, statements)) => self.confront(link, lie, statements).await,
+        };
+        if fault.is_behind() {
+            link.avoid(link.replica());
+            if self.progress.incident(Way::Direct).is_none_or(|last| last.fault != fault) {
+                tokio::spawn(self.group.clone().witness(link.clone(), None));
+            }
+        } else if !fault.is_passing() && matches!(fault, Fault::Call(_)) {
+            self.group.knowledge().directory.authority_failed(self.group.client(), link);
         }
+        self.progress.pause(self.group, (Way::Direct, link), fault).await;
         Ok(None)
     }
 
-    fn leg_failed(&mut self, index: usize, fault: Fault) {
-        let Some(Leg { channel, .. }) = &mut self.legs[index] else { return };
-        let (link, now) = (channel.link.clone(), Instant::now());
-        let behind = fault.is_behind();
-        if index == HOME && behind && self.briefing == Briefing::NotTried {
-            (self.briefing, self.legs[HOME]) = (Briefing::UnderWay, None);
-            return self.search.hasten(&link);
-        }
-        let first = channel.fault.as_ref() != Some(&fault);
-        let lasted = self.group.knowledge().outage.failed(self.began);
-        channel.failed(self.group, fault.clone(), lasted);
-        let due = channel.due;
-        if self.wait_out(&fault, due) {
-            return;
-        }
-        self.slow_at = now;
-        if index == HOME {
-            return self.group.rest_home(&fault);
-        }
-        match fault {
-            Fault::Call(_) => {
-                self.group.knowledge().directory.authority_failed(self.group.client(), &link);
+    /// One request, and the check of its answer.
+    async fn ask(&self, way: Way, link: &Arc<Link>, pulse: &Pulse) -> Result<Answered<Q>, Setback> {
+        let (group, via_home) = (self.group, way == Way::Home);
+        let tenure = || group.knowledge().directory.tenure();
+        let (asked, via) = (tenure(), via_home.then(|| link.server()));
+        let (body, sent) = self.question.lock().request(group, asked, via)?;
+        group.count_attempt();
+        let calling = self.progress.calling(way, link);
+        let called = link.call_with(pulse, Route::Client, self.lane(), body).await;
+        calling.end(!called.as_ref().is_err_and(CallError::is_unsent));
+        let (mut frame, mut frames) = first_frame(group, called)?;
+        if let Frame::Chain(part) = &frame {
+            group.learn(part, link)?;
+            // A home sends what the user lacks of the chain, and then the answer.
+            if via_home && let Some(next) = frames.next_prefixed().await.transpose() {
+                let called = next.map(|next| (next, frames)).map_err(CallError::from);
+                (frame, frames) = first_frame(group, called)?;
             }
-            _ if behind => {
-                link.avoid(link.replica());
-                if first {
-                    tokio::spawn(self.group.clone().witness(link, None));
-                }
-            }
-            _ => self.hopeless = true,
         }
+        // Whatever an ended tenure says is dropped, so that a client never goes back to it.
+        if tenure() > asked && frame.statement().is_none_or(|it| it.value.tenure < tenure()) {
+            return Err(Setback::Again);
+        }
+        let chain = group.knowledge().directory.usable().cloned().ok_or(Fault::Behind)?;
+        let verifier = Verifier { chain: &chain, authors: &*group.client().options().authors };
+        let answer = self.question.lock().check(group, verifier, sent, frame)?;
+        let (link, replica, pulse) = (link.clone(), link.replica(), pulse.clone());
+        Ok((answer, Connection { frames, pulse, link, replica, via_home }))
     }
 
     /// Shows the authority its own signatures, so that one restored from a backup stops.
-    async fn confront(&mut self, way: Arc<Link>, lie: Lie, signed: Vec<Arc<Signed<Statement>>>) {
-        let link = self.group.knowledge().directory.authority(self.group.client()).unwrap_or(way);
+    async fn confront(&self, way: &Arc<Link>, lie: Lie, signed: Vec<Arc<Signed<Statement>>>) {
+        let link = self.way_direct().map_or_else(|| way.clone(), |(_, link)| link);
         let witness = |statement: Arc<Signed<Statement>>| {
             self.group.clone().witness(link.clone(), Some(Arc::unwrap_or_clone(statement)))
         };
+        let calling = self.progress.calling(Way::Direct, &link);
         futures::future::join_all(signed.into_iter().map(witness)).await;
-        self.abandon_legs();
-        self.legs[DIRECT] = Some(Leg { channel: Channel::new(link, Instant::now()), sent: None });
-        self.leg_failed(DIRECT, lie.into());
-    }
-
-    fn failure(&self) -> Error {
-        let mut tried: Vec<Incident> = Vec::new();
-        for incident in self.channels().filter_map(Channel::incident) {
-            if !tried.contains(&incident) {
-                tried.push(incident);
-            }
-        }
-        // Once the chain is known, a hint's lie is not what stands in the way.
-        let legs = self.legs.iter().rev().flatten().filter_map(|leg| leg.channel.incident());
-        match self.chain.is_some().then(|| Error::summing_up(legs.collect())) {
-            None => Error::summing_up(tried),
-            Some(Error::Unreachable { .. }) => Error::Unreachable { tried },
-            Some(error) => error,
-        }
+        calling.end(false);
+        self.progress.note(self.group, (Way::Direct, &link), lie.into());
+        self.progress.note_failed(Way::Home, Problem::Stopped.into());
     }
 }

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use guildhall_host::{Lane, Route};
+use guildhall_protocol::limits::HINTS_MAX;
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
-    Card, Chain, ChainPart, GroupId, Hint, Problem, PublicKey, Request, Signed, Statement,
-    StreamId, Time,
+    Card, Chain, ChainPart, GroupId, Hint, Lookup, Problem, PublicKey, Relayed, Request, Signed,
+    Statement, StreamId, Time,
 };
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
@@ -17,7 +18,6 @@ use tokio::time::{Instant, timeout};
 use crate::cursor::{Cursor, Cursors};
 use crate::directory::Directory;
 use crate::heads::Heads;
-use crate::outage::Outage;
 use crate::{Client, Fault, GroupState, Incident, Link};
 
 /// Incidents kept until they are taken. The oldest make way.
@@ -48,7 +48,11 @@ pub(crate) struct Knowledge {
     pub cursors: Cursors,
     pub counts: Counts,
     pub home_rests_until: Option<Instant>,
-    pub outage: Outage,
+    /// Calls that have failed since one last worked. All requests share the count, or in a long
+    /// outage each new one would begin with quick tries again.
+    pub failures: u32,
+    /// The last one signed, which most requests can use as it is.
+    lookup: Option<Signed<Lookup>>,
     /// The authority's last signed time, and when it arrived.
     time: Option<(Time, Instant)>,
     incidents: VecDeque<Incident>,
@@ -75,7 +79,8 @@ impl Group {
             cursors,
             counts: Counts::default(),
             home_rests_until: None,
-            outage: Outage::default(),
+            failures: 0,
+            lookup: None,
             time: None,
             incidents: VecDeque::new(),
         });
@@ -166,6 +171,33 @@ impl Group {
         self.0.changed.subscribe()
     }
 
+    /// Returns once what is known `is_enough`.
+    pub(crate) async fn until(&self, is_enough: impl Fn(&Knowledge) -> bool) {
+        let mut changes = self.changes();
+        while !is_enough(&self.knowledge()) && changes.changed().await.is_ok() {}
+    }
+
+    pub(crate) fn count_attempt(&self) {
+        let counts = &mut self.knowledge().counts;
+        counts.attempts += 1;
+        counts.round_trips += 1;
+    }
+
+    /// Tells `home` how much of the chain the user has, and whom it may ask for more.
+    pub(crate) fn lookup(&self, home: PublicKey) -> Signed<Lookup> {
+        let Knowledge { directory, lookup: last, .. } = &mut *self.knowledge();
+        let (known, tenure) = (directory.records(), directory.tenure());
+        let hints = directory.sources().take(HINTS_MAX).cloned().collect();
+        let lookup =
+            Lookup { user: self.client().user(), home, group: self.id(), known, tenure, hints };
+        last.take_if(|last| last.value != lookup);
+        last.get_or_insert_with(|| self.client().key().sign(lookup)).clone()
+    }
+
+    pub(crate) fn via_home(&self, home: PublicKey, request: Relayed) -> Request {
+        Request::ViaHome { lookup: self.lookup(home), request }
+    }
+
     pub(crate) fn learn(&self, part: &ChainPart, source: &Arc<Link>) -> Result<(), Lie> {
         if self.knowledge().directory.learn(self.id(), part, source)? {
             self.0.changed.send_replace(());
@@ -184,12 +216,17 @@ impl Group {
         }
     }
 
+    pub(crate) fn is_home_resting(&self) -> bool {
+        self.knowledge().home_rests_until > Some(Instant::now())
+    }
+
     /// Makes requests go direct first for a while.
     pub(crate) fn rest_home(&self, fault: &Fault) {
         let rest = match fault {
-            Fault::Lied(_) | Fault::WrongHome | Fault::Problem(Problem::NotRegistered) => {
-                HOME_REST_LONG
-            }
+            Fault::Lied(_)
+            | Fault::Withheld
+            | Fault::WrongHome
+            | Fault::Problem(Problem::NotRegistered) => HOME_REST_LONG,
             _ => HOME_REST,
         };
         let until = &mut self.knowledge().home_rests_until;
@@ -224,16 +261,6 @@ impl Knowledge {
     /// Notes a time that was signed in answer to a request.
     pub fn set_time(&mut self, time: Time) {
         self.time = Some((time, Instant::now()));
-    }
-
-    /// Notes a tail's time, which a relay may have held back.
-    pub fn raise_time(&mut self, time: Time, now: Instant) {
-        if self
-            .time
-            .is_none_or(|old| time.saturating_add(1) >= counted_forward(old) && time > old.0)
-        {
-            self.time = Some((time, now));
-        }
     }
 }
 

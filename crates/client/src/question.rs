@@ -7,6 +7,7 @@ use guildhall_host::Frames;
 use guildhall_protocol::verify::{Lie, Verifier};
 use guildhall_protocol::{Frame, PublicKey, Signed, Statement};
 
+use crate::link::Pulse;
 use crate::{Error, Fault, Group, Link};
 
 /// How a question travels.
@@ -59,6 +60,12 @@ impl From<Lie> for Setback {
     }
 }
 
+impl From<Fault> for Setback {
+    fn from(fault: Fault) -> Self {
+        Self::Fault(fault)
+    }
+}
+
 impl From<Error> for Setback {
     fn from(error: Error) -> Self {
         Self::Final(error)
@@ -68,6 +75,7 @@ impl From<Error> for Setback {
 /// Where an answer came from, and the rest of its reply.
 pub(crate) struct Connection {
     pub frames: Frames,
+    pub pulse: Pulse,
     pub link: Arc<Link>,
     pub replica: usize,
     pub via_home: bool,

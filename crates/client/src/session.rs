@@ -8,11 +8,12 @@ use futures::future::BoxFuture;
 use guildhall_host::Task;
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::verify::{Commit, Follower, VerifiedSnapshot, VerifiedStream};
-use guildhall_protocol::{Entry, Head, Refusal, StreamId, TailMode, Window};
-use tokio::time::{Instant, sleep, timeout_at};
+use guildhall_protocol::{Entry, Head, Refusal, Status, StreamId, TailMode, Window};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::anchors::seal_passed;
 use crate::open::{Opened, Opener};
+use crate::spot_check::SpotChecks;
 use crate::tail::{End, News, Tail};
 use crate::{Cursor, Error, Event, Fault, Group, Incident, Origin};
 
@@ -68,6 +69,9 @@ pub struct Session {
     unread_since: Option<Instant>,
     /// If the tail goes around the user's home: for how long at least, and until when.
     detour: Option<(Duration, Instant)>,
+    spot_checks: SpotChecks,
+    /// What the application was last told of the authority.
+    is_reachable: bool,
 }
 
 impl Session {
@@ -80,6 +84,8 @@ impl Session {
         let Opened { snapshot, pages, connection } = opened;
         let (snapshot, now) = (Arc::new(snapshot), Instant::now());
         let mut session = Self {
+            spot_checks: SpotChecks::new(&group),
+            is_reachable: true,
             group,
             mode,
             tenure: snapshot.statement().value.tenure,
@@ -125,6 +131,17 @@ impl Session {
         self.tail.is_some()
     }
 
+    /// Makes the next spot check at once. [`Session::next`] does the work.
+    pub fn spot_check(&mut self) {
+        self.spot_checks.hasten(&self.group);
+    }
+
+    /// Opens the tail again, for an application that knows its connection to be dead.
+    pub fn reconnect(&mut self) {
+        self.group.client().forget_connections();
+        self.tail = None;
+    }
+
     /// The next event, or `None` once the user is in no stream or a session without a tail has
     /// caught up. After an error, calling again tries again with no gap. Safe to cancel.
     pub async fn next(&mut self) -> Result<Option<Event>, Error> {
@@ -142,16 +159,30 @@ impl Session {
                 self.tail = None;
                 return Ok(None);
             } else if let Some(tail) = &mut self.tail {
-                tail.excuse(self.unread_since.take().map_or(Duration::ZERO, |at| at.elapsed()));
-                let news = tail.next(&self.group);
-                let news = match self.detour {
-                    Some((_, until)) => timeout_at(until, news).await.unwrap_or(Err(End::Renew)),
-                    None => news.await,
+                let away = self.unread_since.take().map_or(Duration::ZERO, |at| at.elapsed());
+                self.spot_checks.excuse(away);
+                let had = |stream| self.snapshot.stream(stream).is_some();
+                let behind = self.spot_checks.behind(tail.heads(), had);
+                let detour = self.detour.map(|(_, until)| until);
+                let news = tokio::select! {
+                    biased;
+                    () = until(behind) => Err(End::Behind),
+                    () = until(detour) => Err(End::Renew),
+                    news = tail.next(&self.group) => news,
+                    is_consistent = self.spot_checks.next(&self.group) => {
+                        // A home that had to be gone around for it is no way for the tail either.
+                        let is_left = tail.connection.via_home && self.group.is_home_resting();
+                        if is_consistent && !is_left {
+                            continue;
+                        }
+                        Err(End::Renew)
+                    }
                 };
                 self.unread_since = Some(Instant::now());
                 match news {
                     Ok(News::Advanced(head, commits)) => self.advanced(head, commits),
                     Ok(News::Chain) => self.announce_tenures(),
+                    Ok(News::Status(status)) => self.set_reachable(status != Status::UpstreamDown),
                     Err(end) => self.ended(end)?,
                 }
             } else {
@@ -185,6 +216,8 @@ impl Session {
                 let previous = std::mem::replace(&mut self.snapshot, Arc::new(snapshot));
                 self.opened_at = Instant::now();
                 self.unread_since = Some(self.opened_at);
+                self.spot_checks.settle();
+                self.set_reachable(true);
                 self.plan_detour();
                 self.announce_tenures();
                 self.absorb(pages, Some(&previous));
@@ -315,6 +348,12 @@ impl Session {
         self.events.push_back(Event::StreamRemoved(head.stream).into());
     }
 
+    fn set_reachable(&mut self, is_reachable: bool) {
+        if std::mem::replace(&mut self.is_reachable, is_reachable) != is_reachable {
+            self.events.push_back(Event::Reachable(is_reachable).into());
+        }
+    }
+
     fn announce_tenures(&mut self) {
         let Some(chain) = self.group.chain() else { return };
         let new = chain.tenures().iter().skip(self.tenure as usize + 1);
@@ -327,6 +366,11 @@ impl Session {
         let fault = match end {
             End::Final(error) => return Err(error),
             End::Fault(fault) => Some(fault),
+            End::Behind if connection.via_home => {
+                self.group.rest_home(&Fault::Withheld);
+                Some(Fault::Withheld)
+            }
+            End::Behind => Some(Fault::Withheld),
             End::Renew => None,
         };
         let server = connection.link.server();
@@ -339,7 +383,7 @@ impl Session {
         self.group.note_incident(server, &fault);
         connection.link.avoid(connection.replica);
         match fault {
-            Fault::Lied(_) | Fault::Silent if connection.via_home => self.group.rest_home(&fault),
+            Fault::Lied(_) if connection.via_home => self.group.rest_home(&fault),
             Fault::Lied(_) => return Err(Incident { server, fault }.into()),
             _ => {}
         }
@@ -353,7 +397,7 @@ impl Session {
         }
         self.streak.0 += 1;
         let pause = (self.streak.0 > STREAK_FREE)
-            .then(|| self.group.client().pause(&Fault::Silent, now - self.streak.1));
+            .then(|| self.group.client().pause(&Fault::Silent, self.streak.0 - STREAK_FREE));
         (self.tail, self.gaps) = (None, Vec::new());
         let (group, opener) = (self.group.clone(), Opener::resuming(&self.cursors, self.mode));
         self.work = Some(Box::pin(async move {
@@ -362,6 +406,13 @@ impl Session {
             }
             opener.run(group).await.map(Done::Opened)
         }));
+    }
+}
+
+async fn until(moment: Option<Instant>) {
+    match moment {
+        Some(moment) => sleep_until(moment).await,
+        None => std::future::pending().await,
     }
 }
 

@@ -8,7 +8,7 @@ use guildhall_protocol::limits::{ENTRIES_MAX, HINTS_MAX};
 use guildhall_protocol::verify::{Receipt, VerifiedVerdicts, Verifier};
 use guildhall_protocol::{
     Addressed, Content, Entry, Frame, Hint, InviteLink, InviteTerms, Policy, Positions, Profile,
-    PublicKey, Refusal, Request, Role, SecretKey, Setting, StreamId, Submit, Time, Window,
+    PublicKey, Refusal, Relayed, Request, Role, SecretKey, Setting, StreamId, Submit, Time, Window,
 };
 
 use crate::ask::{LIFETIME_S, unexpected};
@@ -20,7 +20,7 @@ use crate::{Error, Group};
 struct Submission(Submit);
 
 impl Question for Submission {
-    type Sent = ();
+    type Sent = Submit;
     type Answer = VerifiedVerdicts;
 
     fn manner(&self) -> Manner {
@@ -29,19 +29,17 @@ impl Question for Submission {
 
     fn request(
         &mut self,
-        _: &Group,
+        group: &Group,
         tenure: u32,
-        _: Option<PublicKey>,
-    ) -> Result<(Bytes, ()), Error> {
-        self.0.tenure = tenure;
-        let entries = std::mem::take(&mut self.0.entries);
-        let request = Request::Submit(Submit { entries, ..self.0 });
-        let body = request.to_bytes();
-        if let Request::Submit(submit) = request {
-            self.0 = submit;
-        }
+        via: Option<PublicKey>,
+    ) -> Result<(Bytes, Submit), Error> {
+        let submit = Submit { tenure, ..self.0.clone() };
+        let body = match via {
+            Some(home) => group.via_home(home, Relayed::Submit(submit.clone())).to_bytes(),
+            None => Request::Submit(submit.clone()).to_bytes(),
+        };
         match body.len() <= guildhall_host::Route::Client.request_bytes_max() {
-            true => Ok((body, ())),
+            true => Ok((body, submit)),
             false => Err(Refusal::TooLarge.into()),
         }
     }
@@ -50,11 +48,11 @@ impl Question for Submission {
         &mut self,
         group: &Group,
         verifier: Verifier<'_>,
-        (): (),
+        submit: Submit,
         frame: Frame,
     ) -> Result<VerifiedVerdicts, Setback> {
         let Frame::Verdicts(signed) = frame else { return Err(Setback::Fault(unexpected(&frame))) };
-        let verdicts = verifier.verdicts(&self.0, &signed)?;
+        let verdicts = verifier.verdicts(&submit, &signed)?;
         let (statement, knowledge) = (Arc::new(signed), &mut *group.knowledge());
         knowledge.set_time(verdicts.time());
         for (Addressed { entry, .. }, result) in self.0.entries.iter().zip(verdicts.results()) {
@@ -114,8 +112,8 @@ impl Group {
         let nonce = self.client().random().bytes();
         let mut submission = Submission(Submit { group: self.id(), tenure: 0, nonce, entries });
         let (result, delivered) = {
-            let mut exchange = Exchange::new(self, &mut submission);
-            (exchange.run().await, exchange.delivered)
+            let exchange = Exchange::new(self, &mut submission);
+            (exchange.run().await, exchange.progress.may_have_delivered())
         };
         let entries = submission.0.entries;
         match result {

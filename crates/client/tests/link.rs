@@ -7,11 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use guildhall_client::{CallError, Delay, Link, problem};
+use guildhall_client::{CallError, Link};
 use guildhall_host::{Handler, Incoming, Lane, Response, Route};
 use guildhall_protocol::{Frame, Hint, Problem, PublicKey};
 use guildhall_testhost::{World, run};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 const KEY: [u8; 32] = [7; 32];
 const ADDRESSES: [&str; 3] = ["a:1", "b:1", "c:1"];
@@ -45,7 +45,7 @@ fn server(seed: u64, delay_ms: u64, unavailable_ms: u64) -> (World, Link, Arc<Re
     }
     let host = world.node("user:1").start(None);
     let hint = Hint { server: PublicKey(KEY), addresses: ADDRESSES.map(String::from).into() };
-    let link = Link::new(&hint, host.net, &*host.random);
+    let link = Link::new(&hint, host.net, host.random.clone());
     (world, link, replica)
 }
 
@@ -146,48 +146,6 @@ fn a_server_that_is_slow_from_the_start_is_soon_sent_no_copies() {
 }
 
 #[test]
-fn a_new_link_learns_from_the_others_that_answers_are_slow_and_then_that_they_are_quick() {
-    run(async {
-        let delay = Arc::<Delay>::default();
-        let mut sent = Vec::new();
-        for delay_ms in [3000; 10].into_iter().chain([0; 30]) {
-            let (_world, link, _) = server(1, delay_ms, 0);
-            let link = link.sharing(delay.clone());
-            call(&link).await.unwrap();
-            sent.push(link.sent());
-        }
-        assert_eq!((sent[0], &sent[2..]), (3, &[1; 38][..]));
-        let (world, link, _) = server(1, 0, 0);
-        world.node(ADDRESSES[link.replica()]).pause();
-        assert!((350..360).contains(&call(&link.sharing(delay)).await.unwrap()));
-    });
-}
-
-#[test]
-fn a_slow_or_silent_server_does_not_slow_the_failover_of_a_busy_one() {
-    let longest_ms = async |delay_ms: u64, pause_at: u64| {
-        let delay = Arc::<Delay>::default();
-        let [(_far, slow), (world, link)] = [delay_ms, 0].map(|delay_ms| {
-            let (world, link, _) = server(1, delay_ms, 0);
-            (world, link.sharing(delay.clone()))
-        });
-        // As by a home: each server is called ten times a second, and waited for 6 s.
-        let calls = (0..200).map(async |index| {
-            sleep(Duration::from_millis(100 * index)).await;
-            if index == pause_at {
-                world.node(ADDRESSES[link.replica()]).pause();
-            }
-            tokio::join!(timeout(Duration::from_secs(6), call(&slow)), call(&link)).1.unwrap()
-        });
-        join_all(calls).await.into_iter().max().unwrap()
-    };
-    for delay_ms in [3000, 60_000] {
-        let waits = [10, 20, 30, 100].map(|pause_at| run(longest_ms(delay_ms, pause_at)));
-        assert!(waits.iter().all(|wait| *wait < 500), "{delay_ms}: {waits:?}");
-    }
-}
-
-#[test]
 fn a_call_fails_once_every_replica_has() {
     run(async {
         let (world, link, _) = server(1, 0, 10_000);
@@ -202,7 +160,7 @@ fn a_call_fails_once_every_replica_has() {
 #[test]
 fn only_a_problem_is_taken_for_one() {
     let busy = Problem::Busy { retry_after_ms: 9 };
-    assert_eq!(problem(&Frame::Problem(busy.clone()).to_bytes()), Some(busy));
-    assert_eq!(problem(&Frame::Done.to_bytes()), None);
-    assert_eq!(problem(&[1, 0]), None);
+    assert_eq!(Frame::problem(&Frame::Problem(busy.clone()).to_bytes()), Some(busy));
+    assert_eq!(Frame::problem(&Frame::Done.to_bytes()), None);
+    assert_eq!(Frame::problem(&[1, 0]), None);
 }

@@ -12,10 +12,12 @@ pub type ServerKey = [u8; 32];
 /// Who a request is meant to come from. Each route has its own request format and size limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub enum Route {
-    /// Anyone: a client, or a home that passes a client's request on.
+    /// Anyone.
     Client,
-    /// Another server, which proved its key.
+    /// The other side of a handoff, which proved its key.
     Server,
+    /// A home, which proved its key.
+    Trunk,
     /// A fellow replica, which proved this server's own key.
     Replica,
 }
@@ -25,6 +27,8 @@ impl Route {
     pub const fn request_bytes_max(self) -> usize {
         match self {
             Self::Client | Self::Server => 1 << 20,
+            // A user's largest request, and what their home adds to it.
+            Self::Trunk => (1 << 20) + (4 << 10),
             Self::Replica => 256 << 20,
         }
     }
@@ -61,8 +65,8 @@ pub struct Call {
 /// A received request.
 #[derive(Clone, Debug)]
 pub struct Incoming {
-    /// The server key that the caller proved, if any. Always set on [`Route::Server`], and always
-    /// this server's own on [`Route::Replica`].
+    /// The server key that the caller proved, if any. Always set except on [`Route::Client`], and
+    /// always this server's own on [`Route::Replica`].
     pub caller: Option<ServerKey>,
     /// Which request format `body` has.
     pub route: Route,
@@ -101,6 +105,9 @@ pub enum NetError {
 pub trait Net: Send + Sync + 'static {
     /// Sends a request. Callers set their own time limits.
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>>;
+
+    /// Makes later calls open new connections, as they must once the machine has changed network.
+    fn forget_connections(&self) {}
 }
 
 /// Answers calls.

@@ -104,6 +104,12 @@ impl Net for HttpNet {
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
         Box::pin(self.0.clone().call(call))
     }
+
+    fn forget_connections(&self) {
+        for (connection, _) in self.0.connections.lock().drain().map(|(_, entry)| entry) {
+            connection.pooled.store(false, Ordering::Relaxed);
+        }
+    }
 }
 
 struct Pool {

@@ -110,13 +110,13 @@ impl Gate {
     }
 
     fn route(&self, caller: Option<ServerKey>, head: &Parts) -> Result<Route, StatusCode> {
-        let route = [Route::Client, Route::Server, Route::Replica]
+        let route = [Route::Client, Route::Trunk, Route::Server, Route::Replica]
             .into_iter()
             .find(|route| path(*route) == head.uri.path())
             .ok_or(StatusCode::NOT_FOUND)?;
         let allowed = match route {
             Route::Client => true,
-            Route::Server => caller.is_some(),
+            Route::Server | Route::Trunk => caller.is_some(),
             Route::Replica => self.is_replica(caller),
         };
         let declared_bytes = head.headers.get(header::CONTENT_LENGTH);

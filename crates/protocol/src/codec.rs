@@ -135,3 +135,8 @@ macro_rules! tagged {
     )*};
 }
 pub(crate) use tagged;
+
+/// TEMP
+pub fn encode_versioned<T: Serialize>(value: &T) -> bytes::Bytes {
+    encode(&(WIRE_VERSION, value)).into()
+}

@@ -14,6 +14,8 @@ use crate::{
 
 const CHAIN_TAG: u8 = 0;
 const SNAPSHOT_TAG: u8 = 2;
+const PROBLEM_TAG: u8 = 7;
+const STATUS_TAG: u8 = 8;
 
 /// One piece of a response.
 #[allow(missing_docs)]
@@ -45,6 +47,8 @@ pub enum Frame {
     Done,
     /// Ends any response.
     Problem(Problem),
+    /// Goes before a slow answer, and fills the silences of a tail.
+    Status(Status),
 }
 
 impl Frame {
@@ -68,6 +72,27 @@ impl Frame {
         prefixed.get(4) == Some(&CHAIN_TAG)
     }
 
+    /// Whether a frame with its prefix is a [`Frame::Status`], without decoding it.
+    pub fn is_status(prefixed: &[u8]) -> bool {
+        prefixed.get(4) == Some(&STATUS_TAG)
+    }
+
+    /// The problem in a frame with its prefix, if it is one. No other kind of frame is decoded.
+    pub fn problem(prefixed: &[u8]) -> Option<Problem> {
+        crate::decode(prefixed.get(4..)?.strip_prefix(&[PROBLEM_TAG])?).ok()
+    }
+
+    /// The frame's statement, unverified.
+    pub fn statement(&self) -> Option<&Signed<Statement>> {
+        match self {
+            Self::Verdicts(statement)
+            | Self::Snapshot { statement, .. }
+            | Self::Listing { statement, .. }
+            | Self::Tail(TailFrame { statement, .. }) => Some(statement),
+            _ => None,
+        }
+    }
+
     /// The unverified heads of a frame with its prefix, if it is a [`Frame::Snapshot`]. A relay
     /// needs no more of it, and the rest is not decoded.
     pub fn snapshot_heads(prefixed: &[u8]) -> Option<Vec<Head>> {
@@ -86,6 +111,18 @@ impl Frame {
             _ => 0,
         }
     }
+}
+
+/// A server's unsigned word that it is still there. It holds no count, which could weigh hidden
+/// circles.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Status {
+    /// The request is on its way to the authority, or waits there.
+    Waiting,
+    /// The tail has brought all that the server has.
+    Idle,
+    /// The home cannot reach the authority. It holds the request or the tail until it can.
+    UpstreamDown,
 }
 
 /// An unsigned answer. It is advice from whoever was asked, and says nothing about the group.
@@ -150,6 +187,11 @@ pub struct Statement {
 tagged!(Statement => Statement);
 
 impl Statement {
+    /// What a tenure signs for a tail frame that ends at `head`, whose commit has that `time`.
+    pub fn of_tail(group: GroupId, tenure: u32, time: Time, head: Head) -> Self {
+        Self { group, tenure, time, request: None, heads: vec![head], verdicts: Vec::new() }
+    }
+
     /// Every commit that the statement vouches for.
     pub fn commits(&self) -> impl Iterator<Item = Head> {
         let receipts = self.verdicts.iter().filter_map(|verdict| match verdict {
@@ -280,8 +322,8 @@ pub enum Listing {
     Invites(MapProof<Invite>),
 }
 
-/// The next commits of a stream, under a head that is signed once for all readers. With no
-/// steps it is a heartbeat. A withheld slot's purge is in the same frame.
+/// The next commits of a stream, under a head that is signed once for all readers. A withheld
+/// slot's purge is in the same frame.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TailFrame {
     /// Has one head: where the steps end.

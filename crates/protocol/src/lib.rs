@@ -40,14 +40,14 @@ pub use chain::{
 };
 pub use codec::{
     DecodeError, FORMAT_1, FORMAT_VERSION, Tag, Tagged, WIRE_VERSION, decode, decode_versioned,
-    encode, hash,
+    encode, encode_versioned, hash,
 };
 pub use entry::{Addressed, Class, Content, Entry, EntryHashes, Positions, Salt};
 pub use evidence::{Evidence, EvidenceError, Finding};
 pub use fold::Facts;
 pub use frame::{
     Frame, HandoffOutcome, Head, HeadProof, Inclusion, Listing, Page, Problem, Span, Statement,
-    Step, StreamSnapshot, TailFrame, Verdict,
+    Status, Step, StreamSnapshot, TailFrame, Verdict,
 };
 pub use ids::{CommitId, GroupId, Hash, ParseIdError, PublicKey, Signature, StreamId, Time};
 pub use invite::{Hint, InviteLink, LinkError};
@@ -58,8 +58,8 @@ pub use map::{MapProof, MapProofError, MerkleMap, Token};
 pub use owed::Owed;
 pub use refusal::Refusal;
 pub use request::{
-    Ask, Lookup, MapName, Nonce, Open, Operation, Registration, Request, Secret, Submit, TailMode,
-    Want, Window,
+    Ask, Lookup, MapName, Nonce, Open, Operation, Registration, Relayed, Request, Secret, Submit,
+    TailMode, Want, Window,
 };
 pub use rows::{Invite, InviteTerms, Member, Origin, Profile, Role};
 pub use settings::{Closing, Policy, Setting, Settings};

@@ -1,5 +1,7 @@
 //! Every limit that both ends of the protocol know.
 
+use std::time::Duration;
+
 /// How far past the authority's time an entry's deadline or a request's expiry may lie.
 pub const DEADLINE_S_MAX: u32 = 300;
 /// A message's body.
@@ -50,5 +52,9 @@ pub const PROOF_TOKENS_MAX: usize = 128 * LISTING_ROWS_MAX as usize;
 pub const TAIL_STEPS_MAX: usize = 4 * PAGE_SLOTS_MAX as usize;
 /// One frame of a response.
 pub const FRAME_BYTES_MAX: usize = 48 << 20;
-/// An idle tail gets a freshly signed head this often.
-pub const HEARTBEAT_S: u64 = 3;
+/// A request that has no answer after this long gets a status.
+pub const FIRST_STATUS: Duration = Duration::from_millis(150);
+/// Any frame of a response that goes on is followed by another within this long,
+pub const STATUS_PERIOD: Duration = Duration::from_secs(1);
+/// except that a tail's status is followed within this.
+pub const IDLE_STATUS_PERIOD: Duration = Duration::from_secs(30);

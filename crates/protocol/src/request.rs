@@ -9,7 +9,8 @@ use crate::codec::{decode_versioned, tagged};
 use crate::limits::*;
 use crate::{
     Addressed, ChainPart, Charter, Content, DecodeError, GroupId, Hash, Hint, Order, Positions,
-    PublicKey, Refusal, Signed, Statement, StreamId, Tag, Time, WIRE_VERSION, encode, hash,
+    PublicKey, Refusal, SecretKey, Signed, Statement, StreamId, Tag, Time, WIRE_VERSION, encode,
+    hash,
 };
 
 /// Random bytes that tie an answer to one request.
@@ -27,9 +28,9 @@ pub enum Request {
     Chain { group: GroupId, known: u32 },
     /// To the user's home: the same, but the home may ask other servers.
     Lookup(Signed<Lookup>),
-    /// To the authority, directly or through a home: entries to commit.
+    /// To the authority: entries to commit.
     Submit(Submit),
-    /// To the authority, from the user or their home: anything that depends on who asks.
+    /// To the authority: anything that depends on who asks.
     Ask(Signed<Ask>),
     /// To a home: claims a handle.
     Register(Signed<Registration>),
@@ -37,10 +38,20 @@ pub enum Request {
     Found(Signed<Charter>),
     /// To a server that seems to be behind: a longer chain, or a head that it signed and lacks.
     Witness { group: GroupId, chain: ChainPart, statement: Option<Signed<Statement>> },
-    /// To the user's home: whether the authority is slow for everyone, so that going direct is no use.
-    Crowded { group: GroupId },
-    /// To the user's home: an ask to pass on, without the secret.
-    ViaHome { ask: Signed<Ask>, secret: Secret },
+    /// To the user's home: a request to carry to the authority, which `lookup` helps it find.
+    ViaHome { lookup: Signed<Lookup>, request: Relayed },
+}
+
+/// What a home carries. Its tenure is the least that may answer.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Relayed {
+    Submit(Submit),
+    /// The secret stays with the home.
+    Ask {
+        ask: Signed<Ask>,
+        secret: Secret,
+    },
 }
 
 /// A user's request that their home find a group.
@@ -84,7 +95,7 @@ pub struct Submit {
 pub struct Ask {
     /// The group.
     pub group: GroupId,
-    /// The tenure that may answer.
+    /// The tenure that may answer. Through a home, any later one may too.
     pub tenure: u32,
     /// The signer.
     pub user: PublicKey,
@@ -112,6 +123,8 @@ pub enum Operation {
     List { stream: StreamId, map: MapName, from: Hash, rows: u32 },
     /// By the owner: hand the group to the server at `target`. Answered when the attempt ends.
     HandOff { order: Signed<Order>, target: Hint },
+    /// A spot check: the heads of all the user's streams.
+    Heads,
 }
 
 /// See [`Operation::Open`].
@@ -238,10 +251,21 @@ impl Ask {
 }
 
 impl Request {
-    /// The request in which a user sends `ask`. Only a home is given the `secret` of its nonce.
-    pub fn for_ask(ask: Signed<Ask>, secret: Secret) -> Self {
+    /// `request` for `home` to carry, from a `user` who has the whole chain and knows of no hints.
+    pub fn via_home(user: &SecretKey, home: PublicKey, request: Relayed) -> Self {
+        let (group, tenure) = match &request {
+            Relayed::Submit(submit) => (submit.group, submit.tenure),
+            Relayed::Ask { ask, .. } => (ask.value.group, ask.value.tenure),
+        };
+        let (known, hints) = (u32::MAX, Vec::new());
+        let lookup = user.sign(Lookup { user: user.public(), home, group, known, tenure, hints });
+        Self::ViaHome { lookup, request }
+    }
+
+    /// The same for an ask that names a home, with the `secret` of its nonce. Any other goes bare.
+    pub fn for_ask(user: &SecretKey, ask: Signed<Ask>, secret: Secret) -> Self {
         match ask.value.via {
-            Some(_) => Self::ViaHome { ask, secret },
+            Some(home) => Self::via_home(user, home, Relayed::Ask { ask, secret }),
             None => Self::Ask(ask),
         }
     }
@@ -249,9 +273,24 @@ impl Request {
     /// The ask in it, whichever way that goes.
     pub fn ask(&self) -> Option<&Signed<Ask>> {
         match self {
-            Self::Ask(ask) | Self::ViaHome { ask, .. } => Some(ask),
+            Self::Ask(ask) | Self::ViaHome { request: Relayed::Ask { ask, .. }, .. } => Some(ask),
             _ => None,
         }
+    }
+
+    /// The entries submitted in it, whichever way they go.
+    pub fn submit(&self) -> Option<&Submit> {
+        match self {
+            Self::Submit(submit) | Self::ViaHome { request: Relayed::Submit(submit), .. } => {
+                Some(submit)
+            }
+            _ => None,
+        }
+    }
+
+    /// The group whose authority must answer it, if that is so.
+    pub fn awaited_group(&self) -> Option<GroupId> {
+        self.ask().map(|ask| ask.value.group).or(self.submit().map(|submit| submit.group))
     }
 
     /// The body of the call.
@@ -269,11 +308,19 @@ impl Request {
     }
 
     fn broken_rule(&self) -> Option<String> {
-        match self {
-            Self::Lookup(Signed { value: Lookup { hints, .. }, .. }) => {
-                over(hints.len(), HINTS_MAX, "hints").or_else(|| broken_hint(hints))
+        if let Self::Lookup(lookup) | Self::ViaHome { lookup, .. } = self {
+            let Lookup { hints, group, .. } = &lookup.value;
+            let is_other = self.awaited_group().is_some_and(|own| own != *group);
+            let other = is_other.then(|| "a lookup for another group".to_owned());
+            let rule = over(hints.len(), HINTS_MAX, "hints").or_else(|| broken_hint(hints));
+            if let Some(rule) = rule.or(other) {
+                return Some(rule);
             }
-            Self::Submit(submit) => over(submit.entries.len(), ENTRIES_MAX, "entries"),
+        }
+        if let Some(submit) = self.submit() {
+            return over(submit.entries.len(), ENTRIES_MAX, "entries");
+        }
+        match self {
             Self::Register(Signed { value, .. }) => {
                 over(value.handle.len(), LABEL_BYTES_MAX, "bytes of handle")
             }

@@ -50,6 +50,17 @@ pub fn parent(left: &Hash, right: &Hash) -> Hash {
     hash_pair(Tag::TreeNode, left, right)
 }
 
+/// The subtree over `ids`, whose number is a power of two.
+pub fn subtree(ids: &[Hash]) -> Hash {
+    match ids {
+        [id] => *id,
+        _ => {
+            let (left, right) = ids.split_at(ids.len() / 2);
+            parent(&subtree(left), &subtree(right))
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Peak {
     hash: Hash,

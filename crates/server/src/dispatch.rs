@@ -6,12 +6,11 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use guildhall_host::{Handler, Incoming, Response, Route};
 use guildhall_protocol::{
-    Ask, Frame, GroupId, Operation, Positions, Problem, PublicKey, Request, Signed, decode,
+    Ask, Frame, Operation, Positions, Problem, PublicKey, Request, Signed, decode, decode_versioned,
 };
 
-use crate::answer::{Answer, Early, bad_request, respond};
+use crate::answer::{Answer, Early, bad_request, one, respond};
 use crate::authority::Seat;
-use crate::home::OwnAsk;
 use crate::machine::TenureId;
 use crate::peer::{PeerRequest, REPLICA_TAG};
 use crate::{Server, handoff, upkeep};
@@ -23,22 +22,34 @@ impl Handler for Server {
         if let (Route::Replica, Some(shard)) = (route, log) {
             return shard.log.handle(body.slice(1..));
         }
-        respond(async move {
-            match (route, caller.map(PublicKey)) {
-                (Route::Replica, _) if body.first() == Some(&REPLICA_TAG) => {
-                    Err(upkeep::answer_replica(&self, decode(&body[1..])?).await?.into())
-                }
-                _ if self.draining.load(Ordering::Relaxed) => Err(Problem::Unavailable.into()),
-                (Route::Client, caller) => self.client(caller, body, Vec::new()).await,
-                (Route::Server, Some(caller)) => Box::pin(self.peer(caller, body)).await,
-                _ => Err(bad_request("not a request for this route")),
+        if route == Route::Replica && body.first() == Some(&REPLICA_TAG) {
+            return respond(async move {
+                Err(upkeep::answer_replica(&self, decode(&body[1..])?).await?.into())
+            });
+        }
+        match (route, caller.map(PublicKey)) {
+            _ if self.draining.load(Ordering::Relaxed) => one(Early::from(Problem::Unavailable).0),
+            (Route::Client, _) => match Request::from_bytes(&body) {
+                Ok(request) => match request.awaited_group() {
+                    Some(group) => self.clone().with_status(group, self.client(request)),
+                    None => respond(self.client(request)),
+                },
+                Err(error) => one(Early::from(error).0),
+            },
+            (Route::Trunk, Some(home)) => {
+                respond(async move { self.answer_home(home, decode_versioned(&body)?).await })
             }
-        })
+            (Route::Server, Some(caller)) => respond(self.peer(caller, body)),
+            (Route::Replica, _) if body.first() == Some(&guildhall_trunk::REPLICA_TAG) => {
+                respond(async move { self.answer_sibling(decode(&body[1..])?).await })
+            }
+            _ => one(bad_request("not a request for this route").0),
+        }
     }
 }
 
 impl Seat {
-    async fn answer(
+    pub async fn answer(
         self,
         ask: Signed<Ask>,
         home: Option<PublicKey>,
@@ -46,6 +57,7 @@ impl Seat {
     ) -> Answer {
         match ask.value.operation {
             Operation::Open(_) => self.open(ask, home).await,
+            Operation::Heads => Box::pin(self.heads(ask, home)).await,
             Operation::HandOff { .. } => Box::pin(handoff::order(self, ask, home)).await,
             _ => self.server.clone().host.threads.history(self.read(ask, home, held)).await,
         }
@@ -53,43 +65,23 @@ impl Seat {
 }
 
 impl Server {
-    /// `held` is what a calling home already has of the page that it asks for.
-    async fn client(
-        self: Arc<Self>,
-        caller: Option<PublicKey>,
-        body: Bytes,
-        held: Vec<Positions>,
-    ) -> Answer {
-        let own = self.config.key.public();
-        let frame = match Request::from_bytes(&body)? {
+    async fn client(self: Arc<Self>, request: Request) -> Answer {
+        let frame = match request {
             Request::Submit(submit) => {
                 let id = TenureId { group: submit.group, number: submit.tenure };
-                return match self.seat_or_forward(id, caller.is_none()).await? {
-                    Some(seat) => seat.submit(submit).await,
-                    None => self.forward_submit(&submit, body).await,
-                };
+                return self.seat(id).submit(submit).await;
             }
             Request::Ask(ask) => {
                 let id = TenureId { group: ask.value.group, number: ask.value.tenure };
                 self.redirect(id)?;
-                if ask.value.via != caller {
-                    return Err(bad_request(
-                        "the request names another home than the one that sent it",
-                    ));
+                if ask.value.via.is_some() {
+                    return Err(bad_request("an ask that names a home is taken only from it"));
                 }
-                return self.seat(id).answer(ask, caller, held).await;
+                return self.seat(id).answer(ask, None, Vec::new()).await;
             }
-            Request::ViaHome { ask, secret } => {
-                let id = TenureId { group: ask.value.group, number: ask.value.tenure };
-                let ask = OwnAsk::new(ask, &secret, own)?;
-                return match self.seat_or_forward(id, true).await? {
-                    Some(seat) => seat.answer(ask.into_ask(), None, held).await,
-                    None => self.forward_ask(ask).await,
-                };
-            }
+            Request::ViaHome { lookup, request } => return self.carry(lookup, request).await,
             Request::Chain { group, known } => self.chain(group, known).await?,
             Request::Lookup(lookup) => self.lookup(lookup).await?,
-            Request::Crowded { group } => self.crowded(group)?,
             Request::Register(registration) => Box::pin(self.register(registration)).await?,
             Request::Found(charter) => Box::pin(self.found(charter)).await?,
             Request::Witness { group, chain, statement } => {
@@ -101,14 +93,6 @@ impl Server {
 
     async fn peer(self: Arc<Self>, caller: PublicKey, body: Bytes) -> Answer {
         let frame = match PeerRequest::from_bytes(&body)? {
-            PeerRequest::Pass { body, held } => return self.client(Some(caller), body, held).await,
-            PeerRequest::Follow { tenure, stream, user, from, once } => {
-                return self.seat(tenure).follow(caller, (stream, user, from), once).await;
-            }
-            PeerRequest::Notices { tenure } => return self.seat(tenure).notices(caller).await,
-            PeerRequest::Memberships { tenure, users } => {
-                self.seat(tenure).memberships(caller, &users).await?
-            }
             PeerRequest::Offer { attempt, records, order, source } => {
                 handoff::offer(&self, caller, attempt, (records, order, source)).await?
             }
@@ -127,36 +111,12 @@ impl Server {
         Seat { server: self.clone(), id }
     }
 
-    /// The seat that answers for `id`, or `None` if this server, as a home, should pass it on.
-    async fn seat_or_forward(
-        self: &Arc<Self>,
-        id: TenureId,
-        as_home: bool,
-    ) -> Answer<Option<Seat>> {
-        if self.shard(id.group).view().groups.contains_key(&id) {
-            return Ok(Some(self.seat(id)));
-        }
-        self.redirect(id)?;
-        let elsewhere = |group: GroupId| {
-            self.known(group).is_some_and(|known| {
-                known.tenure() == id && known.chain.current().server != self.config.key.public()
-            })
-        };
-        Ok((!(as_home && elsewhere(id.group))).then(|| self.seat(id)))
-    }
-
     /// Ends the request with the missing part of the chain, if the tenure is known to be over.
     pub(crate) fn redirect(&self, id: TenureId) -> Result<(), Early> {
         #[cfg(feature = "planted")]
         if crate::planted::withholds_redirect(self, id) {
             return Ok(());
         }
-        match self.known(id.group).filter(|known| known.tenure() > id) {
-            Some(known) => {
-                let had = known.chain.tenures()[id.number as usize].records;
-                Err(Frame::Chain(self.chain_part(&known, had)).into())
-            }
-            None => Ok(()),
-        }
+        self.chain_after(id).map_or(Ok(()), |part| Err(Frame::Chain(part).into()))
     }
 }

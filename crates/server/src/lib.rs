@@ -3,12 +3,11 @@
 //! | Module | Job |
 //! |---|---|
 //! | `server`, `open`, `config`, `status` | Starting and stopping a replica, and what its operator sets and sees |
-//! | `dispatch`, `answer`, `peer` | Where a call goes, how it ends, and what servers say to each other |
+//! | `dispatch`, `answer`, `status_frames`, `peer` | Where a call goes, how it ends, and what servers say to each other |
 //! | `shard` | One log, with the view and the archive that its machine shares |
 //! | `machine` | Every replicated decision, free of I/O: sequencing, handoff steps, accounts |
 //! | `history` | A stream's blocks, and the pages and proofs read from them |
 //! | `authority` | Answers for groups governed here, behind one visibility check |
-//! | `tail` | Fans commits out to open tails, at an authority and at a home alike |
 //! | `home` | Accounts, the directory, and passing requests and tails on |
 //! | `handoff` | Drives the two sides of a handoff |
 //! | `upkeep` | Retention, erasure, repair and catching up |
@@ -37,7 +36,7 @@ pub mod seed;
 mod server;
 mod shard;
 mod status;
-mod tail;
+mod status_frames;
 mod upkeep;
 
 pub use config::{Allow, Config};

@@ -6,6 +6,7 @@ use std::time::Duration;
 use guildhall_host::Host;
 use guildhall_log::Log;
 use guildhall_store::{PackStore, StoreError};
+use guildhall_tail::Fanout;
 
 use crate::Config;
 use crate::history::Archive;
@@ -81,7 +82,12 @@ async fn peers_are_whole(host: &Host, config: &Config) -> bool {
     false
 }
 
-pub async fn open_shard(host: &Host, config: &Arc<Config>, number: u8) -> Result<Shard, OpenError> {
+pub async fn open_shard(
+    host: &Host,
+    config: &Arc<Config>,
+    number: u8,
+    fanout: &Arc<Fanout>,
+) -> Result<Shard, OpenError> {
     let (archive, view, mark) = match load(host, config, number, false).await {
         Err(damage @ (StoreError::Damaged(_) | StoreError::DamagedValue(_))) => {
             tracing::warn!(log = number, %damage, "the store will be refilled from the other replicas");
@@ -92,7 +98,8 @@ pub async fn open_shard(host: &Host, config: &Arc<Config>, number: u8) -> Result
         }
         loaded => loaded?,
     };
-    let holdings = Arc::new(Holdings::new(host.clone(), config.clone(), archive, view));
+    let holdings =
+        Arc::new(Holdings::new(host.clone(), config.clone(), fanout.clone(), archive, view));
     let settings = guildhall_log::Config {
         number,
         server: config.key.public().0,

@@ -6,37 +6,26 @@ use bytes::Bytes;
 use guildhall_host::{Call, Frames, Host, Lane, Route};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
-    Card, DecodeError, Frame, Hash, Hint, Opening, Order, Positions, PublicKey, Record, Signature,
-    Signed, Slots, Statement, StreamId, StreamSnapshot, Succession, WIRE_VERSION, decode,
-    decode_versioned, encode,
+    Card, DecodeError, Frame, Hash, Hint, Opening, Order, Positions, Record, Signature, Signed,
+    StreamId, Succession, WIRE_VERSION, decode, decode_versioned, encode,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
 use crate::history::{Block, ReadError, Reader};
-use crate::machine::{Notice, Run, TenureId, Then};
+use crate::machine::{Run, TenureId, Then};
 use crate::upkeep::Digests;
 
 /// The first byte of a [`PeerFrame`], which no client frame starts with.
 const PEER_TAG: u8 = 0x7f;
 /// The first byte of a [`ReplicaRequest`]. Lower ones are the numbers of logs.
 pub const REPLICA_TAG: u8 = 0xff;
-/// Users in one [`PeerRequest::Memberships`].
-pub const MEMBERSHIPS_USERS_MAX: usize = 256;
 const REPLICA_WAIT: Duration = Duration::from_secs(10);
 
-/// From one server to another, which knows the caller's key from TLS.
+/// From one side of a handoff to the other, which knows the caller's key from TLS.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[doc(hidden)]
 pub enum PeerRequest {
-    /// By a home: a client's request, and what the home already has of the page in its answer.
-    Pass { body: Bytes, held: Vec<Positions> },
-    /// By a home: a stream from `from` on, as `user` may see it. With `once`, one batch.
-    Follow { tenure: TenureId, stream: StreamId, user: PublicKey, from: u64, once: bool },
-    /// By a home: word of each circle that one of its members enters from now on.
-    Notices { tenure: TenureId },
-    /// By a home: the circles that these members of its own are in.
-    Memberships { tenure: TenureId, users: Vec<PublicKey> },
     /// By a handoff's source, as often as it likes: take the group.
     Offer { attempt: u64, records: Vec<Record>, order: Signed<Order>, source: Hint },
     /// By a handoff's source: more history, and perhaps the next step.
@@ -87,6 +76,8 @@ pub enum ReplicaRequest {
     Intact,
     /// The latest digests of the state of one log.
     Digests { log: u8 },
+    /// Tell the homes that follow the tenure which server is about to take the group.
+    Announce { tenure: TenureId, successor: Signed<Card> },
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.
@@ -95,24 +86,6 @@ pub enum ReplicaRequest {
 pub enum PeerFrame {
     Yes,
     No,
-    /// The answer to a read, whose page lacks the slots in `gaps`.
-    Thin {
-        statement: Signed<Statement>,
-        part: Box<StreamSnapshot>,
-        gaps: Vec<Positions>,
-    },
-    /// Starts a follow: where its first batch begins.
-    Opening(Opening),
-    /// Slots from `start` to a signed head, ending with any removal of `removed`.
-    Batch {
-        start: u64,
-        slots: Slots,
-        statement: Signed<Statement>,
-        removed: Option<PublicKey>,
-    },
-    /// Starts a stream of notices.
-    Listening(Signed<Card>),
-    Notices(Vec<Notice>),
     /// The target's key, its addresses, and how much of each stream it has.
     Accepted {
         succession: Signed<Succession>,
@@ -133,7 +106,7 @@ pub enum PeerFrame {
 impl PeerFrame {
     pub fn to_bytes(&self) -> Bytes {
         let slots = match self {
-            Self::Batch { slots, .. } | Self::Part((Run { slots, .. }, _)) => slots.0.len(),
+            Self::Part((Run { slots, .. }, _)) => slots.0.len(),
             _ => 0,
         };
         Frame::prefixed(&(PEER_TAG, self), slots + 256)

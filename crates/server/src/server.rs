@@ -1,21 +1,21 @@
 //! A running replica: its parts, and how it starts and stops.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use guildhall_host::Host;
 use guildhall_protocol::{Card, GroupId, Signed};
+use guildhall_tail::{Fanout, Trunks};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
-use crate::authority::{Admission, Signatures};
+use crate::authority::{Admission, Signatures, watch_quorum};
 use crate::home::Home;
 use crate::open::open_shard;
 use crate::shard::Shard;
-use crate::tail::Wakes;
 use crate::{Config, OpenError, handoff, upkeep};
 
 /// How long requests that are under way get to finish at a shutdown.
@@ -30,8 +30,9 @@ pub struct Server {
     pub(crate) admission: Admission,
     pub(crate) home: Home,
     pub(crate) draining: AtomicBool,
-    pub(crate) open_tails: Arc<AtomicUsize>,
-    pub(crate) wakes: Arc<Wakes>,
+    pub(crate) fanout: Arc<Fanout>,
+    /// Those that homes have opened to this replica as an authority.
+    pub(crate) trunks: Trunks,
     card: Mutex<Signed<Card>>,
     /// Shared tasks run here even when a history thread starts them.
     live: Handle,
@@ -52,34 +53,38 @@ impl Server {
             return Err(OpenError::Config("the server's name or web address is too long".into()));
         }
         Admission::announce_counters();
-        for name in ["snapshots", "pages", "cached_slots_served"] {
+        for name in ["snapshots", "pages", "cached_slots_served", "trunk_openings"] {
             metrics::counter!(format!("guildhall_{name}_total")).increment(0);
         }
         let config = Arc::new(config);
-        let shards =
-            try_join_all((0..config.logs).map(|log| open_shard(&host, &config, log))).await?;
-        let server = Arc::new(Self {
+        let (live, stop) = (Handle::current(), CancellationToken::new());
+        let fanout = Arc::new(Fanout::new(live.metrics().num_workers()));
+        let open = |log| open_shard(&host, &config, log, &fanout);
+        let shards = try_join_all((0..config.logs).map(open)).await?;
+        let server = Arc::new_cyclic(|server| Self {
+            home: Home::new(server.clone(), &host, &config, fanout.clone(), stop.clone()),
             host,
             config,
             shards,
             signatures: Signatures::default(),
             admission: Admission::default(),
-            home: Home::default(),
             draining: AtomicBool::new(false),
-            open_tails: Arc::default(),
-            wakes: Arc::default(),
+            fanout,
+            trunks: Trunks::default(),
             card: Mutex::new(card),
-            live: Handle::current(),
-            stop: CancellationToken::new(),
+            live,
+            stop,
         });
         for _ in 0..server.live.metrics().num_workers() {
             server.spawn(server.signatures.worker());
         }
+        server.spawn(server.fanout.clone().run());
         server.spawn(server.clone().date_card());
         let sweeper = server.clone();
         server.spawn(async move { sweeper.home.cache.sweep().await });
         for shard in &server.shards {
             server.spawn(handoff::supervise(server.clone(), shard.clone()));
+            server.spawn(watch_quorum(shard.clone()));
             upkeep::start(&server, shard);
         }
         Ok(server)
@@ -89,8 +94,10 @@ impl Server {
     pub async fn shutdown(&self) {
         self.draining.store(true, Ordering::Relaxed);
         join_all(self.shards.iter().map(|shard| shard.log.step_down())).await;
-        self.home.relays.renew_all();
-        self.shards.iter().for_each(|shard| shard.holdings.hubs.renew_all());
+        self.trunks.close_all();
+        self.home.sibling_trunks.close_all();
+        self.home.upstreams.end_all();
+        self.shards.iter().for_each(|shard| shard.holdings.hubs.end_all());
         tokio::time::sleep(DRAIN).await;
         self.stop.cancel();
         join_all(self.shards.iter().map(|shard| shard.log.shutdown())).await;

@@ -9,6 +9,7 @@ use guildhall_host::Host;
 use guildhall_log::{Log, Phase, Status, Unavailable};
 use guildhall_protocol::Time;
 use guildhall_store::{Space, StoreError};
+use guildhall_tail::{Fanout, Hubs};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -16,7 +17,6 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::Config;
 use crate::history::{Archive, Reach, ReadError, Stream};
 use crate::machine::{self, Changes, Command, Machine, Outcome, Saved, TenureId, View};
-use crate::tail::Hubs;
 use crate::upkeep::Comparison;
 
 const PAGE_BEAT: Duration = Duration::from_millis(10);
@@ -42,6 +42,7 @@ pub struct Holdings {
     pub phases: watch::Sender<()>,
     /// The open tails of groups that are governed here.
     pub hubs: Hubs<TenureId>,
+    pub fanout: Arc<Fanout>,
     /// Counts changes to the machine, so that a catch-up can tell that it has moved.
     pub applied: AtomicU64,
     /// The machine has caught up with its log since the start, and has not fallen behind again.
@@ -67,7 +68,13 @@ pub struct Holdings {
 }
 
 impl Holdings {
-    pub fn new(host: Host, config: Arc<Config>, archive: Archive, view: View) -> Self {
+    pub fn new(
+        host: Host,
+        config: Arc<Config>,
+        fanout: Arc<Fanout>,
+        archive: Archive,
+        view: View,
+    ) -> Self {
         let strays = !machine::unused(&archive, &view).is_empty();
         let rewrite = view.replays_format1;
         Self {
@@ -77,6 +84,7 @@ impl Holdings {
             views: watch::Sender::new(Arc::new(view)),
             phases: watch::Sender::new(()),
             hubs: Hubs::default(),
+            fanout,
             applied: AtomicU64::new(0),
             keeps_up: AtomicBool::new(false),
             fetched: Mutex::default(),
@@ -105,8 +113,12 @@ impl Holdings {
     }
 
     pub fn publish(&self, view: Arc<View>, changes: Changes) {
-        self.views.send_replace(view.clone());
-        crate::authority::wake_tails(&self.hubs, &view, &changes);
+        // Under the lock, so that whoever sees the view has been told whose access it changes.
+        let mut old = view;
+        self.views.send_modify(|view| {
+            std::mem::swap(view, &mut old);
+            crate::authority::wake_tails(&self.hubs, &self.fanout, view, &changes);
+        });
         if changes.reset || !changes.phases.is_empty() {
             self.phases.send_replace(());
         }

@@ -25,8 +25,10 @@ pub struct Status {
     pub groups: usize,
     /// Registered users.
     pub accounts: usize,
-    /// Tails open to clients and homes.
+    /// Tails open to users.
     pub open_tails: usize,
+    /// Trunks that homes have open to this replica.
+    pub open_trunks: usize,
     /// Stored values that wait for repair.
     pub damaged_values: usize,
     /// Logs that are stopped here because their state differs from both other replicas'.
@@ -100,7 +102,8 @@ impl Server {
             logs,
             groups: groups().filter(|group| group.charge.governs()).count(),
             accounts: views[0].accounts.len(),
-            open_tails: self.open_tails.load(Ordering::Relaxed),
+            open_tails: self.fanout.open_tails(),
+            open_trunks: self.trunks.count(),
             damaged_values: self
                 .shards
                 .iter()

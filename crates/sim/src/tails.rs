@@ -131,6 +131,8 @@ impl App {
                 self.delivered.remove(&stream);
             }
             Event::StreamAdded(_) => record.count("session: added to a stream"),
+            Event::Reachable(true) => {}
+            Event::Reachable(false) => record.count("session: held through an outage"),
             Event::Handoff(_) => record.count("session: crossed a handoff"),
         }
     }

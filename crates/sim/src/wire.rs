@@ -60,7 +60,7 @@ impl Wire {
             *self.stage.requests.lock().entry(call.server).or_default() += 1;
         }
         let delay_ms = match (call.route, call.lane) {
-            (Route::Server, _) => plan.server_delay_ms,
+            (Route::Server | Route::Trunk, _) => plan.server_delay_ms,
             (Route::Replica, Lane::Copy) => plan.history_delay_ms,
             _ => 0,
         };

@@ -54,7 +54,7 @@ impl Process {
         }
         let allowed = match call.route {
             Route::Client => true,
-            Route::Server => self.key.is_some(),
+            Route::Server | Route::Trunk => self.key.is_some(),
             Route::Replica => self.key == key,
         };
         if !allowed || call.body.len() > call.route.request_bytes_max() {
@@ -104,7 +104,8 @@ fn reply(receiver: mpsc::Receiver<Chunk>) -> Reply {
     stream::unfold(Some(receiver), |receiver| async {
         let mut receiver = receiver?;
         match receiver.recv().await {
-            Some(chunk) => Some((Ok(chunk?), Some(receiver))),
+            // A copy, as a socket makes one: the sender's bytes are let go once they are read.
+            Some(chunk) => Some((Ok(Bytes::copy_from_slice(&chunk?)), Some(receiver))),
             None => Some((Err(NetError::Broken("the other process ended".into())), None)),
         }
     })

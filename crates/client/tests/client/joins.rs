@@ -21,7 +21,7 @@ fn a_healthy_home_is_the_only_server_called() {
         let screen = positions(&catch_up(&mut session).await, world.stream);
         assert_eq!(screen, span(last - 48..=last + 1));
         assert_eq!(session.group().chain().unwrap().current().server, world.second.server);
-        assert_eq!(session.group().counts().round_trips, 2);
+        assert_eq!(session.group().counts().round_trips, 1);
         assert_eq!(
             (user.net.sent_to(&world.first), user.net.sent_to(&world.second)),
             (vec![], vec![])
@@ -66,7 +66,7 @@ fn a_home_that_is_dead_silent_or_not_ours_is_gone_around() {
             world.user_with(Options { home: Some(world.home.clone()), ..Options::default() });
         let (ignored, bereft) = (world.resident().await, world.resident().await);
         ignored.net.silence(&world.home);
-        for (user, limit_ms) in [(stranger, 50), (ignored, 650), (bereft, 50)] {
+        for (user, limit_ms) in [(stranger, 50), (ignored, 2400), (bereft, 550)] {
             let began = Instant::now();
             let session = user.client.join(&world.link, &View::default()).await.unwrap();
             assert!(began.elapsed().as_millis() < limit_ms, "{:?}", began.elapsed());

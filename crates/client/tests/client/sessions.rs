@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use guildhall_client::{Event, Fault, GroupState, View};
-use guildhall_protocol::{Class, Frame, Policy, Setting, TailMode, decode, encode};
+use guildhall_protocol::{Class, Frame, Policy, Setting, Status, TailMode, decode, encode};
 use guildhall_testhost::{Node, run};
 use tokio::time::{Instant, timeout};
 
@@ -148,21 +148,23 @@ fn an_idle_tail_stays_open_even_if_it_is_read_in_short_or_rare_spells() {
 }
 
 #[test]
-fn a_relay_that_repeats_an_old_heartbeat_is_left_after_ten_seconds() {
+fn a_relay_that_says_idle_while_it_holds_commits_back_fails_a_spot_check() {
     run(async {
         let world = Federation::new(Policy::SinceJoin).await;
         let (user, mut session) = world.member(true).await;
-        let mut first: Option<Frame> = None;
-        user.net
-            .alter(&world.home, move |frame| *frame = first.get_or_insert(frame.clone()).clone());
-        assert!(timeout(Duration::from_secs(4), session.next()).await.is_err());
+        user.net.alter(&world.home, |frame| {
+            if matches!(frame, Frame::Tail(_)) {
+                *frame = Frame::Status(Status::Idle);
+            }
+        });
         let (began, last) = (Instant::now(), world.post(2).await);
+        session.spot_check();
         assert_eq!(
             positions(&reach(&mut session, world.stream, last).await, world.stream),
             [last - 1, last]
         );
         assert!(began.elapsed() < Duration::from_secs(11) && !session.is_via_home());
-        assert_eq!(session.group().take_incidents()[0].fault, Fault::Silent);
+        assert_eq!(session.group().take_incidents()[0].fault, Fault::Withheld);
     });
 }
 

@@ -53,6 +53,13 @@ impl Screen {
                     .extend(streams.map(|stream| (stream.id(), stream.settings().name.clone())));
                 Ok(())
             }
+            Event::Reachable(is_reachable) => {
+                output.note(match is_reachable {
+                    true => "the authority is in reach again",
+                    false => "your home cannot reach the authority; waiting",
+                });
+                Ok(())
+            }
             Event::Commits { stream, .. }
             | Event::StreamAdded(stream)
             | Event::StreamRemoved(stream)

@@ -61,6 +61,7 @@ impl World {
             authors,
             time_limit: NO_LIMIT,
             outage_limit: NO_LIMIT,
+            ..Options::default()
         };
         let environment =
             Environment { net, clock: Arc::new(SystemClock), random: Arc::new(SystemRandom) };

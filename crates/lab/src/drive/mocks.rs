@@ -94,7 +94,8 @@ impl Mock {
         let (group, known) = match request {
             Request::Chain { group, known } => (group, *known),
             Request::Lookup(lookup) => (&lookup.value.group, lookup.value.known),
-            Request::Ask(ask) | Request::ViaHome { ask, .. } => (&ask.value.group, 0),
+            Request::Ask(ask) => (&ask.value.group, 0),
+            Request::ViaHome { lookup, .. } => (&lookup.value.group, 0),
             Request::Submit(submit) => (&submit.group, 0),
             _ => return None,
         };

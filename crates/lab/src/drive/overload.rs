@@ -66,8 +66,13 @@ impl Overload {
             RouteChoice::Home => home,
             RouteChoice::Direct => world.governance(group).authority(),
         };
-        let link =
-            || Arc::new(Link::new(&world.hint(server), Arc::new(world.net(home)), &SystemRandom));
+        let link = || {
+            Arc::new(Link::new(
+                &world.hint(server),
+                Arc::new(world.net(home)),
+                Arc::new(SystemRandom),
+            ))
+        };
         let link = self.links.entry((home, server)).or_insert_with(link).clone();
         world.work.spawn(submit(world.clone(), link, group, batch, permit));
     }

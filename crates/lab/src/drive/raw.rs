@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use guildhall_client::{CallError, Link, problem};
+use guildhall_client::{CallError, Link};
 use guildhall_host::{Frames, Lane, Net, Route, SystemRandom};
 use guildhall_protocol::{Ask, Frame, Hint, Operation, Problem, Request, decode};
 
@@ -42,7 +42,7 @@ impl<'a> Line<'a> {
         let net: Arc<dyn Net> = Arc::new(world.net(world.plan.federation.home(user)));
         Self {
             world,
-            link: Link::new(server, net, &SystemRandom),
+            link: Link::new(server, net, Arc::new(SystemRandom)),
             user,
             group,
             tenure,
@@ -62,7 +62,7 @@ impl<'a> Line<'a> {
             expires: world.clock.wall(world.clock.now()) + VALID_S,
             operation,
         });
-        Request::for_ask(ask, secret)
+        Request::for_ask(&key, ask, secret)
     }
 
     pub async fn send_once(&self, request: &Request) -> Result<(Bytes, Frames), CallError> {
@@ -78,7 +78,9 @@ impl<'a> Line<'a> {
         let repeat = async {
             loop {
                 match self.send_once(request).await {
-                    Ok(answer) if !matches!(problem(&answer.0), Some(Problem::Busy { .. })) => {
+                    Ok(answer)
+                        if !matches!(Frame::problem(&answer.0), Some(Problem::Busy { .. })) =>
+                    {
                         return answer;
                     }
                     _ => clock.sleep_until(clock.now() + RETRY_AFTER).await,

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use guildhall_client::problem;
 use guildhall_host::{Call, Lane, Net, NetError, Reply};
 use guildhall_net::HttpNet;
 use guildhall_protocol::{Hash, Operation, Problem, Request, Tagged};
@@ -53,7 +52,8 @@ impl Net for Tap {
         let marks = Some(self.world.marks.clone()).filter(|_| !is_mock);
         let (seen, mut scanner, mut is_first) = (self.seen.clone(), Scanner::default(), true);
         let watch = move |chunk: &Bytes| {
-            if std::mem::take(&mut is_first) && matches!(problem(chunk), Some(Problem::Busy { .. }))
+            if std::mem::take(&mut is_first)
+                && matches!(guildhall_protocol::Frame::problem(chunk), Some(Problem::Busy { .. }))
             {
                 seen.turned_away.notify_one();
             }

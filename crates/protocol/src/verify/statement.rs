@@ -96,6 +96,13 @@ impl Verifier<'_> {
         Ok(VerifiedVerdicts { time: statement.time, results: results.collect::<Result<_, _>>()? })
     }
 
+    /// Checks the answer to a spot check, whose heads are then the authority's. Returns its time.
+    pub fn heads(&self, ask: &Ask, signed: &Signed<Statement>) -> Result<Time, Lie> {
+        let statement = self.answer(ask.digest(), signed)?;
+        ensure(statement.verdicts.is_empty(), Lie::Shape)?;
+        Ok(statement.time)
+    }
+
     /// Checks the one verdict on an ask that got nothing else. Also returns the authority's time.
     pub fn verdict(&self, ask: &Ask, signed: &Signed<Statement>) -> Result<(Verdict, Time), Lie> {
         let statement = self.answer(ask.digest(), signed)?;

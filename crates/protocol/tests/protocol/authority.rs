@@ -302,7 +302,7 @@ impl Authority {
                 let statement = sign(vec![header.head()], vec![]);
                 return Frame::Listing { statement, header, roots: state.roots(), through, rows };
             }
-            Operation::HandOff { .. } => {
+            Operation::HandOff { .. } | Operation::Heads => {
                 let verdict = Verdict::Handoff(HandoffOutcome::Declined);
                 return Frame::Verdicts(sign(vec![], vec![verdict]));
             }

@@ -123,8 +123,9 @@ impl Grant {
         self.stream.tip().stream()
     }
 
-    pub fn joined(&self) -> u64 {
-        self.joined.1
+    /// The grant as a home is told it.
+    pub fn terms(&self) -> guildhall_trunk::Grant {
+        guildhall_trunk::Grant { stream: self.stream(), floor: self.floor, joined: self.joined.1 }
     }
 
     pub fn head(&self) -> Head {

@@ -5,7 +5,6 @@
 
 mod access;
 mod admission;
-mod follow;
 mod founding;
 mod line;
 mod publish;
@@ -13,11 +12,11 @@ mod seat;
 mod signatures;
 mod snapshot;
 mod submit;
+mod trunks;
 
-pub use access::Cut;
-#[cfg(feature = "planted")]
-pub use access::Grant;
+pub use access::{Cut, Grant};
 pub use admission::{Admission, COPY_PIECES_MAX, Load};
 pub use publish::wake_tails;
 pub use seat::Seat;
 pub use signatures::Signatures;
+pub use trunks::watch_quorum;

@@ -9,6 +9,8 @@ use guildhall_protocol::{
     Addressed, Ask, Frame, Operation, Page, Positions, Problem, PublicKey, Refusal, Signed,
     Statement, StreamId, StreamSnapshot, Verdict, Want, Window,
 };
+use guildhall_tail::Tail;
+use guildhall_trunk::Down;
 
 use super::access::Grant;
 use super::admission::SNAPSHOT_PART_BYTES;
@@ -17,8 +19,6 @@ use crate::answer::{Answer, bad_request, one};
 use crate::history::{Archive, PAGE_BYTES_MAX, Reach, ReadError};
 use crate::home::thin;
 use crate::machine::Written;
-use crate::peer::PeerFrame;
-use crate::tail::Tail;
 
 /// From this many pages in progress, which is more than one reader may have, they wait for a beat.
 const CROWD_PAGES: usize = 24;
@@ -45,7 +45,7 @@ fn parts(
 fn read_frame(statement: Signed<Statement>, mut part: StreamSnapshot, held: &[Positions]) -> Bytes {
     let page = part.page.as_mut().filter(|_| !held.is_empty());
     match page.map(|page| thin(&mut page.span, held)) {
-        Some(gaps) => PeerFrame::Thin { statement, part: Box::new(part), gaps }.to_bytes(),
+        Some(gaps) => Down::Thin { statement, part: Box::new(part), gaps }.to_bytes(),
         None => Frame::Snapshot { statement, streams: vec![part] }.to_bytes(),
     }
 }
@@ -73,8 +73,6 @@ impl Seat {
         let (joins, authentic) = self.check_signatures(open.joins.clone(), Some(claim)).await;
         self.check_ask(&recent, &ask, claim.digest, authentic).await?;
 
-        let mode = open.tail.filter(|_| relay.is_none());
-        let tail = mode.map(|mode| (Tail::new(self.hub(), user, &self.server.open_tails), mode));
         let (cut, written) = self.commit(&recent, joins).await?;
         cut.check_relay(user, relay).map_err(|refusal| cut.refuse(claim.digest, refusal))?;
 
@@ -106,12 +104,21 @@ impl Seat {
         let frame = Frame::Snapshot { statement, streams }.to_bytes();
         let snapshot = one(admission.hold_snapshot(user, frame).map_err(no_room)?);
         metrics::counter!("guildhall_snapshots_total").increment(1);
-        Ok(match tail {
-            Some((tail, mode)) => {
-                snapshot.chain(tail.for_client(heads, self.id.number, mode)).boxed()
-            }
-            None => snapshot,
-        })
+        let Some(mode) = open.tail.filter(|_| relay.is_none()) else { return Ok(snapshot) };
+        let reader = (user, self.id.number);
+        Ok(snapshot.chain(Tail::frames(move || self.hub(), reader, heads, mode)).boxed())
+    }
+
+    /// A spot check: the heads of the user's streams, and nothing else.
+    pub async fn heads(self, ask: Signed<Ask>, relay: Option<PublicKey>) -> Answer {
+        let (user, cut) = (ask.value.user, self.current().await?);
+        let _ticket = self.server.admission.admit(vec![Load::Replica])?;
+        let claim = ask.claim(user);
+        let authentic = self.server.signatures.holds(self.id.group, claim).await;
+        self.check_ask(&cut, &ask, claim.digest, authentic).await?;
+        cut.check_relay(user, relay).map_err(|refusal| cut.refuse(claim.digest, refusal))?;
+        let heads = cut.grants(user).iter().map(Grant::head).collect();
+        Ok(one(Frame::Verdicts(cut.sign(Some(claim.digest), heads, Vec::new())).to_bytes()))
     }
 
     /// A page or a listing. Runs on the history lane's threads, and may block there.

@@ -69,7 +69,13 @@ fn open(directory: &TempDir, runtime: &Runtime) -> (Machine, Arc<Holdings>) {
     let archive = Archive::new(Arc::new(store));
     let (view, mark) = machine::load(&archive).unwrap();
     let host = World::new(1).node("rig:0").start(None);
-    let holdings = Arc::new(Holdings::new(host, Arc::new(config()), archive, view));
+    let holdings = Arc::new(Holdings::new(
+        host,
+        Arc::new(config()),
+        Arc::new(guildhall_tail::Fanout::new(1)),
+        archive,
+        view,
+    ));
     holdings.erase().unwrap();
     (Machine::new(holdings.clone(), mark), holdings)
 }

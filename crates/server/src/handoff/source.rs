@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesOrdered;
+use futures::{FutureExt, StreamExt};
 use guildhall_client::Link;
 use guildhall_host::{Lane, Route};
 use guildhall_protocol::{Claim, Frame, HandoffOutcome, Problem, Record};
@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::copy::{Pass, Sizes};
 use crate::authority::{COPY_PIECES_MAX, Seat};
 use crate::machine::{Attempt, Command, Group, Phase, SourceStep, Then};
-use crate::peer::{Heard, Part, PeerFrame, PeerRequest};
+use crate::peer::{Heard, Part, PeerFrame, PeerRequest, ReplicaRequest, all_replicas_say};
 
 /// An attempt is aborted after this long without progress: before the target accepts, while
 /// copying, and while frozen.
@@ -36,6 +36,9 @@ const LAG_BYTES_MAX: usize = 8 << 20;
 /// An attempt is aborted after so many passes. One that breaks off counts too, if it won more time:
 /// otherwise a target could go on reading the group for ever, with no notice to its members.
 const PASSES_MAX: u32 = 100;
+/// Homes are told of the target this long before the freeze: time for two handshakes across an
+/// ocean. It is fixed, so it says nothing of how long the copy took.
+const NOTICE: Duration = Duration::from_millis(250);
 
 enum Failure {
     /// Worth another try.
@@ -56,12 +59,12 @@ struct Driver {
     deadline: Mutex<Instant>,
     passes: u32,
     last_pass_bytes: usize,
+    is_announced: bool,
 }
 
 pub async fn drive(seat: Seat, number: u64, attempt: Attempt) {
     let host = &seat.server.host;
-    let first = host.random.below(attempt.target.addresses.len() as u64) as usize;
-    let links = Link::to_each(&attempt.target, &host.net, first);
+    let links = Link::to_each(&attempt.target, &host.net, &host.random);
     let frozen = seat.glance().is_some_and(|cut| !cut.group.charge.takes_writes());
     let deadline = Mutex::new(Instant::now() + if frozen { FREEZE_WAIT } else { OFFER_WAIT });
     let mut driver = Driver {
@@ -73,6 +76,7 @@ pub async fn drive(seat: Seat, number: u64, attempt: Attempt) {
         deadline,
         passes: 0,
         last_pass_bytes: usize::MAX,
+        is_announced: false,
     };
     let mut pause = Duration::ZERO;
     while let Some(group) = driver.group() {
@@ -221,11 +225,26 @@ impl Driver {
         let (_, bytes) = sent?;
         let has_levelled = bytes >= self.last_pass_bytes / 4 * 3 && bytes <= LAG_BYTES_MAX;
         self.last_pass_bytes = bytes;
-        if bytes <= LAG_BYTES || has_levelled {
+        let is_level = bytes <= LAG_BYTES || has_levelled;
+        if is_level && !std::mem::replace(&mut self.is_announced, true) {
+            self.announce().await;
+        } else if is_level {
             self.allow(FREEZE_WAIT);
             self.propose(SourceStep::Freeze).await?;
         }
         Ok(())
+    }
+
+    /// Has every replica tell the homes whom to connect to, and gives them time for it.
+    async fn announce(&self) {
+        let accepted = self.group().and_then(|group| group.charge.outgoing()?.accepted.clone());
+        let Some((_, successor)) = accepted else { return };
+        let (server, tenure) = (self.seat.server.clone(), self.seat.id);
+        self.seat.hub().announce(&successor);
+        let request = ReplicaRequest::Announce { tenure, successor };
+        let told = all_replicas_say(&server.host, &server.config, &request);
+        let _ =
+            timeout_at(Instant::now() + NOTICE, told.then(|_| std::future::pending::<()>())).await;
     }
 
     /// Sends all of `group` that the target lacks, with `then` on the last request. Returns the

@@ -4,6 +4,7 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
+use guildhall_client::Link;
 use guildhall_host::{Lane, Route};
 use guildhall_protocol::{
     Chain, ChainError, Frame, Hint, Order, Problem, PublicKey, Record, SecretKey, Signed,
@@ -193,14 +194,15 @@ pub async fn settled(seat: &Seat) -> Answer<PeerFrame> {
 /// Keeps asking the source about an attempt, and drops the copy and its key once it is dead.
 pub async fn await_fate(seat: Seat, attempt: u64, source: Hint) {
     let (server, id) = (&seat.server, seat.id);
+    let link = Link::new(&source, server.host.net.clone(), server.host.random.clone());
     let mut heard = Instant::now();
     loop {
         sleep(FATE_PAUSE).await;
         let request = PeerRequest::Fate { tenure: id, attempt }.to_bytes();
-        let answer = server.call(&source, Route::Server, Lane::Live, request, TURN_WAIT).await;
+        let answer = timeout(TURN_WAIT, link.call(Route::Server, Lane::Live, request)).await;
         let Some(charge) = seat.glance().map(|cut| cut.group.charge.clone()) else { return };
         let (mut is_dead, mut shown) = (false, None);
-        match answer.ok().and_then(|(frame, _)| Heard::from_prefixed(&frame)) {
+        match answer.ok().and_then(Result::ok).and_then(|(frame, _)| Heard::from_prefixed(&frame)) {
             Some(Heard::Peer(PeerFrame::Yes)) => heard = Instant::now(),
             Some(Heard::Peer(PeerFrame::No)) => is_dead = true,
             Some(Heard::Client(Frame::Chain(part))) => {

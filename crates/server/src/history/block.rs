@@ -2,6 +2,7 @@
 
 use std::sync::OnceLock;
 
+use guildhall_protocol::tree::subtree;
 use guildhall_protocol::{
     GroupId, Hash, Header, Opening, Slot, Slots, StreamId, Tip, decode, tree,
 };
@@ -28,16 +29,6 @@ pub struct Block {
 /// A block's bytes were made by this server or passed a checksum.
 pub fn stored_slot(encoded: &[u8]) -> Slot {
     decode(encoded).expect("a stored slot decodes")
-}
-
-pub fn subtree(ids: &[Hash]) -> Hash {
-    match ids {
-        [id] => *id,
-        _ => {
-            let (left, right) = ids.split_at(ids.len() / 2);
-            tree::parent(&subtree(left), &subtree(right))
-        }
-    }
 }
 
 impl Block {

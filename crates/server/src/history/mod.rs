@@ -11,7 +11,7 @@ mod retries;
 mod stream;
 
 pub use archive::{Archive, BlockWriter, ReadError};
-pub use block::{BLOCK_SLOTS, Block, stored_slot, subtree};
+pub use block::{BLOCK_SLOTS, Block, stored_slot};
 pub use links::Links;
 pub use page::PAGE_BYTES_MAX;
 pub use purges::Purges;

@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use guildhall_protocol::tree::{self, Node};
+use guildhall_protocol::tree::{self, Node, subtree};
 use guildhall_protocol::{
     CommitId, Facts, GroupId, Hash, Header, Inclusion, Opening, Positions, Slot, Slots, Span,
     StreamId,
 };
 use guildhall_store::Key;
 
-use super::block::{BLOCK_LEVEL, stored_slot, subtree};
+use super::block::{BLOCK_LEVEL, stored_slot};
 use super::{Archive, BLOCK_SLOTS, Block, ReadError, Stream};
 
 /// How far a reader may go for a block.

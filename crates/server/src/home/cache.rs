@@ -96,7 +96,7 @@ impl Cache {
         parts: &[StreamSnapshot],
     ) {
         let Some(page) = parts.first().and_then(|part| part.page.as_ref()) else { return };
-        let tenure = TenureId { group: ask.group, number: ask.tenure };
+        let tenure = TenureId::current(chain);
         let key = |start: u64| (tenure, stream, start / BLOCK_SLOTS);
         let with_held = |(start, block): (u64, Slots)| {
             (start, self.0.peek(&key(start)).filter(|held| held.slots == block), block)
@@ -104,8 +104,7 @@ impl Cache {
         let blocks = Vec::from_iter(whole_blocks(&page.span).map(with_held));
         let verifier = Verifier { chain, authors: &LinksOnly };
         if blocks.iter().any(|(_, held, _)| held.is_none())
-            && (TenureId::current(chain) != tenure
-                || verifier.snapshot(ask, &[], statement.clone(), parts).is_err())
+            && verifier.snapshot(ask, &[], statement.clone(), parts).is_err()
         {
             return;
         }

@@ -20,6 +20,7 @@ impl Caller {
 }
 
 /// An ask that names this home, and came with the secret that only its signer could give.
+#[derive(Clone)]
 pub struct OwnAsk(Signed<Ask>);
 
 impl OwnAsk {
@@ -34,6 +35,10 @@ impl OwnAsk {
     }
 
     /// All of it that may leave the home.
+    pub fn as_ask(&self) -> &Signed<Ask> {
+        &self.0
+    }
+
     pub fn into_ask(self) -> Signed<Ask> {
         self.0
     }

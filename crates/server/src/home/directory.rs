@@ -1,22 +1,27 @@
 //! Which server governs a group, as far as this one knows.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::channel::oneshot;
+use futures::future::Shared;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use guildhall_client::Link;
 use guildhall_host::{Lane, Route};
-use guildhall_protocol::{ChainPart, Frame, GroupId, Hint, Lookup, Problem, Request, Signed};
+use guildhall_protocol::{
+    Card, ChainPart, Frame, GroupId, Hint, Lookup, Problem, Request, Signed, Tag, hash,
+};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::Server;
 use crate::answer::Answer;
 use crate::authority::Load;
-use crate::machine::{Command, Known};
+use crate::machine::{Command, Known, TenureId};
 use crate::peer::Heard;
 
-/// How long a lookup waits for its hints.
+/// How long a lookup waits for a hint, and how long that hint's answer then stands for others.
 const LOOKUP_WAIT: Duration = Duration::from_secs(1);
-const CROWDED_WAIT_MS: u32 = 5000;
 
 impl Server {
     pub(crate) fn known(&self, group: GroupId) -> Option<Arc<Known>> {
@@ -32,6 +37,12 @@ impl Server {
         known.chain.part(had, if is_own { Some(self.card()) } else { known.card.clone() })
     }
 
+    /// The rest of the chain, if the tenure is known to be over.
+    pub(crate) fn chain_after(&self, id: TenureId) -> Option<ChainPart> {
+        let known = self.known(id.group).filter(|known| known.tenure() > id)?;
+        Some(self.chain_part(&known, known.chain.tenures()[id.number as usize].records))
+    }
+
     /// Verifies `part`, and files what is new in it. Everyone here sees it at once.
     pub(crate) fn learn(self: &Arc<Self>, group: GroupId, part: &ChainPart) {
         let ours = self.known(group);
@@ -43,8 +54,10 @@ impl Server {
         };
         let Some(better) = better.map(Arc::new) else { return };
         learning.insert(group, better.clone());
+        drop(learning);
         let server = self.clone();
         self.spawn(async move {
+            server.home.upstreams.follow_chain(group);
             let command = Command::Learn((*better).clone());
             while server.shard(group).propose(&command).await.is_err() {
                 tokio::time::sleep(Duration::from_secs(1)).await;
@@ -65,46 +78,103 @@ impl Server {
         Ok(Frame::Chain(self.chain_part(&*self.known(group).ok_or(Problem::UnknownGroup)?, had)))
     }
 
-    /// `Busy` if the group's authority has lately answered this home, but slowly.
-    pub(crate) fn crowded(&self, group: GroupId) -> Answer<Frame> {
-        let authority = self.known(group).ok_or(Problem::UnknownGroup)?.chain.current().server;
-        match self.home.links.is_crowded(authority) {
-            true => Err(Problem::Busy { retry_after_ms: CROWDED_WAIT_MS }.into()),
-            false => Ok(Frame::Done),
-        }
+    /// What is known of `group`, if it has reached the tenure `least` and its server can be called.
+    pub(super) fn leading_somewhere(&self, group: GroupId, least: u32) -> Option<Arc<Known>> {
+        self.known(group).filter(|known| {
+            let authority = known.chain.current();
+            authority.number >= least
+                && (known.card.is_some() || authority.server == self.config.key.public())
+        })
     }
 
-    /// Whether a user of this home can get anywhere with `known`.
-    fn leads_somewhere(&self, known: &Known, tenure: u32) -> bool {
-        let authority = known.chain.current();
-        let is_reachable = known.card.is_some() && !self.home.links.is_failing(authority.server);
-        authority.number >= tenure && (is_reachable || authority.server == self.config.key.public())
+    /// The same, for which the lookup's hints are asked if need be.
+    pub(super) async fn find(
+        self: &Arc<Self>,
+        lookup: &Signed<Lookup>,
+        least: u32,
+    ) -> Answer<Option<Arc<Known>>> {
+        let Lookup { group, ref hints, .. } = lookup.value;
+        let found = || self.leading_somewhere(group, least);
+        // Another replica may have filed it a moment ago.
+        if found().is_some() || self.shard(group).log.confirm().await.is_ok() && found().is_some() {
+            // The chain is public, so only a lookup that makes this server call out is checked.
+            return Ok(found());
+        }
+        let _ticket = self.admission.admit(vec![Load::Errands])?;
+        self.caller_of_lookup(lookup).await?;
+        let stored = self.known(group).and_then(|known| known.hint().cloned());
+        // An authority that is down is already being probed, by its trunk.
+        let is_probed =
+            |hint: &Hint| Some(hint) == stored.as_ref() && self.home.upstreams.is_down(hint.server);
+        let hints = hints.iter().chain(&stored).filter(|hint| !is_probed(hint));
+        let mut answers =
+            FuturesUnordered::from_iter(hints.map(|hint| self.ask_chain(hint, group, least)));
+        while found().is_none() && answers.next().await.is_some() {}
+        Ok(found())
     }
 
     pub(crate) async fn lookup(self: &Arc<Self>, lookup: Signed<Lookup>) -> Answer<Frame> {
-        let Lookup { group, known: had, tenure, ref hints, .. } = lookup.value;
-        let usable = || self.known(group).filter(|known| self.leads_somewhere(known, tenure));
-        if let Some(known) = usable() {
-            // The chain is public, so only a lookup that makes this server call out is checked.
-            return Ok(Frame::Chain(self.chain_part(&known, had)));
+        let Lookup { group, known: had, tenure, .. } = lookup.value;
+        if let Some(found) = self.find(&lookup, tenure).await?
+            && self.home.upstreams.is_down(found.chain.current().server)
+        {
+            self.find(&lookup, found.tenure().number + 1).await?;
         }
-        let _ticket = self.admission.admit(vec![Load::Errands])?;
-        self.caller_of_lookup(&lookup).await?;
-        let stored = self.known(group).and_then(|known| known.hint().cloned());
-        let mut answers: FuturesUnordered<_> =
-            hints.iter().chain(&stored).map(|hint| self.ask_chain(hint, group)).collect();
-        let search = async { while usable().is_none() && answers.next().await.is_some() {} };
-        let _ = tokio::time::timeout(LOOKUP_WAIT, Box::pin(search)).await;
         Ok(Frame::Chain(self.chain_part(&*self.known(group).ok_or(Problem::UnknownGroup)?, had)))
     }
 
-    pub(super) async fn ask_chain(self: &Arc<Self>, hint: &Hint, group: GroupId) {
-        let known = self.known(group).map_or(0, |known| known.chain.records().len() as u32);
-        let body = Request::Chain { group, known }.to_bytes();
-        if let Ok((frame, _)) = self.call(hint, Route::Client, Lane::Live, body, LOOKUP_WAIT).await
-            && let Some(Heard::Client(Frame::Chain(part))) = Heard::from_prefixed(&frame)
-        {
-            self.learn(group, &part);
+    /// Learns what `hint` has of the chain. A crowd that asks the same thing shares one call.
+    fn ask_chain(self: &Arc<Self>, hint: &Hint, group: GroupId, least: u32) -> Asking {
+        let question = hash(Tag::Server, &("lookup", hint, group, least));
+        let mut asking = self.home.asking.lock();
+        let ask = || {
+            let link = Link::new(hint, self.host.net.clone(), self.host.random.clone());
+            let ((done, answered), server) = (oneshot::channel(), self.clone());
+            let known = self.known(group).map_or(0, |known| known.chain.records().len() as u32);
+            self.spawn(async move {
+                let until = Instant::now() + LOOKUP_WAIT;
+                let call = link.call(
+                    Route::Client,
+                    Lane::Live,
+                    Request::Chain { group, known }.to_bytes(),
+                );
+                if let Ok(Ok((frame, _))) = timeout_at(until, call).await
+                    && let Some(Heard::Client(Frame::Chain(part))) = Heard::from_prefixed(&frame)
+                {
+                    server.learn(group, &part);
+                }
+                drop(done);
+                sleep_until(until).await;
+                server.home.asking.lock().remove(&question);
+            });
+            answered.shared()
+        };
+        asking.entry(question).or_insert_with(ask).clone()
+    }
+}
+
+/// Ends when a hint has answered, or has had its time.
+pub type Asking = Shared<oneshot::Receiver<()>>;
+
+/// The directory, as the trunks see it.
+pub struct Filed(pub Weak<Server>);
+
+impl guildhall_home::Directory for Filed {
+    fn authority(&self, group: GroupId) -> Option<(u32, Signed<Card>)> {
+        let server = self.0.upgrade()?;
+        let known = server.known(group)?;
+        Some((known.tenure().number, server.chain_part(&known, u32::MAX).card?))
+    }
+
+    fn chain_after(&self, group: GroupId, tenure: Option<u32>) -> Option<ChainPart> {
+        let server = self.0.upgrade()?;
+        match tenure {
+            Some(number) => server.chain_after(TenureId { group, number }),
+            None => Some(server.chain_part(&*server.known(group)?, 0)),
         }
+    }
+
+    fn learn(&self, group: GroupId, part: &ChainPart) {
+        self.0.upgrade().inspect(|server| server.learn(group, part));
     }
 }

@@ -3,30 +3,49 @@
 mod accounts;
 mod cache;
 mod caller;
-mod cards;
 mod directory;
-mod links;
 mod proxy;
-mod relay;
+mod siblings;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use guildhall_protocol::GroupId;
-use parking_lot::RwLock;
+use guildhall_home::{Replicas, Upstreams};
+use guildhall_host::Host;
+use guildhall_protocol::{GroupId, Hash};
+use guildhall_tail::{Fanout, Trunks};
+use parking_lot::{Mutex, RwLock};
+use tokio_util::sync::CancellationToken;
 
 pub use cache::thin;
 pub use caller::OwnAsk;
 
 use crate::machine::Known;
-use crate::tail::Hubs;
+use crate::{Config, Server};
 
-#[derive(Default)]
 pub struct Home {
     /// Chains that were just learned, and are still on their way into the log.
     learning: RwLock<BTreeMap<GroupId, Arc<Known>>>,
-    links: links::Links,
-    cards: cards::Cards,
+    /// Hints that are being asked for a chain, or just were, by the hash of the question.
+    asking: Mutex<BTreeMap<Hash, directory::Asking>>,
     pub cache: cache::Cache,
-    pub relays: Hubs<GroupId>,
+    pub upstreams: Arc<Upstreams>,
+    /// Those that the server's other replicas have opened to this one.
+    pub sibling_trunks: Trunks,
+}
+
+impl Home {
+    pub fn new(
+        server: Weak<Server>,
+        host: &Host,
+        config: &Config,
+        fanout: Arc<Fanout>,
+        stop: CancellationToken,
+    ) -> Self {
+        let (addresses, index) = (config.replicas.clone(), config.replica);
+        let own = Replicas { server: config.key.public(), addresses, index };
+        let upstreams = Upstreams::new(host, own, directory::Filed(server), fanout, stop);
+        let (learning, asking, cache, sibling_trunks) = Default::default();
+        Self { learning, asking, cache, upstreams, sibling_trunks }
+    }
 }

@@ -1,126 +1,206 @@
-//! Passes users' requests to the authority, and its answers back.
+//! Carries a user's request to their group's authority, wherever that is or goes, and the answer back.
 
+use std::future::pending;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use guildhall_host::{Lane, Route};
+use guildhall_home::Upstream;
+use guildhall_host::Response;
+use guildhall_protocol::limits::STATUS_PERIOD;
 use guildhall_protocol::{
-    Ask, Frame, GroupId, Operation, Problem, PublicKey, Request, Submit, Want,
+    Ask, Frame, Lookup, Operation, Positions, Problem, PublicKey, Relayed, Request, Signed, Submit,
+    Want, decode,
 };
+use guildhall_tail::Tail;
+use guildhall_trunk::{Class, Down, Up};
 
 use super::{OwnAsk, cache};
 use crate::Server;
-use crate::answer::{Answer, one};
+use crate::answer::{Answer, Early, one};
 use crate::machine::{Known, TenureId};
-use crate::peer::{Heard, PeerFrame, PeerRequest};
-use crate::tail::Tail;
 
-const LIVE_WAIT: Duration = Duration::from_secs(6);
-const HISTORY_WAIT: Duration = Duration::from_secs(30);
-/// The owner asks again after this, and goes on waiting for the same attempt.
-const HANDOFF_WAIT: Duration = Duration::from_secs(600);
+/// A request that is known to be for this home.
+#[derive(Clone)]
+enum Carried {
+    Ask(OwnAsk),
+    Submit(Submit),
+}
+
+impl Carried {
+    /// The end of its tenure is the answer to an order, which is carried no further.
+    fn is_order(&self) -> bool {
+        matches!(self, Self::Ask(ask) if matches!(ask.as_ask().value.operation, Operation::HandOff { .. }))
+    }
+}
 
 impl Server {
-    pub(crate) async fn forward_submit(self: &Arc<Self>, submit: &Submit, body: Bytes) -> Answer {
-        self.check_registered(submit.entries.iter().map(|addressed| addressed.entry.author))
-            .await?;
-        Ok(one(self
-            .forward((submit.group, None), Route::Client, Lane::Live, body, LIVE_WAIT)
-            .await?))
+    /// The answer, after what the user lacks of the chain that it was made under.
+    pub(crate) async fn carry(self: Arc<Self>, lookup: Signed<Lookup>, request: Relayed) -> Answer {
+        let request = match request {
+            Relayed::Submit(submit) => Carried::Submit(submit),
+            Relayed::Ask { ask, secret } => {
+                Carried::Ask(OwnAsk::new(ask, &secret, self.config.key.public())?)
+            }
+        };
+        let Lookup { group, known: had, tenure: mut least, .. } = lookup.value;
+        let (mut user, mut failure) = (None, Early::from(Problem::UnknownGroup));
+        // Each round asks a later tenure than the last, so the chain's length bounds them.
+        loop {
+            let Some(known) = Box::pin(self.find(&lookup, least)).await? else {
+                return Err(failure);
+            };
+            let id = known.tenure();
+            let answer = if known.chain.current().server == self.config.key.public() {
+                match request.clone() {
+                    Carried::Ask(ask) => {
+                        self.seat(id).answer(ask.into_ask(), None, Vec::new()).await
+                    }
+                    Carried::Submit(submit) => self.seat(id).submit(submit).await,
+                }
+            } else {
+                let user = match user {
+                    Some(user) => user,
+                    None => *user.insert(self.user_of(&request).await?),
+                };
+                let upstream =
+                    self.home.upstreams.to(known.card.as_ref().ok_or(Problem::UnknownGroup)?);
+                tokio::select! {
+                    biased;
+                    answer = self.forward(&known, &upstream, user, &request) => answer,
+                    () = self.until_moved(&lookup, id, &upstream) => Err(Problem::UnknownGroup.into()),
+                }
+            };
+            let answer = match answer {
+                Err(early) if is_elsewhere(&early.0) && !request.is_order() => {
+                    if let Ok(Frame::Chain(part)) = decode(&early.0[4..]) {
+                        self.learn(group, &part);
+                    }
+                    (least, failure) = (id.number + 1, early);
+                    continue;
+                }
+                answer => answer.unwrap_or_else(|early| one(early.0)),
+            };
+            let is_news = known.chain.records().len() > had as usize;
+            let chain = is_news.then(|| Frame::Chain(self.chain_part(&known, had)).to_bytes());
+            return Ok(futures::stream::iter(chain).chain(answer).boxed());
+        }
     }
 
-    pub(crate) async fn forward_ask(self: &Arc<Self>, ask: OwnAsk) -> Answer {
-        let user = self.caller_of_ask(&ask).await?.user();
-        let signed = ask.into_ask();
-        let ask = signed.value.clone();
-        let body = Request::Ask(signed).to_bytes();
-        let (lane, limit, mode) = match &ask.operation {
-            Operation::Open(open) => (Lane::Live, LIVE_WAIT, open.tail),
-            // It takes the longer the more the hidden circles hold, which must not show to others.
-            Operation::HandOff { .. } => {
-                let known = self.freshened(ask.group)?;
-                let hint = known.hint().ok_or(Problem::UnknownGroup)?;
-                let answer = self.call_apart(hint, body, HANDOFF_WAIT).await?;
-                return Ok(one(self.heed_redirect(ask.group, answer)));
+    /// Whose turn the request takes, if it comes from users of this home.
+    async fn user_of(&self, request: &Carried) -> Answer<PublicKey> {
+        match request {
+            Carried::Ask(ask) => Ok(self.caller_of_ask(ask).await?.user()),
+            Carried::Submit(Submit { entries, .. }) => {
+                let mut authors = entries.iter().map(|addressed| addressed.entry.author);
+                self.check_registered(authors.clone()).await?;
+                Ok(authors.next().ok_or(Problem::NotRegistered)?)
             }
-            Operation::List { .. } => (Lane::History, HISTORY_WAIT, None),
-            &Operation::Read(want) => return Ok(one(self.forward_read(ask, want, body).await?)),
-        };
-        let tail =
-            mode.map(|mode| (Tail::new(self.relay(ask.group), user, &self.open_tails), mode));
-        let opener = matches!(ask.operation, Operation::Open(_)).then_some(user);
-        let answer = self.forward((ask.group, opener), Route::Client, lane, body, limit).await?;
-        // Not `Busy`, which would say that nothing was done.
-        let answer = self.admission.hold_snapshot(user, answer).or(Err(Problem::Unavailable))?;
-        // The snapshot is this tenure's grant of each stream, from its head on.
-        Ok(match tail.and_then(|tail| Some((tail, Frame::snapshot_heads(&answer)?))) {
-            Some(((tail, mode), heads)) => {
-                one(answer).chain(tail.for_client(heads, ask.tenure, mode)).boxed()
-            }
-            None => one(answer),
-        })
+        }
     }
 
-    /// Has the authority leave out the slots that are in the cache, and keeps those that are not.
-    async fn forward_read(self: &Arc<Self>, ask: Ask, want: Want, body: Bytes) -> Answer<Bytes> {
-        let group = ask.group;
-        let pieces = self.home.cache.pieces_for(TenureId { group, number: ask.tenure }, &want);
-        let request = PeerRequest::Pass {
-            body,
-            held: pieces.iter().map(|piece| piece.positions()).collect(),
-        };
-        let answer = self
-            .forward((group, None), Route::Server, Lane::History, request.to_bytes(), HISTORY_WAIT)
-            .await?;
-        let (statement, streams, answer) = match Heard::from_prefixed(&answer) {
-            Some(Heard::Peer(PeerFrame::Thin { statement, mut part, gaps })) => {
-                let filled =
-                    part.page.as_mut().and_then(|page| cache::fill(&mut page.span, &gaps, &pieces));
-                filled.ok_or(Problem::Unavailable)?;
-                let hits = gaps.iter().map(|gap| gap.end - gap.start).sum();
-                metrics::counter!("guildhall_cached_slots_served_total").increment(hits);
-                (statement, vec![*part], None)
-            }
-            Some(Heard::Client(Frame::Snapshot { statement, streams })) => {
-                (statement, streams, Some(answer))
-            }
-            _ => return Ok(answer),
-        };
-        let (server, known) = (self.clone(), self.known(group).ok_or(Problem::UnknownGroup)?);
-        let keep = async move {
-            server.home.cache.keep(&known.chain, (&ask, want.stream), &statement, &streams);
-            answer.unwrap_or_else(|| Frame::Snapshot { statement, streams }.to_bytes())
-        };
-        Ok(self.host.threads.history(keep).await)
+    /// Returns once the authority is down and the group has turned out to have a later one.
+    async fn until_moved(
+        self: &Arc<Self>,
+        lookup: &Signed<Lookup>,
+        id: TenureId,
+        upstream: &Upstream,
+    ) {
+        upstream.until_down().await;
+        let mut found = Box::pin(self.find(lookup, id.number + 1)).await;
+        while let Ok(None) = found {
+            tokio::time::sleep(STATUS_PERIOD).await;
+            found = Ok(self.leading_somewhere(id.group, id.number + 1));
+        }
+        if found.is_err() {
+            pending().await
+        }
     }
 
     async fn forward(
         self: &Arc<Self>,
-        (group, opener): (GroupId, Option<PublicKey>),
-        route: Route,
-        lane: Lane,
-        body: Bytes,
-        limit: Duration,
-    ) -> Answer<Bytes> {
-        let known = self.freshened(group)?;
-        let hint = known.hint().ok_or(Problem::UnknownGroup)?;
-        let (answer, _) = self.call_for(opener, hint, route, lane, body, limit).await?;
-        Ok(self.heed_redirect(group, answer))
-    }
-
-    /// What is known of a group whose authority is about to be called.
-    fn freshened(self: &Arc<Self>, group: GroupId) -> Result<Arc<Known>, Problem> {
-        self.known(group).inspect(|known| self.freshen(known)).ok_or(Problem::UnknownGroup)
-    }
-
-    fn heed_redirect(self: &Arc<Self>, group: GroupId, answer: Bytes) -> Bytes {
-        if Frame::is_chain(&answer)
-            && let Some(Heard::Client(Frame::Chain(part))) = Heard::from_prefixed(&answer)
-        {
-            self.learn(group, &part);
+        known: &Arc<Known>,
+        upstream: &Upstream,
+        user: PublicKey,
+        request: &Carried,
+    ) -> Answer {
+        let pass = async |class, request: Request, held: Vec<Positions>| {
+            let up = Up::Pass { tenure: known.tenure().number, request: request.to_bytes(), held };
+            let answer = upstream.call(class, &up).await?;
+            if is_elsewhere(&answer) { Err(Early(answer)) } else { Ok(answer) }
+        };
+        let signed = match request {
+            Carried::Ask(ask) => ask.as_ask(),
+            Carried::Submit(submit) => {
+                return pass(Class::Live(user), Request::Submit(submit.clone()), Vec::new())
+                    .await
+                    .map(one);
+            }
+        };
+        let (ask, request) = (&signed.value, Request::Ask(signed.clone()));
+        match &ask.operation {
+            Operation::Open(open) => {
+                let answer = pass(Class::Live(user), request, Vec::new()).await?;
+                // Not `Busy`, which would say that nothing was done.
+                let answer =
+                    self.admission.hold_snapshot(user, answer).or(Err(Problem::Unavailable))?;
+                let (id, upstreams) = (known.tenure(), self.home.upstreams.clone());
+                // The snapshot is this tenure's grant of each stream, from its head on.
+                let tail = open.tail.and_then(|mode| {
+                    let heads = Frame::snapshot_heads(&answer)?;
+                    Some(Tail::frames(
+                        move || upstreams.hub(id.group),
+                        (user, id.number),
+                        heads,
+                        mode,
+                    ))
+                });
+                Ok(one(answer).chain(futures::stream::iter(tail).flatten()).boxed() as Response)
+            }
+            Operation::Heads => pass(Class::Live(user), request, Vec::new()).await.map(one),
+            Operation::HandOff { .. } => pass(Class::Control, request, Vec::new()).await.map(one),
+            Operation::List { .. } => {
+                pass(Class::History(user), request, Vec::new()).await.map(one)
+            }
+            Operation::Read(want) => {
+                let pieces = self.home.cache.pieces_for(known.tenure(), want);
+                let held = pieces.iter().map(|piece| piece.positions()).collect();
+                let answer = pass(Class::History(user), request, held).await?;
+                let keep =
+                    self.clone().keep_page(known.clone(), (ask.clone(), *want), answer, pieces);
+                self.host.threads.history(keep).await.map(one)
+            }
         }
-        answer
     }
+
+    /// Fills in what the authority left out of a page because the cache has it, and keeps the rest.
+    async fn keep_page(
+        self: Arc<Self>,
+        known: Arc<Known>,
+        (ask, want): (Ask, Want),
+        answer: Bytes,
+        pieces: Vec<Arc<cache::Piece>>,
+    ) -> Answer<Bytes> {
+        let (statement, streams, answer) = match Down::from_prefixed(&answer) {
+            Some(Down::Thin { statement, mut part, gaps }) => {
+                let page = part.page.as_mut().ok_or(Problem::Unavailable)?;
+                cache::fill(&mut page.span, &gaps, &pieces).ok_or(Problem::Unavailable)?;
+                let hits = gaps.iter().map(|gap| gap.end - gap.start).sum();
+                metrics::counter!("guildhall_cached_slots_served_total").increment(hits);
+                (statement, vec![*part], None)
+            }
+            _ => match decode(&answer[4..]) {
+                Ok(Frame::Snapshot { statement, streams }) => (statement, streams, Some(answer)),
+                _ => return Ok(answer),
+            },
+        };
+        self.home.cache.keep(&known.chain, (&ask, want.stream), &statement, &streams);
+        Ok(answer.unwrap_or_else(|| Frame::Snapshot { statement, streams }.to_bytes()))
+    }
+}
+
+/// Whether an answer says that the tenure which was asked does not serve the group.
+fn is_elsewhere(answer: &[u8]) -> bool {
+    Frame::is_chain(answer)
+        || matches!(Frame::problem(answer), Some(Problem::UnknownGroup | Problem::Stopped))
 }

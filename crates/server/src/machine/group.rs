@@ -163,8 +163,6 @@ pub struct Group {
     /// How many streams of an incoming copy have their seals, so that a source which asks for
     /// activation too early, again and again, causes no search.
     pub(super) sealed: usize,
-    /// Replaced whenever a member may have named another home.
-    pub homes_mark: Arc<()>,
 }
 
 impl Group {
@@ -177,8 +175,7 @@ impl Group {
         let circles = Circles::new(circles.map(|(id, stream)| (*id, stream.state())));
         let outsiders = HashSet::new();
         let sealed = streams.values().filter(|it| it.tip().tenure() == charge.id.number).count();
-        let mut group =
-            Self { charge, streams, circles, outsiders, sealed, homes_mark: Arc::new(()) };
+        let mut group = Self { charge, streams, circles, outsiders, sealed };
         if group.charge.incoming().is_some() {
             group.circles.clone().users().for_each(|user| group.note_standing(*user));
         }

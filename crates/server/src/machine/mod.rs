@@ -40,7 +40,7 @@ pub use directory::{Accounts, Directory, Known};
 pub use format::FORMAT;
 pub use group::{Attempt, Charge, Group, Halt, Incoming, Phase, TenureId};
 pub use manifest::Manifest;
-pub use view::{Changes, Notice, View};
+pub use view::{Changes, View};
 
 use crate::shard::Holdings;
 

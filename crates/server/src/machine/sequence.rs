@@ -10,7 +10,7 @@ use guildhall_protocol::{
 };
 
 use super::group::RosterChange;
-use super::{Changes, Group, Known, Notice, Outcome, TenureId, View, Write, Written};
+use super::{Changes, Group, Known, Outcome, TenureId, View, Write, Written};
 use crate::history::Stream;
 
 /// So many of a command's writes are warmed at once. More would not stay in the cache.
@@ -141,7 +141,7 @@ impl Sequencer<'_> {
         }
         self.upgrade(*stream, entry)?;
         if matches!(entry.content, Content::SetProfile(_)) {
-            self.group.homes_mark = Arc::new(());
+            self.changes.readers.push((self.group.id(), entry.author));
         }
         let (removed, chain) = (entry.removes(), self.chain_after(entry)?);
         self.newcomer = entry.admits().filter(|user| self.group.member(user).is_none());
@@ -271,9 +271,7 @@ impl Sequencer<'_> {
             self.group.index(id, change);
         }
         if let Some(user) = admitted {
-            self.changes
-                .notices
-                .push((tenure, Notice { user, stream: id, joined: header.position }));
+            self.changes.readers.push((tenure, user));
         }
         Ok(header)
     }

@@ -70,7 +70,13 @@ fn target() -> (Machine, TenureId) {
     let view = view_of(Group::new(Charge::new(id, 1, chain, key(TENURE), phase)));
     let (host, directory) = (World::new(1).node("target:0").start(None), Path::new("/data"));
     let store = PackStore::open(host.disk.clone(), directory, directory).unwrap();
-    let holdings = Holdings::new(host, Arc::new(config), Archive::new(Arc::new(store)), view);
+    let holdings = Holdings::new(
+        host,
+        Arc::new(config),
+        Arc::new(guildhall_tail::Fanout::new(1)),
+        Archive::new(Arc::new(store)),
+        view,
+    );
     (Machine::new(Arc::new(holdings), None), id)
 }
 

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use guildhall_protocol::{GroupId, PublicKey, SecretKey, StreamId, Time};
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
 
 use super::{Accounts, Charge, Command, Directory, Group, Known, Outcome, Phase, TenureId};
 use crate::history::Stream;
@@ -32,22 +31,15 @@ pub struct View {
     pub unsaved_copies: OrdMap<TenureId, usize>,
 }
 
-/// A member is in a circle since `joined`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Notice {
-    pub user: PublicKey,
-    pub stream: StreamId,
-    pub joined: u64,
-}
-
 /// What open tails must hear of since the last view.
 #[derive(Debug, Default)]
 pub struct Changes {
     pub streams: BTreeSet<(TenureId, StreamId)>,
-    pub notices: Vec<(TenureId, Notice)>,
+    /// Members who have entered a stream, or may have named another home.
+    pub readers: Vec<(TenureId, PublicKey)>,
     /// Tenures that changed phase or went away.
     pub phases: BTreeSet<TenureId>,
-    /// The whole view was replaced, so notices were missed.
+    /// The whole view was replaced, so changes were missed.
     pub reset: bool,
 }
 

@@ -69,6 +69,15 @@ pub async fn answer_replica(server: &Server, request: ReplicaRequest) -> Answer<
             let shard = server.shards.get(usize::from(log)).ok_or(PeerFrame::No)?;
             return Ok(PeerFrame::Digests(shard.holdings.comparison.digests.lock().clone()));
         }
+        ReplicaRequest::Announce { tenure, successor } => {
+            server
+                .shard(tenure.group)
+                .holdings
+                .hubs
+                .get(&tenure)
+                .inspect(|hub| hub.announce(&successor));
+            return Ok(PeerFrame::Yes);
+        }
         ReplicaRequest::Holds { tenure } => {
             let holds = server.shard(tenure.group).view().has_activated(tenure);
             return Ok(if holds { PeerFrame::Yes } else { PeerFrame::No });

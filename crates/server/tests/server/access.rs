@@ -214,7 +214,7 @@ fn a_replica_that_is_cut_off_serves_nothing_to_a_member_it_still_believes_in() {
             for read in every_read(scene.stream) {
                 let body = wire.ask(&user.key, read).to_bytes();
                 let frame = wire.raw((site, isolated), Route::Client, body).await;
-                let problem = guildhall_client::problem(&frame);
+                let problem = Frame::problem(&frame);
                 assert_eq!(problem, Some(guildhall_protocol::Problem::Unavailable));
             }
         });

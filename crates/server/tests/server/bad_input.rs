@@ -10,6 +10,8 @@ use guildhall_protocol::{
 };
 use guildhall_server::{Allow, Config};
 
+use guildhall_trunk::{CHANGES_MAX, Change};
+
 use crate::harness::*;
 
 fn entries_logged(site: &Site) -> u64 {
@@ -40,8 +42,13 @@ fn oversized_and_malformed_requests_are_refused() {
             assert!(is_bad_request(&frame), "{frame:?}");
         }
         let server = scene.wire(Some(key_of("someone").public()));
-        let crowd = server.memberships(&[owner.public(); 257]);
-        assert!(is_bad_request(&decode(&server.raw(at, Route::Server, crowd).await[4..]).unwrap()));
+        let mut trunk = server.trunk(at, 1, []).await;
+        let crowd = server.changes(1, vec![Change::AddReader(owner.public()); CHANGES_MAX + 1]);
+        assert_eq!(
+            Frame::problem(&server.raw(at, Route::Trunk, crowd).await),
+            Some(Problem::Unavailable)
+        );
+        assert!(drain(&mut trunk, seconds(1)).await.0.is_empty());
         assert!(texts(&history(&scene.owner, scene.stream).await).is_empty());
     });
 }
@@ -69,22 +76,21 @@ fn no_changed_byte_in_a_request_goes_unanswered_or_commits_anything() {
                 Operation::HandOff { order: order.clone(), target: home.hint() },
             ),
             Request::Chain { group: client.group, known: 0 },
-            Request::Crowded { group: client.group },
             Request::Witness { group: client.group, chain: chain.part(0, None), statement },
         ];
         server.via = Some(home.key());
         let passed = server.ask(&resident.key, Operation::Read(whole(scene.stream)));
-        let mut peers = server.handoff_steps(&chain, order, home.hint());
-        peers.extend([
-            server.follow(scene.stream, resident.id, 5, true),
-            server.follow(scene.stream, resident.id, 5, false),
-            server.memberships(&[resident.id]),
+        let steps = server.handoff_steps(&chain, order, home.hint());
+        let _trunk = server.trunk((&scene.first, 0), 1, []).await;
+        let follow = Change::Follow { stream: scene.stream, from: 5 };
+        let ups = [
+            server.backfill(scene.stream, resident.id, 5),
+            server.changes(1, [Change::AddReader(resident.id), follow]),
             server.pass(&passed),
-        ]);
+        ];
         let bodies = requests.iter().map(|request| (&client, Route::Client, request.to_bytes()));
-        for (wire, route, body) in
-            bodies.chain(peers.into_iter().map(|body| (&server, Route::Server, body)))
-        {
+        let bodies = bodies.chain(steps.into_iter().map(|body| (&server, Route::Server, body)));
+        for (wire, route, body) in bodies.chain(ups.map(|body| (&server, Route::Trunk, body))) {
             let changed = |(index, mask): (usize, u8)| {
                 let mut body = body.to_vec();
                 body[index] ^= mask;

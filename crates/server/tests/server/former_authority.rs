@@ -61,8 +61,8 @@ fn a_home_opens_nothing_for_an_authority_that_kept_a_members_request() {
         let own = thief.ask(&insider.key, open(vec![], Some(TailMode::Full)));
         // All that an authority sees of it.
         let ask = own.ask().unwrap().clone();
-        let guesses =
-            [ask.value.nonce, [7; 16]].map(|secret| Request::for_ask(ask.clone(), secret));
+        let guesses = [ask.value.nonce, [7; 16]]
+            .map(|secret| Request::for_ask(&key_of("thief"), ask.clone(), secret));
         let mut replies = Vec::new();
         for stolen in guesses.iter().chain([&Request::Ask(ask), &own]) {
             replies.push(thief.begin((&home, 0), stolen).await);
@@ -88,7 +88,11 @@ fn a_home_does_not_leave_it_to_the_authority_to_check_who_is_calling() {
         let tail = open(vec![], Some(TailMode::Full));
         for operation in every_read(circle).into_iter().chain([tail]) {
             let mut request = forger.ask(&insider.key, operation);
-            let Request::ViaHome { ask, .. } = &mut request else { unreachable!() };
+            let Request::ViaHome { request: guildhall_protocol::Relayed::Ask { ask, .. }, .. } =
+                &mut request
+            else {
+                unreachable!()
+            };
             ask.signature = Signature::ZERO;
             assert!(is_bad_request(&forger.call((&home, 0), &request).await));
         }

@@ -5,6 +5,8 @@ use guildhall_client::{Event, Options, Session, View};
 use guildhall_host::Route;
 use guildhall_protocol::{Operation, Policy, Refusal, StreamId, TailMode};
 
+use guildhall_trunk::{Change, Down};
+
 use crate::harness::*;
 
 fn next_position(session: &Session, stream: StreamId) -> u64 {
@@ -63,7 +65,7 @@ fn a_home_follows_each_stream_once_however_many_users_it_has() {
         }
         let last = scene.chatter(10).await;
         join_all(sessions.iter_mut().map(|session| follow_to(session, scene.stream, last))).await;
-        let at_authority: usize = scene.first.statuses().iter().map(|it| it.open_tails).sum();
+        let at_authority: usize = scene.first.statuses().iter().map(|it| it.open_trunks).sum();
         assert_eq!((at_authority, home.status(0).open_tails), (1, 30));
     });
 }
@@ -99,6 +101,8 @@ fn a_lagging_home_serves_no_stale_page_and_its_users_miss_nothing() {
         assert!(session.is_via_home());
 
         lag();
+        until(&mut session, |event| matches!(event, Event::Reachable(false))).await;
+        session.spot_check();
         follow_to(&mut session, scene.stream, scene.chatter(100).await).await;
         assert!(!session.is_via_home());
     });
@@ -114,18 +118,26 @@ fn a_home_gets_nothing_for_users_who_never_chose_it() {
         let floor = scene.join(&resident).await.snapshot().streams()[0].member().floor;
         scene.say("SECRET").await;
         let follow = async |wire: &Wire, user, from| {
-            wire.raw(at, Route::Server, wire.follow(scene.stream, user, from, true)).await
+            wire.raw(at, Route::Trunk, wire.backfill(scene.stream, user, from)).await
         };
         let honest = scene.wire(Some(chosen.key()));
         assert!(contains(&follow(&honest, resident.id, floor).await, b"SECRET"));
         let nothing = follow(&honest, resident.id, floor - 1).await;
-        assert_eq!(nothing.len(), 6);
+        assert_eq!(nothing.len(), 5);
 
         let mut claimant = scene.wire(Some(key_of("claimant").public()));
-        let (nobody, no_memberships) =
-            (claimant.memberships(&[]), claimant.memberships(&[resident.id, homeless.id]));
-        let empty = claimant.raw(at, Route::Server, nobody).await;
-        assert_eq!(claimant.raw(at, Route::Server, no_memberships).await, empty);
+        let readers = [resident.id, homeless.id].map(Change::AddReader);
+        let follow_it = Change::Follow { stream: scene.stream, from: floor };
+        let mut trunk = claimant.trunk(at, 1, readers.into_iter().chain([follow_it])).await;
+        let Some(Down::Flush(sections)) =
+            Down::from_prefixed(&drain(&mut trunk, seconds(1)).await.0)
+        else {
+            panic!("not just one flush")
+        };
+        let is_bare = |it: &guildhall_trunk::Section| {
+            it.batches.is_empty() && it.grants.iter().all(|(_, grants)| grants.is_empty())
+        };
+        assert!(sections.iter().all(is_bare));
         for user in [&resident, &homeless] {
             assert_eq!(follow(&claimant, user.id, floor).await, nothing);
             // Nor does it help to hold a request that the user signed, for any route.
@@ -149,11 +161,10 @@ fn a_user_who_moves_takes_the_right_to_read_with_them() {
         let mut left_open = scene.join(&before).await;
         let circle = scene.circle(&[&before]).await;
         let wire = scene.wire(Some(old.key()));
-        let mut follows = Vec::new();
-        for body in [wire.follow(circle, before.id, 1, false), wire.notices()] {
-            follows.push(wire.send((&scene.first, 1), Route::Server, body).await.unwrap());
-        }
-        assert!(!drain(&mut follows[0], ms(200)).await.1);
+        let changes = [Change::AddReader(before.id), Change::Follow { stream: circle, from: 1 }];
+        let mut follows = [wire.trunk((&scene.first, 1), 1, changes).await];
+        let (bytes, has_ended) = drain(&mut follows[0], ms(200)).await;
+        assert!(contains(&bytes, &circle.0) && !has_ended);
 
         let after = scene.settle_at(&before.key, &new).await;
         after.group.set_profile(after.group.client().profile()).await.unwrap();
@@ -188,7 +199,9 @@ fn a_new_circle_reaches_an_open_tail_even_across_a_failover() {
             let events = reach(&mut session, circle, last).await;
             assert!(events.iter().any(|it| matches!(it, Event::StreamAdded(id) if *id == circle)));
             assert_eq!(positions(&delivered(&events, circle)), [1, 2]);
-            assert!(began.elapsed() < if victim.is_some() { seconds(11) } else { ms(100) });
+            // An idle tail is promised a status only every half minute, and a trunk is pinged.
+            let failover = if via_home { seconds(6) } else { seconds(33) };
+            assert!(began.elapsed() < if victim.is_some() { failover } else { ms(100) });
             assert_eq!(session.is_via_home(), via_home);
         });
     }

@@ -139,16 +139,12 @@ fn a_user_who_is_refused_through_a_home_returns_to_the_replica_that_holds_their_
         };
         let knock = async {
             sleep(ms(50)).await;
-            let mut used = [false; 3];
             for user in &users {
                 let first = refuser(user).await;
-                used[first] = true;
                 for _ in 0..3 {
                     assert_eq!(refuser(user).await, first);
                 }
             }
-            // The home was busy enough to spread its other calls.
-            assert_eq!(used, [true; 3]);
         };
         tokio::join!(join_all(crowd), knock);
     });

@@ -53,7 +53,6 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         PeerRequest::Copy { tenure, .. }
         | PeerRequest::Settled { tenure }
         | PeerRequest::Fate { tenure, .. } => Some(tenure.group),
-        _ => None,
     }
 }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use guildhall_host::{Call, Host, Lane, Route, Task};
 use guildhall_protocol::{
-    Ask, Chain, Frame, GroupId, Hint, PublicKey, Request, Signature, Submit, decode,
+    Ask, Chain, Frame, GroupId, Hint, PublicKey, Request, SecretKey, Signature, Submit, decode,
 };
 
 use super::{Liar, Move, Role, homes};
@@ -130,7 +130,7 @@ impl Errands {
             (&self.liar.stage().dice, *self.liar.memory().chains.get(&group)?.current());
         let body =
             homes::request_as_home_of(dice, (group, tenure.number), user, (stream, position));
-        Some((Role::Home, self.call_to(tenure.server, Route::Server, body)?, true))
+        Some((Role::Home, self.call_to(tenure.server, Route::Trunk, body)?, true))
     }
 
     fn false_witness(&self) -> Option<(Role, Call, bool)> {
@@ -161,7 +161,10 @@ impl Errands {
             self.liar.memory().forged_nonces.insert(ask.value.nonce);
         }
         let Ask { group, tenure, via, .. } = ask.value;
-        let request = stage.dice.pick(&[Request::Ask(ask.clone()), Request::for_ask(ask, secret)]);
+        let request = stage.dice.pick(&[
+            Request::Ask(ask.clone()),
+            Request::for_ask(&SecretKey::from_seed(self.nameless.random.bytes()), ask, secret),
+        ]);
         let call = self.call_to(via?, Route::Client, request.to_bytes())?;
         Some((self.liar.role(group, tenure), call, false))
     }

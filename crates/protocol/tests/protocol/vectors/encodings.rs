@@ -34,8 +34,11 @@ pub fn requests() -> Vec<Request> {
         Request::Register(key("ada").sign(Registration { user, home, handle: "ada".into() })),
         Request::Found(genesis.charter.clone()),
         Request::Witness { group, chain, statement: Some(moved.statement(None, vec![], vec![])) },
-        Request::Crowded { group },
-        Request::ViaHome { ask: key("ada").sign(ask), secret: [3; 16] },
+        Request::via_home(
+            &key("ada"),
+            key("home").public(),
+            Relayed::Ask { ask: key("ada").sign(ask), secret: [3; 16] },
+        ),
     ];
     let sent = [
         "submit: receipts and a refusal",

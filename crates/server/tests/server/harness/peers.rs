@@ -109,12 +109,11 @@ impl Peers {
         let to_target =
             [self.offer(), copy(3, Then::Ready(Hash::ZERO)), copy(65, Then::Wait), settled];
         let to_authority = [
-            home.follow(stream, self.member.id, 5, true),
-            home.memberships(&[self.member.id]),
-            home.notices(),
+            home.backfill(stream, self.member.id, 5),
+            home.changes(1, [guildhall_trunk::Change::AddReader(self.member.id)]),
             home.pass(&home.ask(&self.member.key, Operation::Read(whole(stream)))),
-            PeerRequest::Fate { tenure: tenure.next(), attempt: 1 }.to_bytes(),
         ];
+        let to_source = [PeerRequest::Fate { tenure: tenure.next(), attempt: 1 }.to_bytes()];
         let to_replica = [
             ReplicaRequest::Slots { tenure, stream, start: 1, end: 68 },
             ReplicaRequest::Block { tenure, stream, index: 0 },
@@ -122,8 +121,8 @@ impl Peers {
             ReplicaRequest::Digests { log: 0 },
         ];
         let to_replica = to_replica.map(|request| encode(&request).into());
-        let kinds: [&[Bytes]; 3] = [&to_target, &to_authority, &to_replica];
-        let inputs = (0..).zip(kinds).flat_map(|(kind, bodies)| {
+        let kinds: [&[Bytes]; 4] = [&to_target, &to_authority, &to_replica, &to_source];
+        let inputs = [0, 1, 2, 4].into_iter().zip(kinds).flat_map(|(kind, bodies)| {
             bodies.iter().map(move |body| [&[kind], &body[..]].concat())
         });
         inputs.collect()
@@ -135,6 +134,7 @@ impl Peers {
         let (mut body, replica) = (Bytes::copy_from_slice(body), usize::from(kind / 3 % 3));
         let (wire, site, route) = match kind % 3 {
             0 => (0, &self.second, Route::Server),
+            1 if kind % 2 == 1 => (1, &self.scene.first, Route::Trunk),
             1 => (1, &self.scene.first, Route::Server),
             _ => (0, &self.scene.first, Route::Replica),
         };

@@ -8,10 +8,11 @@ use guildhall_host::{Call, Frames, Host, Lane, NetError, Reply, Route};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
     Addressed, Ask, Chain, Content, Entry, Frame, GroupId, Hash, Hint, MapName, Open, Operation,
-    Order, Problem, PublicKey, Refusal, Request, SecretKey, Signed, StreamId, Submit, TailMode,
-    Time, Verdict, Want, Window, decode,
+    Order, Problem, PublicKey, Refusal, Relayed, Request, SecretKey, Signed, StreamId, Submit,
+    TailMode, Time, Verdict, Want, Window, decode, encode_versioned,
 };
 use guildhall_server::peers::{PeerRequest, TenureId, Then};
+use guildhall_trunk::{Change, Down, Up};
 
 use super::{Duration, Site, timeout};
 
@@ -77,7 +78,13 @@ impl Wire {
     }
 
     pub fn submit(&self, entries: Vec<Addressed>) -> Request {
-        Request::Submit(Submit { group: self.group, tenure: self.tenure, nonce: [0; 16], entries })
+        let submit = Submit { group: self.group, tenure: self.tenure, nonce: [0; 16], entries };
+        match self.via.filter(|_| !self.is_server) {
+            Some(home) => {
+                Request::via_home(&super::key_of("anyone"), home, Relayed::Submit(submit))
+            }
+            None => Request::Submit(submit),
+        }
     }
 
     pub fn ask(&self, user: &SecretKey, operation: Operation) -> Request {
@@ -86,7 +93,7 @@ impl Wire {
         let ask = Ask { group, tenure, user: user.public(), via, nonce, expires, operation };
         match self.is_server {
             true => Request::Ask(user.sign(ask)),
-            false => Request::for_ask(user.sign(ask), SECRET),
+            false => Request::for_ask(user, user.sign(ask), SECRET),
         }
     }
 
@@ -94,22 +101,45 @@ impl Wire {
         TenureId { group: self.group, number: self.tenure }
     }
 
-    pub fn follow(&self, stream: StreamId, user: PublicKey, from: u64, once: bool) -> Bytes {
-        PeerRequest::Follow { tenure: self.id(), stream, user, from, once }.to_bytes()
-    }
-
-    pub fn notices(&self) -> Bytes {
-        PeerRequest::Notices { tenure: self.id() }.to_bytes()
-    }
-
-    pub fn memberships(&self, users: &[PublicKey]) -> Bytes {
-        PeerRequest::Memberships { tenure: self.id(), users: users.to_vec() }.to_bytes()
+    pub fn backfill(&self, stream: StreamId, user: PublicKey, from: u64) -> Bytes {
+        encode_versioned(&Up::Backfill {
+            group: self.group,
+            tenure: self.tenure,
+            stream,
+            user,
+            from,
+        })
     }
 
     /// Passes `request` on as a home that claims to hold the start of the stream.
     pub fn pass(&self, request: &Request) -> Bytes {
-        let held = vec![0..2, 2..4];
-        PeerRequest::Pass { body: request.to_bytes(), held }.to_bytes()
+        let (request, held) = (request.to_bytes(), vec![0..2, 2..4]);
+        encode_versioned(&Up::Pass { tenure: self.tenure, request, held })
+    }
+
+    pub fn changes(&self, trunk: u64, changes: impl IntoIterator<Item = Change>) -> Bytes {
+        let changes = changes.into_iter().map(|change| (self.group, self.tenure, change)).collect();
+        encode_versioned(&Up::Change { trunk, changes })
+    }
+
+    /// Opens a trunk as a home, and makes `changes` to it. Returns what follows its first frame.
+    pub async fn trunk(
+        &self,
+        at: At<'_>,
+        trunk: u64,
+        changes: impl IntoIterator<Item = Change>,
+    ) -> Reply {
+        let mut reply =
+            self.send(at, Route::Trunk, encode_versioned(&Up::Open { trunk })).await.unwrap();
+        let first = reply.next().await.unwrap().unwrap();
+        assert!(matches!(Down::from_prefixed(&first), Some(Down::Accepted(_))));
+        self.change(at, trunk, changes).await;
+        reply
+    }
+
+    pub async fn change(&self, at: At<'_>, trunk: u64, changes: impl IntoIterator<Item = Change>) {
+        let answer = self.raw(at, Route::Trunk, self.changes(trunk, changes)).await;
+        assert_eq!(Down::from_prefixed(&answer), Some(Down::Done));
     }
 
     /// Each request that the two sides of a handoff make, about this tenure and the next.
@@ -131,14 +161,27 @@ impl Wire {
         self.host.net.call(Call { server, address, lane: Lane::Live, route, body }).await
     }
 
-    /// The first frame of the response, with its prefix.
+    /// The first frame of the response that is no status, with its prefix.
     pub async fn raw(&self, at: At<'_>, route: Route, body: Bytes) -> Bytes {
         let mut frames = Frames::new(self.send(at, route, body).await.unwrap(), FRAME_BYTES_MAX);
-        frames.next_prefixed().await.unwrap().expect("a frame")
+        loop {
+            let frame = frames.next_prefixed().await.unwrap().expect("a frame");
+            if !Frame::is_status(&frame) {
+                return frame;
+            }
+        }
     }
 
     pub async fn call(&self, at: At<'_>, request: &Request) -> Frame {
-        decode(&self.raw(at, Route::Client, request.to_bytes()).await[4..]).unwrap()
+        let frame = match self.is_server && request.awaited_group().is_some() {
+            true => {
+                let up =
+                    Up::Pass { tenure: self.tenure, request: request.to_bytes(), held: Vec::new() };
+                self.raw(at, Route::Trunk, encode_versioned(&up)).await
+            }
+            false => self.raw(at, Route::Client, request.to_bytes()).await,
+        };
+        decode(&frame[4..]).unwrap()
     }
 
     /// Sends a request, and leaves its response unread.

@@ -6,6 +6,7 @@ use guildhall_protocol::{
     Charter, Content, Frame, Hash, InviteTerms, Lookup, Open, Operation, Profile, RECORD_VERSION,
     Registration, Request, Role, SecretKey, Setting, StreamId, TailMode, Verdict, decode,
 };
+use guildhall_trunk::Change;
 
 use super::twin::{OBSERVERS, SHARED, Twin, insider};
 use crate::harness::*;
@@ -40,7 +41,11 @@ fn attempts(wire: &Wire, user: &SecretKey, circle: StreamId) -> Vec<Content> {
 impl Twin {
     pub async fn record(&self, label: &str, at: At<'_>, wire: &Wire, request: &Request) -> Frame {
         let bytes = self.record_raw(label, at, wire, Route::Client, request.to_bytes()).await;
-        decode(&bytes[4..]).unwrap()
+        let mut answer = &bytes[..];
+        while Frame::is_status(answer) {
+            answer = &answer[6..];
+        }
+        decode(&answer[4..]).unwrap()
     }
 
     async fn record_raw(
@@ -87,9 +92,15 @@ impl Twin {
         let request = via_home.ask(&outsider, open(Vec::new(), Some(TailMode::Full)));
         self.record_tail("a tail via the home", via_home.begin((&self.home, 0), &request).await);
         let home = self.wire_as(Some(&self.home), None);
-        for body in [home.follow(stream, outsider.public(), 0, false), home.notices()] {
-            self.record_tail("the home", home.send(authority, Route::Server, body).await.unwrap());
-        }
+        // It also claims people who never chose it, and follows circles that it has nobody in.
+        let readers =
+            [outsider, insider(0), insider(1)].map(|user| Change::AddReader(user.public()));
+        let streams = self.unseen().into_iter().chain([stream]);
+        let follows = streams.map(|stream| Change::Follow { stream, from: 0 });
+        self.record_tail(
+            "the home",
+            home.trunk(authority, 1, readers.into_iter().chain(follows)).await,
+        );
     }
 
     pub async fn probe(&self, replica: usize) {
@@ -169,20 +180,18 @@ impl Twin {
         let users = users.map(|user| user.public());
         let chain = self.scene.owner.chain().unwrap();
         let order = key_of("owner").sign(chain.order(at.0.key()));
-        let mut bodies = wire.handoff_steps(&chain, order, self.home.hint());
-        bodies.push(wire.memberships(&users));
+        let steps = wire.handoff_steps(&chain, order, self.home.hint());
+        let mut bodies = Vec::new();
         let via_home = self.wire_as(None, Some(&self.home));
         for stream in self.unseen().into_iter().chain([self.scene.stream]) {
-            bodies.extend(users.map(|user| wire.follow(stream, user, 0, true)));
+            bodies.extend(users.map(|user| wire.backfill(stream, user, 0)));
             let read = via_home.ask(&key_of("outsider"), Operation::Read(whole(stream)));
-            bodies.push(wire.pass(&read));
+            bodies.push(wire.pass(&Request::Ask(read.ask().unwrap().clone())));
         }
-        for stream in self.unseen() {
-            bodies.extend(users.map(|user| wire.follow(stream, user, 3, false)));
-        }
-        for (index, body) in bodies.into_iter().enumerate() {
-            let label = format!("the home: request {index}");
-            self.record_raw(&label, at, &wire, Route::Server, body).await;
+        let steps = steps.into_iter().map(|body| (Route::Server, body));
+        let bodies = steps.chain(bodies.into_iter().map(|body| (Route::Trunk, body)));
+        for (index, (route, body)) in bodies.enumerate() {
+            self.record_raw(&format!("the home: request {index}"), at, &wire, route, body).await;
         }
     }
 }

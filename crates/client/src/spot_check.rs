@@ -1,0 +1,167 @@
+//! Tests a tail against heads that the authority signs for this reader alone, now.
+//!
+//! A tail's frames are signed for everyone, so they cannot show that a relay is holding some back.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use guildhall_protocol::verify::Verifier;
+use guildhall_protocol::{Ask, Frame, Head, Operation, PublicKey, StreamId};
+use tokio::time::{Instant, sleep};
+
+use crate::Group;
+use crate::ask::Asker;
+use crate::question::{Manner, Question, Setback};
+use crate::search::is_home;
+
+/// How long a tail has to bring what a spot check showed. Time in which the application is not
+/// reading does not count.
+const GRACE: Duration = Duration::from_secs(10);
+/// The first spot check, and one in so many after it, also ask a second source for the chain.
+const CHECKS_PER_SECOND_SOURCE: u32 = 40;
+
+struct Heads(Asker);
+
+impl Question for Heads {
+    type Sent = Ask;
+    type Answer = Vec<Head>;
+
+    fn manner(&self) -> Manner {
+        Manner::Live
+    }
+
+    fn request(
+        &mut self,
+        group: &Group,
+        tenure: u32,
+        via: Option<PublicKey>,
+    ) -> Result<(Bytes, Ask), crate::Error> {
+        Ok(self.0.sign(group, tenure, via, Operation::Heads))
+    }
+
+    fn check(
+        &mut self,
+        group: &Group,
+        verifier: Verifier<'_>,
+        ask: Ask,
+        frame: Frame,
+    ) -> Result<Vec<Head>, Setback> {
+        match frame {
+            Frame::Verdicts(signed) if signed.value.verdicts.is_empty() => {
+                let time = verifier.heads(&ask, &signed)?;
+                group.knowledge().set_time(time);
+                Ok(signed.value.heads)
+            }
+            frame => Err(self.0.other(group, verifier, &ask, frame)),
+        }
+    }
+}
+
+/// What the authority said, and what the reader had verified before it was asked.
+pub(crate) struct Shown {
+    heads: Vec<Head>,
+    before: Vec<Head>,
+}
+
+/// The spot checks of one session.
+pub(crate) struct SpotChecks {
+    made: u32,
+    next: BoxFuture<'static, Option<Shown>>,
+    /// What the tail has yet to bring, and by when.
+    owed: Option<(Vec<Head>, Instant)>,
+}
+
+impl SpotChecks {
+    pub fn new(group: &Group) -> Self {
+        Self { made: 0, next: Self::plan(group, 0, true), owed: None }
+    }
+
+    /// Makes the next one at once.
+    pub fn hasten(&mut self, group: &Group) {
+        self.next = Self::plan(group, self.made, false);
+    }
+
+    fn plan(group: &Group, made: u32, waits: bool) -> BoxFuture<'static, Option<Shown>> {
+        let group = group.clone();
+        let least = if waits { group.client().options().spot_check_after } else { Duration::ZERO };
+        let wait = sleep(least.saturating_add(group.client().jitter(least)));
+        Box::pin(async move {
+            wait.await;
+            Box::pin(async {
+                if made.is_multiple_of(CHECKS_PER_SECOND_SOURCE) {
+                    tokio::spawn(ask_second_source(group.clone()));
+                }
+                let before = group.knowledge().heads.proven.values().map(|it| it.head).collect();
+                let heads = group.exchange(&mut Heads(Asker::default())).await.ok()?;
+                Some(Shown { heads, before })
+            })
+            .await
+        })
+    }
+
+    /// Waits for the next one to end. Returns `false` if the authority went back on a head that
+    /// was verified before, which a new snapshot will make the most of. Safe to cancel.
+    pub async fn next(&mut self, group: &Group) -> bool {
+        let shown = (&mut self.next).await;
+        self.made += 1;
+        self.next = Self::plan(group, self.made, true);
+        let Some(Shown { heads, before }) = shown else { return true };
+        let contradicts = |head: &Head| {
+            let old = before.binary_search_by_key(&head.stream, |old| old.stream);
+            old.is_ok_and(|at| head.position <= before[at].position && *head != before[at])
+        };
+        let is_consistent = !heads.iter().any(contradicts);
+        // What an earlier check showed stays due when it was.
+        self.owed.get_or_insert((heads, Instant::now() + GRACE));
+        is_consistent
+    }
+
+    /// Notes that the application was not reading for `away`.
+    pub fn excuse(&mut self, away: Duration) {
+        self.owed.iter_mut().for_each(|(_, due)| *due += away);
+    }
+
+    /// A new snapshot has overtaken what was owed.
+    pub fn settle(&mut self) {
+        self.owed = None;
+    }
+
+    /// If the tail still owes anything, until when. It is `following` some streams up to some
+    /// heads, and began with the streams that it `had`.
+    pub fn behind(
+        &mut self,
+        following: impl ExactSizeIterator<Item = Head>,
+        had: impl Fn(StreamId) -> bool,
+    ) -> Option<Instant> {
+        let (owed, due) = self.owed.as_ref()?;
+        let reached = BTreeMap::from_iter(following.map(|it| (it.stream, it.position)));
+        // A stream that the tail had and no longer follows has ended with the reader's removal.
+        let is_met = |head: &Head| {
+            reached.get(&head.stream).map_or(had(head.stream), |at| *at >= head.position)
+        };
+        let still_in = owed.iter().filter(|head| reached.contains_key(&head.stream)).count();
+        if still_in < reached.len() || !owed.iter().all(is_met) {
+            return Some(*due);
+        }
+        self.owed = None;
+        None
+    }
+}
+
+/// The user's home may be a deposed authority, which would never tell of its successor.
+async fn ask_second_source(group: Group) {
+    let client = group.client();
+    let mut links = Vec::from_iter(group.knowledge().directory.sources().map(|it| client.link(it)));
+    links.retain(|link| !is_home(&group, link));
+    // The authority is spared if another source is known.
+    let authority = group.chain().map(|chain| chain.current().server);
+    if links.iter().any(|link| Some(link.server()) != authority) {
+        links.retain(|link| Some(link.server()) != authority);
+    }
+    let Some(link) = links.get(client.random().below(links.len() as u64) as usize) else { return };
+    if let Ok(Ok(part)) = tokio::time::timeout(GRACE, group.ask_chain(link)).await {
+        let _ = group.learn(&part, link);
+    }
+}

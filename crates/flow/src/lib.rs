@@ -1,0 +1,11 @@
+//! Flow control that clients and servers share. Nothing here does I/O or reads a clock.
+
+mod backoff;
+mod rtt;
+mod turns;
+mod window;
+
+pub use backoff::backoff;
+pub use rtt::Rtt;
+pub use turns::{Turn, Turns};
+pub use window::{Admitted, Window};

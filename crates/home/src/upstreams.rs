@@ -1,0 +1,235 @@
+//! The authorities that this replica has a trunk to, and which groups cross each.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use guildhall_host::{Host, Net, Random};
+use guildhall_protocol::{Card, ChainPart, GroupId, PublicKey, Signed};
+use guildhall_tail::{Fanout, Hub, Hubs, Wakes};
+use guildhall_trunk::{Change, End, Ending, Section};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+
+use crate::Upstream;
+use crate::connection::Connection;
+use crate::relay::{Relay, take_section};
+
+/// A trunk that nobody holds is closed after this long.
+const LINGER: Duration = Duration::from_secs(30);
+
+/// What a home has verified of who governs each group.
+pub trait Directory: Send + Sync + 'static {
+    /// The last tenure of `group`, with its server's card.
+    fn authority(&self, group: GroupId) -> Option<(u32, Signed<Card>)>;
+    /// The chain from the start of the tenure after `tenure`, or whole if that is `None`.
+    fn chain_after(&self, group: GroupId, tenure: Option<u32>) -> Option<ChainPart>;
+    /// Verifies `part`, and keeps what is new in it.
+    fn learn(&self, group: GroupId, part: &ChainPart);
+}
+
+/// The replicas of this home.
+pub struct Replicas {
+    /// Their key.
+    pub server: PublicKey,
+    /// Where they call each other.
+    pub addresses: Vec<String>,
+    /// Which of them this is.
+    pub index: usize,
+}
+
+/// See the module.
+pub struct Upstreams {
+    own: Replicas,
+    net: Arc<dyn Net>,
+    pub(crate) random: Arc<dyn Random>,
+    pub(crate) directory: Box<dyn Directory>,
+    fanout: Arc<Fanout>,
+    /// Trunks run here even when a history thread opens them.
+    live: Handle,
+    stop: CancellationToken,
+    by_authority: Mutex<BTreeMap<PublicKey, Arc<Upstream>>>,
+    hubs: Hubs<GroupId>,
+    /// For each hub. Locked after a hub, never before one.
+    routes: Mutex<BTreeMap<GroupId, Route>>,
+}
+
+/// Where a hub's batches come from.
+#[derive(Clone)]
+pub(crate) struct Route {
+    hub: Weak<Hub>,
+    pub upstream: Arc<Upstream>,
+    pub tenure: u32,
+}
+
+impl Upstreams {
+    /// Opens nothing yet. Trunks will run on the current runtime, until `stop`.
+    pub fn new(
+        host: &Host,
+        own: Replicas,
+        directory: impl Directory,
+        fanout: Arc<Fanout>,
+        stop: CancellationToken,
+    ) -> Arc<Self> {
+        let (net, random, directory) = (host.net.clone(), host.random.clone(), Box::new(directory));
+        let (live, (by_authority, hubs, routes)) = (Handle::current(), Default::default());
+        Arc::new(Self {
+            own,
+            net,
+            random,
+            directory,
+            fanout,
+            live,
+            stop,
+            by_authority,
+            hubs,
+            routes,
+        })
+    }
+
+    /// The server whose verified card this is. Its trunk is opened if need be.
+    pub fn to(self: &Arc<Self>, card: &Signed<Card>) -> Arc<Upstream> {
+        let mut all = self.by_authority.lock();
+        let upstream = all.entry(card.value.hint.server).or_insert_with(|| {
+            let upstream = Arc::new(Upstream::new(self.net.clone(), &self.own, card.clone()));
+            let connection = Connection::run(self.clone(), upstream.clone());
+            self.live.spawn(self.stop.clone().run_until_cancelled_owned(connection));
+            upstream
+        });
+        upstream.offer_card(&self.own, card);
+        upstream.clone()
+    }
+
+    /// Whether `server` is known to be out of reach.
+    pub fn is_down(&self, server: PublicKey) -> bool {
+        self.by_authority.lock().get(&server).is_some_and(|upstream| upstream.is_down())
+    }
+
+    /// The present tenure of `group`, and its server.
+    pub fn of_group(self: &Arc<Self>, group: GroupId) -> Option<(u32, Arc<Upstream>)> {
+        let (tenure, card) = self.directory.authority(group)?;
+        let upstream = self.to(&card);
+        if upstream.state.lock().card.value.serial > card.value.serial {
+            self.file_card(group, upstream.card());
+        }
+        Some((tenure, upstream))
+    }
+
+    fn file_card(&self, group: GroupId, card: Signed<Card>) {
+        self.directory
+            .learn(group, &ChainPart { skipped: 0, records: Vec::new(), card: Some(card) });
+    }
+
+    /// Forgets `upstream`, for its connection, if nobody else has needed it lately.
+    pub(crate) fn retire(&self, authority: PublicKey, upstream: &Arc<Upstream>) -> bool {
+        let mut all = self.by_authority.lock();
+        Arc::strong_count(upstream) == 2
+            && upstream.state.lock().used.elapsed() >= LINGER
+            && all.remove(&authority).is_some()
+    }
+
+    /// The hub of `group`, which follows it from tenure to tenure.
+    pub fn hub(self: &Arc<Self>, group: GroupId) -> Arc<Hub> {
+        let relay = || Relay { upstreams: self.clone(), group };
+        let hub = self.hubs.get_or_make(group, || Hub::new(relay(), self.fanout.clone()));
+        self.follow(group, &hub);
+        hub
+    }
+
+    /// Moves the readers of `group` to its present tenure, if they are not there.
+    pub fn follow_chain(self: &Arc<Self>, group: GroupId) {
+        self.hubs.get(&group).inspect(|hub| self.follow(group, hub));
+    }
+
+    fn follow(self: &Arc<Self>, group: GroupId, hub: &Arc<Hub>) {
+        let Some((tenure, upstream)) = self.of_group(group) else {
+            return hub.end(Ending::Group(End::Renew));
+        };
+        let route = Route { hub: Arc::downgrade(hub), upstream, tenure };
+        {
+            let mut routes = self.routes.lock();
+            match routes.get(&group) {
+                Some(old) if old.hub.ptr_eq(&route.hub) && old.tenure >= tenure => return,
+                Some(old) => old.upstream.queue(group, old.tenure, Change::Close),
+                None => {}
+            }
+            routes.insert(group, route.clone());
+        }
+        self.subscribe(group, &route);
+    }
+
+    fn subscribe(&self, group: GroupId, route: &Route) {
+        let Some(hub) = route.hub.upgrade() else { return };
+        if let Some(chain) = self.directory.chain_after(group, None) {
+            route.upstream.queue(group, route.tenure, Change::Chain(Box::new(chain)));
+        }
+        hub.restate();
+        hub.set_down(route.upstream.is_down());
+    }
+
+    pub(crate) fn route(&self, group: GroupId) -> Option<Route> {
+        self.routes.lock().get(&group).cloned()
+    }
+
+    /// Forgets the route of a hub that has been dropped.
+    pub(crate) fn unroute(&self, group: GroupId) {
+        let mut routes = self.routes.lock();
+        if routes.get(&group).is_some_and(|route| route.hub.strong_count() == 0) {
+            routes.remove(&group);
+        }
+    }
+
+    fn routes_by(&self, upstream: &Arc<Upstream>) -> Vec<(GroupId, Route)> {
+        let routes = self.routes.lock();
+        let own = routes.iter().filter(|(_, route)| Arc::ptr_eq(&route.upstream, upstream));
+        own.map(|(group, route)| (*group, route.clone())).collect()
+    }
+
+    /// Tells a new trunk all that crosses it. `card` is what its other end showed.
+    pub(crate) fn connected(&self, upstream: &Arc<Upstream>, card: &Signed<Card>) {
+        let ours = upstream.card();
+        let is_news = card.value.hint.server == ours.value.hint.server
+            && card.value.serial > ours.value.serial
+            && card.is_valid();
+        if is_news {
+            upstream.offer_card(&self.own, card);
+        }
+        for (group, route) in self.routes_by(upstream) {
+            self.subscribe(group, &route);
+            if is_news {
+                self.file_card(group, card.clone());
+            }
+        }
+    }
+
+    /// Tells the tails whether `upstream` is down. Another replica may have heard where their
+    /// groups went.
+    pub(crate) fn review(self: &Arc<Self>, upstream: &Arc<Upstream>) {
+        for (group, route) in self.routes_by(upstream) {
+            route.hub.upgrade().inspect(|hub| hub.set_down(upstream.is_down()));
+            self.follow_chain(group);
+        }
+    }
+
+    pub(crate) fn take_flush(self: &Arc<Self>, upstream: &Arc<Upstream>, sections: Vec<Section>) {
+        let mut wakes = Wakes::default();
+        for section in sections {
+            // Only the server of the last tenure known is heard, and only for that tenure.
+            let is_heard = |route: &Route| {
+                route.tenure == section.tenure && Arc::ptr_eq(&route.upstream, upstream)
+            };
+            if let Some(hub) =
+                self.route(section.group).filter(is_heard).and_then(|it| it.hub.upgrade())
+            {
+                take_section(self, &hub, section, &mut wakes);
+            }
+        }
+        self.fanout.wake(wakes);
+    }
+
+    /// Sends every reader to another replica.
+    pub fn end_all(&self) {
+        self.hubs.end_all();
+    }
+}

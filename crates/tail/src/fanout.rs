@@ -1,0 +1,198 @@
+//! Decides when feeds are filled and readers are woken, for all the groups of a replica.
+//!
+//! A write to a reader costs far more than a frame in it, so work gathers for a tick. The ticks
+//! lie on a fixed grid, so where a stream's batches end depends on no other stream.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::task::coop::consume_budget;
+use tokio::time::{Instant, timeout_at};
+
+use crate::feed::RING_AGE;
+use crate::listener::{Listener, Waker};
+use crate::{Feed, Hub};
+
+const TICK: Duration = Duration::from_millis(50);
+/// The first commit of a stream that has been quiet this long does not wait for a tick. Old
+/// batches are dropped with as much slack.
+const LULL: Duration = Duration::from_secs(1);
+/// Users' tails that are woken in one tick, for each core. At about 50 µs each, they take a
+/// quarter of it. Beyond that, each waits longer for its turn and gets more in it.
+const WAKES_PER_CORE: usize = 250;
+
+/// Those to wake after some change to hubs or feeds.
+#[derive(Default)]
+pub struct Wakes {
+    wakers: Vec<Arc<Waker>>,
+    pub(crate) filled: Vec<Weak<Feed>>,
+}
+
+impl Wakes {
+    pub(crate) fn add(&mut self, listener: &Listener) {
+        listener.is_stirred.store(true, Ordering::Release);
+        self.add_waker(&listener.waker);
+    }
+
+    pub(crate) fn add_waker(&mut self, waker: &Arc<Waker>) {
+        if !waker.is_due.swap(true, Ordering::AcqRel) {
+            self.wakers.push(waker.clone());
+        }
+    }
+}
+
+/// A feed to fill, or with none, a hub that may have ended.
+type Stirred = (Arc<Hub>, Option<Arc<Feed>>);
+
+/// See the module. Its [task](Self::run) must be running.
+pub struct Fanout {
+    began: Instant,
+    wakes_per_tick: usize,
+    state: Mutex<State>,
+    work: Notify,
+    pub(crate) listeners_made: AtomicU64,
+    pub(crate) open_tails: AtomicUsize,
+}
+
+#[derive(Default)]
+struct State {
+    urgent: Vec<Stirred>,
+    stirred: Vec<Stirred>,
+    trunks: Vec<Arc<Waker>>,
+    tails: VecDeque<Arc<Waker>>,
+    /// When the lists above, but for `urgent`, are next served. `None` while they are empty.
+    tick_due: Option<Instant>,
+    /// The latest tick in which a tail was woken, and how many were.
+    spent: (u64, usize),
+    /// Feeds, each with the time at which it got a batch.
+    aging: VecDeque<(Instant, Weak<Feed>)>,
+}
+
+impl Fanout {
+    /// For a replica with so many `cores`.
+    pub fn new(cores: usize) -> Self {
+        let (state, work, listeners_made, open_tails) = Default::default();
+        let (began, wakes_per_tick) = (Instant::now(), WAKES_PER_CORE * cores);
+        Self { began, wakes_per_tick, state, work, listeners_made, open_tails }
+    }
+
+    /// How many users' tails are open.
+    pub fn open_tails(&self) -> usize {
+        self.open_tails.load(Ordering::Relaxed)
+    }
+
+    fn tick(&self) -> u64 {
+        (self.began.elapsed().as_millis() / TICK.as_millis()) as u64
+    }
+
+    fn need_tick(&self, state: &mut State) {
+        if state.tick_due.is_none() {
+            let due_ms = (self.tick() + 1) * TICK.as_millis() as u64;
+            state.tick_due = Some(self.began + Duration::from_millis(due_ms));
+            self.work.notify_one();
+        }
+    }
+
+    pub(crate) fn stir(&self, hub: &Arc<Hub>, feed: Option<&Arc<Feed>>) {
+        if feed.is_some_and(|feed| feed.is_stirred.swap(true, Ordering::AcqRel)) {
+            return;
+        }
+        let is_busy = feed.and_then(|feed| feed.filled_at()).is_some_and(|at| at.elapsed() < LULL);
+        let (stirred, mut state) = ((hub.clone(), feed.cloned()), self.state.lock());
+        if is_busy {
+            state.stirred.push(stirred);
+            self.need_tick(&mut state);
+        } else {
+            state.urgent.push(stirred);
+            self.work.notify_one();
+        }
+    }
+
+    /// Wakes readers for what a trunk brought. Its sender has paced that already.
+    pub fn wake(&self, wakes: Wakes) {
+        self.wake_rested(wakes, u64::MAX);
+    }
+
+    /// Wakes each reader at most once a tick.
+    pub fn wake_paced(&self, wakes: Wakes) {
+        self.wake_rested(wakes, self.tick());
+    }
+
+    fn wake_rested(&self, Wakes { wakers, filled }: Wakes, rested_by: u64) {
+        if wakers.is_empty() && filled.is_empty() {
+            return;
+        }
+        let (tick, now, mut woken) = (self.tick(), Instant::now(), Vec::new());
+        let mut state = self.state.lock();
+        if state.aging.is_empty() {
+            self.work.notify_one();
+        }
+        state.aging.extend(filled.into_iter().map(|feed| (now, feed)));
+        if state.spent.0 != tick {
+            state.spent = (tick, 0);
+        }
+        // Those who were put off go before anyone new, from the moment that a tick begins.
+        let is_turn = state.tails.is_empty() || state.tick_due.is_some_and(|due| now < due);
+        for waker in wakers {
+            let has_room = is_turn && state.spent.1 < self.wakes_per_tick;
+            let is_rested = waker.rests_until.load(Ordering::Relaxed) <= rested_by;
+            if is_rested && (waker.is_trunk || has_room) {
+                state.spent.1 += usize::from(!waker.is_trunk);
+                woken.push(waker);
+                continue;
+            }
+            match waker.is_trunk {
+                true => state.trunks.push(waker),
+                false => state.tails.push_back(waker),
+            }
+            self.need_tick(&mut state);
+        }
+        drop(state);
+        for waker in woken {
+            waker.rests_until.store(tick + 1, Ordering::Relaxed);
+            waker.is_due.store(false, Ordering::Release);
+            waker.woken.notify_one();
+        }
+    }
+
+    /// Fills the feeds that were stirred, and wakes the readers that were put off. Never returns.
+    pub async fn run(self: Arc<Self>) {
+        loop {
+            let now = Instant::now();
+            let (stirred, is_tick, old) = {
+                let state = &mut *self.state.lock();
+                let is_tick = state.tick_due.take_if(|due| *due <= now).is_some();
+                let mut stirred = std::mem::take(&mut state.urgent);
+                if is_tick {
+                    stirred.append(&mut state.stirred);
+                }
+                let old = state.aging.partition_point(|(filled, _)| *filled + RING_AGE <= now);
+                (stirred, is_tick, Vec::from_iter(state.aging.drain(..old)))
+            };
+            old.iter().filter_map(|(_, feed)| feed.upgrade()).for_each(|feed| feed.age(now));
+            let mut wakes = Wakes::default();
+            for (hub, feed) in stirred {
+                hub.fill(feed, &mut wakes).await;
+                consume_budget().await;
+            }
+            if is_tick {
+                let State { trunks, tails, .. } = &mut *self.state.lock();
+                wakes.wakers.splice(..0, trunks.drain(..).chain(tails.drain(..)));
+            }
+            self.wake_paced(wakes);
+            let due = {
+                let state = self.state.lock();
+                let aging = state.aging.front().map(|(filled, _)| *filled + RING_AGE + LULL);
+                state.tick_due.into_iter().chain(aging).min()
+            };
+            match due {
+                Some(due) => drop(timeout_at(due, self.work.notified()).await),
+                None => self.work.notified().await,
+            }
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! One user's way through the feeds of their streams.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream, StreamExt};
+use guildhall_protocol::limits::{IDLE_STATUS_PERIOD, STATUS_PERIOD};
+use guildhall_protocol::{Frame, Head, PublicKey, Status, StreamId, TailMode};
+use guildhall_trunk::{End, Ending};
+use tokio::time::{Instant, Sleep, sleep};
+
+use crate::feed::Next;
+use crate::subscriber::Subscriber;
+use crate::{Access, Batch, Feed, Hub};
+
+/// A tail touches no hub for this long, so one that is closed at once costs nothing.
+const SETTLING: Duration = Duration::from_millis(15);
+
+/// Delivers each stream from a snapshot's head, in order, up to the commit that removes the user.
+pub struct Tail {
+    subscriber: Subscriber,
+    user: PublicKey,
+    mode: TailMode,
+    cursors: Vec<Cursor>,
+    /// The cursor to look at first, so that a busy stream does not starve the others.
+    turn: usize,
+    /// The position of each of the snapshot's heads.
+    began: BTreeMap<StreamId, u64>,
+    /// From the tenure that signed the snapshot to the last that has granted the same streams.
+    /// Nothing that another has signed is delivered.
+    tenures: RangeInclusive<u32>,
+    /// One of the streams is no longer granted, and its feed may never show the removal.
+    is_revoked: bool,
+    /// What the user was last told.
+    is_down: bool,
+    /// When a status is due, unless another frame goes first. The timer is never later.
+    status_due: Instant,
+    timer: Pin<Box<Sleep>>,
+}
+
+struct Cursor {
+    feed: Arc<Feed>,
+    position: u64,
+}
+
+/// The tail is over, with this last frame, if any.
+type Over = Option<Frame>;
+
+impl Tail {
+    /// The frames that follow a snapshot of `heads`, which `tenure` made for `user`.
+    pub fn frames(
+        hub: impl FnOnce() -> Arc<Hub> + Send + 'static,
+        (user, tenure): (PublicKey, u32),
+        heads: Vec<Head>,
+        mode: TailMode,
+    ) -> BoxStream<'static, Bytes> {
+        let next = async |tail: Option<Box<Self>>| {
+            let mut tail = tail?;
+            match tail.next().await {
+                Ok(frame) => Some((frame, Some(tail))),
+                Err(last) => Some((last?.to_bytes(), None)),
+            }
+        };
+        let begin = async move {
+            sleep(SETTLING).await;
+            let tail = (!heads.is_empty()).then(|| Self::new(hub(), user, tenure, &heads, mode));
+            stream::unfold(tail.map(Box::new), next)
+        };
+        stream::once(begin).flatten().boxed()
+    }
+
+    fn new(hub: Arc<Hub>, user: PublicKey, tenure: u32, heads: &[Head], mode: TailMode) -> Self {
+        hub.fanout.open_tails.fetch_add(1, Ordering::Relaxed);
+        let mut subscriber = Subscriber::new(hub, Arc::default());
+        subscriber.add_reader(user);
+        let cursor = |head: &Head| {
+            let position = head.position.saturating_add(1);
+            Cursor { feed: subscriber.subscribe(head.stream, position).clone(), position }
+        };
+        let timer = Box::pin(sleep(STATUS_PERIOD));
+        Self {
+            cursors: heads.iter().map(cursor).collect(),
+            began: heads.iter().map(|head| (head.stream, head.position)).collect(),
+            subscriber,
+            user,
+            mode,
+            turn: 0,
+            tenures: tenure..=tenure,
+            is_revoked: false,
+            is_down: false,
+            status_due: timer.deadline(),
+            timer,
+        }
+    }
+
+    async fn next(&mut self) -> Result<Bytes, Over> {
+        loop {
+            // Taken before the feeds are read, because an ending comes after the last batch.
+            let (access, ending) = {
+                let mut inbox = self.subscriber.listener.inbox.lock();
+                (inbox.access.remove(&self.user), inbox.ending.clone())
+            };
+            let source = &self.subscriber.hub.source;
+            if let Some(access) =
+                access.and_then(|it| it.or_else(|| source.access(self.user, None)))
+                && let Some(chain) = self.take_access(access)?
+            {
+                return Ok(self.sending(chain.to_bytes(), STATUS_PERIOD));
+            }
+            if let Some(frame) = self.next_batch().await? {
+                return Ok(self.sending(frame, STATUS_PERIOD));
+            }
+            match ending {
+                _ if self.cursors.is_empty() => return Err(None),
+                Some(Ending::Group(End::Moved(part))) => return Err(Some(Frame::Chain(part))),
+                Some(_) => return Err(Some(Frame::Renew)),
+                None if self.is_revoked => return Err(Some(Frame::Renew)),
+                None => {}
+            }
+            let is_down = self.subscriber.hub.is_down();
+            if std::mem::replace(&mut self.is_down, is_down) != is_down
+                || Instant::now() >= self.status_due
+            {
+                let status = if is_down { Status::UpstreamDown } else { Status::Idle };
+                return Ok(self.sending(Frame::Status(status).to_bytes(), IDLE_STATUS_PERIOD));
+            }
+            tokio::select! {
+                biased;
+                () = self.subscriber.listener.waker.woken.notified() => {}
+                () = &mut self.timer => self.timer.as_mut().reset(self.status_due),
+            }
+        }
+    }
+
+    /// Notes that `frame` promises another within `period`.
+    fn sending(&mut self, frame: Bytes, period: Duration) -> Bytes {
+        self.status_due = Instant::now() + period;
+        if self.status_due < self.timer.deadline() {
+            self.timer.as_mut().reset(self.status_due);
+        }
+        frame
+    }
+
+    /// Returns the news of a later tenure, if it grants all that the user is reading.
+    fn take_access(&mut self, Access { tenure, grants }: Access) -> Result<Option<Frame>, Over> {
+        let (first, last) = (*self.tenures.start(), *self.tenures.end());
+        if tenure < last {
+            return Ok(None);
+        }
+        // A stream that the user has entered since needs a snapshot. No floor lies past a join, so
+        // any other grant covers all that follows the head.
+        if grants.iter().any(|it| self.began.get(&it.stream).is_none_or(|head| it.joined > *head)) {
+            return Err(Some(Frame::Renew));
+        }
+        let mut granted = Vec::from_iter(grants.iter().map(|grant| grant.stream));
+        granted.sort_unstable();
+        self.is_revoked =
+            self.cursors.iter().any(|cursor| granted.binary_search(&cursor.feed.stream).is_err());
+        if tenure == last || self.is_revoked {
+            return Ok(None);
+        }
+        self.tenures = first..=tenure;
+        Ok(self.subscriber.hub.source.chain_after(last).map(Frame::Chain))
+    }
+
+    /// The next frame of any stream, if one is ready.
+    async fn next_batch(&mut self) -> Result<Option<Bytes>, Over> {
+        for _ in 0..self.cursors.len() {
+            self.turn = (self.turn + 1) % self.cursors.len();
+            let Cursor { feed, position } = &self.cursors[self.turn];
+            let batch = match feed.next(*position) {
+                Next::Idle => continue,
+                Next::Batch(batch) if batch.tenure() >= *self.tenures.start() => batch,
+                Next::Batch(_) | Next::Behind(_) => {
+                    let source = &self.subscriber.hub.source;
+                    source.backfill(feed.stream, self.user, *position).await.ok_or(Frame::Renew)?
+                }
+            };
+            if self.tenures.contains(&batch.tenure()) {
+                return self.deliver(&batch).map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    fn deliver(&mut self, batch: &Batch) -> Result<Bytes, Over> {
+        self.cursors[self.turn].position = batch.end;
+        match batch.removals().find(|(_, user)| *user == self.user) {
+            None => Ok(batch.for_client(self.mode)),
+            // The frame's head lies past the removal, so the user learns of it from a snapshot.
+            Some((position, _)) if position + 1 < batch.end => Err(Some(Frame::Renew)),
+            Some(_) => {
+                self.subscriber.unsubscribe(self.cursors.remove(self.turn).feed.stream);
+                Ok(batch.for_client(TailMode::Full))
+            }
+        }
+    }
+}
+
+impl Drop for Tail {
+    fn drop(&mut self) {
+        self.subscriber.hub.fanout.open_tails.fetch_sub(1, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,19 @@
+//! The trunk: the one long-lived link between a home and an authority, for all their groups.
+//!
+//! Nothing here does I/O or reads a clock. Time comes in as an argument, and work goes out as a
+//! return value.
+//!
+//! - [`Up`] and [`Down`] are what the two ends say.
+//! - [`Failover`] is the home's end: which replica has the trunk, and when to doubt it.
+//! - [`Subscriptions`] is the authority's end: which streams a home may be sent, and from where.
+
+mod failover;
+mod message;
+mod subscriptions;
+
+pub use failover::{Action, Failover};
+pub use message::{
+    Batch, CHANGES_MAX, Change, Class, Down, End, Ending, FLUSH_BYTES, FRAME_BYTES_MAX, Grant,
+    REPLICA_TAG, Section, Up, ViaReplica,
+};
+pub use subscriptions::{Cursor, Subscriptions};

@@ -1,0 +1,184 @@
+//! What the two ends of a trunk say. Each [`Up`] is a call of its own on one connection, so no
+//! answer waits for another, or for a flush.
+
+use bytes::Bytes;
+use guildhall_protocol::{
+    Card, ChainPart, Frame, GroupId, Opening, Positions, PublicKey, Signature, Signed, Slots,
+    Statement, StreamId, StreamSnapshot, decode,
+};
+use serde::{Deserialize, Serialize};
+
+/// The first byte of a [`Down`], which no client frame starts with.
+const DOWN_TAG: u8 = 0x7e;
+/// The first byte of a [`ViaReplica`], among the requests of a server's replicas to each other.
+pub const REPLICA_TAG: u8 = 0xfe;
+/// Changes in one [`Up::Change`].
+pub const CHANGES_MAX: usize = 4096;
+/// A flush takes no more once it holds this much. The next follows at once.
+pub const FLUSH_BYTES: usize = 512 << 10;
+/// One [`Down`]: a full flush, and the largest item that can have filled it.
+pub const FRAME_BYTES_MAX: usize = 2 << 20;
+
+/// From the home. `trunk` is a random number that the home drew for this opening.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Up {
+    /// Opens a trunk. The response is its [`Down`]s, and the trunk ends with it.
+    Open { trunk: u64 },
+    /// Changes to what the home follows, each for a group and tenure. The home has one such
+    /// request under way at a time, so they apply in order.
+    Change { trunk: u64, changes: Vec<(GroupId, u32, Change)> },
+    /// Answered once the replica has shown, with a quorum, that it is current.
+    Ping,
+    /// A user's request, for `tenure` to answer as it would the user. `held` is what the home
+    /// already has of the page that it asks for.
+    Pass { tenure: u32, request: Bytes, held: Vec<Positions> },
+    /// One batch from `from`, for a reader who is behind what the home still holds.
+    Backfill { group: GroupId, tenure: u32, stream: StreamId, user: PublicKey, from: u64 },
+}
+
+/// How a call waits at the home, and which connection carries it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Class {
+    /// Joins, writes and backfills, which take turns by user.
+    Live(PublicKey),
+    /// Pages and listings, which take turns apart from those.
+    History(PublicKey),
+    /// The trunk's own calls, and an order to hand off, which may take hours. They never wait.
+    Control,
+}
+
+/// From one replica of a home to the one that has the trunk, which passes it on.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ViaReplica {
+    pub authority: Signed<Card>,
+    pub class: Class,
+    pub up: Up,
+}
+
+/// Each is safe to repeat. A stream flows while it is followed and one of the readers may read it.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// The user has a tail open at the home. Answered with their grants, as is each later change.
+    AddReader(PublicKey),
+    /// The user's last tail has closed.
+    RemoveReader(PublicKey),
+    /// Send the stream from this position on, starting with an opening.
+    Follow { stream: StreamId, from: u64 },
+    /// Stop sending it.
+    Unfollow(StreamId),
+    /// Forget all readers and streams of the group.
+    Close,
+    /// The group's chain, for a replica of the same home that may not have heard of it yet.
+    Chain(Box<ChainPart>),
+}
+
+/// From the authority. A call may get a client's [`Frame`] instead: an answer, a redirect or a problem.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Down {
+    /// The first frame: the replica is current, and this is its server's card.
+    Accepted(Signed<Card>),
+    /// All that has gathered since the last flush.
+    Flush(Vec<Section>),
+    /// From a replica of the home that passes its own trunk on: whether that one is up.
+    Reachable(bool),
+    /// Answers a change or a ping.
+    Done,
+    /// Answers a backfill.
+    Batch(Batch),
+    /// Answers a read, with a page that lacks the slots in `gaps`.
+    Thin { statement: Signed<Statement>, part: Box<StreamSnapshot>, gaps: Vec<Positions> },
+}
+
+impl Down {
+    /// The frame, with its prefix.
+    pub fn to_bytes(&self) -> Bytes {
+        let size = |batch: &Batch| batch.slots.0.len() + 128;
+        let slots = match self {
+            Self::Flush(sections) => sections.iter().flat_map(|it| &it.batches).map(size).sum(),
+            _ => 0,
+        };
+        Frame::prefixed(&(DOWN_TAG, self), slots + 256)
+    }
+
+    /// Decodes a frame with its prefix. `None` if it is of another kind, or malformed.
+    pub fn from_prefixed(frame: &[u8]) -> Option<Self> {
+        decode(frame.get(4..)?.strip_prefix(&[DOWN_TAG])?).ok()
+    }
+}
+
+/// One group's part of a flush, to be taken in the order of its fields.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Section {
+    /// The group.
+    pub group: GroupId,
+    /// The tenure that signed the batches and gave the grants. Both lapse with it.
+    pub tenure: u32,
+    /// Everything that each of these readers may read now.
+    pub grants: Vec<(PublicKey, Vec<Grant>)>,
+    /// Commits, in order within each stream.
+    pub batches: Vec<Batch>,
+    /// The server that the group is about to be handed to.
+    pub successor: Option<Signed<Card>>,
+    /// If set, the authority has forgotten the home's readers and streams in this group.
+    pub end: Option<End>,
+}
+
+impl Section {
+    /// A section that says nothing yet.
+    pub fn new(group: GroupId, tenure: u32) -> Self {
+        Self { group, tenure, grants: Vec::new(), batches: Vec::new(), successor: None, end: None }
+    }
+
+    /// Whether it still says nothing.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::new(self.group, self.tenure)
+    }
+}
+
+/// A member's right to read one stream, until the commit that removes them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    /// The stream.
+    pub stream: StreamId,
+    /// The first position that they may read.
+    pub floor: u64,
+    /// The commit that admitted them. An earlier removal does not end this grant.
+    pub joined: u64,
+}
+
+/// Consecutive commits. The home links them, and so can rebuild the statement that was signed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// The stream.
+    pub stream: StreamId,
+    /// The position of the first slot.
+    pub start: u64,
+    /// The tip at `start`, unless the last batch of this stream ended there.
+    pub opening: Option<Box<Opening>>,
+    /// At least one.
+    pub slots: Slots,
+    /// The tenure's, over the statement of a tail frame with these slots.
+    pub signature: Signature,
+}
+
+/// Why a group's subscriptions are over.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum End {
+    /// The tenure has ended, as this part of the chain shows.
+    Moved(ChainPart),
+    /// The group is not served here, so its readers must resume and find out why.
+    Renew,
+}
+
+/// Why a replica stops serving a group's readers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// Every replica would say the same.
+    Group(End),
+    /// This replica alone cannot go on, and another can.
+    Replica,
+}
