@@ -61,9 +61,7 @@ pub(crate) fn take_section(
     }
     let is_linked =
         batches.into_iter().all(|batch| take_batch(hub, (group, tenure), batch, wakes).is_some());
-    // The card is the authority's word alone, so it may open a trunk and do nothing else.
-    if let Some(card) = successor.filter(|card| card.is_valid()) {
-        upstreams.to(&card);
+    if let Some(card) = successor.filter(|card| upstreams.warm(group, card)) {
         hub.announce(&card);
     }
     if let Some(End::Moved(part)) = &end {

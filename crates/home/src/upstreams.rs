@@ -10,6 +10,7 @@ use guildhall_tail::{Fanout, Hub, Hubs, Wakes};
 use guildhall_trunk::{Change, End, Ending, Section};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::Upstream;
@@ -61,6 +62,8 @@ pub(crate) struct Route {
     hub: Weak<Hub>,
     pub upstream: Arc<Upstream>,
     pub tenure: u32,
+    /// When the tenure last named a successor.
+    announced: Option<Instant>,
 }
 
 impl Upstreams {
@@ -146,7 +149,7 @@ impl Upstreams {
         let Some((tenure, upstream)) = self.of_group(group) else {
             return hub.end(Ending::Group(End::Renew));
         };
-        let route = Route { hub: Arc::downgrade(hub), upstream, tenure };
+        let route = Route { hub: Arc::downgrade(hub), upstream, tenure, announced: None };
         {
             let mut routes = self.routes.lock();
             match routes.get(&group) {
@@ -170,6 +173,17 @@ impl Upstreams {
 
     pub(crate) fn route(&self, group: GroupId) -> Option<Route> {
         self.routes.lock().get(&group).cloned()
+    }
+
+    /// Opens a trunk to the server that `group` is about to be handed to. The card is only the
+    /// authority's word, so each group gets one such trunk at a time.
+    pub(crate) fn warm(self: &Arc<Self>, group: GroupId, successor: &Signed<Card>) -> bool {
+        let is_due = self.routes.lock().get_mut(&group).is_some_and(|route| {
+            let is_due = route.announced.is_none_or(|last| last.elapsed() >= LINGER);
+            route.announced = if is_due { Some(Instant::now()) } else { route.announced };
+            is_due
+        });
+        (is_due && successor.is_valid()).then(|| self.to(successor)).is_some()
     }
 
     /// Forgets the route of a hub that has been dropped.

@@ -152,7 +152,11 @@ impl Peers {
             }
         }
         let answer = timeout(seconds(15), self.wires[wire].raw((site, replica), route, body)).await;
-        assert!(Heard::from_prefixed(&answer.expect("an answer")).is_some());
+        let answer = answer.expect("an answer");
+        assert!(
+            Heard::from_prefixed(&answer).is_some()
+                || guildhall_trunk::Down::from_prefixed(&answer).is_some()
+        );
         self.assert_serving();
     }
 
