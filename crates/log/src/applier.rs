@@ -15,6 +15,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 use crate::entry::{Entry, Mark, count_through};
 use crate::proposals::{Callers, Proposals};
 use crate::replica::Replica;
+use crate::trims::{Trim, Trims};
 use crate::{Machine, timing};
 
 const READ_WEIGHT: usize = 1 << 20;
@@ -24,8 +25,6 @@ const TURN: Duration = Duration::from_millis(2);
 const TURN_COMMANDS: usize = 8192;
 /// A checkpoint is due after this much log, even if the machine does not ask.
 const CHECKPOINT_WEIGHT: usize = 128 << 20;
-/// After this much, it is no longer put off for a follower's refill.
-const CHECKPOINT_WEIGHT_MAX: usize = 512 << 20;
 
 /// A machine's `Staged`.
 pub type Staged = Box<dyn Any + Send>;
@@ -50,6 +49,7 @@ pub struct Applier<M: Machine> {
     applied: Mark,
     saved: Mark,
     saving: Option<Saving>,
+    trims: Trims,
     unsaved_weight: usize,
     /// When to repeat a checkpoint that failed.
     retry_at: Option<Instant>,
@@ -59,7 +59,7 @@ pub struct Applier<M: Machine> {
 }
 
 struct Saving {
-    mark: Mark,
+    trim: Trim,
     result: oneshot::Receiver<io::Result<()>>,
     _task: Task,
 }
@@ -87,6 +87,7 @@ impl<M: Machine> Applier<M> {
             applied: mark,
             saved: mark,
             saving: None,
+            trims: Trims::default(),
             unsaved_weight: 0,
             retry_at: None,
             turn: (Instant::now(), 0),
@@ -110,14 +111,17 @@ impl<M: Machine> Applier<M> {
                     }
                 }
                 Some(result) = outcome(&mut self.saving) => self.end_checkpoint(result),
-                _ = ticks.tick() => self.consider_checkpoint(false),
+                _ = ticks.tick() => {
+                    self.release_trims();
+                    self.consider_checkpoint();
+                }
                 end_index = applicable(&replica, next_index) => {
                     match replica.wal.read(next_index..end_index, READ_WEIGHT).await {
                         Ok(entries) if !entries.is_empty() => self.apply(entries).await,
                         // The start rule replaces what could not be read.
                         _ => sleep(timing::HEARTBEAT).await,
                     }
-                    self.consider_checkpoint(false);
+                    self.consider_checkpoint();
                 }
             }
         }
@@ -190,8 +194,6 @@ impl<M: Machine> Applier<M> {
                 let _ = done.send(self.saved);
             }
             Order::Manifest(done) => {
-                // A checkpoint at the manifest's own mark trims nothing that the follower needs.
-                self.consider_checkpoint(true);
                 let _ = done.send((self.applied, self.machine.manifest()));
             }
             Order::Fetch(manifest, from, done) => {
@@ -219,7 +221,7 @@ impl<M: Machine> Applier<M> {
         None
     }
 
-    fn consider_checkpoint(&mut self, despite_refill: bool) {
+    fn consider_checkpoint(&mut self) {
         let is_due = match self.retry_at {
             _ if self.saving.is_some() || self.applied.position.is_none() => false,
             // Its end would publish what precedes the loss's record.
@@ -227,17 +229,17 @@ impl<M: Machine> Applier<M> {
             Some(at) => Instant::now() >= at,
             None => self.machine.wants_checkpoint() || self.unsaved_weight >= CHECKPOINT_WEIGHT,
         };
-        let is_urgent = despite_refill || self.unsaved_weight >= CHECKPOINT_WEIGHT_MAX;
-        if is_due && (is_urgent || !self.replica.awaits_refill()) {
+        if is_due {
             self.begin_checkpoint();
         }
     }
 
     fn begin_checkpoint(&mut self) {
         let (sender, result) = oneshot::channel();
+        let trim = Trim::new(self.applied, self.unsaved_weight, self.machine.awaits_erasure());
         let save = self.machine.checkpoint(self.applied.encode());
         let _task = Task::spawn(save.map(|saved| _ = sender.send(saved)));
-        self.saving = Some(Saving { mark: self.applied, result, _task });
+        self.saving = Some(Saving { trim, result, _task });
         if self.retry_at.is_none() {
             self.replica.wal.roll();
         }
@@ -245,12 +247,13 @@ impl<M: Machine> Applier<M> {
     }
 
     fn end_checkpoint(&mut self, result: io::Result<()>) {
-        let mark = self.saving.take().expect("a checkpoint was running").mark;
+        let trim = self.saving.take().expect("a checkpoint was running").trim;
         match &result {
             Ok(()) => {
                 self.machine.checkpoint_saved();
-                (self.saved, self.retry_at) = (mark, None);
-                self.replica.plan_trim(mark);
+                (self.saved, self.retry_at) = (trim.mark, None);
+                self.trims.push(trim);
+                self.release_trims();
             }
             Err(error) => {
                 tracing::error!(log = self.replica.config.number, %error, "cannot save a checkpoint");
@@ -258,6 +261,12 @@ impl<M: Machine> Applier<M> {
             }
         }
         self.replica.state.lock().checkpoint_error = result.err().map(|error| error.to_string());
+    }
+
+    fn release_trims(&mut self) {
+        if let Some(mark) = self.trims.release(|| self.replica.awaits_refill()) {
+            self.replica.plan_trim(mark);
+        }
     }
 
     async fn finish_checkpoint(&mut self) {

@@ -39,6 +39,7 @@ mod status;
 mod strain;
 mod time;
 mod timing;
+mod trims;
 mod votes;
 mod wal;
 mod watchman;

@@ -31,6 +31,12 @@ pub trait Machine: Send + 'static {
     /// Whether a checkpoint is due. Asked after applying, and about once a second.
     fn wants_checkpoint(&self) -> bool;
 
+    /// Whether a command since the last saved checkpoint calls for text to leave the log's files.
+    /// The trim after the next checkpoint then waits only briefly for a follower's refill.
+    fn awaits_erasure(&self) -> bool {
+        false
+    }
+
     /// Captures the state now, and saves it durably together with `mark`, the log's own record
     /// of how far it had applied. One checkpoint runs at a time.
     fn checkpoint(&mut self, mark: Vec<u8>) -> BoxFuture<'static, io::Result<()>>;

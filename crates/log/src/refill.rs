@@ -90,7 +90,7 @@ async fn until_gone(replica: &Replica, source: usize) {
 }
 
 impl Replica {
-    /// Whether a checkpoint now would lead to a trim that sends a follower round again.
+    /// Whether a trim now would send a follower round again.
     pub fn awaits_refill(&self) -> bool {
         let followers = self.state.lock().followers;
         self.config.peers().any(|peer| {

@@ -6,7 +6,7 @@ use tokio::time::Instant;
 
 use crate::timing::CAMPAIGN_AFTER;
 
-/// Bounds on how long checkpoints are put off for one round of a refill.
+/// Bounds on how long trims are put off for one round of a refill.
 const ROUND_MIN: Duration = Duration::from_secs(10);
 const ROUND_MAX: Duration = Duration::from_secs(300);
 

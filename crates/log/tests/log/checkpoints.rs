@@ -105,6 +105,35 @@ fn a_slow_refill_converges_under_steady_writes_and_trimming() {
 }
 
 #[test]
+fn a_refill_puts_off_neither_checkpoints_nor_erasure() {
+    run(async {
+        let cluster = Cluster::running(1).await;
+        cluster.set_checkpoint_every(20);
+        let _load = cluster.load(ms(100));
+        sleep(seconds(8)).await;
+        cluster.node(2).disk().wipe();
+        cluster.start(2).await;
+        let [leader, refilled] = [0, 2].map(|replica| cluster.process(replica).unwrap().window);
+        refilled.lock().fetch_time = seconds(100);
+        // The second round is given twice the time that the first took.
+        within(seconds(110), "the second round", || refilled.lock().fetches == 2).await;
+        let checkpoints = leader.lock().checkpoints;
+        cluster.propose(0, b"a secret").await.unwrap();
+        sleep(seconds(30)).await;
+        assert!(leader.lock().checkpoints > checkpoints + 10 && holds(&cluster, 0, b"a secret"));
+
+        leader.lock().awaits_erasure = true;
+        within(seconds(24), "the erasure", || !holds(&cluster, 0, b"a secret")).await;
+        // A round that has little left to fetch fits, although every checkpoint erases.
+        refilled.lock().fetch_time = seconds(18);
+        let is_ready = || cluster.status(2).available && cluster.status(2).phase == Phase::Ready;
+        within(seconds(75), "the refill", || refilled.lock().fetches == 3 && is_ready()).await;
+        cluster.check().await;
+        assert_eq!(refilled.lock().fetches, 3);
+    });
+}
+
+#[test]
 fn a_refill_survives_a_power_loss_at_any_moment() {
     for moment_ms in (0..400).step_by(5) {
         run(async {

@@ -27,6 +27,7 @@ pub struct Window {
     /// A checkpoint is wanted after this many commands.
     pub checkpoint_every: Option<usize>,
     pub checkpoints: usize,
+    pub awaits_erasure: bool,
     pub fetch_time: Duration,
     pub fetches: usize,
 }
@@ -92,6 +93,10 @@ impl Machine for Ledger {
     fn wants_checkpoint(&self) -> bool {
         let unsaved = self.lines.len().saturating_sub(self.captured);
         self.window.lock().checkpoint_every.is_some_and(|count| unsaved >= count)
+    }
+
+    fn awaits_erasure(&self) -> bool {
+        self.window.lock().awaits_erasure
     }
 
     fn checkpoint(&mut self, mark: Vec<u8>) -> BoxFuture<'static, io::Result<()>> {

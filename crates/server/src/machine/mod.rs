@@ -116,7 +116,7 @@ impl guildhall_log::Machine for Machine {
 
     fn wants_checkpoint(&self) -> bool {
         let state_bytes = self.holdings.state_bytes.load(Ordering::Relaxed);
-        let erasing = self.view.erasures != self.saved.erasures || self.holdings.has_strays();
+        let erasing = self.awaits_erasure() || self.holdings.has_strays();
         let rewriting = self.holdings.rewrite.load(Ordering::Relaxed);
         // A copy that waits adds no more bytes, so it could never make a checkpoint due by those.
         let has_waiting_copy =
@@ -127,6 +127,10 @@ impl guildhall_log::Machine for Machine {
             || self.has_many_ranges
             || has_waiting_copy
             || (erasing || rewriting) && self.saved_at.elapsed() >= CHECKPOINT_PAUSE
+    }
+
+    fn awaits_erasure(&self) -> bool {
+        self.view.erasures != self.saved.erasures
     }
 
     fn checkpoint(&mut self, mark: Vec<u8>) -> BoxFuture<'static, io::Result<()>> {
