@@ -53,6 +53,9 @@ test("frames are the same however the response is cut", async () => {
       "Done",
     ]);
   }
+  assert.deepEqual(await kinds("0700000006" + "0102aabb" + "c800", 3), ["Done"], "additions are ignored");
+  for (const frame of ["020000000600", "050000000601000100", "04000000060102aa"])
+    await assert.rejects(kinds(frame, 3), new Lie("Malformed"));
   for (const cut of ["01", "01000000", "0200000007"]) await assert.rejects(kinds(cut, 3), /ended inside a frame/);
 });
 

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { Caller } from "../src/client/caller.js";
 import { Outage, retryPauseMs } from "../src/client/outage.js";
-import { Client, Declined, type Options, SecretKey, type Transport, Unreachable } from "../src/index.js";
+import { Client, Declined, Incompatible, type Options, SecretKey, type Transport, Unreachable } from "../src/index.js";
 import { Chain } from "../src/verify/chain.js";
 import { decode, encode, list } from "../src/wire/bcs.js";
 import { Frame } from "../src/wire/frames.js";
@@ -201,4 +201,13 @@ test("clients begin at different replicas", () => {
   const orders = Array.from({ length: 200 }, () => new Caller(transport).routes(authority, null));
   const distinct = new Set(orders.map((routes) => routes.map(({ address }) => address).join()));
   assert.deepEqual(distinct, new Set(["a0,a1,a2", "a1,a2,a0", "a2,a0,a1"]));
+});
+
+test("a server of another wire version is named as that, at once", async (context) => {
+  const value = "format version 2 is not supported; this release speaks version 3; your program needs an upgrade";
+  const mismatch: Frame = { kind: "Problem", value: { kind: "BadRequest", value } };
+  const { client, group, settled, times } = await scene(context, () => mismatch, { home });
+  assert.deepEqual(await settled(group.snapshot()), new Incompatible(3));
+  assert.equal(times("a0").length, 1);
+  assert.deepEqual(await settled(client.register("ada")), new Incompatible(3));
 });

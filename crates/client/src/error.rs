@@ -4,7 +4,9 @@ use std::fmt;
 
 use guildhall_host::NetError;
 use guildhall_protocol::verify::Lie;
-use guildhall_protocol::{Addressed, Evidence, HandoffOutcome, Problem, PublicKey, Refusal};
+use guildhall_protocol::{
+    Addressed, Evidence, HandoffOutcome, Mismatch, Problem, PublicKey, Refusal, WIRE_VERSION,
+};
 
 use crate::{AuditFault, CallError};
 
@@ -42,6 +44,13 @@ pub enum Error {
     /// A server turned the request down on its own account.
     #[error("server {server:.12} declined: {problem}; change the request or ask its operator")]
     Declined { server: PublicKey, problem: Problem },
+    /// The server runs a release that this one cannot talk to. Nothing was done there.
+    #[error(
+        "server {server:.12} speaks wire version {version}, and this program version \
+         {WIRE_VERSION}; {}",
+        if *version < WIRE_VERSION { "its operator must upgrade it" } else { "upgrade this program" }
+    )]
+    Incompatible { server: PublicKey, version: u8 },
     /// The authority was restored from a backup, and stopped the group rather than fork it.
     #[error(
         "server {server:.12} says that the group is stopped: its authority was restored from a \
@@ -128,7 +137,10 @@ pub enum Fault {
     Silent,
     /// It answered with a problem.
     #[error(transparent)]
-    Problem(#[from] Problem),
+    Problem(Problem),
+    /// It, or the authority behind it, speaks this other wire version.
+    #[error("it speaks wire version {0}, and this program version {WIRE_VERSION}")]
+    Incompatible(u8),
     /// Its chain is true, but ends before the tenure that is needed.
     #[error("its chain is out of date")]
     Behind,
@@ -138,6 +150,13 @@ pub enum Fault {
     /// Its answer failed verification.
     #[error("it lied: {0}")]
     Lied(#[from] Lie),
+}
+
+impl From<Problem> for Fault {
+    fn from(problem: Problem) -> Self {
+        Mismatch::reported_by(&problem)
+            .map_or(Self::Problem(problem), |mismatch| Self::Incompatible(mismatch.called))
+    }
 }
 
 impl Fault {
@@ -175,6 +194,7 @@ impl From<Incident> for Error {
         let server = incident.server;
         match incident.fault {
             Fault::Lied(lie) => Self::Lied { server, lie },
+            Fault::Incompatible(version) => Self::Incompatible { server, version },
             Fault::Problem(Problem::NotRegistered) => Self::NotRegistered { home: server },
             Fault::Problem(Problem::Busy { .. }) => Self::Busy { server },
             Fault::Problem(Problem::Stopped) => Self::Stopped { server },

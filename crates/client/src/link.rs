@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use guildhall_host::{Call, Frames, Lane, Net, NetError, Random, Route};
 use guildhall_protocol::limits::{ADDRESSES_MAX, FRAME_BYTES_MAX};
-use guildhall_protocol::{DecodeError, Frame, Hint, Problem, PublicKey, decode};
+use guildhall_protocol::{DecodeError, Frame, Hint, Problem, PublicKey, decode_message};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -366,7 +366,11 @@ impl Link {
 
 /// The problem in a frame with its prefix, if it is one. No other kind of frame is decoded.
 pub fn problem(frame: &[u8]) -> Option<Problem> {
-    match frame.get(PREFIX_BYTES..).filter(|body| body.first() == Some(&PROBLEM_TAG)).map(decode) {
+    match frame
+        .get(PREFIX_BYTES..)
+        .filter(|body| body.first() == Some(&PROBLEM_TAG))
+        .map(decode_message)
+    {
         Some(Ok(Frame::Problem(problem))) => Some(problem),
         _ => None,
     }
@@ -374,5 +378,5 @@ pub fn problem(frame: &[u8]) -> Option<Problem> {
 
 /// Decodes a frame with its prefix.
 pub(crate) fn decode_frame(frame: &[u8]) -> Result<Frame, DecodeError> {
-    decode(frame.get(PREFIX_BYTES..).unwrap_or_default())
+    decode_message(frame.get(PREFIX_BYTES..).unwrap_or_default())
 }

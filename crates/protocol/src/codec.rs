@@ -11,9 +11,6 @@ pub const FORMAT_VERSION: u8 = 2;
 /// The first format of entries and streams.
 pub const FORMAT_1: u8 = 1;
 
-/// The version of requests and frames, among clients, servers and replicas. A release speaks one.
-pub const WIRE_VERSION: u8 = 2;
-
 /// No format nests deeper than this.
 const DEPTH_MAX: usize = 16;
 
@@ -26,6 +23,9 @@ pub enum DecodeError {
     /// The bytes are in another release's format.
     #[error("format version {0} is not one that this release reads")]
     Version(u8),
+    /// The request is in another wire version.
+    #[error("{0}")]
+    Wire(crate::Mismatch),
 }
 
 /// The canonical encoding of `value`.
@@ -48,15 +48,6 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
 /// Decodes a value from the start of `bytes`, ignoring what follows it.
 pub(crate) fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
     T::deserialize(&mut bcs::Deserializer::new(bytes, DEPTH_MAX)).ok()
-}
-
-/// Decodes a value that is preceded by [`WIRE_VERSION`].
-pub fn decode_versioned<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
-    match bytes.split_first() {
-        Some((&WIRE_VERSION, rest)) => decode(rest),
-        Some((&version, _)) => Err(DecodeError::Version(version)),
-        None => Err(DecodeError::Malformed("no bytes".into())),
-    }
 }
 
 /// The first byte of every hashed input, which keeps different kinds of input apart.

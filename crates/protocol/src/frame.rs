@@ -204,6 +204,9 @@ pub enum HandoffOutcome {
     /// The target's copy did not verify.
     #[error("the target server's copy did not verify")]
     CopyFailed,
+    /// The target runs a release that the authority cannot talk to.
+    #[error("the target server speaks wire version {0}, and the group's authority another")]
+    Incompatible(u8),
 }
 
 /// Consecutive slots that can be checked alone against a head.

@@ -22,6 +22,7 @@ mod ledger;
 pub mod limits;
 mod makers;
 mod map;
+mod message;
 mod owed;
 mod refusal;
 mod request;
@@ -38,10 +39,7 @@ pub use chain::{
     Card, Chain, ChainError, ChainPart, Charter, Genesis, Handoff, Order, OwnerChange,
     RECORD_VERSION, Record, Succession, Tenure,
 };
-pub use codec::{
-    DecodeError, FORMAT_1, FORMAT_VERSION, Tag, Tagged, WIRE_VERSION, decode, decode_versioned,
-    encode, hash,
-};
+pub use codec::{DecodeError, FORMAT_1, FORMAT_VERSION, Tag, Tagged, decode, encode, hash};
 pub use entry::{Addressed, Class, Content, Entry, EntryHashes, Positions, Salt};
 pub use evidence::{Evidence, EvidenceError, Finding};
 pub use fold::Facts;
@@ -55,6 +53,7 @@ pub use keys::{Claim, SecretKey, Signed};
 pub use ledger::{Ledger, Refold, ReplayError};
 pub use makers::Makers;
 pub use map::{MapProof, MapProofError, MerkleMap, Token};
+pub use message::{Mismatch, WIRE_VERSION, decode_message, decode_versioned, encode_versioned};
 pub use owed::Owed;
 pub use refusal::Refusal;
 pub use request::{

@@ -5,11 +5,12 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{decode_versioned, tagged};
+use crate::codec::tagged;
 use crate::limits::*;
 use crate::{
     Addressed, ChainPart, Charter, Content, DecodeError, GroupId, Hash, Hint, Order, Positions,
-    PublicKey, Refusal, Signed, Statement, StreamId, Tag, Time, WIRE_VERSION, encode, hash,
+    PublicKey, Refusal, Signed, Statement, StreamId, Tag, Time, decode_versioned, encode_versioned,
+    hash,
 };
 
 /// Random bytes that tie an answer to one request.
@@ -256,7 +257,7 @@ impl Request {
 
     /// The body of the call.
     pub fn to_bytes(&self) -> Bytes {
-        encode(&(WIRE_VERSION, self)).into()
+        encode_versioned(self)
     }
 
     /// Decodes a body, and checks the limits on its counts and shapes.

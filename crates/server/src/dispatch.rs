@@ -6,10 +6,11 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use guildhall_host::{Handler, Incoming, Response, Route};
 use guildhall_protocol::{
-    Ask, Frame, GroupId, Operation, Positions, Problem, PublicKey, Request, Signed, decode,
+    Ask, DecodeError, Frame, GroupId, Operation, Positions, Problem, PublicKey, Request, Signed,
+    decode_versioned,
 };
 
-use crate::answer::{Answer, Early, bad_request, respond};
+use crate::answer::{Answer, Early, bad_request, one, respond};
 use crate::authority::Seat;
 use crate::home::OwnAsk;
 use crate::machine::TenureId;
@@ -18,6 +19,9 @@ use crate::{Server, handoff, upkeep};
 
 impl Handler for Server {
     fn handle(self: Arc<Self>, request: Incoming) -> Response {
+        if let Err(mismatch) = self.versions.check_call(&request) {
+            return one(Early::from(DecodeError::Wire(mismatch)).0);
+        }
         let Incoming { caller, route, body } = request;
         let log = body.first().and_then(|&number| self.shards.get(usize::from(number)));
         if let (Route::Replica, Some(shard)) = (route, log) {
@@ -26,7 +30,7 @@ impl Handler for Server {
         respond(async move {
             match (route, caller.map(PublicKey)) {
                 (Route::Replica, _) if body.first() == Some(&REPLICA_TAG) => {
-                    Err(upkeep::answer_replica(&self, decode(&body[1..])?).await?.into())
+                    Err(upkeep::answer_replica(&self, decode_versioned(&body[1..])?).await?.into())
                 }
                 _ if self.draining.load(Ordering::Relaxed) => Err(Problem::Unavailable.into()),
                 (Route::Client, caller) => self.client(caller, body, Vec::new()).await,

@@ -39,11 +39,13 @@ mod shard;
 mod status;
 mod tail;
 mod upkeep;
+mod versions;
 
 pub use config::{Allow, Config};
 pub use open::OpenError;
 pub use server::Server;
 pub use status::{GroupStatus, Status};
+pub use versions::{Build, Mismatches};
 
 /// What a test needs to call as another server. It may change in any release.
 #[doc(hidden)]

@@ -7,8 +7,8 @@ use guildhall_host::{Call, Frames, Host, Lane, Route};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
     Card, DecodeError, Frame, Hash, Hint, Opening, Order, Positions, PublicKey, Record, Signature,
-    Signed, Slots, Statement, StreamId, StreamSnapshot, Succession, WIRE_VERSION, decode,
-    decode_versioned, encode,
+    Signed, Slots, Statement, StreamId, StreamSnapshot, Succession, WIRE_VERSION, decode_message,
+    decode_versioned, encode, encode_versioned,
 };
 use serde::{Deserialize, Serialize};
 
@@ -50,7 +50,7 @@ pub enum PeerRequest {
 #[doc(hidden)]
 impl PeerRequest {
     pub fn to_bytes(&self) -> Bytes {
-        encode(&(WIRE_VERSION, self)).into()
+        encode_versioned(self)
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
@@ -157,8 +157,8 @@ pub enum Heard {
 impl Heard {
     pub fn from_prefixed(frame: &[u8]) -> Option<Self> {
         match frame.get(4..)? {
-            [PEER_TAG, rest @ ..] => decode(rest).ok().map(Self::Peer),
-            whole => decode(whole).ok().map(Self::Client),
+            [PEER_TAG, rest @ ..] => decode_message(rest).ok().map(Self::Peer),
+            whole => decode_message(whole).ok().map(Self::Client),
         }
     }
 }
@@ -175,7 +175,7 @@ pub async fn ask_replica(
         address: config.replicas.get(replica)?.as_str().into(),
         lane: Lane::Copy,
         route: Route::Replica,
-        body: encode(&(REPLICA_TAG, request)).into(),
+        body: encode(&(REPLICA_TAG, WIRE_VERSION, request)).into(),
     };
     let answer = async {
         let mut frames = Frames::new(host.net.call(call).await.ok()?, FRAME_BYTES_MAX);

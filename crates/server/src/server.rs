@@ -16,6 +16,7 @@ use crate::home::Home;
 use crate::open::open_shard;
 use crate::shard::Shard;
 use crate::tail::Wakes;
+use crate::versions::Versions;
 use crate::{Config, OpenError, handoff, upkeep};
 
 /// How long requests that are under way get to finish at a shutdown.
@@ -28,6 +29,7 @@ pub struct Server {
     pub(crate) shards: Vec<Shard>,
     pub(crate) signatures: Signatures,
     pub(crate) admission: Admission,
+    pub(crate) versions: Versions,
     pub(crate) home: Home,
     pub(crate) draining: AtomicBool,
     pub(crate) open_tails: Arc<AtomicUsize>,
@@ -64,6 +66,7 @@ impl Server {
             shards,
             signatures: Signatures::default(),
             admission: Admission::default(),
+            versions: Versions::new(),
             home: Home::default(),
             draining: AtomicBool::new(false),
             open_tails: Arc::default(),

@@ -7,14 +7,16 @@ use std::sync::atomic::Ordering;
 use guildhall_protocol::{GroupId, PublicKey};
 use serde::{Deserialize, Serialize};
 
-use crate::Server;
 use crate::machine::{Group, Halt, Phase};
+use crate::{Build, Mismatches, Server};
 
 /// One replica, now.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     /// The server's key.
     pub server: PublicKey,
+    /// The release that this replica runs.
+    pub build: Build,
     /// This replica's index.
     pub replica: usize,
     /// Whether every log is available, applied and can write, and the replica is not shutting down.
@@ -33,6 +35,8 @@ pub struct Status {
     pub diverged_logs: Vec<u8>,
     /// How often each limit has refused a request since the start.
     pub limits_fired: BTreeMap<String, u64>,
+    /// Calls that failed because the other side speaks another wire version, by kind of peer.
+    pub version_mismatches: BTreeMap<String, Mismatches>,
     /// Groups that are being handed off, or have stopped.
     pub unsettled: Vec<GroupStatus>,
 }
@@ -95,6 +99,7 @@ impl Server {
         };
         Status {
             server: self.config.key.public(),
+            build: Build::current(),
             replica: self.config.replica,
             serving: logs.iter().all(is_healthy) && !self.draining.load(Ordering::Relaxed),
             logs,
@@ -112,6 +117,7 @@ impl Server {
                 .map(|(log, _)| log)
                 .collect(),
             limits_fired: self.admission.fired(),
+            version_mismatches: self.versions.mismatches(),
             unsettled: groups().filter_map(GroupStatus::of).collect(),
         }
     }

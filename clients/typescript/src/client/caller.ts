@@ -6,7 +6,7 @@ import { encode } from "../wire/bcs.js";
 import type { Frame } from "../wire/frames.js";
 import { Request } from "../wire/requests.js";
 import { type Hash, type Key, WIRE_VERSION } from "../wire/state.js";
-import { Declined, Unreachable } from "./errors.js";
+import { Declined, errorOf, Incompatible, Unreachable } from "./errors.js";
 import { within } from "./timing.js";
 
 /** How long an address may be silent before the next is asked too. */
@@ -187,7 +187,7 @@ export class Caller {
     const rest = framesOf(this.transport.call({ server, address, lane, body, signal }), flowed);
     const { value: first } = await rest.next();
     if (!first) throw new Error("the response was empty");
-    if (first.kind === "Problem") throw new Declined(first.value);
+    if (first.kind === "Problem") throw errorOf(first.value);
     return { first, rest };
   }
 }
@@ -214,4 +214,11 @@ export function busyMs(error: Unreachable): number | null {
 /** The servers' own answers, among the reasons why a round failed. */
 export function declines(error: Unreachable): Declined[] {
   return error.errors.map(({ cause }: Error) => cause).filter((cause) => cause instanceof Declined);
+}
+
+/** The version error of a failed round, unless some server in it might yet help. */
+export function incompatibility(error: Unreachable): Incompatible | undefined {
+  const causes = error.errors.map(({ cause }: Error) => cause);
+  const helpful = causes.filter((cause) => !(cause instanceof Declined && cause.problem.kind === "UnknownGroup"));
+  return helpful.every((cause) => cause instanceof Incompatible) ? helpful.at(-1) : undefined;
 }

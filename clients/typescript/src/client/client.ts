@@ -6,7 +6,7 @@ import { fits, LIMITS } from "../rules/limits.js";
 import { parseLink } from "../rules/link.js";
 import type { Hint } from "../wire/records.js";
 import type { Hash } from "../wire/state.js";
-import { busyMs, Caller, declines } from "./caller.js";
+import { busyMs, Caller, declines, incompatibility } from "./caller.js";
 import type { User } from "./directory.js";
 import { Unreachable } from "./errors.js";
 import { Group } from "./group.js";
@@ -56,7 +56,9 @@ export class Client {
         const [spentMs, askedMs] = [performance.now() - began, busyMs(error)];
         const pauseMs = retryPauseMs(spentMs, timeLimitMs, askedMs);
         if (askedMs === null || spentMs + pauseMs >= timeLimitMs) {
-          throw declines(error).find(({ problem }) => problem.kind !== "Unavailable") ?? error;
+          throw (
+            declines(error).find(({ problem }) => problem.kind !== "Unavailable") ?? incompatibility(error) ?? error
+          );
         }
         await sleep(pauseMs, never());
       }

@@ -10,7 +10,7 @@ import type { Verified } from "../verify/verified.js";
 import type { Card, ChainPart, Hint } from "../wire/records.js";
 import type { Request } from "../wire/requests.js";
 import type { Hash, Key, Signed } from "../wire/state.js";
-import type { Caller, Route } from "./caller.js";
+import { type Caller, incompatibility, type Route } from "./caller.js";
 import { Unreachable } from "./errors.js";
 import { never, within } from "./timing.js";
 
@@ -116,7 +116,8 @@ export class Directory {
     });
     if (hearAll) await within(Promise.allSettled(asked), SOURCE_LIMIT_MS, signal);
     const first = Promise.any(asked).catch(({ errors }: AggregateError) => {
-      throw new Unreachable(errors.flatMap((source: Unreachable) => source.errors));
+      const error = new Unreachable(errors.flatMap((source: Unreachable) => source.errors));
+      throw incompatibility(error) ?? error;
     });
     const chain = await within(first, this.user.timeLimitMs, signal);
     if (!chain) throw new Unreachable([new Error("no source of the chain answered")]);

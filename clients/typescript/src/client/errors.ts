@@ -1,5 +1,6 @@
 import type { Addressed } from "../wire/entries.js";
 import type { Problem, Refusal } from "../wire/frames.js";
+import { WIRE_VERSION } from "../wire/state.js";
 
 /** No server gave a true answer in time. `errors` says what each address did, with any `Lie` as its cause. */
 export class Unreachable extends AggregateError {
@@ -31,6 +32,26 @@ export class Declined extends Error {
       `the server declined: ${problem.kind}${problem.kind === "BadRequest" ? ` ${JSON.stringify(problem.value.slice(0, 200))}` : ""}`,
     );
   }
+}
+
+/** The server runs a release that this one cannot talk to. `version` is its wire version. */
+export class Incompatible extends Error {
+  override readonly name = "Incompatible";
+
+  constructor(readonly version: number) {
+    super(
+      `the server speaks wire version ${version}, and this program version ${WIRE_VERSION}; ` +
+        (version < WIRE_VERSION ? "its operator must upgrade it" : "upgrade this program, or reload this page"),
+    );
+  }
+}
+
+/** Every release begins its answer to another wire version with this sentence. */
+const MISMATCH = /^format version (\d{1,3}) is not supported; this release speaks version (?!\1\b)(\d{1,3})(;|$)/;
+
+export function errorOf(problem: Problem): Declined | Incompatible {
+  const version = problem.kind === "BadRequest" && MISMATCH.exec(problem.value)?.[2];
+  return version ? new Incompatible(Number(version)) : new Declined(problem);
 }
 
 /** The authority was restored from a backup, and stopped the group rather than fork it. */

@@ -9,7 +9,7 @@ import { type Answer, verifyReceipts, verifyVerdict } from "../verify/statement.
 import type { Addressed } from "../wire/entries.js";
 import type { Frame, Refusal } from "../wire/frames.js";
 import type { Ask, Operation, Request } from "../wire/requests.js";
-import { busyMs, declines, type Route, type Send, type Won } from "./caller.js";
+import { busyMs, declines, incompatibility, type Route, type Send, type Won } from "./caller.js";
 import type { Directory, User } from "./directory.js";
 import { Declined, Refused, Stopped, Unreachable } from "./errors.js";
 import { Ledger } from "./ledger.js";
@@ -141,6 +141,8 @@ export class Requester {
         call.hangUp();
       } catch (error) {
         if (!(error instanceof Unreachable)) throw error;
+        const incompatible = incompatibility(error);
+        if (incompatible) throw incompatible;
         if (await this.isStopped(error, signal)) throw new Stopped();
         const [now, askedMs] = [performance.now(), busyMs(error)];
         const pauseMs = retryPauseMs(this.outage.failed(began), timeLimitMs, askedMs);

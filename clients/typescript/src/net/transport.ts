@@ -1,6 +1,6 @@
 import { check } from "../lie.js";
 import { LIMITS } from "../rules/limits.js";
-import { decode, Reader } from "../wire/bcs.js";
+import { decodeMessage, Reader } from "../wire/bcs.js";
 import { Frame } from "../wire/frames.js";
 import type { Key } from "../wire/state.js";
 
@@ -51,7 +51,7 @@ export async function* framesOf(body: AsyncIterable<Uint8Array>, flowed?: () => 
         length = reader.number(4);
         check(length <= LIMITS.frameBytes, "Malformed");
       } else {
-        yield decode(Frame, reader.take(length));
+        yield decodeMessage(Frame, reader.take(length));
         length = null;
       }
     }

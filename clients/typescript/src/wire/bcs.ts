@@ -98,6 +98,18 @@ export function decode<T>(codec: Codec<T>, bytes: Uint8Array): T {
   return value;
 }
 
+/** As `decode`, for a frame. What a later release adds after it is ignored: numbered `bytes`, ascending. */
+export function decodeMessage<T>(codec: Codec<T>, bytes: Uint8Array): T {
+  const reader = new Reader(bytes);
+  const value = codec.read(reader);
+  for (let last = -1; reader.left > 0; reader.take(reader.length())) {
+    const number = reader.number(1);
+    check(number > last, "Malformed");
+    last = number;
+  }
+  return value;
+}
+
 function unsigned(width: number): Codec<number> {
   return { read: (reader) => reader.number(width), write: (writer, value) => writer.number(width, value) };
 }

@@ -1,6 +1,6 @@
 // The formats of what a server answers. A value of these types is only a claim until `verify/` has passed it.
 
-import { bytes, choice, type Infer, list, option, string, struct, u32, u64, variants } from "./bcs.js";
+import { bytes, choice, type Infer, list, option, string, struct, u8, u32, u64, variants } from "./bcs.js";
 import { Addressed, Head, Header, Opening } from "./entries.js";
 import { ChainPart, ChainRecord } from "./records.js";
 import { Hash, Invite, Member, Roots, Settings, signed, token } from "./state.js";
@@ -28,7 +28,7 @@ export const Verdict = variants({
   Committed: { value: Header },
   Joined: {},
   Refused: { value: Refusal },
-  Handoff: { value: choice("Declined", "Stalled", "CopyFailed") },
+  Handoff: { value: variants({ Declined: {}, Stalled: {}, CopyFailed: {}, Incompatible: { value: u8 } }) },
   Pages: { value: Hash },
 });
 export type Verdict = Infer<typeof Verdict>;

@@ -41,7 +41,7 @@ Exit codes: 0 done, 1 a local file or port, 2 usage, 3 unreachable, 4 invite not
 
 /// Federated group chat in which members verify everything that a server tells them
 #[derive(clap::Parser)]
-#[command(name = "guildhall", version, after_help = AFTER_HELP, max_term_width = 100)]
+#[command(name = "guildhall", version = version(), after_help = AFTER_HELP, max_term_width = 100)]
 pub struct Arguments {
     #[command(subcommand)]
     command: Command,
@@ -202,4 +202,8 @@ fn receipt_line(done: &str, receipt: &Receipt) -> String {
 #[test]
 fn the_arguments_are_consistent() {
     Arguments::command().debug_assert();
+}
+
+fn version() -> &'static str {
+    guildhall_server::Build::current().to_string().leak()
 }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use guildhall_server::{GroupStatus, Status};
+use guildhall_server::{GroupStatus, Mismatches, Status};
 use serde_json::json;
 
 use super::values;
@@ -76,7 +76,8 @@ fn ask(replica: usize, port: SocketAddr) -> Result<Status, String> {
         ureq::Error::StatusCode(503) => "it is still opening its files".into(),
         error => error.to_string(),
     })?;
-    let status: Status = serde_json::from_str(&text).map_err(|error| error.to_string())?;
+    let status: Status = serde_json::from_str(&text)
+        .map_err(|error| format!("it may run another release than this program: {error}"))?;
     if status.replica == replica {
         Ok(status)
     } else {
@@ -91,7 +92,13 @@ fn describe(status: &Status) -> Vec<String> {
         short(status.server),
         if status.serving { "serving" } else { "NOT SERVING" },
     )];
+    lines.push(format!("  build {}", status.build));
     lines.extend(status.logs.iter().map(describe_log));
+    lines.extend(status.version_mismatches.iter().map(|(peer, seen)| {
+        let Mismatches { calls, version, server } = seen;
+        let key = server.map_or(String::new(), |server| format!(", key {}", short(server)));
+        format!("  failed calls with a {peer} of another wire version: {calls} (last: version {version}{key})")
+    }));
     let offsets =
         status.logs.first().into_iter().flat_map(|log| log.clock_offsets_ms.iter().enumerate());
     lines.extend(offsets.filter_map(|(peer, offset)| {

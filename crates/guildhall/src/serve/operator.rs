@@ -9,7 +9,7 @@ use axum::http::{StatusCode, header};
 use axum::routing::get;
 use axum::{Json, Router};
 use guildhall_log::Role;
-use guildhall_server::{Server, Status};
+use guildhall_server::{Build, Server, Status};
 use metrics::gauge;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use tokio::net::TcpListener;
@@ -31,6 +31,10 @@ pub fn serve(listener: TcpListener, server: Opened) -> Outcome<impl Future<Outpu
         .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &LATENCY_BUCKETS_S)
         .and_then(PrometheusBuilder::install_recorder)
         .cannot("record metrics")?;
+    let Build { version, wire, stream_format, data_format } = Build::current();
+    gauge!("guildhall_build_info", "version" => version, "wire" => wire.to_string(),
+        "stream_format" => stream_format.to_string(), "data_format" => data_format.to_string())
+    .set(1);
     let upkeep = keep_up(metrics.clone());
     let scrape = async move |State(server): State<Opened>| {
         server.get().into_iter().for_each(|server| publish(&server.status()));

@@ -6,6 +6,7 @@ mod cases;
 mod evidence;
 mod fold;
 mod links;
+mod messages;
 mod model;
 mod mutations;
 mod proofs;

@@ -14,10 +14,10 @@ pub fn statement_of(frame: &mut Frame) -> Option<&mut Signed<Statement>> {
     }
 }
 
-/// A request that decodes is canonical, and all that a server first does with it is safe.
+/// A request that decodes is canonical up to its additions, and all that a server first does with it is safe.
 pub fn request(bytes: &[u8]) {
     let Ok(request) = Request::from_bytes(bytes) else { return };
-    assert_eq!(request.to_bytes(), bytes);
+    assert!(bytes.starts_with(&request.to_bytes()));
     let look = |group, Addressed { stream, entry }: &Addressed| {
         entry.claims(group, *stream, &entry.hashes(group, *stream)).for_each(drop);
         if entry.check_form(entry.deadline).is_ok() {

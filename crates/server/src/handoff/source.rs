@@ -130,6 +130,8 @@ impl Driver {
         let deadline = (*self.deadline.lock()).min(Instant::now() + CALL_WAIT);
         let (frame, _) =
             timeout_at(deadline, call).await.ok().and_then(Result::ok).ok_or(Failure::Again)?;
+        let checked = self.seat.server.versions.check_answer(link.server(), &frame);
+        checked.map_err(|version| Failure::Final(HandoffOutcome::Incompatible(version)))?;
         match Heard::from_prefixed(&frame) {
             Some(Heard::Peer(frame)) => Ok(frame),
             Some(Heard::Client(Frame::Problem(Problem::NotAllowed | Problem::BadRequest(_)))) => {

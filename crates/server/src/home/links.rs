@@ -169,6 +169,10 @@ impl Server {
             }
             refused.insert(opener, link.replica());
         }
+        if let Some((frame, _)) = &answer {
+            // The answer goes on to the user, who reads it for themselves.
+            let _ = self.versions.check_answer(hint.server, frame);
+        }
         let Links { failed, slow, .. } = &self.home.links;
         let is_late = if answer.is_some() {
             failed.forget(hint.server);

@@ -38,6 +38,7 @@ pub use diff::diff;
 pub use digest::{Digest, period};
 pub use directory::{Accounts, Directory, Known};
 pub use format::FORMAT;
+pub use format::FORMAT as DATA_FORMAT;
 pub use group::{Attempt, Charge, Group, Halt, Incoming, Phase, TenureId};
 pub use manifest::Manifest;
 pub use view::{Changes, Notice, View};

@@ -22,3 +22,4 @@ mod privacy;
 mod recovery;
 mod slowness;
 mod timing;
+mod versions;

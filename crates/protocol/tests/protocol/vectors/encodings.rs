@@ -136,7 +136,11 @@ pub fn all() -> Value {
         valid("Slot", slots),
         valid(
             "Verdict",
-            verdicts(2).chain(verdicts(3)).chain([Verdict::Joined, Verdict::Pages(Hash([5; 32]))]),
+            verdicts(2).chain(verdicts(3)).chain([
+                Verdict::Handoff(HandoffOutcome::Incompatible(3)),
+                Verdict::Joined,
+                Verdict::Pages(Hash([5; 32])),
+            ]),
         ),
         valid("Request", requests()),
         valid("Frame", frames()),

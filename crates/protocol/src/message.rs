@@ -1,0 +1,103 @@
+//! What surrounds a value on the wire: the version before a request, and additions after any
+//! request or frame.
+//!
+//! An addition is a number and some bytes. A later release may send them within one wire version,
+//! and a reader ignores those that it does not know. They lie outside the value, so no signature or
+//! hash covers them, and a relay may drop them.
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::decode_prefix;
+use crate::{DecodeError, Problem, decode, encode};
+
+/// The version of requests and frames, among clients, servers and replicas. A release speaks one.
+/// It rises with any change that an addition cannot carry, a new format of entries included.
+pub const WIRE_VERSION: u8 = 2;
+
+/// A call between releases that speak different wire versions.
+///
+/// Every release answers it with a [`Problem::BadRequest`] that begins with the same sentence.
+/// Neither that frame's encoding nor the sentence may ever change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Mismatch {
+    /// The version of the request.
+    pub caller: u8,
+    /// The version of the server that got it.
+    pub called: u8,
+}
+
+const SENTENCE: [&str; 2] = ["format version ", " is not supported; this release speaks version "];
+
+impl Mismatch {
+    /// Whether this release can read a request of `version`.
+    pub fn check(version: u8) -> Result<(), Self> {
+        let mismatch = Self { caller: version, called: WIRE_VERSION };
+        if version == WIRE_VERSION { Ok(()) } else { Err(mismatch) }
+    }
+
+    /// The mismatch that `problem` reports, if it reports one.
+    pub fn reported_by(problem: &Problem) -> Option<Self> {
+        let Problem::BadRequest(text) = problem else { return None };
+        let (caller, rest) = text.strip_prefix(SENTENCE[0])?.split_once(SENTENCE[1])?;
+        let called = rest.split(';').next()?;
+        let mismatch = Self { caller: caller.parse().ok()?, called: called.parse().ok()? };
+        (mismatch.caller != mismatch.called).then_some(mismatch)
+    }
+}
+
+impl fmt::Display for Mismatch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (Self { caller, called }, [start, middle]) = (self, SENTENCE);
+        let older = if caller < called { "your program" } else { "the server" };
+        write!(formatter, "{start}{caller}{middle}{called}; {older} needs an upgrade")
+    }
+}
+
+/// The body of a call: [`WIRE_VERSION`], then `request`.
+pub fn encode_versioned<T: Serialize>(request: &T) -> Bytes {
+    encode(&(WIRE_VERSION, request)).into()
+}
+
+/// Undoes [`encode_versioned`], ignoring any additions.
+pub fn decode_versioned<'a, T>(bytes: &'a [u8]) -> Result<T, DecodeError>
+where
+    T: Serialize + Deserialize<'a>,
+{
+    let (&version, message) =
+        bytes.split_first().ok_or_else(|| DecodeError::Malformed("no bytes".into()))?;
+    Mismatch::check(version).map_err(DecodeError::Wire)?;
+    decode_message(message)
+}
+
+/// Decodes a frame without its length, or a request without its version, ignoring any additions.
+pub fn decode_message<'a, T>(bytes: &'a [u8]) -> Result<T, DecodeError>
+where
+    T: Serialize + Deserialize<'a>,
+{
+    decode(bytes).or_else(|error| {
+        let value = split_value(bytes).filter(|(_, rest)| are_additions(rest));
+        value.map(|(value, _)| value).ok_or(error)
+    })
+}
+
+/// The value at the start of `bytes`, and what follows it. A value has one encoding, so one size.
+fn split_value<'a, T: Serialize + Deserialize<'a>>(bytes: &'a [u8]) -> Option<(T, &'a [u8])> {
+    let value = decode_prefix(bytes)?;
+    let rest = bytes.get(bcs::serialized_size(&value).ok()?..)?;
+    Some((value, rest))
+}
+
+/// Their numbers ascend, so there are at most 256.
+fn are_additions(mut bytes: &[u8]) -> bool {
+    let mut last = None;
+    while let Some(((number, _), rest)) = split_value::<(u8, Bytes)>(bytes) {
+        if last >= Some(number) {
+            return false;
+        }
+        (last, bytes) = (Some(number), rest);
+    }
+    bytes.is_empty()
+}
