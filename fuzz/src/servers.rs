@@ -1,6 +1,7 @@
 //! What servers and replicas send each other.
 
-use std::cell::RefCell;
+use std::cell::Cell;
+use std::mem::ManuallyDrop;
 
 use guildhall_testhost::MemoryDisk;
 use tokio::runtime::{Builder, Runtime};
@@ -17,7 +18,10 @@ struct Stage {
     inputs: u32,
 }
 
-thread_local!(static STAGE: RefCell<Option<Stage>> = const { RefCell::new(None) });
+thread_local! {
+    /// Never dropped at exit, when tokio's own thread-locals may be gone.
+    static STAGE: Cell<Option<ManuallyDrop<Stage>>> = const { Cell::new(None) };
+}
 
 pub fn with_peers<T>(act: impl AsyncFnOnce(&mut Peers) -> T) -> T {
     let start = || {
@@ -25,10 +29,11 @@ pub fn with_peers<T>(act: impl AsyncFnOnce(&mut Peers) -> T) -> T {
         let runtime = runtime.unwrap();
         Stage { peers: runtime.block_on(Peers::new()), runtime, inputs: 0 }
     };
-    let mut stage = STAGE.take().filter(|stage| stage.inputs < INPUTS_MAX).unwrap_or_else(start);
+    let kept = STAGE.take().map(ManuallyDrop::into_inner);
+    let mut stage = kept.filter(|stage| stage.inputs < INPUTS_MAX).unwrap_or_else(start);
     stage.inputs += 1;
     let result = stage.runtime.block_on(act(&mut stage.peers));
-    STAGE.set(Some(stage));
+    STAGE.set(Some(ManuallyDrop::new(stage)));
     result
 }
 

@@ -1,5 +1,7 @@
 //! The keys and the group that unit tests share.
 
+#![cfg_attr(not(test), allow(dead_code))]
+
 use std::sync::Arc;
 
 use guildhall_protocol::{Chain, Charter, Genesis, RECORD_VERSION, SecretKey};

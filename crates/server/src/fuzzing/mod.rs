@@ -125,7 +125,7 @@ impl Script<'_> {
             3 => Content::Leave,
             4 => Content::SetRole { user, role: Role::Moderator },
             5 => Content::Set(Setting::RetentionS(Some(1))),
-            6 => Content::Purge { ranges: vec![position / 2..position] },
+            6 => Content::Purge { ranges: vec![0..1, position / 2 + 1..position] },
             7 => Content::Expire { before: position, retention_s: 1 },
             8 => Content::Removal { user },
             9 | 10 => Content::Upgrade,
@@ -193,7 +193,7 @@ impl Script<'_> {
     /// The steps of an honest source, as far as the script lets them go.
     fn hand_over(&mut self) {
         self.send(self.source.parts(), self.source.ready(), true);
-        if self.byte() % 2 == 0 {
+        if self.pick(&[true, false]) {
             self.source.seal(SERVER);
             self.send(self.source.parts(), self.source.release(), true);
         }

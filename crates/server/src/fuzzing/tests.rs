@@ -51,17 +51,31 @@ fn random_scripts_break_nothing() {
     assert!(taken > 1000 && refused > 500 && activated > 50, "{taken} {refused} {activated}");
 }
 
-#[test]
-fn an_entry_in_a_failed_command_is_new_to_every_replica() {
+/// What a replica that restarted, and one that did not, make of an entry from a failed command.
+fn outcomes_after_a_failed_command() -> [String; 2] {
     let (mut source, mut target, [stream, _]) = copied();
     assert!(target.takes(Vec::new(), source.ready()));
     let (mut fork, entry) = (source.clone(), source.sign(stream, GUEST, text("hello")));
     fork.push(entry.clone());
     assert!(!target.takes(fork.parts(), Then::Ready(Hash::ZERO)));
     assert!(activate(&mut source, &mut target));
-    let outcomes = [target.restarted(), target].map(|mut replica| replica.write(entry.clone()));
-    assert_eq!(outcomes[0], outcomes[1]);
-    assert!(outcomes[0].contains("New("));
+    [target.restarted(), target].map(|mut replica| replica.write(entry.clone()))
+}
+
+#[test]
+fn an_entry_in_a_failed_command_is_new_to_every_replica() {
+    let [restarted, other] = outcomes_after_a_failed_command();
+    assert_eq!(restarted, other);
+    assert!(other.contains("New("));
+}
+
+#[test]
+#[cfg(feature = "planted")]
+fn with_the_planted_fault_it_is_a_retry_to_some() {
+    crate::planted::set(Some(crate::planted::Fault::FailedImportLeavesRetries));
+    let [restarted, other] = outcomes_after_a_failed_command();
+    crate::planted::set(None);
+    assert!(restarted.contains("New(") && other.contains("Earlier("));
 }
 
 #[test]
@@ -126,7 +140,7 @@ fn no_kind_of_forged_entry_is_imported() {
         (circle, STRANGER, uninvited(circle)),
         (circle, GUEST, Content::Offer { user }),
         (stream, OWNER, Content::Kick { user: key(GUEST).public() }),
-        (stream, OWNER, Content::Purge { ranges: vec![0..1] }),
+        (stream, OWNER, Content::Purge { ranges: vec![0..1, 2..3] }),
         (stream, OWNER, text("I never said this")),
     ] {
         let (mut source, why) = (source.clone(), format!("{content:?}"));
