@@ -51,11 +51,12 @@ pub enum Error {
         if *version < WIRE_VERSION { "its operator must upgrade it" } else { "upgrade this program" }
     )]
     Incompatible { server: PublicKey, version: u8 },
-    /// The authority was restored from a backup, and stopped the group rather than fork it.
+    /// The authority was restored from a backup or lost two disks, and holds the group rather than
+    /// fork it.
     #[error(
         "server {server:.12} says that the group is stopped: its authority was restored from a \
-         backup and lost part of its history, so trying again will not help; its operator can \
-         look for a later backup, and otherwise the owner must found a new group"
+         backup or lost two disks, and may lack part of its history, so trying again will not \
+         help; ask its operator, or have the owner found a new group"
     )]
     Stopped { server: PublicKey },
     /// A purge named a position that the stream had not reached.

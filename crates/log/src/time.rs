@@ -146,7 +146,11 @@ impl AgreedTime {
     /// What the clocks claim, if that is a leap which is not believed.
     pub fn unconfirmed(&mut self, wall: Duration) -> Option<u32> {
         self.now(wall);
-        let Bounds { earliest, latest } = self.bounds(wall)?;
+        let Some(Bounds { earliest, latest }) = self.bounds(wall) else {
+            // No peer has been heard yet, but a command that is proposed now may still commit.
+            let is_leap = self.basis == Basis::Saved && wall > self.time + OUTAGE_MAX;
+            return is_leap.then(|| seconds(wall));
+        };
         // After an outage, nothing speaks against the later of two clocks that differ.
         let claimed = if self.basis == Basis::Running { earliest } else { latest };
         (claimed > self.time + LEAP_MAX).then(|| seconds(claimed))

@@ -2,7 +2,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `server`, `open`, `config`, `status` | Starting and stopping a replica, and what its operator sets and sees |
+//! | `server`, `open`, `operate`, `config`, `status` | Starting and stopping a replica, and what its operator sets and sees |
 //! | `dispatch`, `answer`, `peer` | Where a call goes, how it ends, and what servers say to each other |
 //! | `shard` | One log, with the view and the archive that its machine shares |
 //! | `machine` | Every replicated decision, free of I/O: sequencing, handoff steps, accounts |
@@ -30,6 +30,7 @@ mod history;
 mod home;
 mod machine;
 mod open;
+mod operate;
 mod peer;
 #[cfg(feature = "planted")]
 pub mod planted;

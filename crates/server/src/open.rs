@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_host::Host;
+use guildhall_host::{Host, erase_set_aside};
 use guildhall_log::Log;
 use guildhall_store::{PackStore, StoreError};
 
@@ -15,6 +15,7 @@ use crate::shard::{Holdings, Shard};
 
 /// How many seconds a damaged replica looks for two whole peers.
 const PEER_WAIT_S: u32 = 60;
+const ERASE_RETRY: Duration = Duration::from_secs(1);
 
 /// Why a replica cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -57,11 +58,16 @@ impl Config {
 
 type Loaded = (Archive, View, Option<Vec<u8>>);
 
-async fn load(host: &Host, config: &Config, log: u8, discard: bool) -> Result<Loaded, StoreError> {
+async fn load(
+    host: &Host,
+    config: &Config,
+    log: u8,
+    set_aside: bool,
+) -> Result<Loaded, StoreError> {
     let (disk, [current, sealed]) = (host.disk.clone(), config.store_directories(log));
     let load = move || {
-        if discard {
-            PackStore::discard(disk.clone(), &current, &sealed)?;
+        if set_aside {
+            PackStore::set_aside(disk.clone(), &current, &sealed)?;
         }
         let archive = Archive::new(Arc::new(PackStore::open(disk, &current, &sealed)?));
         let (view, mark) = machine::load(&archive)?;
@@ -81,10 +87,33 @@ async fn peers_are_whole(host: &Host, config: &Config) -> bool {
     false
 }
 
-pub async fn open_shard(host: &Host, config: &Arc<Config>, number: u8) -> Result<Shard, OpenError> {
+/// Erases what was set aside of a store, once this replica has all that its log has committed.
+pub async fn erase_damaged_store(shard: Shard) {
+    let Holdings { host, config, .. } = &*shard.holdings;
+    loop {
+        shard.until_confirmed().await;
+        let disk = host.disk.clone();
+        let directories = config.store_directories(shard.log.status().number);
+        let erase = move || directories.iter().try_for_each(|it| erase_set_aside(&*disk, it));
+        match host.threads.bulk(erase).await {
+            Ok(()) => return,
+            Err(error) => tracing::warn!(%error, "cannot erase the files of a damaged store"),
+        }
+        tokio::time::sleep(ERASE_RETRY).await;
+    }
+}
+
+/// `report` is told what the opening waits for, if anything.
+pub async fn open_shard(
+    host: &Host,
+    config: &Arc<Config>,
+    number: u8,
+    report: &impl Fn(String),
+) -> Result<Shard, OpenError> {
     let (archive, view, mark) = match load(host, config, number, false).await {
         Err(damage @ (StoreError::Damaged(_) | StoreError::DamagedValue(_))) => {
-            tracing::warn!(log = number, %damage, "the store will be refilled from the other replicas");
+            tracing::warn!(log = number, %damage, "the store will be refilled once both other replicas are whole");
+            report(format!("log {number}: {damage}; shut until both other replicas are whole"));
             if !peers_are_whole(host, config).await {
                 return Err(OpenError::Damaged(damage));
             }

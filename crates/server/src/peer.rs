@@ -83,7 +83,7 @@ pub enum ReplicaRequest {
     Block { tenure: TenureId, stream: StreamId, index: u64 },
     /// Has this replica activated the tenure?
     Holds { tenure: TenureId },
-    /// Did this replica's stores open whole?
+    /// Are this replica's logs and stores whole, and its own?
     Intact,
     /// The latest digests of the state of one log.
     Digests { log: u8 },

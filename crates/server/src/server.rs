@@ -48,6 +48,15 @@ fn sign_card(config: &Config, serial: u64) -> Signed<Card> {
 impl Server {
     /// Opens the replica's data. It answers clients once it has met its peers and caught up.
     pub async fn open(host: Host, config: Config) -> Result<Arc<Self>, OpenError> {
+        Self::open_reporting(host, config, |_| ()).await
+    }
+
+    /// As [`Self::open`]. If damage makes the opening wait, `report` is told in words.
+    pub async fn open_reporting(
+        host: Host,
+        config: Config,
+        report: impl Fn(String),
+    ) -> Result<Arc<Self>, OpenError> {
         config.check(&host)?;
         let card = sign_card(&config, 0);
         if !card.is_valid() {
@@ -59,7 +68,8 @@ impl Server {
         }
         let config = Arc::new(config);
         let shards =
-            try_join_all((0..config.logs).map(|log| open_shard(&host, &config, log))).await?;
+            try_join_all((0..config.logs).map(|log| open_shard(&host, &config, log, &report)))
+                .await?;
         let server = Arc::new(Self {
             host,
             config,

@@ -37,7 +37,7 @@ pub struct Status {
     pub limits_fired: BTreeMap<String, u64>,
     /// Calls that failed because the other side speaks another wire version, by kind of peer.
     pub version_mismatches: BTreeMap<String, Mismatches>,
-    /// Groups that are being handed off, or have stopped.
+    /// Groups that are being handed off, are held, or have stopped.
     pub unsettled: Vec<GroupStatus>,
 }
 
@@ -73,6 +73,10 @@ impl GroupStatus {
             Phase::Released { .. } => "released, kept until all the target's replicas have it",
             Phase::Halted(Halt::LongerChain) => {
                 "stood down: shown a later chain than this data has"
+            }
+            Phase::Halted(Halt::Held(_)) => {
+                "held: fewer than two replicas had data of their own, as after a restore, so later \
+                 commits, purges and bans may be missing"
             }
             Phase::Halted(Halt::LostCommits) => "stopped: shown a head that it signed and has lost",
         };

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use guildhall_host::{Disk, File};
+use guildhall_host::{Disk, File, set_aside};
 use parking_lot::Mutex;
 
 use crate::manifest::Manifest;
@@ -164,8 +164,11 @@ impl Files {
         if_found(self.disk.remove(&self.path(MANIFEST_DRAFT))).map(drop)
     }
 
-    pub fn remove_manifest(&self) -> io::Result<()> {
-        if_found(self.disk.remove(&self.path(MANIFEST))).map(drop)
+    pub fn set_aside(&self) -> io::Result<()> {
+        let is_ours = |name: &str| {
+            [MANIFEST, MANIFEST_DRAFT].contains(&name) || PackId::from_file_name(name).is_some()
+        };
+        self.directories.iter().try_for_each(|directory| set_aside(&*self.disk, directory, is_ours))
     }
 
     fn path(&self, name: &str) -> PathBuf {

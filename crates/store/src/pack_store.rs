@@ -84,10 +84,10 @@ impl PackStore {
         })
     }
 
-    /// Removes a store that is not open, so that it opens empty. This needs no free space. After a
-    /// crash or an error the store is as it was, empty, or [`StoreError::Damaged`]: never a part
-    /// of itself. A later release's store is refused.
-    pub fn discard(
+    /// Renames the files of a store that is not open, so that it opens empty. They stay until
+    /// [`guildhall_host::erase_set_aside`]. After a crash or an error the store is as it was, empty,
+    /// or [`StoreError::Damaged`]: never a part of itself. A later release's store is refused.
+    pub fn set_aside(
         disk: Arc<dyn Disk>,
         directory: &Path,
         sealed_directory: &Path,
@@ -96,10 +96,7 @@ impl PackStore {
         if let Err(error @ StoreError::Version(_)) = files.read_manifest() {
             return Err(error);
         }
-        files.remove_manifest()?;
-        files.remove_draft()?;
-        files.list_packs()?.into_iter().try_for_each(|id| files.remove_pack(id))?;
-        Ok(files.sync_directories()?)
+        Ok(files.set_aside()?)
     }
 
     fn new_pack_id(&self, life: Life) -> PackId {

@@ -70,7 +70,7 @@ enum Command {
     /// Check proof that an authority signed two histories
     #[command(subcommand)]
     Evidence(audit::EvidenceCommand),
-    /// Set a server up
+    /// Set a server up, or confirm its time
     #[command(subcommand)]
     Server(server::ServerCommand),
     /// Run one replica of a server, until SIGTERM

@@ -1,14 +1,17 @@
-//! `server init` and `server show`.
+//! `server init`, `server show` and `server confirm-time`.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use guildhall_protocol::Time;
 use serde_json::json;
 
+use super::status::{chosen_replicas, operator_port};
 use crate::config::{Address, Allowed, Config, Draft, DraftReplica, FILE_NAME, Who};
-use crate::failure::Outcome;
+use crate::failure::{Failure, Kind, Outcome};
 use crate::files;
 use crate::output::Output;
+use crate::serve::operator::{Confirmation, send_confirmation};
 
 #[derive(clap::Subcommand)]
 pub enum ServerCommand {
@@ -20,6 +23,28 @@ pub enum ServerCommand {
         #[arg(long, value_name = "FILE", default_value = FILE_NAME)]
         config: PathBuf,
     },
+    /// Have a running server believe its clocks, after a leap or a long outage
+    ConfirmTime(ConfirmTime),
+}
+
+#[derive(clap::Args)]
+pub struct ConfirmTime {
+    /// The present time in UTC, to within an hour, such as 2027-01-05T14:00:00Z
+    #[arg(value_parser = time)]
+    time: Time,
+    /// The server's config file
+    #[arg(long, value_name = "FILE", default_value = FILE_NAME)]
+    config: PathBuf,
+    /// The replica to tell, which tells the others [default: the first that takes it]
+    #[arg(long, value_name = "N")]
+    replica: Option<usize>,
+}
+
+fn time(text: &str) -> Result<Time, &'static str> {
+    let since_epoch = humantime::parse_rfc3339_weak(text.trim()).ok().and_then(|time| {
+        time.duration_since(std::time::UNIX_EPOCH).ok()?.as_secs().try_into().ok()
+    });
+    since_epoch.ok_or("expected a time in UTC before 2106, such as 2027-01-05T14:00:00Z")
 }
 
 #[derive(clap::Args)]
@@ -57,12 +82,36 @@ impl ServerCommand {
     pub fn run(self, output: Output) -> Outcome {
         match self {
             Self::Init(init) => init.run(output),
+            Self::ConfirmTime(confirm) => confirm.run(output),
             Self::Show { config } => {
                 let config = Config::load(&config)?;
                 let hint = config.hint(files::read_key(&config.key_file())?.public());
                 output.emit(json!({ "server": hint.to_string(), "name": config.name.0 }), hint)
             }
         }
+    }
+}
+
+impl ConfirmTime {
+    fn run(self, output: Output) -> Outcome {
+        let config = Config::load(&self.config)?;
+        let confirmation = Confirmation::sign(&files::read_key(&config.key_file())?, self.time);
+        let mut reasons = Vec::new();
+        for replica in chosen_replicas(&config, self.replica)? {
+            match send_confirmation(operator_port(&config, replica)?, &confirmation) {
+                Ok(()) => {
+                    let done =
+                        format!("replica {replica} believes the clocks, and tells the others");
+                    return output.emit(json!({ "replica": replica, "confirmed": true }), done);
+                }
+                Err(reason) => reasons.push(format!("replica {replica}: {reason}")),
+            }
+        }
+        Err(Failure::new(
+            Kind::Refused,
+            format!("the time was not confirmed: {}", reasons.join("; ")),
+        )
+        .next("compare the time with `guildhall status`, on a replica's host"))
     }
 }
 

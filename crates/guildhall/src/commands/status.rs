@@ -11,7 +11,7 @@ use super::values;
 use crate::config::{Config, FILE_NAME};
 use crate::failure::{Failure, Kind, Outcome};
 use crate::names::short;
-use crate::output::Output;
+use crate::output::{Output, timestamp};
 use crate::serve::operator;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -34,15 +34,8 @@ pub struct StatusCommand {
 impl StatusCommand {
     pub fn run(self, output: Output) -> Outcome {
         let config = Config::load(&self.config)?;
-        let replicas = match self.replica {
-            Some(_) => vec![config.choose_replica(self.replica)?],
-            None => (0..config.replicas.len()).collect(),
-        };
-        let port = |&replica: &usize| match &config.replicas[replica].operator {
-            Some(port) => Ok((replica, port.0)),
-            None => Err(Failure::local(format_args!("replica {replica} has no operator port"))
-                .next("add operator = \"127.0.0.1:7410\" to its table, and restart it")),
-        };
+        let replicas = chosen_replicas(&config, self.replica)?;
+        let port = |&replica: &usize| Ok((replica, operator_port(&config, replica)?));
         let ports = replicas.iter().map(port).collect::<Outcome<Vec<_>>>()?;
         let deadline = Instant::now() + self.wait.unwrap_or_default();
         let (answers, all_serve) = loop {
@@ -71,13 +64,23 @@ impl StatusCommand {
     }
 }
 
+/// The replica that was named, or else all.
+pub fn chosen_replicas(config: &Config, named: Option<usize>) -> Outcome<Vec<usize>> {
+    match named {
+        Some(_) => Ok(vec![config.choose_replica(named)?]),
+        None => Ok((0..config.replicas.len()).collect()),
+    }
+}
+
+pub fn operator_port(config: &Config, replica: usize) -> Outcome<SocketAddr> {
+    config.replicas[replica].operator.as_ref().map(|port| port.0).ok_or_else(|| {
+        Failure::local(format_args!("replica {replica} has no operator port"))
+            .next("add operator = \"127.0.0.1:7410\" to its table, and restart it")
+    })
+}
+
 fn ask(replica: usize, port: SocketAddr) -> Result<Status, String> {
-    let text = operator::fetch(port, "/status").map_err(|error| match error {
-        ureq::Error::StatusCode(503) => "it is still opening its files".into(),
-        error => error.to_string(),
-    })?;
-    let status: Status = serde_json::from_str(&text)
-        .map_err(|error| format!("it may run another release than this program: {error}"))?;
+    let status = operator::fetch_status(port)?;
     if status.replica == replica {
         Ok(status)
     } else {
@@ -99,6 +102,7 @@ fn describe(status: &Status) -> Vec<String> {
         let key = server.map_or(String::new(), |server| format!(", key {}", short(server)));
         format!("  failed calls with a {peer} of another wire version: {calls} (last: version {version}{key})")
     }));
+    lines.extend(status.logs.iter().find_map(describe_leap));
     let offsets =
         status.logs.first().into_iter().flat_map(|log| log.clock_offsets_ms.iter().enumerate());
     lines.extend(offsets.filter_map(|(peer, offset)| {
@@ -131,6 +135,14 @@ fn describe(status: &Status) -> Vec<String> {
     lines
 }
 
+fn describe_leap(log: &guildhall_log::Status) -> Option<String> {
+    let (claimed, believed) = (timestamp(log.unconfirmed_time?), timestamp(log.time));
+    Some(format!(
+        "  TIME NOT CONFIRMED: the clocks say {claimed}, and the server goes by {believed}. Set \
+         them right, or if they are, run `guildhall server confirm-time {claimed}`"
+    ))
+}
+
 fn describe_log(log: &guildhall_log::Status) -> String {
     let leader = log.leader.map_or("no leader".into(), |leader| format!("leader {leader}"));
     let guildhall_log::Status { number, phase, term, applied_index, last_index, .. } = log;
@@ -145,8 +157,8 @@ fn describe_log(log: &guildhall_log::Status) -> String {
             None => line += ", never heard",
         }
     }
-    line.extend(
-        log.damage_found.iter().map(|damage| format!("; refetched after damage: {damage}")),
-    );
+    let is_waiting = matches!(phase, guildhall_log::Phase::Damaged { .. });
+    let mended = log.damage_found.iter().filter(|_| !is_waiting);
+    line.extend(mended.map(|damage| format!("; refetched after damage: {damage}")));
     line
 }

@@ -65,7 +65,12 @@ impl Serve {
             started = start(&config, replica, key) => started?,
             () = stop.requested() => return Ok(()),
         };
-        stop.requested().await;
+        tokio::select! {
+            () = stop.requested() => {}
+            reason = server.failure() => {
+                return Err(Failure::local(reason).next("start the replica again, and please report this"));
+            }
+        }
         tracing::info!("passing leadership on and draining");
         tokio::select! {
             () = server.shutdown() => tracing::info!("stopped"),
@@ -109,17 +114,18 @@ async fn start(config: &Config, index: usize, key: SecretKey) -> Outcome<(Arc<Se
         .transpose()?;
     let public = listen(replica.listener())?;
     let browsers = replica.web.as_ref().map(|web| listen(web.0)).transpose()?;
-    let opened = operator::Opened::default();
+    let opening = Arc::new(operator::Opening::default());
     let mut listeners = Vec::new();
     if let Some(Text(address)) = replica.operator {
-        listeners.push(Task::spawn(operator::serve(listen(address)?, opened.clone())?));
+        listeners.push(Task::spawn(operator::serve(listen(address)?, opening.clone())?));
     }
 
     let identity = Identity::new(key.seed());
     let host = host(config, index, identity.clone())?;
     let options = ServeOptions::new(host.threads.clone());
     let hint = config.hint(key.public());
-    let server = Server::open(host, server_config(config, index, key)).await;
+    let report = |damage| _ = opening.damage.set(damage);
+    let server = Server::open_reporting(host, server_config(config, index, key), report).await;
     let server = server.at("open", &config.directory(index))?;
     listeners.push(Task::spawn(guildhall_net::serve(public, identity, options, server.clone())));
     if let Some(listener) = browsers {
@@ -128,7 +134,7 @@ async fn start(config: &Config, index: usize, key: SecretKey) -> Outcome<(Arc<Se
         let serving = guildhall_net::serve_web(listener, options, server.clone());
         listeners.push(Task::spawn(serving.cannot("serve the web")?));
     }
-    opened.get_or_init(|| server.clone());
+    opening.server.get_or_init(|| server.clone());
     tracing::info!(replica = index, listen = %replica.listener(), server = %hint, "started");
     Ok((server, listeners))
 }

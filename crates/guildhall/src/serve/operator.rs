@@ -1,17 +1,19 @@
-//! The operator's private port: `/health`, `/status` and `/metrics`.
+//! The operator's private port: `/health`, `/status`, `/metrics` and `/confirm-time`.
 
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::extract::State;
-use axum::http::{StatusCode, header};
-use axum::routing::get;
+use axum::http::{Response, StatusCode, header};
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use guildhall_log::Role;
+use guildhall_protocol::{Claim, Hash, SecretKey, Signature, Tag, Time, hash};
 use guildhall_server::{Build, Server, Status};
 use metrics::gauge;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
+use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 
 use crate::failure::{OrFail, Outcome};
@@ -22,11 +24,42 @@ const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
 const LATENCY_BUCKETS_S: [f64; 14] =
     [0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0];
 
-/// The server once it has opened its files. The port answers before that too.
-pub type Opened = Arc<OnceLock<Arc<Server>>>;
+/// What the port answers from, also before the server has opened its files.
+#[derive(Default)]
+pub struct Opening {
+    pub server: OnceLock<Arc<Server>>,
+    /// The damage that keeps it from opening.
+    pub damage: OnceLock<String>,
+}
+
+type Opened = Arc<Opening>;
+
+/// The operator's word on what time it is. Anyone may reach the port, so the server's key signs it.
+#[derive(Serialize, Deserialize)]
+pub struct Confirmation {
+    time: Time,
+    signature: Signature,
+}
+
+impl Confirmation {
+    pub fn sign(key: &SecretKey, time: Time) -> Self {
+        Self { time, signature: key.sign_digest(&Self::digest(time)) }
+    }
+
+    fn digest(time: Time) -> Hash {
+        hash(Tag::Server, &("confirm time", time))
+    }
+}
+
+impl Opening {
+    fn opened(&self) -> Result<&Arc<Server>, (StatusCode, String)> {
+        let why = || self.damage.get().map_or("it is still opening its files", String::as_str);
+        self.server.get().ok_or_else(|| (StatusCode::SERVICE_UNAVAILABLE, format!("{}\n", why())))
+    }
+}
 
 /// Starts recording metrics, and returns the future that answers on `listener`.
-pub fn serve(listener: TcpListener, server: Opened) -> Outcome<impl Future<Output = ()>> {
+pub fn serve(listener: TcpListener, opening: Opened) -> Outcome<impl Future<Output = ()>> {
     let metrics = PrometheusBuilder::new()
         .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &LATENCY_BUCKETS_S)
         .and_then(PrometheusBuilder::install_recorder)
@@ -36,15 +69,16 @@ pub fn serve(listener: TcpListener, server: Opened) -> Outcome<impl Future<Outpu
         "stream_format" => stream_format.to_string(), "data_format" => data_format.to_string())
     .set(1);
     let upkeep = keep_up(metrics.clone());
-    let scrape = async move |State(server): State<Opened>| {
-        server.get().into_iter().for_each(|server| publish(&server.status()));
+    let scrape = async move |State(opening): State<Opened>| {
+        opening.server.get().into_iter().for_each(|server| publish(&server.status()));
         ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], metrics.render())
     };
     let routes = Router::new()
         .route("/health", get(health))
         .route("/status", get(status))
         .route("/metrics", get(scrape))
-        .with_state(server);
+        .route("/confirm-time", post(confirm_time))
+        .with_state(opening);
     Ok(async {
         // Neither ends: axum retries a failed accept.
         drop(tokio::join!(axum::serve(listener, routes), upkeep));
@@ -60,6 +94,8 @@ fn publish(status: &Status) {
     gauge!("guildhall_open_tails").set(status.open_tails as f64);
     gauge!("guildhall_damaged_values").set(status.damaged_values as f64);
     gauge!("guildhall_diverged_logs").set(status.diverged_logs.len() as f64);
+    let is_unconfirmed = status.logs.iter().any(|log| log.unconfirmed_time.is_some());
+    gauge!("guildhall_time_unconfirmed").set(u8::from(is_unconfirmed));
     for log in &status.logs {
         let labels = [("log", log.number.to_string())];
         let lag_entries = log.followers.iter().map(|follower| follower.lag_entries).max();
@@ -77,21 +113,66 @@ async fn keep_up(metrics: PrometheusHandle) {
     }
 }
 
-async fn health(State(server): State<Opened>) -> (StatusCode, &'static str) {
-    match server.get().is_some_and(|server| server.status().serving) {
+async fn health(State(opening): State<Opened>) -> (StatusCode, &'static str) {
+    match opening.server.get().is_some_and(|server| server.status().serving) {
         true => (StatusCode::OK, "serving\n"),
         false => (StatusCode::SERVICE_UNAVAILABLE, "not serving; see /status\n"),
     }
 }
 
-async fn status(State(server): State<Opened>) -> Result<Json<Status>, (StatusCode, &'static str)> {
-    let opening = (StatusCode::SERVICE_UNAVAILABLE, "opening its files\n");
-    server.get().map(|server| Json(server.status())).ok_or(opening)
+async fn status(State(opening): State<Opened>) -> Result<Json<Status>, (StatusCode, String)> {
+    opening.opened().map(|server| Json(server.status()))
+}
+
+async fn confirm_time(
+    State(opening): State<Opened>,
+    Json(Confirmation { time, signature }): Json<Confirmation>,
+) -> Result<(), (StatusCode, String)> {
+    let server = opening.opened()?;
+    let claim =
+        Claim { key: server.status().server, digest: Confirmation::digest(time), signature };
+    if !claim.holds() {
+        return Err((StatusCode::FORBIDDEN, "that is not signed with this server's key\n".into()));
+    }
+    if !server.confirm_time(time) {
+        let why = "two replicas' clocks are not known to be within an hour of that time\n";
+        return Err((StatusCode::CONFLICT, why.into()));
+    }
+    tracing::info!(time, "the operator has confirmed the time");
+    Ok(())
+}
+
+fn agent(is_status_an_error: bool) -> ureq::Agent {
+    let agent = ureq::Agent::config_builder().proxy(None).max_redirects(0);
+    let agent = agent.http_status_as_error(is_status_an_error);
+    agent.timeout_global(Some(FETCH_TIMEOUT)).build().new_agent()
 }
 
 /// Reads a page from an operator port. Any status but 200 is an error.
 pub fn fetch(port: SocketAddr, path: &str) -> Result<String, ureq::Error> {
-    let agent = ureq::Agent::config_builder().proxy(None).max_redirects(0);
-    let agent = agent.timeout_global(Some(FETCH_TIMEOUT)).build().new_agent();
-    agent.get(format!("http://{port}{path}")).call()?.body_mut().read_to_string()
+    agent(true).get(format!("http://{port}{path}")).call()?.body_mut().read_to_string()
+}
+
+/// A replica's status, or why there is none.
+pub fn fetch_status(port: SocketAddr) -> Result<Status, String> {
+    let text = answer(agent(false).get(format!("http://{port}/status")).call())?;
+    serde_json::from_str(&text)
+        .map_err(|error| format!("it may run another release than this program: {error}"))
+}
+
+/// Has a replica believe its clocks, or says why it does not.
+pub fn send_confirmation(port: SocketAddr, confirmation: &Confirmation) -> Result<(), String> {
+    let request = agent(false).post(format!("http://{port}/confirm-time"));
+    let body = serde_json::to_string(confirmation).map_err(|error| error.to_string())?;
+    answer(request.content_type("application/json").send(body)).map(drop)
+}
+
+/// The body of a success. That of any other answer is the reason.
+fn answer(response: Result<Response<ureq::Body>, ureq::Error>) -> Result<String, String> {
+    let mut response = response.map_err(|error| error.to_string())?;
+    let text = response.body_mut().read_to_string().map_err(|error| error.to_string())?;
+    match response.status() {
+        StatusCode::OK => Ok(text),
+        status => Err(text.lines().next().map_or(status.to_string(), str::to_owned)),
+    }
 }

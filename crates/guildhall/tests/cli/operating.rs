@@ -1,14 +1,18 @@
 //! The procedures of docs/operating.md.
 
+use std::fmt::Display;
 use std::fs;
+use std::path::Path;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::SystemTime;
 
 use guildhall::failure::Kind;
 use guildhall::local::{LocalServer, Port};
 use rustix::process::Signal;
 
 use crate::fixture::{
-    World, assert_consecutive, copy_tree, edit_config, eventually, start, stop_all,
+    User, World, assert_consecutive, copy_tree, edit_config, eventually, start, stop_all,
 };
 
 fn status(server: &LocalServer) -> String {
@@ -106,52 +110,132 @@ fn a_restarted_replica_waits_for_the_replacement_of_a_lost_one() {
     assert_eq!(ada.messages("Guild"), ["kept"]);
 }
 
-#[test]
-fn a_server_is_restored_from_a_backup_and_stops_if_it_lost_commits() {
-    let world = World::new();
-    let mut server = world.server("ember", 3);
-    let (ada, link) = world.guild(&server);
-    ada.ok("send Guild backed up");
-    let backup = world.path().join("backup");
-    server.stop(2, Signal::TERM).unwrap();
-    // A follower may not have the newest commit yet when it stops. One that has restarted does.
-    start(&mut server);
-    server.stop(2, Signal::TERM).unwrap();
-    copy_tree(&server.config.directory(2), &backup);
-    start(&mut server);
-    let restore = |server: &mut LocalServer| {
-        stop_all(server, Signal::KILL);
-        for replica in 0..3 {
-            fs::remove_dir_all(server.config.directory(replica)).unwrap();
-            copy_tree(&backup, &server.config.directory(replica));
-        }
-        start(server);
-    };
-    restore(&mut server);
-    assert_eq!(ada.messages("Guild"), ["backed up"]);
-    assert_eq!(world.member("bob", &link).messages("Guild"), ["backed up"]);
-    ada.ok("history Guild");
-
-    restore(&mut server);
-    ada.fails("history Guild", Kind::ServerLied, "earlier than one already verified");
-    eventually("the server stops the group", || {
-        ada.ok(&status(&server)).contains("stopped: shown a head")
-    });
+fn assert_held(ada: &User, server: &LocalServer) {
+    for command in ["history Guild", "send Guild a fork"] {
+        let (code, output, errors) = ada.run(command, b"");
+        assert!(
+            code != 0 && output.is_empty() && errors.contains("restored from a backup"),
+            "{errors}"
+        );
+    }
+    assert_eq!(ada.ok(&status(server)).matches("held: fewer than two replicas").count(), 3);
 }
 
 #[test]
-fn a_server_survives_on_its_one_remaining_disk() {
+fn a_server_that_is_restored_from_a_backup_holds_its_groups() {
+    let world = World::new();
+    let mut server = world.server("ember", 3);
+    let (ada, link) = world.guild(&server);
+    let bob = world.member("bob", &link);
+    let position = ada.column("send Guild regretted", "position").remove(0);
+    // A follower may not have the newest commit yet when it stops. One that has restarted does.
+    restart(&mut server, 2);
+    let backup = world.path().join("guildhall-backup.tar");
+    let tar = |mode: &str, directory: &Path| {
+        let mut tar = Command::new("tar");
+        assert!(
+            tar.arg("-C")
+                .arg(directory)
+                .arg(mode)
+                .arg(&backup)
+                .arg(".")
+                .status()
+                .unwrap()
+                .success()
+        );
+    };
+    server.stop(2, Signal::TERM).unwrap();
+    tar("-cf", &server.config.directory(2));
+    start(&mut server);
+    ada.ok(&format!("purge Guild {position}"));
+    ada.ok("ban Guild bob");
+
+    for unpacked in [0..3, 0..1] {
+        stop_all(&mut server, Signal::KILL);
+        for replica in 0..3 {
+            let directory = server.config.directory(replica);
+            fs::remove_dir_all(&directory).and_then(|()| fs::create_dir(&directory)).unwrap();
+            if unpacked.contains(&replica) {
+                tar("-xf", &directory);
+            }
+        }
+        start(&mut server);
+        assert_held(&bob, &server);
+    }
+    ada.ok(&format!("group create Another --as ada --server {}", server.hint));
+}
+
+#[test]
+fn a_server_with_one_remaining_disk_holds_its_groups() {
     let world = World::new();
     let mut server = world.server("ember", 3);
     let (ada, _) = world.guild(&server);
-    ada.ok("send Guild kept");
     restart(&mut server, 1);
     stop_all(&mut server, Signal::KILL);
     for lost in [0, 2] {
         fs::remove_dir_all(server.config.directory(lost)).unwrap();
     }
     start(&mut server);
-    assert_eq!(ada.messages("Guild"), ["kept"]);
+    assert_held(&ada, &server);
+}
+
+/// Changes every file of a replica's whose name ends in `ending`.
+fn edit_files(server: &LocalServer, replica: usize, ending: &str, edit: impl Fn(&mut Vec<u8>)) {
+    let list = |path: &Path| fs::read_dir(path).into_iter().flatten().map(|it| it.unwrap().path());
+    for path in list(&server.config.directory(replica)).flat_map(|directory| list(&directory)) {
+        if path.to_string_lossy().ends_with(ending) {
+            let mut bytes = fs::read(&path).unwrap();
+            edit(&mut bytes);
+            fs::write(path, bytes).unwrap();
+        }
+    }
+}
+
+#[test]
+fn holes_past_the_end_of_every_log_cost_nothing_and_two_damaged_replicas_stay_shut() {
+    let world = World::new();
+    let mut server = world.server("ember", 3);
+    let (ada, _) = world.guild(&server);
+    let said: Vec<_> = (0..20).map(|number| format!("message-{number}")).collect();
+    said.iter().for_each(|text| drop(ada.ok(&format!("send Guild {text}"))));
+    stop_all(&mut server, Signal::KILL);
+    for replica in 0..3 {
+        edit_files(&server, replica, ".wal", |bytes| {
+            bytes.resize(bytes.len().next_multiple_of(4096), 0);
+            bytes.extend([0x5A; 1000]);
+        });
+    }
+    start(&mut server);
+    assert_eq!(ada.messages("Guild"), said);
+
+    stop_all(&mut server, Signal::KILL);
+    let flip = |bytes: &mut Vec<u8>| bytes[20] ^= 1;
+    edit_files(&server, 0, ".wal", flip);
+    edit_files(&server, 1, "manifest", flip);
+    server.start_all().unwrap();
+    eventually("status names both", || {
+        let shown = ada.fails(&status(&server), Kind::Unreachable, "not every replica");
+        shown.contains("damaged (0000") && shown.contains("the store is damaged")
+    });
+    server.stop(0, Signal::TERM).unwrap();
+    edit_files(&server, 0, ".wal", flip);
+    start(&mut server);
+    assert_eq!(ada.messages("Guild"), said);
+}
+
+#[test]
+fn the_time_is_confirmed_only_with_the_servers_key_and_if_the_clocks_agree() {
+    let world = World::new();
+    let (server, ada) = (world.server("ember", 3), world.user("ada"));
+    let now = humantime::format_rfc3339_seconds(SystemTime::now());
+    let confirm = |time: &dyn Display| {
+        format!("server confirm-time {time} --config {}", server.config_file().display())
+    };
+    ada.ok(&confirm(&now));
+    ada.fails(&confirm(&"2100-01-01T00:00:00Z"), Kind::Refused, "within an hour");
+    assert_eq!(ada.run(&confirm(&"tomorrow"), b"").0, Kind::Usage as i32);
+    fs::write(server.config.key_file(), "07".repeat(32)).unwrap();
+    ada.fails(&confirm(&now), Kind::Refused, "not signed with this server's key");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_protocol::{Ask, Hash, Problem, Refusal, Signed};
+use guildhall_protocol::{Ask, Content, Hash, Problem, Refusal, Signed};
 
 use super::Cut;
 use crate::Server;
@@ -87,6 +87,7 @@ impl Seat {
         if writes.is_empty() {
             return Ok((self.current().await?, Vec::new()));
         }
+        self.check_invites(&writes).await?;
         let salt = self.server.host.random.bytes();
         let command = Command::Write { tenure: self.id, writes, salt }.encode();
         loop {
@@ -94,6 +95,26 @@ impl Seat {
             if let Outcome::Written(written) = self.shard().log.propose(command.clone()).await? {
                 return Ok((self.cut().await?, written));
             }
+        }
+    }
+
+    /// While the clocks claim a later time than is believed, nobody can say whether an invite that
+    /// ends between the two has expired. So its use is put off, neither admitted nor refused.
+    async fn check_invites(&self, writes: &[Write]) -> Answer<()> {
+        let Some(claimed) = self.shard().log.unconfirmed_time() else { return Ok(()) };
+        let cut = self.current().await?;
+        let expiry = |Write { addressed, .. }: &Write| {
+            let key = match &addressed.entry.content {
+                Content::Join { invite, .. } => invite,
+                Content::Accept => &addressed.entry.author,
+                _ => return None,
+            };
+            let state = cut.group.streams.get(&addressed.stream)?.state();
+            Some(state.live_invite(key, cut.time)?.expires)
+        };
+        match writes.iter().filter_map(expiry).any(|expires| expires < claimed) {
+            true => Err(Problem::Unavailable.into()),
+            false => Ok(()),
         }
     }
 

@@ -114,7 +114,7 @@ async fn await_turn(
 
 /// Checks and hashes `parts`, while earlier requests are still on their way to the log.
 async fn verify(seat: &Seat, parts: Vec<Part>) -> Result<Vec<Hashed>, impl Error + use<>> {
-    let (group, time_limit) = (seat.id.group, seat.shard().log.now().saturating_add(7200));
+    let (group, time_limit) = (seat.id.group, seat.shard().log.time_limit());
     let is_small = weight(&parts) <= INLINE_BYTES;
     let verify = move |part| Hashed::verified(group, part, time_limit);
     let all = move || parts.into_iter().map(verify).collect::<Result<_, _>>();

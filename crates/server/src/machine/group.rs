@@ -86,12 +86,14 @@ pub struct Incoming {
 }
 
 /// Why a tenure stopped without a handoff: this server has been restored from a backup.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Halt {
     /// It was shown records of its own that it does not have.
     LongerChain,
     /// It was shown a head of its own that it does not have.
     LostCommits,
+    /// Fewer than two replicas had data of their own. It keeps the phase that it was in.
+    Held(Box<Phase>),
 }
 
 impl Charge {

@@ -11,6 +11,7 @@ mod directory;
 mod format;
 mod format1;
 mod group;
+mod hold;
 mod manifest;
 mod refusals;
 mod sequence;
@@ -102,6 +103,11 @@ impl guildhall_log::Machine for Machine {
             *self.holdings.comparison.sample.lock() = Some(sample);
         }
         self.view.apply(time, command, &mut self.changes)
+    }
+
+    fn apply_loss(&mut self) {
+        self.holdings.applied.fetch_add(1, Ordering::SeqCst);
+        self.view.hold(&mut self.changes);
     }
 
     fn publish(&mut self) {

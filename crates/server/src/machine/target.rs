@@ -40,7 +40,7 @@ impl View {
     /// Whether the tenure began here. Once it has been handed on and erased, only the chain shows it.
     pub fn has_activated(&self, id: TenureId) -> bool {
         match self.groups.get(&id) {
-            Some(held) => held.charge.incoming().is_none(),
+            Some(held) => !held.charge.is_copy(),
             None => self.directory.get(&id.group).is_some_and(|known| known.tenure() > id),
         }
     }

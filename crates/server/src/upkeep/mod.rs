@@ -28,6 +28,7 @@ pub fn start(server: &Arc<Server>, shard: &Shard) {
     server.spawn(compare::compare(shard.clone()));
     server.spawn(currency::watch(shard.clone()));
     server.spawn(erase(shard.holdings.clone()));
+    server.spawn(crate::open::erase_damaged_store(shard.clone()));
     server.spawn(tidy(shard.holdings.clone()));
     server.spawn(repair::patrol(shard.holdings.clone()));
     server.spawn(repair::repair(shard.holdings.clone()));
@@ -64,7 +65,10 @@ async fn tidy(holdings: Arc<Holdings>) {
 
 pub async fn answer_replica(server: &Server, request: ReplicaRequest) -> Answer<PeerFrame> {
     let (tenure, id, is_repair) = match request {
-        ReplicaRequest::Intact => return Ok(PeerFrame::Yes),
+        ReplicaRequest::Intact => {
+            let is_whole = server.shards.iter().all(|shard| shard.log.is_whole());
+            return Ok(if is_whole { PeerFrame::Yes } else { PeerFrame::No });
+        }
         ReplicaRequest::Digests { log } => {
             let shard = server.shards.get(usize::from(log)).ok_or(PeerFrame::No)?;
             return Ok(PeerFrame::Digests(shard.holdings.comparison.digests.lock().clone()));

@@ -22,7 +22,7 @@ pub async fn enforce(shard: Shard) {
             if schedule.has_work(&view, log.now()) {
                 let holdings = shard.holdings.clone();
                 let round = move || {
-                    let cutoff = |age_s| log.now().checked_sub(age_s);
+                    let cutoff = |age_s| log.cutoff(age_s);
                     schedule.follow(view, log.now());
                     let commands = schedule.round(&holdings, log.now(), cutoff);
                     (schedule, commands)

@@ -1,13 +1,114 @@
-//! A whole server restored from a backup stops once it is shown what it has lost.
+//! A server restored from one backup holds its groups. One whose three disks were rolled back
+//! together stops once it is shown what it has lost.
 
+use futures::future::join_all;
 use guildhall_client::{Error, View};
-use guildhall_protocol::{Evidence, Frame, Policy, Problem, Request, Signed, Statement};
+use guildhall_protocol::{Evidence, Frame, Policy, Problem, Request, Signed, Statement, TailMode};
+use guildhall_testhost::Image;
 
 use crate::harness::*;
 
 fn witness(scene: &Scene, statement: Option<Signed<Statement>>) -> Request {
     let chain = scene.owner.chain().unwrap();
     Request::Witness { group: chain.group(), chain: chain.part(0, None), statement }
+}
+
+/// Shows the first server the chain that `second` has.
+async fn show_chain(scene: &Scene, second: &Site) {
+    let (wire, group) = (scene.wire(None), scene.owner.id());
+    let asked = wire.call((second, 0), &Request::Chain { group, known: 0 }).await;
+    let Frame::Chain(chain) = asked else { panic!("{asked:?}") };
+    let shown = Request::Witness { group, chain, statement: None };
+    assert_eq!(wire.call((&scene.first, 2), &shown).await, Frame::Done);
+}
+
+#[test]
+fn restored_from_one_backup_it_holds_its_groups_and_answers_nothing_for_them() {
+    for (places, is_checkpointed) in (1..8).flat_map(|places| [(places, false), (places, true)]) {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (site, reader, stream) = (&scene.first, scene.member().await, scene.stream);
+            let purged = scene.say("PURGED").await;
+            if is_checkpointed {
+                scene.owner.retract(stream, scene.say("aside").await).await.unwrap();
+                sleep(seconds(30)).await;
+            }
+            site.settle().await;
+            let backup = site.back_up().remove(2);
+            scene.owner.retract(stream, purged).await.unwrap();
+            scene.owner.ban(stream, reader.id).await.unwrap();
+
+            site.crash_all();
+            for replica in site.replicas() {
+                let image = if places >> replica & 1 == 1 { &backup } else { &Image::default() };
+                site.node(replica).disk().restore(image);
+            }
+            // From the first moment, and again after a restart.
+            for _ in 0..2 {
+                join_all(site.replicas().map(|replica| site.start(replica))).await;
+                let wire = scene.wire(None);
+                let reads =
+                    every_read(stream).into_iter().chain([open(vec![], Some(TailMode::Full))]);
+                let mut requests: Vec<_> = reads.map(|it| wire.ask(&reader.key, it)).collect();
+                requests.push(wire.submit(vec![wire.entry(&reader.key, stream, text("a fork"))]));
+                let ask = async |replica, request| loop {
+                    match wire.call((site, replica), request).await {
+                        Frame::Problem(Problem::Unavailable) => sleep(ms(1)).await,
+                        frame => break assert_eq!(frame, Frame::Problem(Problem::Stopped)),
+                    }
+                };
+                join_all(site.replicas().flat_map(|it| requests.iter().map(move |r| ask(it, r))))
+                    .await;
+                site.settle().await;
+                for status in site.statuses() {
+                    assert!(status.groups == 0 && status.unsettled[0].phase.starts_with("held"));
+                }
+                let stopped = Error::Stopped { server: site.key() };
+                assert_eq!(reader.group.snapshot().await.err(), Some(stopped));
+                site.crash_all();
+            }
+
+            // A group that is founded afterwards is served, also through the loss of one disk.
+            site.start_all().await;
+            let new = scene.owner.client().found(&site.hint(), "New", Policy::Full).await.unwrap();
+            site.crash_all();
+            site.node(2).disk().wipe();
+            site.start_all().await;
+            new.send_text(new.id().stream(), "served").await.unwrap();
+            assert_eq!(site.status(2).unsettled.len(), 1);
+        });
+    }
+}
+
+#[test]
+fn a_tail_at_the_one_surviving_replica_ends_when_the_other_two_return_empty() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, wire) = (&scene.first, scene.wire(None));
+        let request = wire.ask(&key_of("owner"), open(vec![], Some(TailMode::Full)));
+        let mut tail = wire.begin((site, 0), &request).await;
+        for replica in [1, 2] {
+            site.crash(replica);
+            site.node(replica).disk().wipe();
+        }
+        site.start_all().await;
+        assert!(drain(&mut tail, seconds(2)).await.1 && site.is_in_phase("held"));
+    });
+}
+
+#[test]
+fn a_held_group_that_was_handed_away_stays_away() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let backup = scene.first.back_up().remove(2);
+        let second = scene.hand_off("second").await;
+        scene.first.restore(&[backup.clone(), backup.clone(), backup]).await;
+        assert!(scene.first.is_in_phase("held"));
+        show_chain(&scene, &second).await;
+        scene.first.settle().await;
+        let session = scene.user().group.join(&scene.link, &View::default()).await.unwrap();
+        assert_eq!(session.snapshot().statement().value.tenure, 1);
+    });
 }
 
 #[test]
@@ -92,11 +193,7 @@ fn shown_a_later_chain_it_stands_down_and_redirects() {
         let backup = scene.first.back_up();
         let second = scene.hand_off("second").await;
         scene.first.restore(&backup).await;
-        let (wire, group) = (scene.wire(None), scene.owner.id());
-        let asked = wire.call((&second, 0), &Request::Chain { group, known: 0 }).await;
-        let Frame::Chain(chain) = asked else { panic!("{asked:?}") };
-        let shown = Request::Witness { group, chain, statement: None };
-        assert_eq!(wire.call((&scene.first, 2), &shown).await, Frame::Done);
+        show_chain(&scene, &second).await;
         scene.first.settle().await;
         assert!(scene.first.is_in_phase("stood down"));
         let session = scene.user().group.join(&scene.link, &View::default()).await.unwrap();

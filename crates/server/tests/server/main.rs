@@ -13,6 +13,7 @@ mod handoffs;
 mod harness;
 mod homes;
 mod joining;
+mod leaps;
 mod loopback;
 mod many_circles;
 mod ordering;

@@ -201,8 +201,11 @@ fn a_handoff_to_a_server_whose_clocks_are_behind_blocks_no_write() {
         let circle = scene.circle(&[&user]).await;
         let second = scene.site("second").await;
         scene.first.each(|node| node.set_clock_offset(3600));
-        sleep(seconds(61)).await;
+        sleep(seconds(2)).await;
+        assert!(scene.first.server(0).confirm_time(scene.wire(None).now() + 3600));
+        sleep(seconds(59)).await;
         let before = scene.owner.send_text(circle, "early").await.unwrap();
+        assert!(before.header().time >= scene.wire(None).now() + 3599);
         scene.owner.hand_off(&second.hint()).await.unwrap();
         let after = user.group.send_text(circle, "late").await.unwrap();
         assert!(after.header().time >= before.header().time);

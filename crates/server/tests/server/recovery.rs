@@ -269,3 +269,58 @@ fn a_replica_that_falls_seconds_behind_its_log_stops_saying_that_it_serves() {
         site.settle().await;
     });
 }
+
+fn spoil_store(image: &mut Image) {
+    let manifest = image.files.iter_mut().find(|(path, _)| path.ends_with("manifest"));
+    manifest.unwrap().1[20] ^= 1;
+}
+
+fn is_set_aside(path: &std::path::Path) -> bool {
+    path.to_string_lossy().contains(".damaged-")
+}
+
+#[test]
+fn a_damaged_store_is_set_aside_until_the_replica_is_whole_and_then_erased() {
+    run(async {
+        let scene = with_files().await;
+        let site = &scene.first;
+        site.crash(2);
+        let mut damaged = site.back_up().remove(2);
+        spoil_store(&mut damaged);
+        site.node(2).disk().restore(&damaged);
+        site.start(2).await;
+        site.crash(2);
+        let left = site.back_up().remove(2);
+        for (path, bytes) in damaged.files.iter().filter(|(path, _)| is_pack(path)) {
+            assert!(left.files.get(&path.with_extension("pack.damaged-1")) == Some(bytes));
+        }
+        site.start_all().await;
+        assert_whole(&scene, 2).await;
+        sleep(seconds(1)).await;
+        assert!(!site.back_up()[2].files.keys().any(|path| is_set_aside(path)));
+    });
+}
+
+#[test]
+fn a_damaged_store_and_a_damaged_log_keep_the_server_shut_and_their_files_as_they_are() {
+    run(async {
+        let scene = with_files().await;
+        let (site, expected) = (&scene.first, all_ids(&scene).await);
+        site.crash_all();
+        let (whole, mut images) = (site.back_up(), site.back_up());
+        spoil_store(&mut images[2]);
+        images[1].files.iter_mut().find(|(path, _)| path.ends_with("wal.index")).unwrap().1[20] ^=
+            1;
+        site.replicas().for_each(|replica| site.node(replica).disk().restore(&images[replica]));
+        let started = join_all(site.replicas().map(|replica| site.try_start(replica))).await;
+        assert!(matches!(started[..], [Ok(()), Ok(()), Err(OpenError::Damaged(_))]));
+        assert!(matches!(site.status(1).logs[0].phase, Phase::Damaged { .. }));
+        assert!(site.statuses().iter().all(|status| !status.serving));
+        assert!(site.back_up()[2].files == images[2].files);
+
+        site.crash(1);
+        site.node(1).disk().restore(&whole[1]);
+        site.start_all().await;
+        assert_eq!(all_ids(&scene).await, expected);
+    });
+}

@@ -42,8 +42,11 @@ pub fn open(disk: &MemoryDisk) -> Result<PackStore, StoreError> {
     open_in(disk.mount(), SEALED)
 }
 
+/// Sets the store aside, and then erases that.
 pub fn discard(disk: &MemoryDisk) -> Result<(), StoreError> {
-    PackStore::discard(disk.mount(), Path::new(MAIN), Path::new(SEALED))
+    PackStore::set_aside(disk.mount(), Path::new(MAIN), Path::new(SEALED))?;
+    let erase = |path| guildhall_host::erase_set_aside(&*disk.mount(), Path::new(path));
+    Ok([MAIN, SEALED].into_iter().try_for_each(erase)?)
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]

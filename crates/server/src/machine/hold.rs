@@ -1,0 +1,30 @@
+//! Holds a log's groups once commits may have been lost, since going on could reuse a position or
+//! undo a purge or a ban.
+
+use super::{Changes, Charge, Halt, Phase, View};
+
+impl Charge {
+    /// Whether its key may have signed more than this data shows. A copy that was ready may have
+    /// been activated since. A released tenure has signed its last, and must still send the seals.
+    fn may_have_gone_on(&self) -> bool {
+        self.governs() || self.incoming().is_some_and(|copy| copy.ready.is_some())
+    }
+
+    /// Whether it is a copy that has not been activated, even if it is held.
+    pub fn is_copy(&self) -> bool {
+        match &self.phase {
+            Phase::Halted(Halt::Held(before)) => matches!(**before, Phase::Incoming(_)),
+            phase => matches!(phase, Phase::Incoming(_)),
+        }
+    }
+}
+
+impl View {
+    pub(super) fn hold(&mut self, changes: &mut Changes) {
+        let charges = self.groups.values().map(|group| group.charge.clone());
+        for charge in charges.filter(|charge| charge.may_have_gone_on()).collect::<Vec<_>>() {
+            let held = Halt::Held(Box::new(charge.phase.clone()));
+            self.set_phase(charge.id, Phase::Halted(held), changes);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Clocks that leap together, and servers that were switched off for a long time.
+
+use guildhall_client::{Error, View};
+use guildhall_protocol::{InviteLink, Policy, Refusal, Setting};
+
+use crate::harness::*;
+
+const DAY_S: i64 = 24 * 3600;
+
+async fn invite(scene: &Scene, lifetime: Duration) -> InviteLink {
+    scene.owner.invite(&[scene.stream], lifetime, None).await.unwrap()
+}
+
+async fn join(scene: &Scene, link: &InviteLink) -> Result<(), Error> {
+    scene.user().group.join(link, &View::default()).await.map(drop)
+}
+
+async fn said(scene: &Scene) -> Vec<String> {
+    texts(&history(&scene.owner, scene.stream).await)
+}
+
+#[test]
+fn two_clocks_a_year_ahead_purge_nothing_and_do_not_stop_time() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, clock) = (&scene.first, scene.wire(None));
+        scene.owner.set(scene.stream, Setting::RetentionS(Some(1800))).await.unwrap();
+        let link = invite(&scene, seconds(60)).await;
+        scene.say("retained").await;
+        for offset_s in [365 * DAY_S, 0] {
+            (0..2).for_each(|replica| site.node(replica).set_clock_offset(offset_s));
+            sleep(seconds(20)).await;
+            let receipt = scene.owner.send_text(scene.stream, "on time").await.unwrap();
+            assert!(receipt.header().time.abs_diff(clock.now()) <= 1);
+            for status in site.statuses() {
+                assert_eq!(status.logs[0].unconfirmed_time.is_some(), offset_s > 0);
+            }
+        }
+        assert_eq!(said(&scene).await, ["retained", "on time", "on time"]);
+        join(&scene, &link).await.unwrap();
+        sleep(seconds(30)).await;
+        assert_eq!(join(&scene, &link).await, Err(Refusal::InviteInvalid.into()));
+    });
+}
+
+#[test]
+fn after_a_long_outage_it_serves_and_neither_admits_nor_purges_wrongly() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, day) = (&scene.first, seconds(DAY_S as u64));
+        scene.owner.set(scene.stream, Setting::RetentionS(Some(7 * DAY_S as u32))).await.unwrap();
+        let (expired, valid) = (invite(&scene, day).await, invite(&scene, 90 * day).await);
+        scene.say("old").await;
+        sleep(seconds(3610)).await;
+        site.crash_all();
+        site.each(|node| node.set_clock_offset(30 * DAY_S));
+        site.start_all().await;
+
+        scene.say("new").await;
+        join(&scene, &valid).await.unwrap();
+        assert!(join(&scene, &expired).await.is_err());
+        assert_eq!(said(&scene).await, ["old", "new"]);
+
+        let today = scene.wire(None).now() + 30 * DAY_S as u32;
+        assert!(!site.server(1).confirm_time(today - DAY_S as u32));
+        assert!(site.server(1).confirm_time(today));
+        sleep(seconds(70)).await;
+        assert!(site.statuses().iter().all(|it| it.logs[0].unconfirmed_time.is_none()));
+        assert_eq!(join(&scene, &expired).await, Err(Refusal::InviteInvalid.into()));
+        assert_eq!(said(&scene).await, ["new"]);
+    });
+}
