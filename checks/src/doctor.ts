@@ -49,7 +49,7 @@ export const DOCTORS: Record<RuleName, Doctor> = {
     facts.push({ ...write, start: write.end + 1, refusal: "NoAccess" });
   },
   refusedIsNotSaved(facts) {
-    some(only(facts, "write").find(({ receipt, deed }) => receipt && deed.kind === "Add")).refusal = "Banned";
+    some(only(facts, "write").find(({ receipt, deed }) => receipt && deed.kind === "Offer")).refusal = "Banned";
   },
   refusalsAreTrue(facts) {
     receipted(facts).refusal = "Misplaced";
@@ -124,9 +124,8 @@ export const DOCTORS: Record<RuleName, Doctor> = {
   thoseWhoWaitGetInOnce(facts) {
     some(only(facts, "crowded").find(({ gaveUp, answers }) => !gaveUp && answers.includes("Busy"))).commits = 2;
   },
-  fullSnapshotsKeepTheOldest(facts) {
-    const snapshot = some(only(facts, "fullSnapshot")[0]);
-    snapshot.readable.push(...snapshot.listed.splice(snapshot.listed.indexOf(254), 1));
+  fullSnapshotsListEveryCircle(facts) {
+    some(only(facts, "fullSnapshot")[0]).listed.pop();
   },
   unreadSnapshotsAreCapped(facts) {
     some(only(facts, "hoard")[0]).answers.fill("served");

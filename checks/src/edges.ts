@@ -88,8 +88,6 @@ async function manyCircles(): Promise<void> {
   await founder.commit([founder.signJoin(key)]);
   const circles: string[] = [];
   while (circles.length < CIRCLES) {
-    // Joins are ordered by their time, which is in whole seconds.
-    if (circles.length === 255) await sleep(1100);
     const creations = Array.from({ length: 15 }, () => founder.signCircle());
     const keys = [..."abcdefgh"].map((name) => ({ kind: "Key", name, value: Buffer.alloc(1023) }) as const);
     const settings = [{ kind: "Topic", value: "t".repeat(1024) } as const, ...keys];
@@ -97,7 +95,7 @@ async function manyCircles(): Promise<void> {
       creations.flatMap((creation) => [
         creation,
         ...settings.map((value) => founder.sign({ kind: "Set", value }, creation.stream)),
-        founder.sign({ kind: "Add", user: key.public }, creation.stream),
+        ...founder.signPlace(creation.stream, key),
       ]),
     );
     circles.push(...creations.map(({ stream }) => stream));
@@ -112,13 +110,7 @@ async function manyCircles(): Promise<void> {
   const session = await group.resume();
   session.close();
   const listed = session.snapshot.streams.slice(1).map(({ state }) => circles.indexOf(state.head.stream));
-  const readable: number[] = [];
-  for (const [at, circle] of circles.entries()) {
-    if (listed.includes(at)) continue;
-    const outcome = await outcomeOf(group.read(circle, { kind: "From", start: 0n, count: 1 }));
-    if (outcome === "served") readable.push(at);
-  }
-  note({ kind: "fullSnapshot", bytes, circles: CIRCLES, listed, readable });
+  note({ kind: "fullSnapshot", bytes, circles: CIRCLES, listed });
   await hoard(founder, key);
 }
 
@@ -204,8 +196,8 @@ async function badEntries(): Promise<void> {
   const dueIn = (seconds: number) => founder.sign(message(), founder.id, founder.key, seconds);
   const good = dueIn(60);
   const entries: Record<string, Addressed> = {
-    "the largest message": sized(32 << 10),
-    "one byte more": sized((32 << 10) + 1),
+    "the largest message": sized(60 << 10),
+    "one byte more": sized((60 << 10) + 1),
     "a deadline that has passed": dueIn(-30),
     "a deadline nearly five minutes off": dueIn(270),
     "a deadline over five minutes off": dueIn(330),
@@ -242,6 +234,7 @@ async function heir(): Promise<void> {
   await step("a renewal", old, "handoff", founder.id, "--renew");
   await must("--profile", young, "circle", "create", founder.id, "late");
   await must("--profile", young, "add", `${founder.id}/late`, "owner");
+  await must("--profile", old, "accept", `${founder.id}/late`);
   await step("passing ownership", old, "owner", founder.id, "heir");
   await step("the former owner's order", old, "handoff", founder.id, far.hint);
   await step("the heir's order", young, "handoff", founder.id, far.hint);

@@ -69,7 +69,7 @@ export class Founder {
   /** A `Create` gets the stream that it names. */
   sign(content: Content, stream = this.id, author = this.key, lifetimeS = LIFETIME_S): Addressed {
     const deadline = Math.floor(Date.now() / 1000) + lifetimeS;
-    const entry = { version: 1, author: author.public, salt: randomBytes(16).toString("hex"), deadline, content };
+    const entry = { version: 2, author: author.public, salt: randomBytes(16).toString("hex"), deadline, content };
     const creates = content.kind === "Create";
     const digest = hash.entry({ ...entry, group: this.id, stream: creates ? "00".repeat(32) : stream });
     return {
@@ -80,6 +80,11 @@ export class Founder {
 
   signCircle(): Addressed {
     return this.sign({ kind: "Create", name: "circle", history: "Full", profile: NO_PROFILE });
+  }
+
+  /** The offer of a place in `circle`, and its acceptance. */
+  signPlace(circle: string, user: SecretKey): Addressed[] {
+    return [this.sign({ kind: "Offer", user: user.public }, circle), this.sign({ kind: "Accept" }, circle, user)];
   }
 
   signJoin(user: SecretKey): Addressed {

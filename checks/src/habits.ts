@@ -63,9 +63,14 @@ function readingAndWriting(user: User, world: World, dice: Dice): Habits {
 export function memberHabits(user: User, others: readonly string[], world: World, dice: Dice): Habits {
   const somewhere = () => dice.pick([world.group, ...user.heads.keys()]);
   const other = () => dice.pick(others.filter((id) => id !== user.id));
+  const accept = async () => {
+    // Most circles have made no offer, and must then look like any absent one.
+    for (const circle of world.circles) if (!user.heads.has(circle)) await user.write(circle, { kind: "Accept" });
+  };
   return [
     ...readingAndWriting(user, world, dice),
     [10, async () => user.isFollowing || user.join(world.link)],
+    [12, accept],
     [3, () => user.resume()],
     [1, () => user.write(somewhere(), { kind: "Leave" })],
     [1, () => user.write(somewhere(), { kind: "Kick", user: other() })],
@@ -89,7 +94,7 @@ export function ownerHabits(owner: User, members: readonly string[], world: Worl
   };
   return [
     ...readingAndWriting(owner, world, dice),
-    [20, () => owner.write(dice.pick(shared), { kind: "Add", user: dice.pick(members) })],
+    [20, () => owner.write(dice.pick(shared), { kind: "Offer", user: dice.pick(members) })],
     [6, () => write({ kind: "Kick", user: dice.pick(members) })],
     [3, ban],
     [8, purge],

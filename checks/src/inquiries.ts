@@ -55,7 +55,7 @@ export async function inquiries(root: string, note: Note): Promise<void> {
   const [{ founder, group }, plain] = [await settle("secretive"), await settle("plain")];
   const creation = founder.signCircle();
   const circle = creation.stream;
-  await founder.commit([creation, founder.sign({ kind: "Add", user: key.public }, circle)]);
+  await founder.commit([creation, ...founder.signPlace(circle, key)]);
 
   const trial = async (setting: string, id = founder.id, server = home) =>
     note({ kind: "trial", story: "inquiry", setting, outcome: nameOf(await ask(server, id)) });

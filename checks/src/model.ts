@@ -21,7 +21,7 @@ const EMPTY: State = {
 };
 const RANKS = ["Member", "Moderator", "Owner"];
 const LEAST_RANK: Record<string, number> = { Message: 0, Leave: 0, Retract: 0, SetRole: 2 };
-export const BY_TENURE = ["Removal", "Expire", "Seal", "HandoffAborted"];
+export const BY_TENURE = ["Removal", "Expire", "Seal", "HandoffAborted", "Upgrade", "Close"];
 
 /** Why a user's entry would be refused in this state, or null. */
 export function refusal(
@@ -38,9 +38,10 @@ export function refusal(
     if (!invites.get(deed.invite ?? "")) return "InviteInvalid";
     return bans.has(author) ? (inCircle ? "InviteInvalid" : "Banned") : null;
   }
+  if (kind === "Accept") return roster.has(author) ? "AlreadyMember" : invites.has(author) ? null : "InviteInvalid";
   if (!roster.has(author)) return "NoAccess";
   if (rank(author) < (LEAST_RANK[kind] ?? 1)) return "NotAllowed";
-  if (kind === "Add") return roster.has(user) ? "AlreadyMember" : bans.has(user) ? "Banned" : null;
+  if (kind === "Offer") return roster.has(user) ? "AlreadyMember" : bans.has(user) ? "Banned" : null;
   if (kind === "Unban") return bans.has(user) ? null : "NoSuchTarget";
   if ((kind === "Kick" || kind === "SetRole") && !roster.has(user)) return "NoSuchTarget";
   return rank(user) >= rank(author) ? "NotAllowed" : null;
@@ -53,11 +54,13 @@ function fold(before: State, { position, entry }: Slot): State {
   if (full !== undefined) state.fullSince = full ? (state.fullSince ?? position) : null;
   if (topic !== undefined) state.topic = topic;
   if (retentionS !== undefined) state.retentionS = retentionS;
-  if (["Create", "Join", "Add"].includes(kind)) {
+  if (["Create", "Join", "Accept"].includes(kind)) {
     const floor = state.fullSince ?? position;
     state.roster.set(user, { role: kind === "Create" ? "Owner" : "Member", joined: position, floor });
   }
   if (["Leave", "Kick", "Ban", "Removal"].includes(kind)) state.roster.delete(user);
+  if (kind === "Offer") state.invites.set(user, 1);
+  if (["Join", "Accept", "Ban"].includes(kind)) state.invites.delete(user);
   if (kind === "Ban") state.bans.add(user);
   if (kind === "Unban") state.bans.delete(user);
   if (kind === "Invite") state.invites.set(invite, uses ?? Infinity);

@@ -80,7 +80,7 @@ interface EdgeKinds {
   /** One of a crowd. `answers` has what each try got. `commits` counts their joins in the stream. */
   crowded: { answers: string[]; gaveUp: boolean; joined: boolean; commits: number };
   /** `listed` and `readable` number a member's `circles` in the order of joining. */
-  fullSnapshot: { bytes: number; circles: number; listed: number[]; readable: number[] };
+  fullSnapshot: { bytes: number; circles: number; listed: number[] };
   /** What each of one reader's requests for a snapshot of `bytes` got, while none of them was read. */
   hoard: { bytes: number; answers: string[] };
   trial: {

@@ -5,9 +5,6 @@ import { only } from "./record.js";
 
 const SNAPSHOT_BYTES_MAX = 12 << 20;
 const UNSENT_BYTES_MAX = 24 << 20;
-const OLDEST_KEPT = 255;
-/** The manual says that there is room for about this many with the largest settings. */
-const LARGEST_THAT_FIT = 700;
 
 function outcomes(story: string, promised: Record<string, readonly string[]>): Rule {
   return ({ facts }, expect) => {
@@ -23,11 +20,10 @@ export const EDGE_RULES = {
   thoseWhoWaitGetInOnce({ facts }, expect) {
     for (const fact of only(facts, "crowded")) if (!fact.gaveUp) expect(fact.joined && fact.commits === 1, fact);
   },
-  fullSnapshotsKeepTheOldest({ facts }, expect) {
-    for (const { bytes, circles, listed, readable } of only(facts, "fullSnapshot")) {
-      expect(bytes <= SNAPSHOT_BYTES_MAX && listed.length >= LARGEST_THAT_FIT, { bytes, listed: listed.length });
-      for (let at = 0; at < circles; at++)
-        expect(listed.includes(at) || (at >= OLDEST_KEPT && readable.includes(at)), { circle: at });
+  fullSnapshotsListEveryCircle({ facts }, expect) {
+    for (const { bytes, circles, listed } of only(facts, "fullSnapshot")) {
+      expect(bytes <= SNAPSHOT_BYTES_MAX, { bytes });
+      for (let at = 0; at < circles; at++) expect(listed.includes(at), { circle: at });
     }
   },
   unreadSnapshotsAreCapped({ facts }, expect) {

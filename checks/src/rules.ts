@@ -2,7 +2,7 @@
 
 import { isDeepStrictEqual as equal } from "node:util";
 import { BY_TENURE, covers, entryName, type Model, type Rule, refusal, type State } from "./model.js";
-import { only, type Slot } from "./record.js";
+import { type Fact, only, type Slot } from "./record.js";
 import { EDGE_RULES } from "./rules-edges.js";
 import { LARGE_RULES } from "./rules-large.js";
 import { OPENING_RULES, TAIL_RULES } from "./rules-sessions.js";
@@ -19,6 +19,11 @@ function views({ facts }: Model) {
 
 function isRun(slots: readonly Slot[], first: number): boolean {
   return slots.every(({ position }, at) => position === first + at);
+}
+
+/** What anyone gets from a stream that they are not in. */
+function outsidersRefusal(fact: Fact<"write"> | Fact<"refusedRead">): string {
+  return fact.kind === "write" && fact.deed.kind === "Accept" ? "InviteInvalid" : "NoAccess";
 }
 
 const saved = {
@@ -53,7 +58,8 @@ const saved = {
     const salts = new Set(slots.map(({ entry }) => entry?.salt));
     // What a non-member sent is not remembered, and lands if it is repeated after a join.
     for (const write of only(facts, "write"))
-      if (write.salt && write.refusal && write.refusal !== "NoAccess") expect(!salts.has(write.salt), write);
+      if (write.salt && write.refusal && write.refusal !== outsidersRefusal(write))
+        expect(!salts.has(write.salt), write);
   },
   refusalsAreTrue({ facts, streams, firstSent }, expect) {
     for (const write of only(facts, "write")) {
@@ -62,15 +68,15 @@ const saved = {
       // A repeat may be given the refusal of its first copy.
       const span = { start: firstSent.get(entryName(write))?.start ?? write.start, end: write.end };
       const reasons = stream?.during(span).map((state) => refusal(state, write.user, write.deed, stream.isCircle));
-      const outside = ({ roster }: State) => !roster.has(write.deed.user ?? "");
+      const outside = ({ roster }: State) => !roster.has(write.deed.user ?? write.user);
       if (
-        write.deed.kind === "Add" &&
+        ["Offer", "Accept"].includes(write.deed.kind) &&
         streams
           .get(stream?.history.group ?? "")
           ?.during(span)
           .some(outside)
       )
-        reasons?.push("NoSuchTarget");
+        reasons?.push(write.deed.kind === "Offer" ? "NoSuchTarget" : "InviteInvalid");
       expect((reasons ?? ["NoAccess"]).includes(write.refusal), { write, reasons: [...new Set(reasons)] });
     }
   },
@@ -227,7 +233,7 @@ const secret = {
       const stream = streams.get(fact.stream);
       if (stream && !stream.isCircle) continue;
       const hidden = !stream?.during({ ...fact, start: 0 }).some(({ roster }) => roster.has(fact.user));
-      if (hidden && (fact.refusal || "receipt" in fact)) expect(fact.refusal === "NoAccess", fact);
+      if (hidden && (fact.refusal || "receipt" in fact)) expect(fact.refusal === outsidersRefusal(fact), fact);
     }
   },
   circlesLeaveNoTrace({ streams, firstSent }, expect) {

@@ -15,6 +15,7 @@ import {
 import type { Checks } from "./checks.js";
 import { Composer } from "./composer.js";
 import { button, byId, count, element, nextTask, quoted } from "./dom.js";
+import { Offers } from "./offers.js";
 import { Outbox } from "./outbox.js";
 import { People } from "./people.js";
 import { explain, showProblem } from "./problems.js";
@@ -67,6 +68,7 @@ export class Hall {
     if (session.snapshot.refusals.some((refusal) => refusal && refusal !== "AlreadyMember")) {
       byId("notice").replaceChildren("Part of this invite is no longer good.");
     }
+    const stopOffers = new Offers(this.group, this.people).watch();
     for await (const event of session) {
       this.handle(event);
       this.draw();
@@ -74,6 +76,7 @@ export class Hall {
       await nextTask();
     }
     this.composer.close();
+    stopOffers();
     this.checks.set("tail", "waiting", "Ended");
     byId("notice").replaceChildren("You are no longer a member of this group.");
   }

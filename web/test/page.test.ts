@@ -237,3 +237,20 @@ test("a false answer from the home is thrown away, and the page goes to the auth
   await say(page, "straight to ember");
   assert.ok(lies > 0);
 });
+
+test("a circle appears only once its offer is accepted", async (context) => {
+  const page = await newcomer(context);
+  await join(page, await cluster.found("Asking"));
+  await sees(page, "#check-tail.passed");
+  for (const circle of ["Wanted", "Unwanted"]) {
+    await cluster.owner("circle", "create", "Asking", circle);
+    await cluster.owner("add", `Asking/${circle}`, "Wren");
+  }
+  await page.evaluate('document.dispatchEvent(new Event("visibilitychange"))');
+  const offer = (name: string) => page.locator("#offers li", { hasText: `a place in ${name}` });
+  await offer("Unwanted").getByRole("button", { name: "Decline" }).click();
+  await offer("Unwanted").waitFor({ state: "detached" });
+  assert.deepEqual(await page.locator("#streams button").allTextContents(), ["Asking"]);
+  await offer("Wanted").getByRole("button", { name: "Accept" }).click();
+  await sees(page, "#streams button", "Wanted");
+});

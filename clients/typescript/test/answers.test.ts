@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { Chain } from "../src/verify/chain.js";
 import { verifyListing } from "../src/verify/listing.js";
+import { holdsOffers, verifyOffers } from "../src/verify/offers.js";
 import type { Commit } from "../src/verify/slots.js";
 import { type StreamState, verifySnapshot } from "../src/verify/snapshot.js";
 import { verifyReceipts, verifyVerdict } from "../src/verify/statement.js";
@@ -61,6 +62,10 @@ class Exchange {
       const { statement, commits, state } = verifyTail(this.chain, operation.tail, this.followed, frame);
       this.followed.set(state.head.stream, state);
       return { time: statement.value.time, commits: commits.map(commitShown), ...stateShown(state) };
+    }
+    if (holdsOffers(frame)) {
+      const { offers, next } = verifyOffers(this.chain, ask, frame);
+      return { offers, next };
     }
     if (frame.kind === "Verdicts") {
       const { statement, verdict } = verifyVerdict(this.chain, ask, frame);

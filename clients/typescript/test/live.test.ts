@@ -182,10 +182,16 @@ test("a session gains a circle, loses it, and ends with a ban", limit, async ({ 
   await cluster.owner("send", "Circles/Inner", "from before");
   const key = new SecretKey();
   const client = await atHome({ key });
-  const { session } = await client.join(link, { signal });
+  const { group, session } = await client.join(link, { signal });
   const watch = new Watch(session);
 
-  await cluster.owner("add", "Circles/Inner", key.public);
+  for (const kind of ["Decline", "Accept"] as const) {
+    await cluster.owner("add", "Circles/Inner", key.public);
+    const offers = await all(group.offers());
+    assert.deepEqual([offers.map(({ name }) => name), (await group.snapshot()).streams.length], [["Inner"], 1]);
+    await group.write(offers[0]?.circle ?? "", { kind });
+    assert.deepEqual(await all(group.offers()), []);
+  }
   await watch.until({ text: "from before" });
   await cluster.owner("kick", "Circles/Inner", key.public);
   await watch.until("StreamRemoved");
@@ -401,4 +407,12 @@ test("a group that its server has stopped is not called unreachable", limit, asy
   session.close();
   stopped = true;
   await assert.rejects(group.snapshot(), Stopped);
+});
+
+test("the largest message arrives whole, and one byte more is not sent", limit, async ({ signal }) => {
+  const { group, session } = await (await atHome({})).join(await cluster.found("Large"), { signal });
+  const text = "x".repeat(60 << 10);
+  await assert.rejects(group.sendText(group.id, `${text}x`), RangeError);
+  await group.sendText(group.id, text);
+  await new Watch(session).until({ text });
 });

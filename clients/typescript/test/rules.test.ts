@@ -20,12 +20,14 @@ import { Content, Entry, Header, Slot } from "../src/wire/entries.js";
 import { Frame, Statement, Verdict } from "../src/wire/frames.js";
 import { Card, ChainRecord } from "../src/wire/records.js";
 import { Ask, Request } from "../src/wire/requests.js";
-import { Roots, Settings, signed, type Token, token, ZERO } from "../src/wire/state.js";
+import { Invite, Member, Roots, Settings, signed, type Token, token, ZERO } from "../src/wire/state.js";
 import { failureOf, type Json, read, shown, vectors } from "./vectors.js";
 
 const CODECS: Json = {
   Content,
   Settings,
+  Member,
+  Invite,
   Slot,
   Verdict,
   Request,
@@ -39,19 +41,26 @@ const CODECS: Json = {
 
 test("no file of vectors is left out", () => {
   const files = readdirSync(new URL("../../../vectors", import.meta.url)).filter((name) => name.endsWith(".json"));
-  const covered = "answers chains encodings evidence hashes histories links maps signatures trees";
+  const covered = "answers chains encodings evidence hashes histories links maps signatures trees upgrades";
   assert.deepEqual(
     files.sort(),
     covered.split(" ").map((name) => `${name}.json`),
   );
 });
 
-test("encodings", () => {
-  const { valid, invalid } = vectors("encodings");
+/** Runs a test on each file, and on the one that release 0.1.0 made. Since then a value may have gained fields. */
+function inEachFormat(names: string[], run: (file: Json, same: (now: Json, then: Json) => void) => void): void {
+  for (const name of names) test(name, () => run(vectors(name), assert.deepEqual));
+  const only = (now: Json, then: Json) => Object.fromEntries(Object.keys(then).map((name) => [name, now[name]]));
+  const old = `format-1/${names[0]}`;
+  test(old, () => run(vectors(old), (now, then) => assert.deepEqual(now.format === 1 ? only(now, then) : now, then)));
+}
+
+inEachFormat(["encodings"], ({ valid, invalid }, same) => {
   for (const { type, hex, value } of valid) {
     const codec: Codec<unknown> = CODECS[type];
     const decoded = read(codec, hex);
-    assert.deepEqual(shown(decoded), value);
+    same(shown(decoded), value);
     assert.equal(bytesToHex(encode(codec, decoded)), hex);
   }
   for (const { type, hex, name } of invalid)
@@ -62,8 +71,7 @@ test("encodings", () => {
     );
 });
 
-test("hashes", () => {
-  const { entries, values } = vectors("hashes");
+inEachFormat(["hashes"], ({ entries, values }) => {
   for (const { group, stream, ...expected } of entries) {
     const entry = read(Entry, expected.entry);
     assert.equal(entryDigest(group, stream, entry), expected.digest);
@@ -158,8 +166,7 @@ test("chains and cards", () => {
   for (const { card, valid, name } of cards) assert.equal(verifyCard(read(signed(Card), card)) !== null, valid, name);
 });
 
-test("histories", () => {
-  const { group, records, streams } = vectors("histories");
+inEachFormat(["histories", "upgrades"], ({ group, records, streams }, same) => {
   const chain = Chain.verify(group, read(list(ChainRecord), records));
   for (const { stream, slots, ids, state } of streams) {
     let settings = read(Settings, "00".repeat(7));
@@ -182,7 +189,7 @@ test("histories", () => {
     );
     settings = { ...settings, format: commits[0]?.entry?.version ?? 0 };
     for (const { entry, position } of commits) if (entry) settings = settingsAfter(settings, entry.content, position);
-    assert.deepEqual(shown(settings), state.settings);
+    same(shown(settings), state.settings);
     assert.deepEqual([tip.roots.settings, tip.roots.members], [hash.settings(settings), BigInt(state.roster.length)]);
   }
 });

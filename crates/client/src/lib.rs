@@ -42,6 +42,7 @@ mod heads;
 mod history;
 mod link;
 mod listing;
+mod offers;
 mod open;
 mod outage;
 mod parallel;

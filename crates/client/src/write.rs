@@ -202,11 +202,6 @@ impl Group {
         self.write(stream, Content::Revoke { key }).await
     }
 
-    /// Adds a member of the group to a circle.
-    pub async fn add(&self, circle: StreamId, user: PublicKey) -> Result<Receipt, Error> {
-        self.write(circle, Content::Add { user }).await
-    }
-
     /// Leaves a circle, or by the group-wide stream the whole group.
     pub async fn leave(&self, stream: StreamId) -> Result<Receipt, Error> {
         self.write(stream, Content::Leave).await

@@ -139,7 +139,8 @@ impl Names {
         self.0.get(user)
     }
 
-    fn of(&self, user: &PublicKey) -> String {
+    /// The start of a member's key, and their name if it is known.
+    pub fn of(&self, user: &PublicKey) -> String {
         self.get(user).map_or(short(user), |name| format!("{} {}", short(user), quoted(name)))
     }
 

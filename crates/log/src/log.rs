@@ -138,6 +138,11 @@ impl<M: Machine> Log<M> {
         self.0.replica.leads.subscribe()
     }
 
+    /// Whether this replica leads a follower that is fetching its state.
+    pub fn awaits_refill(&self) -> bool {
+        self.0.replica.awaits_refill()
+    }
+
     /// How long work or packets are waiting in this replica's queues. Near zero unless its machine
     /// or its link is overloaded.
     pub fn lag(&self) -> Duration {

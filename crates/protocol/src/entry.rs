@@ -26,7 +26,7 @@ pub enum Content {
     Create { name: String, history: Policy, profile: Profile },
     /// Admits the author. `proof` is the invite's signature over group, stream and author.
     Join { invite: PublicKey, proof: Signature, profile: Profile },
-    /// A circle's moderator admits a member of the group.
+    /// Format 1 only: a circle's moderator admits a member of the group, unasked.
     Add { user: PublicKey },
     /// The author leaves.
     Leave,

@@ -18,6 +18,7 @@ impl Content {
             Self::Upgrade | Self::Offer { .. } | Self::Accept | Self::Decline | Self::Close(_) => {
                 FORMAT_VERSION..=FORMAT_VERSION
             }
+            Self::Add { .. } => FORMAT_1..=FORMAT_1,
             _ => FORMAT_1..=FORMAT_VERSION,
         }
     }

@@ -6,10 +6,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{encode_into, tagged};
-use crate::limits::{ENTRIES_MAX, SNAPSHOT_STREAMS_MAX, TAIL_STEPS_MAX};
+use crate::limits::{ENTRIES_MAX, OFFERS_MAX, SNAPSHOT_STREAMS_MAX, TAIL_STEPS_MAX};
 use crate::{
-    ChainPart, CommitId, GroupId, Hash, Header, Invite, MapProof, Member, Opening, Refusal, Roots,
-    Settings, Signed, Slot, Slots, StreamId, Tag, Time, bounded, hash,
+    ChainPart, CommitId, GroupId, Hash, Header, Invite, MapProof, Member, Opening, PublicKey,
+    Refusal, Roots, Settings, Signed, Slot, Slots, StreamId, Tag, Time, bounded, hash,
 };
 
 const CHAIN_TAG: u8 = 0;
@@ -174,6 +174,21 @@ pub enum Verdict {
     /// The hash of where each page of the answer starts and ends, and of what it withholds. A slot
     /// has the same id whether or not it is withheld, so the heads do not cover that.
     Pages(Hash),
+    /// The answer to [`crate::Operation::Offers`]. A full list may be followed by more.
+    Offers(#[serde(deserialize_with = "bounded::list::<OFFERS_MAX, _, _>")] Vec<Offer>),
+}
+
+/// A place in a circle, which the member can accept or decline.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    /// The circle.
+    pub circle: StreamId,
+    /// Its present name.
+    pub name: String,
+    /// The moderator who made the offer.
+    pub maker: PublicKey,
+    /// The last time at which it can be accepted.
+    pub expires: Time,
 }
 
 impl Verdict {

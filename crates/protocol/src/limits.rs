@@ -30,9 +30,12 @@ pub const ADDRESS_BYTES_MAX: usize = 255;
 pub const HINTS_MAX: usize = 8;
 /// Entries in one request.
 pub const ENTRIES_MAX: usize = 256;
-/// A member in this many circles cannot create or join another.
+/// A member in this many circles cannot enter another. One that they were the last to leave counts
+/// for [`DEADLINE_S_MAX`] more.
 pub const CIRCLES_MAX: usize = 1024;
-/// Streams in a snapshot. Others can add a member to more, and then some are left out.
+/// Offers in one answer.
+pub const OFFERS_MAX: usize = 256;
+/// Streams in a snapshot. It is more than [`CIRCLES_MAX`], which format 1 did not hold to.
 pub const SNAPSHOT_STREAMS_MAX: usize = 2048;
 /// Once a snapshot's pages have this [weight](crate::Page::weight), the rest may be left out.
 pub const SNAPSHOT_PAGES_WEIGHT: usize = 2 << 20;

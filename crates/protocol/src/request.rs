@@ -113,6 +113,8 @@ pub enum Operation {
     List { stream: StreamId, map: MapName, from: Hash, rows: u32 },
     /// By the owner: hand the group to the server at `target`. Answered when the attempt ends.
     HandOff { order: Signed<Order>, target: Hint },
+    /// The user's offers from the circles whose ids come after `after`. Served in the history lane.
+    Offers { after: StreamId },
 }
 
 /// See [`Operation::Open`].

@@ -1,6 +1,7 @@
 //! What users do. They act on what they last saw, so many actions are rightly refused.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use guildhall_client::{Error, Group};
 use guildhall_protocol::limits::ENTRIES_MAX;
@@ -147,6 +148,7 @@ impl<'a> Actor<'a> {
             }
             Action::Page => self.page(stream, size).await,
             Action::Roster => self.roster(stream).await,
+            Action::Add => self.add(stream).await,
             Action::JoinCircle => self.join_circle().await,
             Action::CreateCircle => match self.cast.sign_circle(self.guild, self.user).await {
                 Ok(entry) => self.submit(vec![entry]).await,
@@ -182,7 +184,6 @@ impl<'a> Actor<'a> {
                 let home = self.handle.client().profile().home.filter(|_| dice.one_in(2));
                 Content::SetProfile(Profile { name: dice.within(0..100).to_string(), home })
             }
-            Action::Add => Content::Add { user: self.cast.any_user().client.user() },
             Action::Kick => Content::Kick { user },
             Action::Ban => Content::Ban { user },
             Action::Unban => Content::Unban { user },
@@ -201,6 +202,30 @@ impl<'a> Actor<'a> {
         };
         let entry = self.handle.sign(stream, content).await?;
         self.submit(vec![entry]).await
+    }
+
+    /// Offers anyone a place. Most answer one of their offers at once, and most of those accept.
+    async fn add(&mut self, stream: StreamId) -> Result<(), Error> {
+        let dice = &self.cast.stage.dice;
+        let user = dice.index(self.guild.handles.len());
+        let handle = &self.guild.handles[user];
+        let offer =
+            self.handle.sign(stream, Content::Offer { user: handle.client().user() }).await?;
+        self.submit(vec![offer]).await?;
+        let mut guest = Self { user, handle, streams: Vec::new(), posted: Vec::new(), ..*self };
+        let answered = async {
+            let offers = handle.offers().await?;
+            let Some(offer) =
+                offers.get(dice.index(offers.len().max(1))).filter(|_| !dice.one_in(8))
+            else {
+                return Ok(());
+            };
+            let answer = if dice.one_in(8) { Content::Decline } else { Content::Accept };
+            guest.submit(vec![handle.sign(offer.circle, answer).await?]).await
+        };
+        // A failure is the guest's, and is judged by their route.
+        let _ = self.cast.stage.vet(handle, answered.await);
+        Ok(())
     }
 
     fn setting(&self) -> Setting {
@@ -272,15 +297,18 @@ impl<'a> Actor<'a> {
 
     async fn zigzag(&mut self, stream: StreamId) -> Result<(), Error> {
         let mut watcher = Self { streams: self.streams.clone(), posted: Vec::new(), ..*self };
-        let streams = [self.guild.id.stream(), stream];
+        // The first and the last stream of a snapshot are those that a tear would set furthest apart.
+        let last = watcher.snapshot().await?.last().map_or(stream, |(last, _)| *last);
+        let (streams, is_done) = ([self.guild.id.stream(), last], AtomicBool::new(false));
         let write = async {
             for turn in 0..6 {
                 self.send(streams[turn % 2], 1, 0).await?;
             }
+            is_done.store(true, Ordering::Relaxed);
             Ok(())
         };
         let watch = async {
-            for _ in 0..3 {
+            while !is_done.load(Ordering::Relaxed) {
                 watcher.snapshot().await?;
             }
             Ok(())

@@ -154,9 +154,12 @@ impl Cast {
             let keeper = dice.index(KEEPERS);
             let (circle, handle) =
                 (self.sign_circle(&guild, keeper).await?, &guild.handles[keeper]);
-            let (stream, user) = (circle.stream, self.any_user().client.user());
-            let add = handle.sign(stream, Content::Add { user }).await?;
-            handle.submit(vec![circle, add]).await?;
+            let guest = &guild.handles[dice.index(guild.handles.len())];
+            let (stream, user) = (circle.stream, guest.client().user());
+            let offer = handle.sign(stream, Content::Offer { user }).await?;
+            handle.submit(vec![circle, offer]).await?;
+            let accept = guest.sign(stream, Content::Accept).await?;
+            guest.submit(vec![accept]).await?;
         }
         Ok(guild)
     }
@@ -176,10 +179,6 @@ impl Cast {
 
     pub fn policy(&self) -> Policy {
         self.stage.dice.pick(&[Policy::SinceJoin, Policy::Full])
-    }
-
-    pub fn any_user(&self) -> &User {
-        &self.users[self.stage.dice.index(self.users.len())]
     }
 
     pub fn home(&self) -> &Arc<Operator> {

@@ -69,6 +69,7 @@ fn a_tail_at_a_former_home_still_shows_new_circles() {
         mover.group().set_profile(Profile::default()).await.unwrap();
         let circle = keeper.create_circle("late", Policy::Full).await.unwrap();
         keeper.add(circle, mover.group().client().user()).await.unwrap();
+        mover.group().accept(circle).await.unwrap();
         let added = async {
             while !matches!(mover.next().await, Ok(Some(Event::StreamAdded(id))) if id == circle) {}
         };

@@ -12,7 +12,7 @@ import type { Receipt } from "../verify/statement.js";
 import type { Verified } from "../verify/verified.js";
 import { utf8 } from "../wire/bcs.js";
 import type { Addressed, Content } from "../wire/entries.js";
-import type { Refusal } from "../wire/frames.js";
+import type { Offer, Refusal } from "../wire/frames.js";
 import type { Card, Hint } from "../wire/records.js";
 import type { MapName, Window } from "../wire/requests.js";
 import type { Hash, Signed } from "../wire/state.js";
@@ -133,6 +133,11 @@ export class Group {
   /** Every row of a map. Each page of it is proven complete under the head of its moment. */
   list<Name extends MapName>(stream: Hash, map: Name): AsyncIterable<Row<MapValues[Name]>> {
     return this.parts.reader.list(stream, map, never());
+  }
+
+  /** The places in circles that the user has been offered. Answer one by writing `Accept` or `Decline` to its circle. */
+  offers(): AsyncIterable<Offer> {
+    return this.parts.reader.offers(never());
   }
 
   sendText(stream: Hash, text: string): Promise<Receipt> {

@@ -4,10 +4,11 @@ import { check } from "../lie.js";
 import type { Row } from "../rules/map.js";
 import type { Chain } from "../verify/chain.js";
 import { type Listing, type MapValues, verifyListing } from "../verify/listing.js";
+import { type Offers, verifyOffers } from "../verify/offers.js";
 import type { Commit } from "../verify/slots.js";
 import { type Snapshot, type StreamView, verifySnapshot } from "../verify/snapshot.js";
 import type { Head } from "../wire/entries.js";
-import type { Frame } from "../wire/frames.js";
+import type { Frame, Offer } from "../wire/frames.js";
 import type { Ask, MapName, Operation, Window } from "../wire/requests.js";
 import { type Hash, ZERO } from "../wire/state.js";
 import type { Won } from "./caller.js";
@@ -134,6 +135,20 @@ export class GroupReader {
       hangUp();
       yield* value.answer.rows;
       next = value.answer.next;
+    }
+  }
+
+  async *offers(signal: AbortSignal): AsyncGenerator<Offer, void> {
+    let after: Hash | null = ZERO;
+    while (after !== null) {
+      const { value, hangUp }: Won<Reply<Offers>> = await this.requester.ask(
+        { kind: "Offers", after },
+        verifyOffers,
+        signal,
+      );
+      hangUp();
+      yield* value.answer.offers;
+      after = value.answer.next;
     }
   }
 

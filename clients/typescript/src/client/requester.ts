@@ -5,6 +5,7 @@ import type { Frames, Lane } from "../net/transport.js";
 import { hash } from "../rules/hashes.js";
 import { randomHex } from "../rules/keys.js";
 import type { Chain } from "../verify/chain.js";
+import { holdsOffers } from "../verify/offers.js";
 import { type Answer, verifyReceipts, verifyVerdict } from "../verify/statement.js";
 import type { Addressed } from "../wire/entries.js";
 import type { Frame, Refusal } from "../wire/frames.js";
@@ -81,7 +82,7 @@ export class Requester {
           return {
             request: via ? { kind: "ViaHome", ask: signed, secret } : { kind: "Ask", value: signed },
             verify(frame) {
-              if (frame.kind !== "Verdicts") {
+              if (frame.kind !== "Verdicts" || holdsOffers(frame)) {
                 const value = verify(chain, ask, frame);
                 return { statement: value.statement, value };
               }

@@ -33,7 +33,7 @@ export function isByAuthority({ kind }: Content): boolean {
 }
 
 function isInFormat({ version, content: { kind } }: Entry): boolean {
-  return version > FORMAT_1 || !["Upgrade", "Offer", "Accept", "Decline", "Close"].includes(kind);
+  return !(version === FORMAT_1 ? ["Upgrade", "Offer", "Accept", "Decline", "Close"] : ["Add"]).includes(kind);
 }
 
 /** Whether the fold could have taken this entry here and then, as far as that shows without the state. */

@@ -15,6 +15,7 @@ export const LIMITS = {
   keysBytes: 8 << 10,
   purgeRanges: 256,
   entries: 256,
+  offers: 256,
   /** Once a snapshot's pages weigh this much, the rest may be left out. */
   pagesWeight: 2 << 20,
   slots: 4096,

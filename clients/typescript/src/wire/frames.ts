@@ -3,7 +3,7 @@
 import { bytes, choice, type Infer, list, option, string, struct, u8, u32, u64, variants } from "./bcs.js";
 import { Addressed, Head, Header, Opening } from "./entries.js";
 import { ChainPart, ChainRecord } from "./records.js";
-import { Hash, Invite, Member, Roots, Settings, signed, token } from "./state.js";
+import { Hash, Invite, Key, Member, Roots, Settings, signed, token } from "./state.js";
 
 export const Refusal = choice(
   "NoAccess",
@@ -24,12 +24,17 @@ export const Refusal = choice(
 );
 export type Refusal = Infer<typeof Refusal>;
 
+/** A place in a circle, which the member can accept or decline. */
+export const Offer = struct({ circle: Hash, name: string, maker: Key, expires: u32 });
+export type Offer = Infer<typeof Offer>;
+
 export const Verdict = variants({
   Committed: { value: Header },
   Joined: {},
   Refused: { value: Refusal },
   Handoff: { value: variants({ Declined: {}, Stalled: {}, CopyFailed: {}, Incompatible: { value: u8 } }) },
   Pages: { value: Hash },
+  Offers: { value: list(Offer, 256) },
 });
 export type Verdict = Infer<typeof Verdict>;
 

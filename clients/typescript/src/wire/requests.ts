@@ -29,6 +29,7 @@ export const Operation = variants({
   Read: { value: Want },
   List: { stream: Hash, map: MapName, from: Hash, rows: u32 },
   HandOff: { order: signed(Order), target: Hint },
+  Offers: { after: Hash },
 });
 export type Operation = Infer<typeof Operation>;
 

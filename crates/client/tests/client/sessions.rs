@@ -72,11 +72,12 @@ fn circles_come_and_go_and_a_ban_ends_the_session() {
         run(async {
             let world = Federation::new(Policy::SinceJoin).await;
             let (user, mut session) = world.member(via_home).await;
-            let user = user.client.user();
+            let (user, device) = (user.client.user(), session.group().clone());
             let circle = world.owner.create_circle("Officers", Policy::SinceJoin).await.unwrap();
             for _ in 0..2 {
                 world.post_sized(circle, 2, 8).await;
-                let added = world.owner.add(circle, user).await.unwrap().position();
+                world.owner.add(circle, user).await.unwrap();
+                let added = device.accept(circle).await.unwrap().position();
                 let mut events =
                     reach(&mut session, circle, world.post_sized(circle, 70, 8).await).await;
                 assert!(

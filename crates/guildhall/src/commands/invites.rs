@@ -1,5 +1,6 @@
 //! Making invites, using them, and finding out why one leads nowhere.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use guildhall_client::{Diagnosis, Event, SourceReport, View};
@@ -16,7 +17,7 @@ use crate::failure::{Failure, Kind, OrFail, Outcome};
 use crate::files;
 use crate::names::short;
 use crate::output::timestamp;
-use crate::visit::Place;
+use crate::visit::{self, Place};
 
 /// A link as it was pasted. Not parsed by clap, whose errors would repeat the secret.
 #[derive(clap::Args)]
@@ -98,12 +99,12 @@ pub enum InviteCommand {
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
         uses: Option<u32>,
     },
-    /// List a stream's invites
+    /// List a stream's invites and offers, with their makers
     List {
         /// GROUP or GROUP/CIRCLE
         place: Place,
     },
-    /// Withdraw an invite
+    /// Withdraw an invite or an offer
     Revoke {
         /// GROUP or GROUP/CIRCLE
         place: Place,
@@ -142,16 +143,35 @@ impl InviteCommand {
 
 async fn list(account: &mut Account, place: &Place) -> Outcome {
     let visit = account.visit(place).await?;
+    let (names, now) = (visit::names(&visit.group).await?, visit.snapshot.time());
+    let mut makers = BTreeMap::new();
     let mut pages = visit.group.list(visit.stream, MapName::Invites, LISTING_ROWS_MAX);
     while let Some(page) = pages.next().await? {
         let Rows::Invites(rows) = page.rows() else { continue };
-        for &(key, Invite { expires, uses, .. }) in rows {
-            let verb = if expires < visit.snapshot.time() { "expired" } else { "expires" };
-            let left = uses.map_or("any number".into(), |uses| uses.to_string());
-            account.output.emit(
-                json!({ "invite": key, "expires": expires, "uses": uses }),
-                format_args!("{} {verb} {}, uses left: {left}", short(key), timestamp(expires)),
-            )?;
+        for &(key, invite @ Invite { expires, uses, origin }) in rows {
+            let maker = origin.map(|origin| origin.maker);
+            if let Some(maker) = maker.filter(|maker| !makers.contains_key(maker)) {
+                makers.insert(maker, visit.group.member(visit.stream, maker).await?);
+            }
+            let is_live = invite.is_live(now, maker.and_then(|maker| makers[&maker].as_ref()));
+            let term = match (is_live, expires < now) {
+                (true, _) => format!("expires {}", timestamp(expires)),
+                (_, true) => format!("expired {}", timestamp(expires)),
+                _ => "died with its maker's right to invite".into(),
+            };
+            let kind = match invite.is_offer() {
+                true => format!("an offer to {}", names.of(&key)),
+                false => format!(
+                    "uses left: {}",
+                    uses.map_or("any number".into(), |uses| uses.to_string())
+                ),
+            };
+            let by = maker.map_or(String::new(), |maker| format!(", by {}", names.of(&maker)));
+            let value = json!({
+                "invite": key, "expires": expires, "uses": uses,
+                "maker": maker, "offer": invite.is_offer(), "live": is_live,
+            });
+            account.output.emit(value, format_args!("{} {term}, {kind}{by}", short(key)))?;
         }
     }
     Ok(())

@@ -28,7 +28,7 @@ pub enum MemberCommand {
         /// GROUP or GROUP/CIRCLE
         place: Place,
     },
-    /// Add a member of the group to a circle
+    /// Offer a member of the group a place in a circle. They are in once they accept
     Add(Subject),
     /// Leave a circle, or a group with all its circles. You can no longer read them
     Leave {
@@ -89,7 +89,7 @@ impl MemberCommand {
                     .next("name GROUP/CIRCLE, or use `guildhall invite create GROUP`"))
             }
             Self::Add(subject) => {
-                subject.write(account, "Added", |user| Content::Add { user }).await
+                subject.write(account, "Offered", |user| Content::Offer { user }).await
             }
             Self::Leave { place } => {
                 let visit = account.visit(&place).await?;

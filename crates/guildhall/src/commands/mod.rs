@@ -7,6 +7,7 @@ mod identity;
 mod invites;
 mod members;
 mod messages;
+mod offers;
 mod reading;
 mod server;
 mod settings;
@@ -108,6 +109,8 @@ enum UserCommand {
     Invite(invites::InviteCommand),
     #[command(flatten)]
     Members(members::MemberCommand),
+    #[command(flatten)]
+    Offers(offers::OfferCommand),
     /// Show or change a stream's name, topic, history policy, retention and application keys
     Settings(settings::SettingsCommand),
     #[command(flatten)]
@@ -169,6 +172,7 @@ impl UserCommand {
             Self::Circle(command) => command.run(account).await,
             Self::Invite(command) => command.run(account).await,
             Self::Members(command) => command.run(account).await,
+            Self::Offers(command) => command.run(account).await,
             Self::Settings(command) => command.run(account).await,
             Self::Governance(command) => command.run(account).await,
             Self::Audit(command) => command.run(account).await,

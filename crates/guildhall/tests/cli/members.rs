@@ -79,6 +79,7 @@ fn circles_are_seen_by_their_members_alone() {
     bob.fails("send Guild/Plans hello", Kind::Usage, "no circle has the name");
 
     ada.ok("add Guild/Plans bob");
+    bob.ok("accept Guild/Plans");
     let cyd = world.member("cyd", &ada.invite("Guild --with Plans"));
     assert_eq!(cyd.messages("Guild/plans"), ["first"]);
     assert_eq!(bob.column("roster Guild/Plans", "name"), ["ada", "bob", "cyd"]);
@@ -229,4 +230,35 @@ fn a_tail_resumes_where_it_stopped() {
     assert_consecutive(&lines);
     assert_eq!(lines[lines.len() - 2]["text"], "missed 24");
     assert!(bob.column("tail Guild --resume --no-follow", "position").is_empty());
+}
+
+#[test]
+fn an_offer_is_listed_declined_withdrawn_and_accepted() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, link) = world.guild(&server);
+    let bob = world.member("bob", &link);
+    ada.ok("circle create Guild Plans");
+    ada.ok("add Guild/Plans bob");
+    assert_eq!(bob.column("offers Guild", "maker"), [ada.key()]);
+    assert!(bob.json("circle list Guild").is_empty());
+    assert_eq!(ada.column("invite list Guild/Plans", "offer"), [true]);
+    bob.ok("decline Guild/Plans");
+    ada.ok("add Guild/Plans bob");
+    ada.ok(&format!("invite revoke Guild/Plans {}", bob.key()));
+    bob.fails("accept Guild/Plans", Kind::Usage, "no offer");
+    bob.fails("accept Guild", Kind::Usage, "circle");
+    ada.ok("add Guild/Plans bob");
+    bob.ok("accept Guild/Plans");
+
+    let largest = "x".repeat(60 << 10);
+    assert_eq!(bob.run("send Guild/Plans", format!("{largest}x").as_bytes()).0, Kind::Usage as i32);
+    assert_eq!(bob.run("send Guild/Plans", largest.as_bytes()).0, 0);
+    assert_eq!(ada.messages("Guild/Plans"), [largest]);
+
+    ada.ok("role Guild/Plans bob moderator");
+    bob.invite("Guild/Plans");
+    assert_eq!(ada.column("invite list Guild/Plans", "live"), [true]);
+    ada.ok("role Guild/Plans bob member");
+    assert_eq!(ada.column("invite list Guild/Plans", "live"), [false]);
 }

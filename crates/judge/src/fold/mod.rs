@@ -105,7 +105,7 @@ impl<'a> State<'a> {
                 self.admit(user, Role::Member, profile, place);
             }
             Fact::Add(user) => {
-                let needs_consent = self.settings.format > 2;
+                let needs_consent = self.settings.format > 1;
                 self.breaches.extend(needs_consent.then_some((position, Breach::NoConsent)));
                 self.admit(user, Role::Member, &Stated::Blank, place);
             }

@@ -85,7 +85,7 @@ pub async fn churn(world: &World, planned: &PlannedChurn) -> Option<Removal> {
         ChurnKind::Leave => (who, Content::Leave),
         ChurnKind::Kick | ChurnKind::CircleRemove => (moderator, Content::Kick { user }),
         ChurnKind::Ban => (moderator, Content::Ban { user }),
-        ChurnKind::CircleAdd => (moderator, Content::Add { user }),
+        ChurnKind::CircleAdd => (moderator, Content::Offer { user }),
         ChurnKind::CircleCreate => {
             let (name, history) =
                 (plan.stream_name(who.stream), translate::policy(stream.full_history));
@@ -101,6 +101,7 @@ pub async fn churn(world: &World, planned: &PlannedChurn) -> Option<Removal> {
         }
     }
     match spec.kind {
+        ChurnKind::CircleAdd => _ = world.control(who, Content::Accept).await,
         ChurnKind::CircleCreate => _ = world.creators.lock().insert(who.stream, who.user),
         ChurnKind::Leave | ChurnKind::Kick | ChurnKind::Ban => {
             _ = world.crowds.of(group).circles.remove(&who.user)

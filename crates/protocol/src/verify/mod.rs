@@ -4,6 +4,7 @@
 mod commits;
 mod lie;
 mod listing;
+mod offers;
 mod snapshot;
 mod statement;
 mod tail;
@@ -11,6 +12,7 @@ mod tail;
 pub use commits::{AuthorCheck, CheckAll, Commit};
 pub use lie::Lie;
 pub use listing::{Rows, VerifiedListing};
+pub use offers::VerifiedOffers;
 pub use snapshot::{VerifiedSnapshot, VerifiedStream};
 pub use statement::{Receipt, VerifiedVerdicts, check_statement};
 pub use tail::{Follower, SignedFrame, TailUpdate};

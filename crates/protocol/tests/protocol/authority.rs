@@ -302,6 +302,21 @@ impl Authority {
                 let statement = sign(vec![header.head()], vec![]);
                 return Frame::Listing { statement, header, roots: state.roots(), through, rows };
             }
+            &Operation::Offers { after } => {
+                let offer = |(&circle, stream): (&StreamId, &Stream)| {
+                    let (state, name) = (stream.state(), stream.state().settings.name.clone());
+                    let &Invite { expires, origin, .. } =
+                        state.live_invite(&ask.user, self.time)?;
+                    (circle > after).then_some(Offer {
+                        circle,
+                        name,
+                        maker: origin?.maker,
+                        expires,
+                    })
+                };
+                let offers = self.streams.iter().filter_map(offer).collect();
+                return Frame::Verdicts(sign(vec![], vec![Verdict::Offers(offers)]));
+            }
             Operation::HandOff { .. } => {
                 let verdict = Verdict::Handoff(HandoffOutcome::Declined);
                 return Frame::Verdicts(sign(vec![], vec![verdict]));

@@ -135,7 +135,7 @@ fn rows<V: Clone + serde::Serialize>(map: &MerkleMap<V>) -> BTreeMap<PublicKey, 
 }
 
 /// Replays a stream as it is served, with its purged messages withheld.
-fn audit(group: &Authority, stream: &Stream) -> Result<Tip, ReplayError> {
+pub fn audit(group: &Authority, stream: &Stream) -> Result<Tip, ReplayError> {
     let mut ledger = Ledger::start(group.group(), stream.tip().stream(), 0);
     let mut owed = Owed::default();
     for position in 0..stream.size() {

@@ -5,6 +5,7 @@ mod bounds;
 mod cases;
 mod evidence;
 mod fold;
+mod formats;
 mod links;
 mod messages;
 mod model;

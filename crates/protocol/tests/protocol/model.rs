@@ -76,6 +76,7 @@ impl Model {
             | Content::Accept
             | Content::Decline
             | Content::Close(_) => entry.version == 2,
+            Content::Add { .. } => entry.version == 1,
             _ => true,
         };
         check(is_there, Misplaced)?;

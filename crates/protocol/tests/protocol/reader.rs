@@ -51,6 +51,12 @@ impl Reader {
                 });
                 Ok(json!({ "time": verdicts.time(), "results": results.collect::<Value>() }))
             }
+            (Request::Ask(ask), Frame::Verdicts(statement))
+                if matches!(statement.value.verdicts[..], [Verdict::Offers(_), ..]) =>
+            {
+                let page = verifier.offers(&ask.value, &statement)?;
+                Ok(json!({ "offers": page.offers(), "next": page.next() }))
+            }
             (Request::Ask(ask), Frame::Verdicts(statement)) => {
                 let (verdict, time) = verifier.verdict(&ask.value, &statement)?;
                 Ok(json!({ "time": time, "verdict": verdict }))

@@ -78,7 +78,7 @@ pub fn founded_in(format: u8, history: Policy) -> Authority {
     group
 }
 
-/// Tenure 0. The circle has full history, and its slot 1 is expired by 5.
+/// Tenure 0. The circle has full history, and its slot 1 is expired by 6.
 pub fn early() -> Authority {
     let mut group = founded(Policy::SinceJoin);
     group.post("olga", message("before anyone came")); // 2
@@ -96,9 +96,10 @@ pub fn early() -> Authority {
     group.post("olga", message("newest")); // 14
 
     let circle = group.create_circle("ben", Policy::Full);
-    group.write("ben", circle, message("expired by 5"));
+    group.write("ben", circle, message("expired by 6"));
     group.write("ben", circle, Content::Set(Setting::RetentionS(Some(30))));
-    group.write("ben", circle, Content::Add { user: id("ada") });
+    group.write("ben", circle, Content::Offer { user: id("ada") });
+    group.write("ada", circle, Content::Accept);
     group.write("ada", circle, message("in the circle"));
     group.write("tenure 0", circle, Content::Expire { before: 2, retention_s: 30 });
     group

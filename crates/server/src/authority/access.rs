@@ -2,22 +2,15 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::limits::SNAPSHOT_STREAMS_MAX;
+use guildhall_protocol::limits::{OFFERS_MAX, SNAPSHOT_STREAMS_MAX};
 use guildhall_protocol::{
-    Addressed, Content, Frame, Hash, Head, HeadProof, Listing, MapName, PublicKey, Refusal,
-    Settings, Signed, Statement, StreamId, StreamSnapshot, Time, Verdict, Want,
+    Addressed, Content, Frame, Hash, Head, HeadProof, Invite, Listing, MapName, Offer, PublicKey,
+    Refusal, Settings, Signed, Statement, StreamId, StreamSnapshot, Time, Verdict, Want,
 };
 
 use crate::answer::Early;
 use crate::history::{Archive, Reach, ReadError, Reader, Stream};
 use crate::machine::Group;
-
-/// A snapshot without its pages.
-const SNAPSHOT_STATE_BYTES: usize = 8 << 20;
-/// So many streams fit in that, whatever their settings and proofs. The earliest joined are kept.
-const STREAMS_SURE_TO_FIT: usize = 256;
-/// Of the later circles, those whose settings are larger are the first to be left out.
-const PLAIN_SETTINGS_BYTES: usize = 2 << 10;
 
 /// One group at one moment, permissions included.
 #[derive(Clone)]
@@ -53,25 +46,24 @@ impl Cut {
         })
     }
 
-    /// The streams that `user` may see, the group-wide one first, as far as a snapshot has room.
+    /// The streams that `user` may see: the group-wide one, and then their circles in the order in
+    /// which they entered them. Only format 1 let a member be in more than a snapshot lists.
     pub fn grants(&self, user: PublicKey) -> Vec<Grant> {
-        let streams = [self.group.id().group.stream()]
-            .into_iter()
-            .chain(self.group.circles_of(&user).iter().copied());
-        let mut grants: Vec<_> = streams.filter_map(|stream| self.grant(user, stream)).collect();
-        if grants.len() > STREAMS_SURE_TO_FIT {
-            // Anyone can add a member to circles, which must not push out those that they had.
-            grants[1..].sort_by_key(|grant| grant.joined.0);
-            grants[STREAMS_SURE_TO_FIT..]
-                .sort_by_cached_key(|grant| grant.settings_bytes() > PLAIN_SETTINGS_BYTES);
-            grants.truncate(SNAPSHOT_STREAMS_MAX);
-            let mut bytes = 0;
-            grants.retain(|grant| {
-                bytes += grant.state_bytes_max();
-                bytes <= SNAPSHOT_STATE_BYTES
-            });
-        }
-        grants
+        let grant = |stream: &StreamId| self.grant(user, *stream);
+        let mut circles = Vec::from_iter(self.group.circles_of(&user).iter().filter_map(grant));
+        circles.sort_by_key(|grant| grant.joined.0);
+        let streams = grant(&self.group.id().group.stream()).into_iter().chain(circles);
+        streams.take(SNAPSHOT_STREAMS_MAX).collect()
+    }
+
+    /// A page of the offers that `user` can accept. It is all that they see of those circles.
+    pub fn offers(&self, user: PublicKey, after: StreamId) -> Vec<Offer> {
+        let offer = |circle| {
+            let state = self.group.streams.get(&circle)?.state();
+            let &Invite { expires, origin, .. } = state.live_invite(&user, self.time)?;
+            Some(Offer { circle, name: state.settings.name.clone(), maker: origin?.maker, expires })
+        };
+        self.group.circles.offering(user, after).filter_map(offer).take(OFFERS_MAX).collect()
     }
 
     /// Whether this is a join to the group that names a live invite. Signatures are not checked.
@@ -135,29 +127,13 @@ impl Grant {
         }
     }
 
-    fn settings_bytes(&self) -> usize {
-        let Settings { name, topic, keys, .. } = &*self.stream.state().settings;
-        let keys = keys.iter().map(|(name, value)| name.len() + value.len() + 3);
-        name.len() + topic.len() + keys.sum::<usize>()
-    }
-
     /// The least that the stream adds to a snapshot.
     pub fn state_bytes_min(&self) -> usize {
         /// Its head, the user's row, and the roots in its header or page.
         const FIXED_BYTES: usize = 256;
-        FIXED_BYTES + self.settings_bytes()
-    }
-
-    /// The most that the stream can add to a snapshot, besides a page. It does not depend on the
-    /// request, so that a home which asks for the user's streams hears of the same ones.
-    fn state_bytes_max(&self) -> usize {
-        /// Its head, header and roots, the user's row, and the seal's slot and opening.
-        const FIXED_BYTES: usize = 1152;
-        /// The head's peaks, and peaks and a closing for the seal and for the known head.
-        const TREE_PROOFS: usize = 5;
-        let levels = self.stream.size().ilog2() as usize + 1;
-        let siblings = self.stream.state().roster.prove(&self.user).0.len() / 2;
-        FIXED_BYTES + self.settings_bytes() + TREE_PROOFS * levels * 32 + siblings * 34
+        let Settings { name, topic, keys, .. } = &*self.stream.state().settings;
+        let keys = keys.iter().map(|(name, value)| name.len() + value.len() + 3);
+        FIXED_BYTES + name.len() + topic.len() + keys.sum::<usize>()
     }
 
     /// The stream, to a reader who starts at `position`, if that is readable or just past the head.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use guildhall_protocol::verify::check_statement;
 use guildhall_protocol::{
-    Chain, ChainPart, Charter, Frame, Genesis, GroupId, Head, Problem, SecretKey, Signed,
-    Statement, Tagged,
+    Chain, ChainPart, Charter, Frame, Genesis, GroupId, Problem, SecretKey, Signed, Statement,
+    Tagged,
 };
 
 use super::Load;
@@ -74,7 +74,7 @@ impl Server {
             statement.as_ref().and_then(|signed| check_statement(&ours.chain, signed).ok())
         {
             let id = TenureId { group, number: statement.tenure };
-            if self.lacks(id, statement.commits().collect()).await? {
+            if self.lacks(id, statement.clone()).await? {
                 tracing::error!(%group, "stopping the group: this server has lost commits that it signed");
                 shard.propose(&Command::Halt { tenure: id, halt: Halt::LostCommits }).await?;
             }
@@ -82,11 +82,15 @@ impl Server {
         Ok(Frame::Done)
     }
 
-    /// Whether the tenure governs here without one of `heads`. The view must be confirmed.
-    async fn lacks(self: &Arc<Self>, id: TenureId, heads: Vec<Head>) -> Result<bool, ReadError> {
+    /// Whether the tenure governs here without a commit that `shown` vouches for. The view must be
+    /// confirmed.
+    async fn lacks(self: &Arc<Self>, id: TenureId, shown: Statement) -> Result<bool, ReadError> {
         let Some(cut) = self.seat(id).glance().filter(|cut| cut.group.charge.governs()) else {
             return Ok(false);
         };
+        let heads = Vec::from_iter(
+            shown.commits().filter(|head| !cut.group.may_have_erased(head, &shown, cut.time)),
+        );
         let lacks_any = move |archive: &_, reach| {
             for head in heads {
                 let stream = cut

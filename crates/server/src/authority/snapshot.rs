@@ -155,6 +155,11 @@ impl Seat {
                 let (grant, rows) = (grant(stream)?, rows.clamp(1, LISTING_ROWS_MAX));
                 grant.listing(sign(&grant, None), map, from, rows).to_bytes()
             }
+            Operation::Offers { after } => {
+                grant(self.id.group.stream())?;
+                let offers = vec![Verdict::Offers(cut.offers(user, after))];
+                Frame::Verdicts(cut.sign(Some(claim.digest), Vec::new(), offers)).to_bytes()
+            }
             _ => return Err(bad_request("not a read")),
         };
         metrics::counter!("guildhall_pages_total").increment(1);

@@ -10,6 +10,10 @@ use crate::answer::{Answer, one};
 use crate::history::{ReadError, Reader};
 use crate::machine::{Write, Written};
 
+/// A removal from the group also commits in each of the member's circles, so one command carries
+/// only this many. Going by their real number of circles would show it.
+const REMOVALS_MAX: usize = 4;
+
 /// Entries with their hashes, and whether each one's signatures hold.
 pub struct CheckedWrites(Vec<(Write, bool)>);
 
@@ -110,7 +114,15 @@ impl Seat {
             known.push(outcome);
         }
         self.cite(&mut writes).await?;
-        let (cut, written) = self.write(writes).await?;
+        let mut written = Vec::with_capacity(writes.len());
+        let cut = loop {
+            let rest = writes.split_off(command_end(self.id.group.stream(), &writes));
+            let (cut, some) = self.write(std::mem::replace(&mut writes, rest)).await?;
+            written.extend(some);
+            if writes.is_empty() {
+                break cut;
+            }
+        };
         let mut written = written.into_iter();
         Ok((cut, known.into_iter().filter_map(|known| known.or_else(|| written.next())).collect()))
     }
@@ -134,6 +146,15 @@ impl Seat {
         }
         Ok(())
     }
+}
+
+/// How many of `writes` go in the next command.
+fn command_end(group_wide: StreamId, writes: &[Write]) -> usize {
+    let removes = |&at: &usize| {
+        let Addressed { stream, entry } = &writes[at].addressed;
+        *stream == group_wide && entry.removes().is_some()
+    };
+    (0..writes.len()).filter(removes).nth(REMOVALS_MAX).unwrap_or(writes.len())
 }
 
 /// The outcome of an entry that need not enter the log, where its text would outlast a purge.

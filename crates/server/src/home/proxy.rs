@@ -45,7 +45,9 @@ impl Server {
                 let answer = self.call_apart(hint, body, HANDOFF_WAIT).await?;
                 return Ok(one(self.heed_redirect(ask.group, answer)));
             }
-            Operation::List { .. } => (Lane::History, HISTORY_WAIT, None),
+            Operation::List { .. } | Operation::Offers { .. } => {
+                (Lane::History, HISTORY_WAIT, None)
+            }
             &Operation::Read(want) => return Ok(one(self.forward_read(ask, want, body).await?)),
         };
         let tail =

@@ -1,5 +1,6 @@
 //! Each user's circles and offers. They follow from the circles' states, and are never stored.
 
+use std::ops::Bound;
 use std::sync::Arc;
 
 use guildhall_protocol::limits::{CIRCLES_MAX, DEADLINE_S_MAX};
@@ -56,6 +57,16 @@ impl Circles {
         self.joined.get(user).map_or(&[], |circles| circles)
     }
 
+    /// The circles after `after` that have made `user` an offer, which may have died since.
+    pub fn offering(&self, user: PublicKey, after: StreamId) -> impl Iterator<Item = StreamId> {
+        let range = (Bound::Excluded((user, after)), Bound::Included((user, LAST)));
+        self.offers.range(range).map(|(_, circle)| *circle)
+    }
+
+    pub fn empty(&self) -> impl Iterator<Item = &StreamId> {
+        self.empty.iter()
+    }
+
     /// Whether `user` may enter another circle. One that they were the last to leave counts for as
     /// long as it must be kept, and no longer: when it is really erased depends on other circles.
     pub fn has_room(&self, user: PublicKey, now: Time) -> bool {
@@ -91,5 +102,16 @@ impl Circles {
     /// Forgets all the circles of a user who is about to be removed from each, in one step.
     pub fn take(&mut self, user: &PublicKey) -> Arc<[StreamId]> {
         self.joined.remove(user).unwrap_or_default()
+    }
+
+    /// Forgets an empty circle.
+    pub fn remove(&mut self, id: StreamId, state: &State) {
+        self.empty.remove(&id);
+        if let Some(Closing { user, time }) = state.settings.closed {
+            self.closed.remove(&(user, time, id));
+        }
+        for user in offered(state) {
+            self.offers.remove(&(user, id));
+        }
     }
 }

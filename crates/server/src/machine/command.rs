@@ -49,6 +49,11 @@ pub enum Command {
         attempt: u64,
         step: TargetStep,
     },
+    /// Erases those of `circles` that have been empty for long enough.
+    Sweep {
+        tenure: TenureId,
+        circles: Vec<StreamId>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

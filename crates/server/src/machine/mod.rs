@@ -16,9 +16,12 @@ mod manifest;
 mod refusals;
 mod sequence;
 mod source;
+mod sweep;
 mod target;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod upgrade_tests;
 mod view;
 
 use std::io;

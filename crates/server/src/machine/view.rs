@@ -63,6 +63,7 @@ impl View {
             Command::Expire { tenure, stream, before, cited, salt } => {
                 self.expire(tenure, stream, (before, cited), salt, changes)
             }
+            Command::Sweep { tenure, circles } => self.sweep(tenure, &circles),
             Command::Found { known, key } => self.found(known, key),
             Command::Tick => Some(Outcome::Done),
             Command::Learn(known) => Some(self.learn(known, changes)),

@@ -5,6 +5,7 @@ mod compare;
 mod currency;
 mod repair;
 mod retention;
+mod sweep;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,6 +33,7 @@ pub fn start(server: &Arc<Server>, shard: &Shard) {
     server.spawn(tidy(shard.holdings.clone()));
     server.spawn(repair::patrol(shard.holdings.clone()));
     server.spawn(repair::repair(shard.holdings.clone()));
+    server.spawn(sweep::run(shard.clone()));
     server.spawn(retention::enforce(shard.clone()));
 }
 

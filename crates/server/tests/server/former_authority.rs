@@ -105,8 +105,9 @@ fn what_one_tenure_granted_a_reader_ends_unless_the_next_grants_it_too() {
 
         // In its own version of the circle, the first server lets its puppet in.
         let (mut wire, owner) = (scene.wire(None), key_of("owner"));
-        let contents = (0..9).map(|_| text("padding")).chain([Content::Add { user: puppet.id }]);
-        let entries = contents.map(|content| wire.entry(&owner, circle, content)).collect();
+        let contents = (0..9).map(|_| text("padding")).chain([Content::Offer { user: puppet.id }]);
+        let entries = contents.map(|content| wire.entry(&owner, circle, content));
+        let entries = entries.chain([wire.entry(&puppet.key, circle, Content::Accept)]).collect();
         wire.call((&scene.first, 0), &wire.submit(entries)).await;
         wire.via = Some(home.key());
         let request = wire.ask(&puppet.key, open(vec![], Some(TailMode::Full)));

@@ -33,7 +33,7 @@ fn an_insider_and_an_outsider_share_a_home_but_not_a_circle() {
         reach(&mut sessions[0], circle, say("EARLY").await).await;
         history(&insider.group, circle).await;
 
-        scene.owner.add(circle, late.id).await.unwrap();
+        scene.admit(circle, &late).await;
         scene.owner.kick(circle, insider.id).await.unwrap();
         reach(&mut sessions[2], circle, say("LATER").await).await;
         for user in [&outsider, &insider] {
@@ -150,7 +150,7 @@ fn a_user_who_moves_takes_the_right_to_read_with_them() {
         let circle = scene.circle(&[&before]).await;
         let wire = scene.wire(Some(old.key()));
         let mut follows = Vec::new();
-        for body in [wire.follow(circle, before.id, 1, false), wire.notices()] {
+        for body in [wire.follow(circle, before.id, 2, false), wire.notices()] {
             follows.push(wire.send((&scene.first, 1), Route::Server, body).await.unwrap());
         }
         assert!(!drain(&mut follows[0], ms(200)).await.1);
@@ -187,7 +187,7 @@ fn a_new_circle_reaches_an_open_tail_even_across_a_failover() {
             let began = Instant::now();
             let events = reach(&mut session, circle, last).await;
             assert!(events.iter().any(|it| matches!(it, Event::StreamAdded(id) if *id == circle)));
-            assert_eq!(positions(&delivered(&events, circle)), [1, 2]);
+            assert_eq!(positions(&delivered(&events, circle)), [2, 3]);
             assert!(began.elapsed() < if victim.is_some() { seconds(11) } else { ms(100) });
             assert_eq!(session.is_via_home(), via_home);
         });

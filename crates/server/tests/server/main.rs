@@ -4,6 +4,7 @@ mod access;
 mod backlogs;
 mod backups;
 mod bad_input;
+mod circles;
 mod crowding;
 mod divergence;
 mod erasure;

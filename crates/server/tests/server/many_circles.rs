@@ -1,94 +1,117 @@
-//! Anyone can add a member to circles. However many, a snapshot stays small enough to use.
+//! A member's allowance of circles: only they can use it up, and all of it fits in a snapshot.
 
-use guildhall_client::{Event, View};
-use guildhall_protocol::{Content, Policy, Setting, StreamId};
+use guildhall_client::View;
+use guildhall_protocol::limits::{CIRCLES_MAX, DEADLINE_S_MAX};
+use guildhall_protocol::{Addressed, Content, Policy, Refusal, Setting, StreamId, Verdict};
 
 use crate::harness::*;
 
 /// As the documents state it.
-const SNAPSHOT_BYTES_MAX: u64 = 12 << 20;
+const SNAPSHOT_BYTES_MAX: u64 = 14 << 20;
 
-/// Two pests add `victim` to `count` circles, and commit `contents` in each.
-async fn pester(scene: &Scene, victim: &User, count: usize, contents: &[Content]) -> Vec<StreamId> {
+/// `maker` makes `count` circles, and commits `contents` in each.
+async fn make(scene: &Scene, maker: &User, count: usize, contents: &[Content]) -> Vec<StreamId> {
     let (wire, mut circles) = (scene.wire(None), Vec::new());
-    for pest in [scene.member().await, scene.member().await] {
-        for _ in 0..count / 2 {
-            let circle = pest.group.create_circle("noise", Policy::Full).await.unwrap();
-            let all = [Content::Add { user: victim.id }].into_iter().chain(contents.to_vec());
-            let entries = all.map(|content| wire.entry(&pest.key, circle, content)).collect();
-            wire.call((&scene.first, 0), &wire.submit(entries)).await;
-            circles.push(circle);
-        }
+    for _ in 0..count {
+        let create = Content::Create {
+            name: "noise".into(),
+            history: Policy::Full,
+            profile: <_>::default(),
+        };
+        let entry = maker.group.sign(StreamId::ZERO, create).await.unwrap().entry;
+        let stream = entry.circle(wire.group);
+        let rest = contents.iter().map(|content| wire.entry(&maker.key, stream, content.clone()));
+        let entries = [Addressed { stream, entry }].into_iter().chain(rest).collect();
+        let frame = wire.call((&scene.first, 0), &wire.submit(entries)).await;
+        assert!(verdicts(&frame).iter().all(|it| matches!(it, Verdict::Committed(_))), "{frame:?}");
+        circles.push(stream);
     }
     circles
 }
 
 #[test]
-fn pages_that_do_not_fit_in_a_snapshot_are_read_after_it() {
+fn offers_use_up_nothing_and_a_full_allowance_shows_only_to_its_member() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
-        let victim = scene.member().await;
-        let circles = pester(&scene, &victim, 1600, &[text(&"x".repeat(32 << 10))]).await;
-        let (gaps, screens) = circles.split_at(1500);
-        gaps.iter().for_each(|circle| victim.group.set_cursor(*circle, Some(2)));
-        let view = View { first_screen: 1, streams: Some(screens.into()), tail: None };
-        let before = victim.group.counts().received_bytes;
-        let mut session = victim.group.resume(&view).await.unwrap();
-        assert!(victim.group.counts().received_bytes - before < SNAPSHOT_BYTES_MAX);
-        let events = catch_up(&mut session).await;
-        assert!(circles.iter().all(|circle| positions(&delivered(&events, *circle)) == [2]));
+        let [victim, pest] = [scene.member().await, scene.member().await];
+        let mut noise =
+            make(&scene, &pest, CIRCLES_MAX, &[Content::Offer { user: victim.id }]).await;
+        noise.sort();
+        let offers = victim.group.offers().await.unwrap();
+        assert_eq!(Vec::from_iter(offers.iter().map(|offer| offer.circle)), noise);
+        assert_eq!(victim.group.snapshot().await.unwrap().streams().len(), 1);
+        victim.group.create_circle("own", Policy::Full).await.unwrap();
+        let wanted = scene.circle(&[&victim]).await;
+
+        let full = Some(Refusal::TooLarge.into());
+        scene.owner.add(wanted, pest.id).await.unwrap();
+        assert_eq!(pest.group.accept(wanted).await.err(), full);
+        assert_eq!(pest.group.create_circle("more", Policy::Full).await.err(), full);
+        victim.group.accept(noise[0]).await.unwrap();
+        pest.group.leave(noise[0]).await.unwrap();
+        pest.group.accept(wanted).await.unwrap();
     });
 }
 
 #[test]
-fn circles_with_the_largest_settings_push_out_no_other() {
+fn a_circle_that_a_member_emptied_counts_against_them_while_it_is_kept() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let member = scene.member().await;
+        make(&scene, &member, CIRCLES_MAX, &[Content::Leave]).await;
+        let another = async || member.group.create_circle("another", Policy::Full).await.err();
+        let full = Some(Refusal::TooLarge.into());
+        assert_eq!(another().await, full);
+        // Neither a rejoin nor a restart clears it.
+        member.group.leave(scene.stream).await.unwrap();
+        scene.join(&member).await;
+        scene.owner.purge(scene.stream, vec![0..1, 1..2]).await.unwrap();
+        sleep(seconds(30)).await;
+        scene.first.crash_all();
+        scene.first.start_all().await;
+        assert_eq!(another().await, full);
+        sleep(seconds(DEADLINE_S_MAX as u64 + 60)).await;
+        assert_eq!((another().await, scene.first.files_with(b"noise")), (None, vec![]));
+    });
+}
+
+#[test]
+fn a_snapshot_lists_a_whole_allowance_with_the_largest_settings_and_pages_follow_it() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let home = scene.home("home").await;
-        let victim = scene.resident(&home).await;
-        scene.join(&victim).await;
-        let earlier = scene.circle(&[&victim]).await;
+        let member = scene.resident(&home).await;
+        scene.join(&member).await;
         let key = |name| Setting::Key { name, value: Some(vec![0; 1023].into()) };
-        let settings = Vec::from_iter((0..8).map(|name| Content::Set(key(name.to_string()))));
-        let noise = pester(&scene, &victim, 2000, &settings).await;
-        let later = scene.circle(&[&victim]).await;
+        let settings = (0..8).map(|name| key(name.to_string()));
+        let settings = settings.chain([Setting::Topic("t".repeat(1024))]).map(Content::Set);
+        let contents = Vec::from_iter(settings.chain([text(&"x".repeat(32 << 10))]));
+        let circles = make(&scene, &member, CIRCLES_MAX, &contents).await;
 
-        let before = victim.group.counts().received_bytes;
-        let snapshot = victim.group.snapshot().await.unwrap();
-        assert!(victim.group.counts().received_bytes - before < SNAPSHOT_BYTES_MAX);
-        assert!([earlier, later].iter().all(|circle| snapshot.stream(*circle).is_some()));
-
-        // The home hears of no stream that the snapshot lacks, so it does not renew the tail.
-        let mut session = victim.group.resume(&View::default()).await.unwrap();
-        catch_up(&mut session).await;
-        while let Ok(event) = timeout(seconds(2), session.next()).await {
-            assert!(!matches!(event.unwrap(), Some(Event::Snapshot(_))));
-        }
-        let sent = victim.group.send_text(later, "still here").await.unwrap();
-        reach(&mut session, later, sent.position()).await;
-        drop(session);
-
-        // Leaving one that is listed makes room for one that was not.
-        let listed = noise.iter().find(|circle| snapshot.stream(**circle).is_some()).unwrap();
-        victim.group.leave(*listed).await.unwrap();
-        let after = victim.group.snapshot().await.unwrap();
-        assert!(after.streams().iter().any(|stream| snapshot.stream(stream.id()).is_none()));
+        let (gaps, screens) = circles.split_at(1000);
+        gaps.iter().for_each(|circle| member.group.set_cursor(*circle, Some(10)));
+        let view = View { first_screen: 1, streams: Some(screens.into()), tail: None };
+        let before = member.group.counts().received_bytes;
+        let mut session = member.group.resume(&view).await.unwrap();
+        assert!(member.group.counts().received_bytes - before < SNAPSHOT_BYTES_MAX);
+        assert_eq!(session.snapshot().streams().len(), 1 + CIRCLES_MAX);
+        let events = catch_up(&mut session).await;
+        assert!(circles.iter().all(|circle| positions(&delivered(&events, *circle)) == [10]));
     });
 }
 
 #[test]
-fn new_circles_do_not_push_out_an_old_one_with_large_settings() {
+fn a_batch_of_bans_takes_turns_with_the_logs_other_work() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
-        let victim = scene.member().await;
-        let old = scene.circle(&[&victim]).await;
-        for name in ["a", "b", "c"] {
-            let key = Setting::Key { name: name.into(), value: Some(vec![0; 1000].into()) };
-            scene.owner.set(old, key).await.unwrap();
-        }
-        sleep(seconds(2)).await;
-        pester(&scene, &victim, 2048, &[]).await;
-        let snapshot = victim.group.snapshot().await.unwrap();
-        assert!(snapshot.streams().len() == 2048 && snapshot.stream(old).is_some());
+        let (wire, site) = (scene.wire(None), &scene.first);
+        let ban = |number| Content::Ban { user: key_of(&format!("raider {number}")).public() };
+        let bans = (0..256).map(|number| wire.entry(&key_of("owner"), scene.stream, ban(number)));
+        let logged = || site.status(site.leader()).logs[0].last_index;
+        let before = logged();
+        let verdicts = scene.owner.submit(bans.collect()).await.unwrap();
+        let positions = verdicts.results().iter().map(|receipt| receipt.unwrap().position());
+        assert_eq!(Vec::from_iter(positions), span(2..=257));
+        assert!(logged() - before >= 256 / 4);
     });
 }

@@ -184,3 +184,16 @@ fn old_history_takes_new_writes_and_is_handed_off() {
     assert_eq!(ada.column("history Guild --from 30 --to 31", "kind"), ["withheld"; 2]);
     released.audit();
 }
+
+#[test]
+fn an_old_link_whose_maker_was_banned_admits_nobody() {
+    let released = Released::start();
+    let user = released.world.user("disguised");
+    user.ok(&format!("register {} disguised", released.frost.hint));
+    let join = |link| format!("join {}", released.read(&format!("links/{link}")));
+    user.fails(&join("banned-maker"), Kind::InviteNotValid, "not valid");
+    user.ok(&join("after-handoff"));
+    user.ok(&join("banned-maker"));
+    assert!(user.json("circle list Guild").is_empty());
+    released.audit();
+}

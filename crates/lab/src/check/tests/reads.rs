@@ -156,6 +156,7 @@ fn an_invite_dies_with_its_makers_right_and_a_circle_takes_consent() {
     let (offer, accept) = (Fact::Offer { maker, user: JOINER }, Fact::Accept(JOINER));
     plant(&[], enter(vec![offer.clone(), accept.clone()]));
     plant(&[Allowed], enter(vec![offer, Fact::Decline(JOINER), accept]));
+    plant(&[Allowed], enter(vec![Fact::Add(JOINER)]));
 }
 
 #[test]

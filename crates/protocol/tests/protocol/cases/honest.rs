@@ -123,7 +123,7 @@ fn a_join_yields_what_was_written() {
     };
     assert_eq!(positions(&main, false), [4, 5, 6, 8, 10, 11, 12, 13, 14]);
     assert_eq!(positions(&main, true), [7, 9]);
-    assert_eq!(positions(&circle, false), [0, 2, 3, 4, 5]);
+    assert_eq!(positions(&circle, false), [0, 2, 3, 4, 5, 6]);
     assert_eq!(main["page"][4]["content"]["Message"]["body"], hex::encode("hello"));
     assert_eq!(main["settings"]["keys"]["banner"], hex::encode("blue"));
     assert_eq!(main["member"]["floor"], FLOOR);

@@ -1,6 +1,7 @@
 //! Whole exchanges: honest ones, and for each check one that gets exactly that wrong.
 
 mod chains;
+mod formats;
 mod honest;
 mod pages;
 mod snapshots;
@@ -26,6 +27,7 @@ pub static CASES: LazyLock<Vec<Case>> = LazyLock::new(|| {
     snapshots::add(&mut cases);
     pages::add(&mut cases);
     tails::add(&mut cases);
+    formats::add(&mut cases);
     cases.0
 });
 

@@ -97,7 +97,7 @@ fn withheld(cases: &mut Cases) {
     relay("withheld: a purge of other slots", censored(&group, main, 8, 13));
     relay("withheld: another message's retraction", censored(&group, main, 8, 11));
     relay("withheld: a message as the purge", censored(&group, main, 8, 14));
-    relay("withheld: newer than the expiry", censored(&group, circle, 4, 5));
+    relay("withheld: newer than the expiry", censored(&group, circle, 5, 6));
     let base = group.read(main, 7, 1);
     cases.relay("Withheld", "withheld: the purge left out", &base, |it| it.page().purges.clear());
     cases.relay("Shape", "withheld: more purges than slots", &base, |it| {

@@ -45,6 +45,7 @@ pub fn requests() -> Vec<Request> {
         "read: past the head",
         "list: invites",
         "hand off: declined",
+        "offers: one",
     ];
     made.into_iter().chain(sent.map(|name| of_case(name).request.clone())).collect()
 }
@@ -68,6 +69,7 @@ fn frames() -> Vec<Frame> {
         "list: roster, first page",
         "list: bans",
         "list: invites",
+        "offers: one",
         "tail: Messages, the seal inside the new tenure's frame",
     ];
     let answered = answered.map(|name| of_case(name).frames.last().unwrap().clone());
@@ -128,11 +130,18 @@ pub fn all() -> Value {
     let group = early();
     let keys = ["b", "aa", "é", "z", "\u{ff5e}a", "🏰"].map(|name| (name.to_owned(), "v".into()));
     let settings = Settings { keys: keys.into(), seal: Some(1 << 40), ..Settings::default() };
+    let (old, new) = (crate::formats::old(), crate::formats::upgraded_and_closed());
+    let states = Vec::from_iter(
+        [&old, &new].into_iter().flat_map(|it| it.streams.values()).map(Stream::state),
+    );
     let slots = [0, 4, 7, 10].map(|position| group.wide().served(position));
     let verdicts = |kind| (0..).map_while(move |number| decode::<Verdict>(&[kind, number]).ok());
     let valid = [
         valid("Content", contents(&group)),
         valid("Settings", [Settings::default(), settings]),
+        valid("Settings", states.iter().map(|state| (*state.settings).clone())),
+        valid("Member", new.wide().state().roster.iter().map(|(_, member)| member.clone())),
+        valid("Invite", states.iter().flat_map(|state| state.invites.iter().map(|row| *row.1))),
         valid("Slot", slots),
         valid(
             "Verdict",
@@ -162,6 +171,12 @@ pub fn all() -> Value {
         content("bytes that are not UTF-8", "0a 00 01 ff"),
         content("an overlong character", "0a 00 02 c080"),
         content("a surrogate", "0a 00 03 eda080"),
+        invalid::<Invite>("Invite", "an ending of 3", "00000000 03 00"),
+        invalid::<Settings>(
+            "Settings",
+            "an ending that is extended twice",
+            "000000000000 02 02 00 00",
+        ),
         keyed("keys out of order", "02 0162 00 0161 00"),
         keyed("keys in the order of their text", "02 026161 00 0162 00"),
         keyed("a key twice", "02 0161 00 0161 00"),

@@ -1,6 +1,7 @@
 //! Makes the files in `vectors/`, and fails if the committed ones differ.
 
 mod encodings;
+mod format_1;
 
 use std::path::Path;
 
@@ -170,8 +171,7 @@ fn chains() -> Value {
     })
 }
 
-fn histories() -> Value {
-    let group = twice_handed_off();
+fn histories(group: &Authority) -> Value {
     let streams = group.streams.iter().map(|(id, stream)| {
         let ids: Vec<_> = stream.headers.iter().map(Header::id).collect();
         let slots = hex::encode(stream.span(0..stream.size()).slots.0);
@@ -241,11 +241,12 @@ fn the_committed_vectors_are_current() {
         ("encodings", encodings::all()),
         ("evidence", evidence()),
         ("hashes", hashes()),
-        ("histories", histories()),
+        ("histories", histories(&twice_handed_off())),
         ("links", links()),
         ("maps", maps()),
         ("signatures", signatures()),
         ("trees", trees()),
+        ("upgrades", histories(&crate::formats::upgraded_and_closed())),
     ];
     for (name, file) in files {
         let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../vectors/{name}.json"));

@@ -42,7 +42,8 @@ impl Story {
         for position in 0..270 {
             let entry = match position {
                 0 => create.clone(),
-                ADDED_AT => story.sign(OWNER, position, Content::Add { user }),
+                1 => story.sign(OWNER, position, Content::Offer { user }),
+                ADDED_AT => story.sign(GUEST, position, Content::Accept),
                 KICKED_AT => story.sign(OWNER, position, Content::Kick { user }),
                 PURGED_AT => {
                     story.sign(OWNER, position, Content::Purge { ranges: vec![5..9, 130..140] })
@@ -127,7 +128,7 @@ fn a_linked_import_refuses_what_the_fold_refuses() {
     let said = |who| story.sign(who, 0, message());
     let withheld =
         |purge| Slot::Withheld { time: THEN, author: Hash::ZERO, entry: Hash::ZERO, purge };
-    let add = Content::Add { user: key(STRANGER).public() };
+    let add = Content::Offer { user: key(STRANGER).public() };
     for (why, position, slot) in [
         ("a stranger", 200, full(said(STRANGER))),
         ("a stranger, last in a block", 255, full(said(STRANGER))),
@@ -135,6 +136,7 @@ fn a_linked_import_refuses_what_the_fold_refuses() {
         ("after being kicked", KICKED_AT + 1, full(said(GUEST))),
         ("past its deadline", 200, full(Entry { deadline: THEN - 1, ..said(OWNER) })),
         ("another version", 200, full(Entry { version: 9, ..said(OWNER) })),
+        ("an earlier format", 200, full(Entry { version: 1, ..said(OWNER) })),
         ("time falls", 200, Slot::Full { time: THEN - 1, entry: said(OWNER), changes: Vec::new() }),
         ("a change left out", 200, full(story.sign(OWNER, 0, add))),
         ("withheld for a message in its block", 200, withheld(210)),

@@ -122,9 +122,15 @@ impl Scene {
     pub async fn circle(&self, members: &[&User]) -> StreamId {
         let circle = self.owner.create_circle("circle", Policy::SinceJoin).await.unwrap();
         for member in members {
-            self.owner.add(circle, member.id).await.unwrap();
+            self.admit(circle, member).await;
         }
         circle
+    }
+
+    /// The owner offers `member` a place, which they accept. Returns the position of that.
+    pub async fn admit(&self, circle: StreamId, member: &User) -> u64 {
+        self.owner.add(circle, member.id).await.unwrap();
+        member.group.accept(circle).await.unwrap().position()
     }
 
     /// The owner says one thing in the group-wide stream. Returns its position.

@@ -21,7 +21,11 @@ fn attempts(wire: &Wire, user: &SecretKey, circle: StreamId) -> Vec<Content> {
         text("knock"),
         Content::Leave,
         Content::Add { user: own },
-        Content::Add { user: inside },
+        Content::Offer { user: own },
+        Content::Offer { user: inside },
+        Content::Accept,
+        Content::Decline,
+        Content::Upgrade,
         Content::Kick { user: inside },
         Content::Ban { user: inside },
         Content::Unban { user: own },
@@ -155,6 +159,7 @@ impl Twin {
                 salt: [0; 16],
             })),
             Request::Witness { group, chain: chain.part(0, None), statement: Some(statement) },
+            wire.ask(&key, Operation::Offers { after: StreamId::ZERO }),
             wire.ask(&key, Operation::HandOff { order: stale, target: at.0.hint() }),
         ];
         for (index, request) in requests.iter().enumerate() {

@@ -165,9 +165,12 @@ impl Twin {
             |circle, id, content| wire.entry_until(&insider(circle), id, content, wire.now());
         let [former, shared] = [FORMER, SHARED].map(|circle| self.creation(circle).stream);
         for (circle, id) in [(FORMER, former), (SHARED, shared)] {
-            let add = |user: &SecretKey| brief(circle, id, Content::Add { user: user.public() });
+            let add = |user: &SecretKey| {
+                let offer = brief(circle, id, Content::Offer { user: user.public() });
+                [offer, wire.entry_until(user, id, Content::Accept, wire.now())]
+            };
             let added = [&outsider, &moderator, &removed, &insider(circle % INSIDERS + 1)].map(add);
-            entries.extend([self.creation(circle)].into_iter().chain(added));
+            entries.extend([self.creation(circle)].into_iter().chain(added.into_iter().flatten()));
         }
         let keepsake = brief(FORMER, former, text("bye"));
         entries.push(keepsake.clone());
@@ -185,7 +188,7 @@ impl Twin {
             let key = key_of("dead invite").public();
             let contents = match *act {
                 Act::Post(count) => vec![text("hidden"); count],
-                Act::Add(user) => vec![Content::Add { user: insider(user).public() }],
+                Act::Add(user) => vec![Content::Offer { user: insider(user).public() }],
                 Act::Kick(user) => vec![Content::Kick { user: insider(user).public() }],
                 Act::BanObservers => {
                     OBSERVERS.map(|name| Content::Ban { user: key_of(name).public() }).to_vec()
@@ -199,6 +202,9 @@ impl Twin {
             let (creation, author) = (self.creation(*circle), insider(*circle));
             let sign = |content| self.secret.entry(&author, creation.stream, content);
             entries.extend([creation.clone()].into_iter().chain(contents.into_iter().map(sign)));
+            if let Act::Add(user) = *act {
+                entries.push(self.secret.entry(&insider(user), creation.stream, Content::Accept));
+            }
         }
         for entries in entries.chunks(256) {
             let request = self.wire.submit(entries.to_vec());

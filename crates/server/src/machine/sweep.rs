@@ -1,0 +1,72 @@
+//! Erases empty circles.
+//!
+//! Nothing can enter an empty circle: its invites died with their makers. It is kept until every
+//! deadline in it has passed, so that a retry still gets its first receipt, its creation cannot land
+//! a second time, and the last member's tail gets their removal.
+
+use guildhall_protocol::limits::DEADLINE_S_MAX;
+use guildhall_protocol::{Head, Statement, StreamId, Time, Verdict};
+
+use super::{Group, Outcome, Phase, TenureId, View};
+use crate::history::Stream;
+
+/// One command erases circles until they and their rows number this many.
+const ROWS_MAX: u64 = 512;
+
+fn is_spent(circle: &Stream, now: Time) -> bool {
+    let state = circle.state();
+    let emptied = state.settings.closed.map_or(circle.tip().time(), |closing| closing.time);
+    state.roster.is_empty() && emptied.saturating_add(DEADLINE_S_MAX) < now
+}
+
+impl Group {
+    /// A handoff's target may hold a circle already, and both sides must end with the same ones.
+    fn may_sweep(&self) -> bool {
+        matches!(self.charge.phase, Phase::Serving)
+    }
+
+    /// Whether `head`, from `statement`, is of a circle that can have been erased by `now`. Only a
+    /// receipt says when its commit was made, and so that its circle must still be here.
+    pub fn may_have_erased(&self, head: &Head, statement: &Statement, now: Time) -> bool {
+        let is_recent = |verdict: &Verdict| {
+            matches!(verdict, Verdict::Committed(header)
+                if header.stream == head.stream && now <= header.time.saturating_add(DEADLINE_S_MAX))
+        };
+        head.stream != self.id().group.stream()
+            && !self.streams.contains_key(&head.stream)
+            && !statement.verdicts.iter().any(is_recent)
+    }
+
+    /// The circles that can be erased at the log's time `now`, as one list for each command.
+    pub fn spent_circles(&self, now: Time) -> Vec<Vec<StreamId>> {
+        let (mut lists, mut rows, now) = (Vec::<Vec<_>>::new(), ROWS_MAX, self.time(now));
+        for id in self.circles.empty().take_while(|_| self.may_sweep()) {
+            let circle = &self.streams[id];
+            if is_spent(circle, now) {
+                if rows >= ROWS_MAX {
+                    rows = 0;
+                    lists.push(Vec::new());
+                }
+                rows += 1 + circle.state().invites.len() + circle.state().bans.len();
+                lists.last_mut().expect("one was pushed").push(*id);
+            }
+        }
+        lists
+    }
+}
+
+impl View {
+    pub(super) fn sweep(&mut self, id: TenureId, circles: &[StreamId]) -> Option<Outcome> {
+        let now = self.groups.get(&id).filter(|group| group.may_sweep())?.time(self.time);
+        let group = self.group_mut(id)?;
+        for name in circles {
+            if group.streams.get(name).is_some_and(|circle| is_spent(circle, now))
+                && let Some(circle) = group.streams.remove(name)
+            {
+                group.circles.remove(*name, circle.state());
+            }
+        }
+        self.erasures += 1;
+        Some(Outcome::Done)
+    }
+}
