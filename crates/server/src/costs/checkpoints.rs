@@ -62,15 +62,16 @@ fn a_restart_finds_the_state_that_many_small_checkpoints_add_up_to() {
             let (number, held) = (1 + random.below(120) as u32, rig.stream(stream));
             let (user, state) = (user(number), held.state());
             let start = random.below(held.size());
-            let content = match (state.roster.get(&user), state.bans.get(&user), random.below(4)) {
-                (None, None, _) => Err(rig.admit(number..number + 1)),
-                (None, Some(_), _) => Ok(Content::Unban { user }),
-                (_, _, 0) => Ok(Content::Ban { user }),
-                (_, _, 1) => Ok(purge(start..held.size().min(start + 1 + random.below(100)))),
-                (_, _, 2) => Err(circles.push(rig.circle(user))),
-                _ => Err(rig.write(stream, repeat_n((user, message(1)), 30))),
-            };
-            rig.write(stream, content.map(|content| (owner(), content)));
+            let purge = purge(start..held.size().min(start + 1 + random.below(100)));
+            match (state.roster.get(&user), state.bans.get(&user), random.below(6)) {
+                (None, None, _) => rig.admit(number..number + 1),
+                (None, Some(_), _) => rig.write(stream, [(owner(), Content::Unban { user })]),
+                (_, _, 0) => rig.write(stream, [(owner(), Content::Ban { user })]),
+                (_, _, 1) => rig.write(stream, [(owner(), purge)]),
+                (_, _, 2) => circles.push(rig.circle(user)),
+                (_, _, 3) => rig.write(stream, repeat_n((user, message(9000)), 5)),
+                _ => rig.write(stream, repeat_n((user, message(1)), 30)),
+            }
             rig.apply(&Command::Register { user, handle: number.to_string() });
         }
         rig.checkpoint();
@@ -86,5 +87,5 @@ fn a_restart_finds_the_state_that_many_small_checkpoints_add_up_to() {
             assert!(whole(&rig) == before, "round {round}");
         }
     }
-    assert!(circles.len() > 20 && !rig.stream(stream).covered().is_empty());
+    assert!(circles.len() > 10 && !rig.stream(stream).covered().is_empty());
 }

@@ -49,3 +49,35 @@ fn a_kick_from_the_most_circles_is_one_bounded_step() {
     let cost = rig.measure("the kick", |rig| rig.write(rig.group_wide(), [kick]));
     assert!(cost.peak < 8 * KIB * CIRCLES_MAX as u64 && cost.work < 24 * MIB);
 }
+
+#[test]
+fn circles_that_are_left_just_short_of_a_full_block_hold_little_memory() {
+    let mut rig = Rig::new();
+    let circles = Vec::from_iter((0..16).map(|_| rig.circle(owner())));
+    let cost = rig.measure("16 circles of 3.6 MiB", |rig| {
+        for circle in &circles {
+            rig.write(*circle, repeat_n((owner(), message(MESSAGE_BYTES_MAX)), 60));
+        }
+        rig.checkpoint();
+    });
+    assert!(cost.kept < 512 * KIB as i64);
+    let cost = rig.measure("a small message in each", |rig| {
+        circles.iter().for_each(|circle| rig.write(*circle, [(owner(), message(1))]));
+        rig.checkpoint();
+    });
+    assert!(cost.written < 64 * KIB);
+}
+
+#[test]
+fn an_idle_stream_does_not_keep_its_retry_index() {
+    let mut rig = Rig::new();
+    let (busy, other) = (rig.circle(owner()), rig.group_wide());
+    let cost = rig.measure("50,000 messages, a quarter of an hour later", |rig| {
+        rig.write(busy, repeat_n((owner(), message(1)), 50_000));
+        rig.checkpoint();
+        rig.now += 900;
+        rig.write(other, [(owner(), message(1))]);
+        rig.checkpoint();
+    });
+    assert!(cost.kept < 256 * KIB as i64);
+}

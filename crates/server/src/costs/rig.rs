@@ -113,6 +113,7 @@ impl Rig {
     pub fn apply(&mut self, command: &Command) -> Outcome {
         let outcome = self.machine.apply(self.now, command.encode());
         self.machine.publish();
+        self.holdings.comparison.sample.lock().take();
         if self.runtime.block_on(async { self.machine.wants_checkpoint() }) {
             self.checkpoint();
         }

@@ -5,14 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use guildhall_protocol::tree::Node;
-use guildhall_protocol::{Hash, Span, decode, encode};
+use guildhall_protocol::{Hash, Slots, Span, decode, encode};
 use guildhall_store::{Batch, Key, Life, Space, Store, StoreError};
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::sync::Notify;
 
-use super::{Block, Stream};
+use super::{BLOCK_SLOTS, Block, Stream};
 
 const BLOCK_CACHE_BYTES: u64 = 32 << 20;
 const SPAN_CACHE_BYTES: u64 = 16 << 20;
@@ -53,8 +53,9 @@ impl<K> Weighter<K, Span> for BySize {
 
 pub struct Archive {
     pub store: Arc<dyn Store>,
-    /// By key and [`Stream::scrubbed`], so that no later view finds a block from before a purge.
-    pub(super) blocks: Cache<(Key, u64), Arc<Block>, BySize>,
+    /// By key, [`Stream::scrubbed`] and the slots needed, so that no later view finds a block from
+    /// before a purge or from before it grew.
+    pub(super) blocks: Cache<(Key, u64, u64), Arc<Block>, BySize>,
     pub(super) nodes: Cache<(Space, Node), Hash>,
     /// Seals and purges, by position and the end of their closing.
     pub(super) spans: Cache<(Space, u64, u64), Span, BySize>,
@@ -127,25 +128,52 @@ impl Archive {
         self.blocks.clear();
     }
 
-    /// Adds to `writer` each full block of `stream` that the store lacks or holds unpurged.
+    /// `block` with the slots that it leaves out. `load` gives what the store has of it, which is
+    /// at least those: a stored block is never replaced by a shorter one.
+    pub(super) fn complete<E>(
+        block: Arc<Block>,
+        load: impl FnOnce() -> Result<Arc<Block>, E>,
+    ) -> Result<Arc<Block>, E> {
+        if block.left_out == 0 {
+            return Ok(block);
+        }
+        let first = load()?.slots.slice(0, block.left_out);
+        Ok(Arc::new(block.with_slots(0, Slots([&first.0[..], &block.slots.0].concat().into()))))
+    }
+
+    /// Adds to `writer` each full block of `stream` that the store lacks, its open block if that is
+    /// large, and each block that the store holds unpurged.
     pub fn save_blocks(
         &self,
         stream: &Stream,
         writer: &mut BlockWriter<'_>,
     ) -> Result<(), StoreError> {
         let (group, id) = (stream.tip().group(), stream.tip().stream());
-        let full = stream.size() / super::BLOCK_SLOTS;
         let key = |index| Key { space: stream.space, index };
-        let is_stored = |index: &u64| *index < full && !stream.unsaved.contains_key(index);
-        for key in stream.purges.pending_blocks().filter(is_stored).map(key) {
-            let block = self.load(key).or(Err(StoreError::DamagedValue(key)))?;
-            if let Some(block) = block.purged(group, id, &stream.purges) {
-                writer.put(key, &block)?;
+        let load = |index| {
+            self.load(key(index)).map(Arc::new).or(Err(StoreError::DamagedValue(key(index))))
+        };
+        let last = stream.size() / BLOCK_SLOTS;
+        let has_last = !self.store.lengths(stream.space, last..last + 1).is_empty();
+        let mut unsaved = stream.unsaved.clone();
+        // A catch-up, or a checkpoint that a crash cut short, may have stored more of it.
+        if stream.open.is_large()
+            && (!has_last || load(last)?.slots.count() < stream.size() % BLOCK_SLOTS)
+        {
+            unsaved.insert(last, Arc::new(stream.open.block()));
+        }
+        let is_stored = |index: &u64| (*index < last || has_last) && !unsaved.contains_key(index);
+        for index in stream.purges.pending_blocks().filter(is_stored) {
+            if let Some(block) = load(index)?.purged(group, id, &stream.purges) {
+                writer.put(key(index), &block)?;
             }
         }
-        for (&index, block) in &stream.unsaved {
-            let purged = block.purged(group, id, &stream.purges);
-            writer.put(key(index), purged.as_ref().unwrap_or(block))?;
+        for (index, block) in unsaved {
+            let block = Self::complete(block, || load(index))?;
+            writer.put(
+                key(index),
+                block.purged(group, id, &stream.purges).as_ref().unwrap_or(&block),
+            )?;
         }
         Ok(())
     }
@@ -185,7 +213,8 @@ impl BlockWriter<'_> {
             self.store.commit(std::mem::take(&mut self.batch))?;
         }
         self.bytes += block.slots.0.len();
-        self.batch.puts.push((key, Life::Sealed, encode(block).into_boxed_slice().into()));
+        let life = if block.slots.count() == BLOCK_SLOTS { Life::Sealed } else { Life::Changing };
+        self.batch.puts.push((key, life, encode(block).into_boxed_slice().into()));
         Ok(())
     }
 

@@ -21,6 +21,10 @@ pub struct Block {
     pub slots: Slots,
     /// The root of its ids, or zero while it is not full.
     pub root: Hash,
+    /// How many of its first slots are left out of `slots`, because the store has them. Only a
+    /// stream holds such a block: see [`super::Archive::complete`].
+    #[serde(skip)]
+    pub(super) left_out: u64,
     #[serde(skip)]
     ids: OnceLock<Vec<Hash>>,
 }
@@ -43,12 +47,17 @@ pub fn subtree(ids: &[Hash]) -> Hash {
 impl Block {
     pub fn new(opening: Opening, slots: Slots, ids: Vec<Hash>) -> Self {
         let root = if ids.len() as u64 == BLOCK_SLOTS { subtree(&ids) } else { Hash::ZERO };
-        Self { opening, slots, root, ids: ids.into() }
+        Self { opening, slots, root, left_out: 0, ids: ids.into() }
     }
 
     /// A full block whose root is known, and whose ids are computed only if a reader needs them.
     pub fn with_root(opening: Opening, slots: Slots, root: Hash) -> Self {
-        Self { opening, slots, root, ids: OnceLock::new() }
+        Self { opening, slots, root, left_out: 0, ids: OnceLock::new() }
+    }
+
+    /// This block with `slots`, which begin `left_out` slots after its start.
+    pub(super) fn with_slots(&self, left_out: u64, slots: Slots) -> Self {
+        Self { left_out, slots, ..self.clone() }
     }
 
     pub fn start(&self) -> u64 {
@@ -94,7 +103,7 @@ impl Block {
 
     /// This block with the messages that have a pending purge withheld, if it still holds any.
     pub fn purged(&self, group: GroupId, stream: StreamId, purges: &Purges) -> Option<Self> {
-        let positions = self.start()..self.start() + BLOCK_SLOTS;
+        let positions = self.start() + self.left_out..self.start() + BLOCK_SLOTS;
         if !purges.meet(positions.clone()) {
             return None;
         }
@@ -108,6 +117,6 @@ impl Block {
         for (withheld, encoded) in withheld.into_iter().zip(self.slots.encoded()) {
             Slots::pack(&mut packed, &withheld.unwrap_or_else(|| stored_slot(encoded)));
         }
-        Some(Self { slots: Slots(packed.into()), ..self.clone() })
+        Some(self.with_slots(self.left_out, Slots(packed.into())))
     }
 }

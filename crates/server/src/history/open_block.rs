@@ -10,11 +10,15 @@ use super::Block;
 /// A piece grows up to this size. Every view has its own copy of the last piece, and shares the
 /// others, so that a new view costs neither a large copy nor a reference count for each slot.
 const PIECE_BYTES: usize = 4 << 10;
+/// A checkpoint moves more than this to the store, so that an idle stream holds little memory.
+const HELD_BYTES_MAX: usize = 32 << 10;
 
 #[derive(Clone, Debug)]
 pub struct OpenBlock {
     opening: Arc<Opening>,
-    /// Packed slots.
+    /// How many of the first slots are only in the store.
+    pub left_out: u64,
+    /// The other slots, packed.
     pieces: Vec<Bytes>,
     last_piece: Vec<u8>,
     pub ids: Vec<Hash>,
@@ -24,6 +28,7 @@ impl OpenBlock {
     pub fn new(opening: Opening) -> Self {
         Self {
             opening: Arc::new(opening),
+            left_out: 0,
             pieces: Vec::new(),
             last_piece: Vec::new(),
             ids: Vec::new(),
@@ -32,7 +37,7 @@ impl OpenBlock {
 
     pub fn of(block: &Block, group: GroupId, stream: StreamId) -> Self {
         let (pieces, ids) = (vec![block.slots.0.clone()], block.ids(group, stream).to_vec());
-        Self { pieces, ids, ..Self::new(block.opening.clone()) }
+        Self { pieces, ids, left_out: block.left_out, ..Self::new(block.opening.clone()) }
     }
 
     pub fn push(&mut self, packed: &[u8], id: Hash) {
@@ -46,6 +51,28 @@ impl OpenBlock {
     pub fn block(&self) -> Block {
         let pieces: Vec<&[u8]> =
             self.pieces.iter().map(|piece| &piece[..]).chain([&self.last_piece[..]]).collect();
-        Block::new((*self.opening).clone(), Slots(pieces.concat().into()), self.ids.clone())
+        let slots = Slots(pieces.concat().into());
+        let mut block = Block::new((*self.opening).clone(), slots, self.ids.clone());
+        block.left_out = self.left_out;
+        block
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.pieces.iter().map(Bytes::len).sum::<usize>() + self.last_piece.len()
+    }
+
+    /// Whether a checkpoint stores its slots as a block, and not with the stream's state.
+    pub fn is_large(&self) -> bool {
+        self.bytes() > HELD_BYTES_MAX
+    }
+
+    /// Lets go of the slots that a checkpoint of `saved`, an earlier version, has stored as a block.
+    pub fn forget(&mut self, saved: &Self) {
+        if saved.is_large() && saved.opening.position == self.opening.position {
+            let stored = saved.ids.len() as u64;
+            let rest = self.block().slots.slice(stored - self.left_out, u64::MAX);
+            (self.left_out, self.last_piece) = (stored, Vec::new());
+            self.pieces = vec![Bytes::copy_from_slice(&rest.0)];
+        }
     }
 }

@@ -38,6 +38,7 @@ pub struct Reader<'a> {
 }
 
 const HELD_MAX: usize = 128;
+const HELD_BYTES_MAX: usize = 8 << 20;
 /// Blocks in one disk read: enough for a page of 1,000 slots.
 const RUN_BLOCKS: u64 = 17;
 
@@ -53,30 +54,38 @@ impl<'a> Reader<'a> {
     /// A block as of this version: with its purges applied, and no later ones.
     pub fn block(&self, index: u64) -> Result<Arc<Block>, ReadError> {
         let stream = self.stream;
-        if index == stream.size() / BLOCK_SLOTS {
-            return Ok(stream
-                .memo
-                .open_block
-                .get_or_init(|| Arc::new(stream.open.block()))
-                .clone());
+        let is_open = index == stream.size() / BLOCK_SLOTS;
+        if is_open && stream.open.left_out == 0 {
+            let open = stream.memo.open_block.get_or_init(|| Arc::new(stream.open.block()));
+            return Ok(open.clone());
         }
         if let Some(block) = self.held.borrow().get(&index) {
             return Ok(block.clone());
         }
-        let block = stream.unsaved.get(&index).cloned().map_or_else(|| self.stored(index), Ok)?;
+        let unsaved = match is_open {
+            true => Some(Arc::new(stream.open.block())),
+            false => stream.unsaved.get(&index).cloned(),
+        };
+        let block = match unsaved {
+            Some(block) => Archive::complete(block.clone(), || self.stored(index, block.left_out))?,
+            None => self.stored(index, BLOCK_SLOTS)?,
+        };
         let (group, id) = self.names();
         let purged = block.purged(group, id, &stream.purges);
         let block = purged.map_or(block, Arc::new);
         let mut held = self.held.borrow_mut();
-        if held.len() >= HELD_MAX {
+        if held.len() >= HELD_MAX
+            || held.values().map(|it| it.slots.0.len()).sum::<usize>() >= HELD_BYTES_MAX
+        {
             held.clear();
         }
         held.insert(index, block.clone());
         Ok(block)
     }
 
-    fn stored(&self, index: u64) -> Result<Arc<Block>, ReadError> {
-        let key = (Key { space: self.stream.space, index }, self.stream.scrubbed);
+    /// The stored block, which has at least `slots` slots.
+    fn stored(&self, index: u64, slots: u64) -> Result<Arc<Block>, ReadError> {
+        let key = (Key { space: self.stream.space, index }, self.stream.scrubbed, slots);
         if let Some(block) = self.archive.blocks.get(&key) {
             return Ok(block);
         }

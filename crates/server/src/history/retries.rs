@@ -43,15 +43,19 @@ impl Retries {
     /// gives its entry's hash, and is called only if that can still be sent again.
     pub fn note(&mut self, slot: &Slot, position: u64, now: Time, entry: impl FnOnce() -> Hash) {
         let now = now.max(slot.time());
-        while let Some(&(expired, _)) = self.0.get_min().filter(|(at, _)| *at < now) {
-            self.0.remove(&expired);
-        }
+        self.forget(now);
         let deadline = slot.entry().map(|entry| entry.deadline);
         let latest = deadline.unwrap_or(slot.time().saturating_add(DEADLINE_S_MAX));
         if latest >= now {
             let new = || Bucket { first_position: position, entries: OrdMap::new() };
             let bucket = self.0.entry(deadline.unwrap_or(coarse(latest))).or_insert_with(new);
             bucket.entries.insert(key(&entry()), (position, latest));
+        }
+    }
+
+    pub fn forget(&mut self, now: Time) {
+        while let Some(&(expired, _)) = self.0.get_min().filter(|(at, _)| *at < now) {
+            self.0.remove(&expired);
         }
     }
 

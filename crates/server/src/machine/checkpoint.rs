@@ -98,7 +98,7 @@ pub(super) fn restore(
     time: Time,
 ) -> Result<Stream, StoreError> {
     let (space, retries_from) = (charge.space(saved.head.stream), saved.retries_from);
-    let mut stream = Stream::restore(space, charge.id.group, saved).map_err(damaged)?;
+    let mut stream = Stream::restore((archive, space), charge.id.group, saved).map_err(damaged)?;
     stream.recall_makers(archive).map_err(damaged)?;
     stream.recall_retries(archive, retries_from, time).map_err(damaged)?;
     Ok(stream)

@@ -24,6 +24,7 @@ mod tests;
 mod upgrade_tests;
 mod view;
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -31,7 +32,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use guildhall_protocol::{Time, encode};
+use guildhall_protocol::limits::DEADLINE_S_MAX;
+use guildhall_protocol::{StreamId, Time, encode};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -68,6 +70,8 @@ pub struct Machine {
     bytes_since: usize,
     /// A stream has reached [`PENDING_RANGES_MAX`] since the last checkpoint ended.
     has_many_ranges: bool,
+    /// The streams that recent checkpoints wrote, each with that checkpoint's time.
+    written: VecDeque<(Time, TenureId, StreamId)>,
 }
 
 impl Machine {
@@ -83,6 +87,20 @@ impl Machine {
             saved_at: Instant::now(),
             bytes_since: 0,
             has_many_ranges: false,
+            written: VecDeque::new(),
+        }
+    }
+
+    /// Frees the retry indexes of streams that have fallen idle, so that all of them together hold
+    /// only the entries of the last few minutes.
+    fn forget_retries(&mut self) {
+        let now = self.view.time;
+        // The index rounds a withheld slot's deadline up, by as much again.
+        let is_old = |(time, ..): &mut (Time, _, _)| time.saturating_add(2 * DEADLINE_S_MAX) < now;
+        while let Some((_, id, name)) = self.written.pop_front_if(is_old) {
+            if let Some(stream) = self.view.stream_mut(id, name) {
+                stream.forget_retries(now);
+            }
         }
     }
 }
@@ -144,6 +162,7 @@ impl guildhall_log::Machine for Machine {
     }
 
     fn checkpoint(&mut self, mark: Vec<u8>) -> BoxFuture<'static, io::Result<()>> {
+        self.forget_retries();
         let (mut view, last) = (self.view.clone(), self.saved.clone());
         let (done, result) = oneshot::channel();
         self.saving = Some(result);
@@ -164,6 +183,7 @@ impl guildhall_log::Machine for Machine {
         let (view, Saved { streams, to_erase, .. }) =
             result.try_recv().expect("the checkpoint succeeded");
         self.view.forget(&streams);
+        self.written.extend(streams.iter().map(|(id, it)| (view.time, *id, it.tip().stream())));
         self.view.forget_copies(&view);
         self.has_many_ranges = false;
         self.publish();

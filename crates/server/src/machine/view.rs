@@ -119,12 +119,15 @@ impl View {
 
     /// Lets go of the blocks and purges that a checkpoint has stored of `saved`.
     pub fn forget(&mut self, saved: &[(TenureId, Arc<Stream>)]) {
-        for (id, stream) in saved {
-            let name = stream.tip().stream();
-            let ours = self.group_mut(*id).and_then(|group| group.streams.get_mut(&name));
+        for (id, stream) in saved.iter().filter(|(_, stream)| stream.has_unsaved()) {
+            let ours = self.stream_mut(*id, stream.tip().stream());
             if let Some(ours) = ours.filter(|ours| ours.space == stream.space) {
-                Arc::make_mut(ours).forget(stream);
+                ours.forget(stream);
             }
         }
+    }
+
+    pub(super) fn stream_mut(&mut self, id: TenureId, name: StreamId) -> Option<&mut Stream> {
+        self.group_mut(id)?.streams.get_mut(&name).map(Arc::make_mut)
     }
 }

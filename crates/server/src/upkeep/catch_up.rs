@@ -17,9 +17,9 @@ use crate::shard::Holdings;
 
 const STREAMS_AT_ONCE: usize = 8;
 const PARTS_AHEAD: usize = 2;
-/// A stream's blocks are stored once it has this many in memory, or fewer at its end.
-const FLUSH_BLOCKS: usize = 512;
-const FLUSH_BLOCKS_LAST: usize = 16;
+/// A stream's blocks are stored once it has this much in memory, or less at its end.
+const FLUSH_BYTES: usize = 8 << 20;
+const FLUSH_BYTES_LAST: usize = 128 << 10;
 
 struct CatchUp {
     holdings: Arc<Holdings>,
@@ -146,8 +146,8 @@ impl CatchUp {
         let Checked { run, links, cited } = checked.map_err(io::Error::other)?;
         let imported = stream.import(&charge.chain, (&run.slots, &links), &cited, now, |_| {});
         imported.map_err(io::Error::other)?;
-        if stream.unsaved_blocks()
-            >= if stream.size() == end { FLUSH_BLOCKS_LAST } else { FLUSH_BLOCKS }
+        if stream.unsaved_bytes()
+            >= if stream.size() == end { FLUSH_BYTES_LAST } else { FLUSH_BYTES }
         {
             let writer = archive.writer();
             // A machine that has moved on may have purged a block that is about to be written.

@@ -96,7 +96,7 @@ pub async fn answer_replica(server: &Server, request: ReplicaRequest) -> Answer<
             ReplicaRequest::Slots { start, end, .. } if start < end && end <= stream.size() => {
                 PeerFrame::Part(part(&reader, id, start..end, SLOTS_BYTES)?)
             }
-            ReplicaRequest::Block { index, .. } if index < stream.size() / BLOCK_SLOTS => {
+            ReplicaRequest::Block { index, .. } if index < stream.size().div_ceil(BLOCK_SLOTS) => {
                 PeerFrame::Block((*reader.block(index)?).clone())
             }
             _ => PeerFrame::No,

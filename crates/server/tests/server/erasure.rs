@@ -83,6 +83,40 @@ fn purged_text_leaves_the_log_the_checkpoint_and_sealed_history_in_time() {
 }
 
 #[test]
+fn a_large_block_that_is_stored_before_it_is_full_is_erased_repaired_and_refilled() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, large) = (&scene.first, "x".repeat(30_000));
+        let (first, second) = (mark(&scene, "first").await, mark(&scene, "second").await);
+        scene.repeat(scene.stream, &large, 10).await;
+        let decoy = mark(&scene, "decoy").await;
+        decoy.retract(&scene).await;
+        decoy.leaves(site).await;
+        first.retract(&scene).await;
+        first.assert_withheld(&scene, site).await;
+        first.leaves(site).await;
+
+        let files = site.node(1).disk().image().files;
+        let (path, bytes) = files.iter().max_by_key(|(_, bytes)| bytes.len()).unwrap();
+        site.node(1).disk().flip_bit(path, bytes.len() as u64 * 4);
+        site.crash(2);
+        site.node(2).disk().wipe();
+        site.start_all().await;
+        second.retract(&scene).await;
+        second.leaves(site).await;
+        scene.chatter(64).await;
+        store_history(&scene).await;
+        site.crash_all();
+        site.start_all().await;
+        for replica in site.replicas() {
+            let texts = texts(&history(&scene.through(site, replica), scene.stream).await);
+            assert_eq!(texts.iter().filter(|text| **text == large).count(), 10);
+        }
+        assert_eq!(scene.audit().await, 4);
+    });
+}
+
+#[test]
 fn a_crash_at_any_moment_after_a_purge_brings_nothing_back() {
     for delay_ms in [0, 5, 4000, 9990, 10_100, 14_000, 19_000] {
         run(async {

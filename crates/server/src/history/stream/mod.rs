@@ -12,7 +12,7 @@ use guildhall_protocol::{
     Chain, Content, Entry, EntryHashes, Facts, GroupId, Hash, Header, Ledger, LinkFault, Owed,
     Page, Positions, Refusal, Slot, Slots, State, StreamId, Time, Tip,
 };
-use guildhall_store::Space;
+use guildhall_store::{Key, Space};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
@@ -59,7 +59,8 @@ impl Clone for Memo {
     }
 }
 
-/// A stream in a checkpoint, whose full blocks are all stored and purged.
+/// A stream in a checkpoint, whose full blocks are all stored and purged. `open` lacks the first
+/// slots of its block if those are stored too.
 #[derive(Serialize, Deserialize)]
 pub struct SavedStream {
     pub state: State,
@@ -71,6 +72,15 @@ pub struct SavedStream {
     /// The ends of purged ranges, which a checkpoint stores as rows.
     #[serde(skip)]
     pub purged: OrdMap<u64, u64>,
+}
+
+/// Why a checkpoint's stream cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum RestoreError {
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error(transparent)]
+    Link(#[from] LinkFault),
 }
 
 impl Stream {
@@ -179,7 +189,7 @@ impl Stream {
 
     /// Whether a checkpoint has blocks to write for this stream.
     pub fn has_unsaved(&self) -> bool {
-        self.has_purges() || !self.unsaved.is_empty()
+        self.has_purges() || !self.unsaved.is_empty() || self.open.is_large()
     }
 
     /// Lets go of the blocks and purges that `saved`, an earlier version, has put in the store.
@@ -189,6 +199,8 @@ impl Stream {
             .range(saved.size() / BLOCK_SLOTS..)
             .map(|(&index, block)| (index, block.clone()))
             .collect();
+        self.open.forget(&saved.open);
+        self.memo = Memo::default();
         if saved.has_purges() {
             self.scrubbed = saved.purges.latest();
             self.purges.forget(&saved.purges);
@@ -204,18 +216,41 @@ impl Stream {
         self.unsaved.len()
     }
 
+    /// The size of the slots that are held in memory.
+    pub fn unsaved_bytes(&self) -> usize {
+        self.unsaved.values().map(|block| block.slots.0.len()).sum::<usize>() + self.open.bytes()
+    }
+
     pub fn save(&self) -> SavedStream {
         let (expired, retries_from) = (self.expired, self.retries.oldest().unwrap_or(self.size()));
         let (state, head, owed) = (self.state().clone(), *self.head(), self.owed.clone());
         let purged = self.covered().clone();
-        SavedStream { state, open: self.open.block(), head, expired, owed, retries_from, purged }
+        let mut open = self.open.clone();
+        open.forget(&self.open);
+        SavedStream { state, open: open.block(), head, expired, owed, retries_from, purged }
     }
 
     /// The stream of a checkpoint. It knows no retries until [`Self::recall_retries`].
-    pub fn restore(space: Space, group: GroupId, saved: SavedStream) -> Result<Self, LinkFault> {
-        let SavedStream { state, open, head, expired, owed, purged, .. } = saved;
+    pub fn restore(
+        (archive, space): (&Archive, Space),
+        group: GroupId,
+        saved: SavedStream,
+    ) -> Result<Self, RestoreError> {
+        let SavedStream { state, mut open, head, expired, owed, purged, .. } = saved;
+        open.left_out = head.position + 1 - open.start() - open.slots.count();
+        let stored =
+            || archive.load(Key { space, index: open.start() / BLOCK_SLOTS }).map(Arc::new);
+        let whole = Archive::complete(Arc::new(open.clone()), stored)?;
         let mut tip = Tip::open(group, head.stream, &open.opening)?;
-        open.slots.encoded().try_for_each(|slot| tip.append(&stored_slot(slot)).map(drop))?;
+        let mut ids = Vec::new();
+        for slot in whole.slots.encoded() {
+            ids.push(tip.append(&stored_slot(slot))?.0.id().into());
+        }
+        if ids.len() as u64 != head.position + 1 - open.start() {
+            return Err(ReadError::Unreadable.into());
+        }
+        let open =
+            Block::new(open.opening, Slots::default(), ids).with_slots(open.left_out, open.slots);
         Ok(Self {
             head: Some(head),
             open: OpenBlock::of(&open, group, head.stream),
@@ -224,6 +259,11 @@ impl Stream {
             owed,
             ..Self::at(space, Ledger::restore(tip, state)?)
         })
+    }
+
+    /// Forgets the retries that have expired by `now`. A stream that is written does so by itself.
+    pub fn forget_retries(&mut self, now: Time) {
+        self.retries.forget(now);
     }
 
     /// Rebuilds the retry index of a restored stream, from the position that was saved for it.

@@ -18,7 +18,7 @@ use crate::machine::{FORMAT, Group, TenureId, View, diff};
 pub struct Saved {
     /// The size of all that it wrote but blocks.
     pub state_bytes: usize,
-    /// The streams whose blocks and purges it stored.
+    /// The streams that it wrote.
     pub streams: Vec<(TenureId, Arc<Stream>)>,
     /// The spaces whose earlier values hold purged text, a spent key or a dropped copy.
     pub to_erase: BTreeSet<Space>,
@@ -116,21 +116,20 @@ impl Saver<'_> {
         old: Option<&Arc<Stream>>,
         new: &Arc<Stream>,
     ) -> Result<(), StoreError> {
-        let space = stream_table(new.space);
-        if new.has_unsaved() {
-            self.archive.save_blocks(new, &mut self.blocks)?;
-            self.saved.streams.push((tenure, new.clone()));
+        if !new.has_unsaved() && old.is_some_and(|old| old.head() == new.head()) {
+            return Ok(());
         }
+        let space = stream_table(new.space);
+        self.archive.save_blocks(new, &mut self.blocks)?;
+        self.saved.streams.push((tenure, new.clone()));
         if new.has_purges() {
             // Earlier headers hold the text that was then in the open block.
             self.saved.to_erase.extend([new.space, space]);
         }
-        if old.is_none_or(|old| old.tip().previous() != new.tip().previous()) {
-            let mut header = new.save();
-            let State { roster, bans, invites, .. } = &mut header.state;
-            drop((take(roster), take(bans), take(invites)));
-            table::save(self.output(), space, &header, old, |old| stream_changes(old, new));
-        }
+        let mut header = new.save();
+        let State { roster, bans, invites, .. } = &mut header.state;
+        drop((take(roster), take(bans), take(invites)));
+        table::save(self.output(), space, &header, old, |old| stream_changes(old, new));
         Ok(())
     }
 }
