@@ -174,6 +174,25 @@ pub struct Usage {
     pub disk_bytes: u64,
 }
 
+/// The sockets of one replica of a named server.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SocketSample {
+    pub server: ServerNumber,
+    pub replica: usize,
+    pub at: Micros,
+    /// In and out, since the sample before.
+    pub segments: u64,
+    pub connections: u32,
+}
+
+/// The requests that reached one replica of an authority since it was last asked.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Requests {
+    pub server: ServerNumber,
+    pub at: Micros,
+    pub count: u64,
+}
+
 /// A replica that ended though the lab did not kill it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Crash {
@@ -200,6 +219,8 @@ pub struct Record {
     pub handoffs: Vec<Handoff>,
     pub faults: Vec<Fault>,
     pub usage: Vec<Usage>,
+    pub sockets: Vec<SocketSample>,
+    pub requests: Vec<Requests>,
     pub crashes: Vec<Crash>,
     /// What a reader of the report should know, such as an event that never found a member.
     pub notes: Vec<String>,
@@ -212,7 +233,7 @@ impl Record {
             ($($list:ident),*) => { $(self.$list.append(&mut other.$list);)* };
         }
         append!(visits, pagers, deliveries, delays, observations);
-        append!(handoffs, faults, usage, crashes, notes);
+        append!(handoffs, faults, usage, sockets, requests, crashes, notes);
         self.answers.merge(other.answers);
         self.void = self.void.take().or(other.void);
         for (bucket, count) in other.deliveries_by_bucket.into_iter().enumerate() {

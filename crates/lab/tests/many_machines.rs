@@ -96,7 +96,9 @@ fn smoke_passes_every_gate_on_nine_machines() {
     assert!(report["void"].as_str().is_none_or(|why| why.contains("behind schedule")), "{summary}");
     let joins = |label: &str| report["joins"][label]["count"].as_u64().unwrap();
     assert_eq!((joins("rush"), joins("rush/cold")), (495, 5));
-    assert!(report["figures"]["handoff_done_s"].is_number(), "{summary}");
+    for key in ["handoff_done_s", "authority_connections", "amplification"] {
+        assert!(report["figures"][key].is_number(), "{key}:\n{summary}");
+    }
     // Only a replica that was struck and came back gives this figure here.
     assert!(report["figures"]["recover_s"].is_number(), "{summary}");
     assert!(summary.contains("replica 2 of server:1, run by hand, did not serve"), "{summary}");

@@ -59,7 +59,9 @@ fn smoke_passes_every_gate() {
     let report = passes_every_gate("../../scenarios/smoke.toml");
     let joins = |label: &str| report["joins"][label]["count"].as_u64().unwrap();
     assert_eq!((joins("rush"), joins("rush/cold")), (495, 5));
-    assert!(report["figures"]["handoff_done_s"].is_number());
+    for key in ["handoff_done_s", "authority_connections", "amplification"] {
+        assert!(report["figures"][key].is_number(), "{key}");
+    }
     assert!(report["figures"].get("pager_slowdown").is_none());
 }
 

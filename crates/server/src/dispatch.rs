@@ -69,7 +69,7 @@ impl Server {
             Request::Submit(submit) => {
                 let id = TenureId { group: submit.group, number: submit.tenure };
                 return match self.seat_or_forward(id, caller.is_none()).await? {
-                    Some(seat) => seat.submit(submit).await,
+                    Some(seat) => seat.reached_by(submit.entries.len()).submit(submit).await,
                     None => self.forward_submit(&submit, body).await,
                 };
             }
@@ -81,13 +81,13 @@ impl Server {
                         "the request names another home than the one that sent it",
                     ));
                 }
-                return self.seat(id).answer(ask, caller, held).await;
+                return self.seat(id).reached_by(1).answer(ask, caller, held).await;
             }
             Request::ViaHome { ask, secret } => {
                 let id = TenureId { group: ask.value.group, number: ask.value.tenure };
                 let ask = OwnAsk::new(ask, &secret, own)?;
                 return match self.seat_or_forward(id, true).await? {
-                    Some(seat) => seat.answer(ask.into_ask(), None, held).await,
+                    Some(seat) => seat.reached_by(1).answer(ask.into_ask(), None, held).await,
                     None => self.forward_ask(ask).await,
                 };
             }
@@ -107,11 +107,17 @@ impl Server {
         let frame = match PeerRequest::from_bytes(&body)? {
             PeerRequest::Pass { body, held } => return self.client(Some(caller), body, held).await,
             PeerRequest::Follow { tenure, stream, user, from, once } => {
-                return self.seat(tenure).follow(caller, (stream, user, from), once).await;
+                return self
+                    .seat(tenure)
+                    .reached_by(1)
+                    .follow(caller, (stream, user, from), once)
+                    .await;
             }
-            PeerRequest::Notices { tenure } => return self.seat(tenure).notices(caller).await,
+            PeerRequest::Notices { tenure } => {
+                return self.seat(tenure).reached_by(1).notices(caller).await;
+            }
             PeerRequest::Memberships { tenure, users } => {
-                self.seat(tenure).memberships(caller, &users).await?
+                self.seat(tenure).reached_by(1).memberships(caller, &users).await?
             }
             PeerRequest::Offer { attempt, records, order, source } => {
                 handoff::offer(&self, caller, attempt, (records, order, source)).await?

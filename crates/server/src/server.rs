@@ -63,7 +63,7 @@ impl Server {
             return Err(OpenError::Config("the server's name or web address is too long".into()));
         }
         Admission::announce_counters();
-        for name in ["snapshots", "pages", "cached_slots_served"] {
+        for name in ["authority_requests", "snapshots", "pages", "cached_slots_served"] {
             metrics::counter!(format!("guildhall_{name}_total")).increment(0);
         }
         let config = Arc::new(config);

@@ -42,6 +42,11 @@ impl<'a> Timeline<'a> {
         Self { plan, faults, handoffs, disturbed, lapses }
     }
 
+    /// Sorted and disjoint.
+    pub fn disturbed(&self) -> &[RangeInclusive<Micros>] {
+        &self.disturbed
+    }
+
     pub fn is_disturbed(&self, at: Micros) -> bool {
         let next = self.disturbed.partition_point(|span| *span.end() < at);
         self.disturbed.get(next).is_some_and(|span| span.contains(&at))

@@ -5,6 +5,8 @@ pub mod cores;
 pub mod disk;
 mod operator;
 pub mod process;
+pub mod sock_diag;
+pub mod sockets;
 
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -203,6 +205,11 @@ impl Cluster {
 
     pub fn signal(&self, id: ReplicaId, signal: Signal) {
         self.replicas[&id].lock().process.iter_mut().for_each(|process| process.signal(signal));
+    }
+
+    /// Of its present life.
+    pub fn process_id(&self, id: ReplicaId) -> Option<u32> {
+        self.replicas[&id].lock().process.as_ref().map(Process::id)
     }
 
     pub fn is_frozen(&self, id: ReplicaId) -> bool {

@@ -17,15 +17,29 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const RESPONSE_BYTES_MAX: u64 = 16 << 20;
 
 impl Cluster {
-    async fn status(&self, id: ReplicaId) -> Option<Status> {
+    async fn get(&self, id: ReplicaId, path: &str) -> Option<String> {
         let get = async {
             let mut socket = TcpStream::connect(self.network.addresses.operator(id)).await?;
-            socket.write_all(b"GET /status HTTP/1.0\r\nHost: localhost\r\n\r\n").await?;
+            socket
+                .write_all(format!("GET {path} HTTP/1.0\r\nHost: localhost\r\n\r\n").as_bytes())
+                .await?;
             let mut response = String::new();
             socket.take(RESPONSE_BYTES_MAX).read_to_string(&mut response).await.map(|_| response)
         };
         let response = timeout(PATIENCE, get).await.ok()?.ok()?;
-        serde_json::from_str(response.split_once("\r\n\r\n")?.1).ok()
+        Some(response.split_once("\r\n\r\n")?.1.into())
+    }
+
+    async fn status(&self, id: ReplicaId) -> Option<Status> {
+        serde_json::from_str(&self.get(id, "/status").await?).ok()
+    }
+
+    /// How many requests have reached the replica as an authority since it started.
+    pub async fn requests(&self, id: ReplicaId) -> Option<u64> {
+        let metrics = self.get(id, "/metrics").await?;
+        let count =
+            |line: &str| line.strip_prefix("guildhall_authority_requests_total ")?.parse().ok();
+        metrics.lines().find_map(count)
     }
 
     pub async fn is_serving(&self, id: ReplicaId) -> bool {

@@ -54,6 +54,10 @@ impl Process {
         child.recv().map_err(io::Error::other)?.map(Self)
     }
 
+    pub fn id(&self) -> u32 {
+        self.0.id()
+    }
+
     pub fn signal(&mut self, signal: Signal) {
         if self.exit_status().is_none() {
             // It can only fail for a child that has just died, which is noticed elsewhere.

@@ -9,6 +9,7 @@ mod cues;
 mod delays;
 mod faults;
 mod final_check;
+mod gauges;
 mod handoffs;
 mod joins;
 mod mask;
@@ -36,6 +37,7 @@ use futures::{StreamExt, stream};
 use mocks::Mocks;
 use schedule::Schedule;
 use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
 pub use world::World;
 
 use crate::cluster::Cluster;
@@ -77,23 +79,29 @@ pub fn play(
     world.clock.start_at(start.unwrap_or_else(|| Instant::now() + clock::duration(LEAD)));
     let struck = control_runtime.spawn(async move { faults.run_all().await });
     let progress = control_runtime.spawn(show_progress(world.clone()));
+    let requests = control_runtime.spawn(gauges::count_requests(world.clone(), cluster.clone()));
+    let is_over = CancellationToken::new();
     std::thread::scope(|scope| {
+        let _ends_sampling = is_over.drop_guard_ref();
         let pinned = |job: &dyn Fn()| pin(&cores.shared).map(|()| job());
+        let goes_on = || !is_over.is_cancelled();
+        scope.spawn(move || pinned(&|| gauges::count_sockets(world, cluster, goes_on)));
         let lanes =
             lanes.into_iter().map(|lane| scope.spawn(move || pinned(&|| lane.run(world, runtime))));
         let mut threads = Vec::from_iter(lanes);
         threads.push(scope.spawn(move || pinned(&|| schedule.run(runtime, pager_runtime))));
-        threads.into_iter().try_for_each(|thread| thread.join().expect("a pacer panicked"))
-    })?;
-    runtime.block_on(async {
-        world.clock.sleep_until(world.plan.duration()).await;
-        world.work.close();
-        world.work.wait().await;
-        if let Err(error) = struck.await? {
-            world.recorder.part().void = Some(format!("{error:#}"));
-        }
-        progress.abort();
-        Ok(())
+        threads.into_iter().try_for_each(|thread| thread.join().expect("a pacer panicked"))?;
+        runtime.block_on(async {
+            world.clock.sleep_until(world.plan.duration()).await;
+            world.work.close();
+            world.work.wait().await;
+            if let Err(error) = struck.await? {
+                world.recorder.part().void = Some(format!("{error:#}"));
+            }
+            progress.abort();
+            requests.abort();
+            Ok(())
+        })
     })
 }
 

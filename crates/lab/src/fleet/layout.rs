@@ -10,7 +10,7 @@ use rand::seq::SliceRandom;
 use super::hosts::Host;
 use crate::cluster::replicas;
 use crate::network::{ReplicaId, Spread};
-use crate::plan::{GroupNumber, Plan, ServerNumber, Share, UserNumber, sequence};
+use crate::plan::{GroupNumber, Plan, ServerNumber, Share, UserNumber, UserRanges, sequence};
 
 const PORTS_PER_REPLICA: usize = 3;
 /// A site keeps at least this many machines for its other servers, and as many again for clients,
@@ -24,9 +24,9 @@ pub struct Layout {
     pub hosts: Vec<Host>,
     /// By host.
     pub replicas: Vec<Vec<ReplicaId>>,
-    /// The hosts that play clients, each with its first user and the one after its last. They are
+    /// The hosts that play clients, each with its users. They are
     /// shuffled, since the first few get the pagers.
-    players: Vec<(usize, UserNumber, UserNumber)>,
+    players: Vec<(usize, UserRanges)>,
 }
 
 impl Layout {
@@ -77,18 +77,32 @@ impl Layout {
     }
 
     /// Users are numbered by home, so a machine that plays a range of them calls only a few homes.
+    /// Each of the largest is divided among all machines: when it fails its users connect directly,
+    /// which would use up the sockets of a machine that played nobody else.
     fn divide_users(&mut self, plan: &Plan, site: usize, hosts: Vec<usize>) -> anyhow::Result<()> {
         ensure!(!hosts.is_empty(), "none is left for clients");
         let mut actors = Vec::from_iter(plan.actors().filter(|user| plan.site_of(*user) == site));
         actors.sort_unstable();
-        let cores = |some: &[usize]| some.iter().map(|at| self.hosts[*at].cores as usize).sum();
-        let all: usize = cores(&hosts);
-        let cut = |place: usize| {
-            let first = actors.get(cores(&hosts[..place]) * actors.len() / all);
-            if place == 0 { 0 } else { first.copied().unwrap_or(UserNumber::MAX) }
-        };
-        let ranges = (0..).zip(&hosts).map(|(place, host)| (*host, cut(place), cut(place + 1)));
-        self.players.extend(ranges);
+        let mut players = Vec::from_iter(hosts.iter().map(|host| (*host, UserRanges::default())));
+        let all: usize = hosts.iter().map(|host| self.hosts[*host].cores as usize).sum();
+        let homes = plan.federation.servers.iter().filter(|server| server.site == site);
+        let ends = homes.map(|home| home.users.end).take(UserRanges::default().len() - 1);
+        let mut start = 0;
+        for (tier, end) in ends.chain([UserNumber::MAX]).enumerate() {
+            let [first, after] = [start, end].map(|user| actors.partition_point(|one| *one < user));
+            let cut = |cores: usize| {
+                let user = actors[first..after].get(cores * (after - first) / all);
+                if cores == 0 { start } else { user.copied().unwrap_or(end) }
+            };
+            let mut cores = 0;
+            for (host, ranges) in &mut players {
+                let before = cores;
+                cores += self.hosts[*host].cores as usize;
+                ranges[tier] = (cut(before), cut(cores));
+            }
+            start = end;
+        }
+        self.players.extend(players);
         Ok(())
     }
 
@@ -119,8 +133,8 @@ impl Layout {
     /// The clients that a host plays.
     pub fn share(&self, host: usize) -> Share {
         let mut players = (0..).zip(&self.players);
-        players.find(|one| one.1.0 == host).map_or(Share::NOTHING, |(index, (_, from, until))| {
-            let site = Some((self.hosts[host].site, *from, *until));
+        players.find(|one| one.1.0 == host).map_or(Share::NOTHING, |(index, (_, ranges))| {
+            let site = Some((self.hosts[host].site, *ranges));
             Share { index, count: self.players.len() as u32, site }
         })
     }
@@ -172,8 +186,9 @@ mod tests {
 
     fn lay_out(machines: usize) -> (Plan, anyhow::Result<Layout>) {
         let text = include_str!("../../../../scenarios/lanternfall.toml");
-        let scenario =
-            Scenario::parse(&text.replace("duration_s = 600", "duration_s = 1")).unwrap();
+        let text =
+            text.replace("duration_s = 600", "duration_s = 1").replace("at_s = 48", "at_s = 1");
+        let scenario = Scenario::parse(&text).unwrap();
         let line = |host: usize| {
             let (site, cores) = (["east", "west"][host % 2], if host < 6 { 8 } else { 1 });
             format!("192.0.{}.{} {cores} site={site}\n", host / 250, host % 250 + 1)
@@ -217,6 +232,26 @@ mod tests {
         }
         let in_east = layout.players[..200].iter().filter(|one| layout.hosts[one.0].site == 0);
         assert!((70..130).contains(&in_east.count()));
+    }
+
+    #[test]
+    fn no_machine_plays_much_more_than_its_share_of_the_largest_home() {
+        let text = include_str!("../../../../scenarios/long-tail.toml");
+        let scenario = Scenario::parse(&text.replace("count = 10_000", "count = 100")).unwrap();
+        let line = |host: usize| {
+            let (site, cores) = (["east", "west"][host % 2], if host < 6 { 8 } else { 4 });
+            let role = if host < 66 { "" } else { "clients" };
+            format!("192.0.2.{} {cores} site={site} {role}\n", host + 1)
+        };
+        let hosts = hosts::parse(&String::from_iter((0..90).map(line)), &scenario).unwrap();
+        let plan = Plan::new(&scenario, scenario.seed, false);
+        let layout = Layout::new(&plan, hosts).unwrap();
+        let users = Vec::from_iter(plan.actors().filter(|user| plan.federation.home(*user) == 0));
+        let played = (0..90).map(|host| layout.share(host));
+        let played =
+            played.map(|share| users.iter().filter(|user| share.has_user(&plan, **user)).count());
+        let most = played.max().unwrap();
+        assert!(most < users.len() / 10, "one of twelve machines plays {most} of {}", users.len());
     }
 
     #[test]

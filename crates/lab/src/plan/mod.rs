@@ -47,13 +47,16 @@ pub struct Arrival {
     pub group: GroupNumber,
 }
 
+/// From which user until which: for each of a site's three largest homes, and for all its others.
+pub type UserRanges = [(UserNumber, UserNumber); 4];
+
 /// One machine's part of the clients' work.
 #[derive(Clone, Copy, Debug)]
 pub struct Share {
     pub index: u32,
     pub count: u32,
-    /// Set if the machine is in a site: that site, and from which of its users until which it plays.
-    pub site: Option<(usize, UserNumber, UserNumber)>,
+    /// Set if the machine is in a site: that site, and which of its users it plays.
+    pub site: Option<(usize, UserRanges)>,
 }
 
 impl Share {
@@ -69,8 +72,9 @@ impl Share {
 
     /// A user is played from the site of their home.
     pub fn has_user(self, plan: &Plan, user: UserNumber) -> bool {
-        let Some((site, from, until)) = self.site else { return self.has(user) };
-        (from..until).contains(&user) && plan.site_of(user) == site
+        let Some((site, ranges)) = &self.site else { return self.has(user) };
+        ranges.iter().any(|(from, until)| (*from..*until).contains(&user))
+            && plan.site_of(user) == *site
     }
 }
 

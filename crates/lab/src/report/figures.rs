@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rustc_hash::FxHashMap;
 
 use super::samples::{Samples, best_rate_per_s, joins, latency};
-use super::{switch, tails};
+use super::{authorities, switch, tails};
 use crate::check::timeline::{self, Timeline};
 use crate::plan::{Micros, Plan, SECOND, micros};
 use crate::record::{BUCKET, Motive, Outcome, Purpose, ReadKind, Record, StartingStream, Visit};
@@ -101,6 +101,9 @@ impl<'a> Measured<'a> {
             ("pager_commits_per_s", self.pager_commits_per_s()),
             ("handoff_done_s", Samples::from_iter(done).max_ms().map(|ms| ms / 1e3)),
             ("recover_s", switch::recoveries(self).max_ms().map(|ms| ms / 1e3)),
+            ("authority_segments_per_s", authorities::segments_per_s(self)),
+            ("authority_connections", authorities::connections(self)),
+            ("amplification", authorities::amplification(self)),
             ("joins_per_s", rate(&mut finished.map(|join| (join.ended, 1)))),
             ("commits_per_s", rate(&mut saved.map(|write| (write.answered, 1)))),
             ("deliveries_per_s", rate(&mut { delivered })),

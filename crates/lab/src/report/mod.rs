@@ -1,5 +1,6 @@
 //! The outcome of a run: gates, figures and budgets, as JSON, text and a plot.
 
+mod authorities;
 mod figures;
 mod plot;
 pub(crate) mod samples;

@@ -6,7 +6,7 @@ use crate::plan::{MILLISECOND, Micros, Plan, SECOND};
 use crate::record::{BUCKET, Outcome, Purpose, Record, Visit};
 
 /// A rate counts only if it was held this long.
-const RATE_WINDOW: Micros = 10 * SECOND;
+pub const RATE_WINDOW: Micros = 10 * SECOND;
 
 /// Sorted measurements. Those near [`NEVER`] count as infinite.
 pub struct Samples(Vec<Micros>);

@@ -98,7 +98,7 @@ pub enum Tier {
 }
 
 /// The figures that `[budget]` may limit.
-pub const BUDGET_KEYS: [&str; 12] = [
+pub const BUDGET_KEYS: [&str; 15] = [
     "join_p99_switch_ms",
     "join_p99_calm_ms",
     "join_p99_disturbed_ms",
@@ -111,6 +111,9 @@ pub const BUDGET_KEYS: [&str; 12] = [
     "pager_commits_per_s",
     "handoff_done_s",
     "recover_s",
+    "authority_segments_per_s",
+    "authority_connections",
+    "amplification",
 ];
 
 impl Scenario {

@@ -22,6 +22,12 @@ pub struct Seat {
 }
 
 impl Seat {
+    /// Counts requests of users or homes that have reached it. Each entry of a write is one.
+    pub fn reached_by(self, requests: usize) -> Self {
+        metrics::counter!("guildhall_authority_requests_total").increment(requests as u64);
+        self
+    }
+
     pub fn shard(&self) -> &Shard {
         self.server.shard(self.id.group)
     }

@@ -1,7 +1,7 @@
 //! Figures and exit statuses of the sound history, whose timings are known.
 
 use super::history::{CIRCLE, History, JOINER, at, visit};
-use crate::record::{Fact, Motive, Outcome, Purpose};
+use crate::record::{Fact, Motive, Outcome, Purpose, Requests, SocketSample};
 
 const JOIN: Purpose = Purpose::Join { block: 0, cold: false, misled: false };
 
@@ -36,6 +36,40 @@ fn the_switch_and_the_write_gap_come_from_acknowledgements() {
     }
     let figures = history.report().figures;
     assert_eq!((figures["joins_in_switch"], figures["write_gap_ms"]), (2.0, 160.0));
+}
+
+#[test]
+fn segments_count_only_with_every_replica_up_and_connections_always() {
+    let mut history = History::sound();
+    for second in 0..=25 {
+        // The fault lasts from 9 s until the replica serves again at 10.5 s.
+        let (segments, connections) = if second == 10 { (9_000, 70) } else { (10 * second, 5) };
+        let at = at(second as f64);
+        history.record.sockets.push(SocketSample {
+            server: 0,
+            replica: 1,
+            at,
+            segments,
+            connections,
+        });
+    }
+    let figures = history.report().figures;
+    assert_eq!(
+        (figures["authority_segments_per_s"], figures["authority_connections"]),
+        (205.0, 70.0)
+    );
+}
+
+#[test]
+fn amplification_is_not_hidden_by_calm_times_or_by_reopened_tails() {
+    let mut history = History::sound();
+    // From 8 s until 13.5 s users make one write and one join.
+    let reopened = Purpose::Resume { quiet_since: None };
+    let visits = [JOIN, reopened].map(|purpose| visit(JOINER, purpose, 9.5, Outcome::Finished));
+    history.record.visits.extend(visits);
+    let requests = |(at_s, count)| Requests { server: 0, at: at(at_s), count };
+    history.record.requests.extend([(7.0, 100), (9.0, 3), (13.0, 4), (14.0, 100)].map(requests));
+    assert_eq!(history.report().figures["amplification"], 3.5);
 }
 
 #[test]
