@@ -1,5 +1,5 @@
 export { Client, type Options } from "./client/client.js";
-export { Declined, Forked, OutcomeUnknown, Refused, Stopped, Unreachable } from "./client/errors.js";
+export { Declined, Forked, Incompatible, OutcomeUnknown, Refused, Stopped, Unreachable } from "./client/errors.js";
 export type { Group } from "./client/group.js";
 export type { Event, Session, View } from "./client/session.js";
 export { type Failure, Lie } from "./lie.js";
@@ -16,7 +16,7 @@ export type { Snapshot, StreamState, StreamView } from "./verify/snapshot.js";
 export type { Receipt } from "./verify/statement.js";
 export type { Verified } from "./verify/verified.js";
 export type { Addressed, Content, Entry, Head, Header, Setting } from "./wire/entries.js";
-export type { Problem, Refusal } from "./wire/frames.js";
+export type { Offer, Problem, Refusal } from "./wire/frames.js";
 export type { Card, Hint } from "./wire/records.js";
 export type { MapName, TailMode, Window } from "./wire/requests.js";
-export type { Hash, InviteTerms, Key, Member, Profile, Role, Settings } from "./wire/state.js";
+export type { Hash, Invite, InviteTerms, Key, Member, Profile, Role, Settings } from "./wire/state.js";

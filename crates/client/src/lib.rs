@@ -41,6 +41,7 @@ mod heads;
 mod history;
 mod link;
 mod listing;
+mod offers;
 mod open;
 mod parallel;
 mod progress;

@@ -9,7 +9,7 @@ use futures::{FutureExt, StreamExt};
 use guildhall_flow::{Rtt, backoff};
 use guildhall_host::{Call, Frames, Lane, Net, NetError, Random, Route};
 use guildhall_protocol::limits::{ADDRESSES_MAX, FIRST_STATUS, FRAME_BYTES_MAX, STATUS_PERIOD};
-use guildhall_protocol::{DecodeError, Frame, Hint, Problem, PublicKey, decode};
+use guildhall_protocol::{DecodeError, Frame, Hint, Problem, PublicKey, decode_message};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -279,5 +279,5 @@ impl Link {
 
 /// Decodes a frame with its prefix.
 pub(crate) fn decode_frame(frame: &[u8]) -> Result<Frame, DecodeError> {
-    decode(frame.get(PREFIX_BYTES..).unwrap_or_default())
+    decode_message(frame.get(PREFIX_BYTES..).unwrap_or_default())
 }

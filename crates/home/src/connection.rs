@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -37,10 +38,11 @@ enum Control {
     Change,
 }
 
-type Accepted = (u64, Signed<Card>, Frames, Duration);
+/// A trunk that was accepted, or the frame that came in its place, if any did.
+type Opening = Result<(u64, Signed<Card>, Frames, Duration), Option<Bytes>>;
 
 enum Event {
-    Opened(usize, Option<Accepted>),
+    Opened(usize, Opening),
     Heard(Option<Down>),
     Called(Control, Option<Duration>),
     Due,
@@ -51,7 +53,7 @@ pub(crate) struct Connection {
     upstream: Arc<Upstream>,
     authority: PublicKey,
     ways: Arc<[Way]>,
-    openings: FuturesUnordered<BoxFuture<'static, (usize, Option<Accepted>)>>,
+    openings: FuturesUnordered<BoxFuture<'static, (usize, Opening)>>,
     trunk: Option<Trunk>,
     outlook: Outlook,
 }
@@ -153,9 +155,12 @@ impl Connection {
         let call =
             self.ways[candidate].call(&*self.upstream.net, Class::Control, &Up::Open { trunk });
         let accepted = async move {
-            let (first, frames) = timeout(CALL_LIMIT, call).await.ok()?.ok()?;
-            let Down::Accepted(card) = Down::from_prefixed(&first)? else { return None };
-            Some((trunk, card, frames, began.elapsed()))
+            let (first, frames) =
+                timeout(CALL_LIMIT, call).await.ok().and_then(Result::ok).ok_or(None)?;
+            let Some(Down::Accepted(card)) = Down::from_prefixed(&first) else {
+                return Err(Some(first));
+            };
+            Ok((trunk, card, frames, began.elapsed()))
         };
         metrics::counter!("guildhall_trunk_openings_total").increment(1);
         self.openings.push(accepted.map(move |accepted| (candidate, accepted)).boxed());
@@ -174,8 +179,11 @@ impl Connection {
         }));
     }
 
-    fn opened(&mut self, candidate: usize, accepted: Option<Accepted>) {
-        let Some((id, card, frames, took)) = accepted else { return self.failed(candidate) };
+    fn opened(&mut self, candidate: usize, opening: Opening) {
+        let refusal = opening.as_ref().err().cloned().flatten();
+        self.outlook.refusal =
+            refusal.filter(|frame| self.upstreams.directory.is_incompatible(self.authority, frame));
+        let Ok((id, card, frames, took)) = opening else { return self.failed(candidate) };
         if !self.failover(|failover, now| failover.opened(candidate, took, now)) {
             return;
         }

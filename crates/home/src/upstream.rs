@@ -58,6 +58,8 @@ pub(crate) struct Outlook {
     pub opened: u64,
     pub proofs: u64,
     pub is_down: bool,
+    /// The answer of a server that speaks another version, which no waiting will change.
+    pub refusal: Option<Bytes>,
 }
 
 /// Counts a request as waiting for its answer until it is dropped.
@@ -158,8 +160,9 @@ impl Upstream {
             Class::Control => None,
         };
         for _ in 0..SENDS_MAX {
-            let sent = self.outlook_when(|now| now.way.is_some()).await;
-            let way = sent.way.as_ref().expect("it was waited for");
+            let is_refused = |now: &Outlook| now.is_down && now.refusal.is_some();
+            let sent = self.outlook_when(|now| now.way.is_some() || is_refused(now)).await;
+            let Some(way) = &sent.way else { return sent.refusal.ok_or(Problem::Unavailable) };
             self.update(Failover::sent);
             let mut pending = Pending(self, false);
             let answer = tokio::select! {

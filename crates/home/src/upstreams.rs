@@ -28,6 +28,8 @@ pub trait Directory: Send + Sync + 'static {
     fn chain_after(&self, group: GroupId, tenure: Option<u32>) -> Option<ChainPart>;
     /// Verifies `part`, and keeps what is new in it.
     fn learn(&self, group: GroupId, part: &ChainPart);
+    /// Whether `answer` says that `server` speaks another version. If so the operator is told.
+    fn is_incompatible(&self, server: PublicKey, answer: &[u8]) -> bool;
 }
 
 /// The replicas of this home.

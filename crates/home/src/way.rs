@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use guildhall_host::{Call, Frames, Lane, Net, NetError, Route, ServerKey};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
-use guildhall_protocol::{Card, Signed, encode, encode_versioned};
+use guildhall_protocol::{Card, Signed, encode_versioned};
 use guildhall_trunk::{Class, REPLICA_TAG, Up, ViaReplica};
 
 use crate::Replicas;
@@ -64,7 +64,7 @@ impl Way {
             None => (Route::Trunk, encode_versioned(up)),
             Some(authority) => {
                 let via = ViaReplica { authority: (**authority).clone(), class, up: up.clone() };
-                (Route::Replica, encode(&(REPLICA_TAG, via)).into())
+                (Route::Replica, [&[REPLICA_TAG], &encode_versioned(&via)[..]].concat().into())
             }
         };
         let lane = if matches!(class, Class::History(_)) { Lane::History } else { Lane::Live };

@@ -23,13 +23,19 @@ pub trait Machine: Send + 'static {
     /// Commands that were acknowledged after this point may have been lost, because fewer than two
     /// replicas had data of their own. Called at the same position on every replica, and before
     /// anything more is published.
-    fn apply_loss(&mut self) {}
+    fn apply_loss(&mut self);
 
     /// Shows readers all that was applied. Called before any proposer or reader is woken.
     fn publish(&mut self);
 
     /// Whether a checkpoint is due. Asked after applying, and about once a second.
     fn wants_checkpoint(&self) -> bool;
+
+    /// Whether a command since the last saved checkpoint calls for text to leave the log's files.
+    /// The trim after the next checkpoint then waits only briefly for a follower's refill.
+    fn awaits_erasure(&self) -> bool {
+        false
+    }
 
     /// Captures the state now, and saves it durably together with `mark`, the log's own record
     /// of how far it had applied. One checkpoint runs at a time.

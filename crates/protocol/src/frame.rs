@@ -6,10 +6,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{encode_into, tagged};
-use crate::limits::{ENTRIES_MAX, SNAPSHOT_STREAMS_MAX, TAIL_STEPS_MAX};
+use crate::limits::{ENTRIES_MAX, OFFERS_MAX, SNAPSHOT_STREAMS_MAX, TAIL_STEPS_MAX};
 use crate::{
-    ChainPart, CommitId, GroupId, Hash, Header, Invite, MapProof, Member, Opening, Refusal, Roots,
-    Settings, Signed, Slot, Slots, StreamId, Tag, Time, bounded, hash,
+    ChainPart, CommitId, GroupId, Hash, Header, Invite, MapProof, Member, Opening, PublicKey,
+    Refusal, Roots, Settings, Signed, Slot, Slots, StreamId, Tag, Time, bounded, hash,
 };
 
 const CHAIN_TAG: u8 = 0;
@@ -79,7 +79,7 @@ impl Frame {
 
     /// The problem in a frame with its prefix, if it is one. No other kind of frame is decoded.
     pub fn problem(prefixed: &[u8]) -> Option<Problem> {
-        crate::decode(prefixed.get(4..)?.strip_prefix(&[PROBLEM_TAG])?).ok()
+        crate::decode_message(prefixed.get(4..)?.strip_prefix(&[PROBLEM_TAG])?).ok()
     }
 
     /// The frame's statement, unverified.
@@ -216,6 +216,21 @@ pub enum Verdict {
     /// The hash of where each page of the answer starts and ends, and of what it withholds. A slot
     /// has the same id whether or not it is withheld, so the heads do not cover that.
     Pages(Hash),
+    /// The answer to [`crate::Operation::Offers`]. A full list may be followed by more.
+    Offers(#[serde(deserialize_with = "bounded::list::<OFFERS_MAX, _, _>")] Vec<Offer>),
+}
+
+/// A place in a circle, which the member can accept or decline.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    /// The circle.
+    pub circle: StreamId,
+    /// Its present name.
+    pub name: String,
+    /// The moderator who made the offer.
+    pub maker: PublicKey,
+    /// The last time at which it can be accepted.
+    pub expires: Time,
 }
 
 impl Verdict {
@@ -246,6 +261,9 @@ pub enum HandoffOutcome {
     /// The target's copy did not verify.
     #[error("the target server's copy did not verify")]
     CopyFailed,
+    /// The target runs a release that the authority cannot talk to.
+    #[error("the target server speaks wire version {0}, and the group's authority another")]
+    Incompatible(u8),
 }
 
 /// Consecutive slots that can be checked alone against a head.

@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{decode_versioned, tagged};
+use crate::codec::tagged;
 use crate::limits::*;
 use crate::{
     Addressed, ChainPart, Charter, Content, DecodeError, GroupId, Hash, Hint, Order, Positions,
-    PublicKey, Refusal, SecretKey, Signed, Statement, StreamId, Tag, Time, WIRE_VERSION, encode,
-    hash,
+    PublicKey, Refusal, SecretKey, Signed, Statement, StreamId, Tag, Time, decode_versioned,
+    encode_versioned, hash,
 };
 
 /// Random bytes that tie an answer to one request.
@@ -125,6 +125,8 @@ pub enum Operation {
     HandOff { order: Signed<Order>, target: Hint },
     /// A spot check: the heads of all the user's streams.
     Heads,
+    /// The user's offers from the circles whose ids come after `after`. Served in the history lane.
+    Offers { after: StreamId },
 }
 
 /// See [`Operation::Open`].
@@ -295,7 +297,7 @@ impl Request {
 
     /// The body of the call.
     pub fn to_bytes(&self) -> Bytes {
-        encode(&(WIRE_VERSION, self)).into()
+        encode_versioned(self)
     }
 
     /// Decodes a body, and checks the limits on its counts and shapes.

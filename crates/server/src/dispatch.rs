@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use guildhall_host::{Handler, Incoming, Response, Route};
 use guildhall_protocol::{
-    Ask, Frame, Operation, Positions, Problem, PublicKey, Request, Signed, decode, decode_versioned,
+    Ask, DecodeError, Frame, Operation, Positions, Problem, PublicKey, Request, Signed,
+    decode_versioned,
 };
 
 use crate::answer::{Answer, Early, bad_request, one, respond};
@@ -17,6 +18,9 @@ use crate::{Server, handoff, upkeep};
 
 impl Handler for Server {
     fn handle(self: Arc<Self>, request: Incoming) -> Response {
+        if let Err(mismatch) = self.versions.check_call(&request) {
+            return one(Early::from(DecodeError::Wire(mismatch)).0);
+        }
         let Incoming { caller, route, body } = request;
         let log = body.first().and_then(|&number| self.shards.get(usize::from(number)));
         if let (Route::Replica, Some(shard)) = (route, log) {
@@ -24,7 +28,7 @@ impl Handler for Server {
         }
         if route == Route::Replica && body.first() == Some(&REPLICA_TAG) {
             return respond(async move {
-                Err(upkeep::answer_replica(&self, decode(&body[1..])?).await?.into())
+                Err(upkeep::answer_replica(&self, decode_versioned(&body[1..])?).await?.into())
             });
         }
         match (route, caller.map(PublicKey)) {
@@ -41,7 +45,7 @@ impl Handler for Server {
             }
             (Route::Server, Some(caller)) => respond(self.peer(caller, body)),
             (Route::Replica, _) if body.first() == Some(&guildhall_trunk::REPLICA_TAG) => {
-                respond(async move { self.answer_sibling(decode(&body[1..])?).await })
+                respond(async move { self.answer_sibling(decode_versioned(&body[1..])?).await })
             }
             _ => one(bad_request("not a request for this route").0),
         }
@@ -69,7 +73,7 @@ impl Server {
         let frame = match request {
             Request::Submit(submit) => {
                 let id = TenureId { group: submit.group, number: submit.tenure };
-                return self.seat(id).submit(submit).await;
+                return self.seat(id).reached_by(submit.entries.len()).submit(submit).await;
             }
             Request::Ask(ask) => {
                 let id = TenureId { group: ask.value.group, number: ask.value.tenure };
@@ -77,7 +81,7 @@ impl Server {
                 if ask.value.via.is_some() {
                     return Err(bad_request("an ask that names a home is taken only from it"));
                 }
-                return self.seat(id).answer(ask, None, Vec::new()).await;
+                return self.seat(id).reached_by(1).answer(ask, None, Vec::new()).await;
             }
             Request::ViaHome { lookup, request } => return self.carry(lookup, request).await,
             Request::Chain { group, known } => self.chain(group, known).await?,

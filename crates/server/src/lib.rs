@@ -2,7 +2,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `server`, `open`, `config`, `status` | Starting and stopping a replica, and what its operator sets and sees |
+//! | `server`, `open`, `operate`, `config`, `status` | Starting and stopping a replica, and what its operator sets and sees |
 //! | `dispatch`, `answer`, `status_frames`, `peer` | Where a call goes, how it ends, and what servers say to each other |
 //! | `shard` | One log, with the view and the archive that its machine shares |
 //! | `machine` | Every replicated decision, free of I/O: sequencing, handoff steps, accounts |
@@ -29,6 +29,7 @@ mod history;
 mod home;
 mod machine;
 mod open;
+mod operate;
 mod peer;
 #[cfg(feature = "planted")]
 pub mod planted;
@@ -38,11 +39,13 @@ mod shard;
 mod status;
 mod status_frames;
 mod upkeep;
+mod versions;
 
 pub use config::{Allow, Config};
 pub use open::OpenError;
 pub use server::Server;
 pub use status::{GroupStatus, Status};
+pub use versions::{Build, Mismatches};
 
 /// What a test needs to call as another server. It may change in any release.
 #[doc(hidden)]

@@ -16,6 +16,7 @@ use crate::authority::{Admission, Signatures, watch_quorum};
 use crate::home::Home;
 use crate::open::open_shard;
 use crate::shard::Shard;
+use crate::versions::Versions;
 use crate::{Config, OpenError, handoff, upkeep};
 
 /// How long requests that are under way get to finish at a shutdown.
@@ -28,6 +29,7 @@ pub struct Server {
     pub(crate) shards: Vec<Shard>,
     pub(crate) signatures: Signatures,
     pub(crate) admission: Admission,
+    pub(crate) versions: Versions,
     pub(crate) home: Home,
     pub(crate) draining: AtomicBool,
     pub(crate) fanout: Arc<Fanout>,
@@ -47,19 +49,30 @@ fn sign_card(config: &Config, serial: u64) -> Signed<Card> {
 impl Server {
     /// Opens the replica's data. It answers clients once it has met its peers and caught up.
     pub async fn open(host: Host, config: Config) -> Result<Arc<Self>, OpenError> {
+        Self::open_reporting(host, config, |_| ()).await
+    }
+
+    /// As [`Self::open`]. If damage makes the opening wait, `report` is told in words.
+    pub async fn open_reporting(
+        host: Host,
+        config: Config,
+        report: impl Fn(String),
+    ) -> Result<Arc<Self>, OpenError> {
         config.check(&host)?;
         let card = sign_card(&config, 0);
         if !card.is_valid() {
             return Err(OpenError::Config("the server's name or web address is too long".into()));
         }
         Admission::announce_counters();
-        for name in ["snapshots", "pages", "cached_slots_served", "trunk_openings"] {
+        for name in
+            ["authority_requests", "snapshots", "pages", "cached_slots_served", "trunk_openings"]
+        {
             metrics::counter!(format!("guildhall_{name}_total")).increment(0);
         }
         let config = Arc::new(config);
         let (live, stop) = (Handle::current(), CancellationToken::new());
         let fanout = Arc::new(Fanout::new(live.metrics().num_workers()));
-        let open = |log| open_shard(&host, &config, log, &fanout);
+        let open = |log| open_shard(&host, &config, log, &fanout, &report);
         let shards = try_join_all((0..config.logs).map(open)).await?;
         let server = Arc::new_cyclic(|server| Self {
             home: Home::new(server.clone(), &host, &config, fanout.clone(), stop.clone()),
@@ -68,6 +81,7 @@ impl Server {
             shards,
             signatures: Signatures::default(),
             admission: Admission::default(),
+            versions: Versions::new(),
             draining: AtomicBool::new(false),
             fanout,
             trunks: Trunks::default(),

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use guildhall_protocol::{
     Card, ChainPart, Frame, GroupId, Opening, Positions, PublicKey, Signature, Signed, Slots,
-    Statement, StreamId, StreamSnapshot, decode,
+    Statement, StreamId, StreamSnapshot, decode_message,
 };
 use serde::{Deserialize, Serialize};
 
@@ -106,7 +106,7 @@ impl Down {
 
     /// Decodes a frame with its prefix. `None` if it is of another kind, or malformed.
     pub fn from_prefixed(frame: &[u8]) -> Option<Self> {
-        decode(frame.get(4..)?.strip_prefix(&[DOWN_TAG])?).ok()
+        decode_message(frame.get(4..)?.strip_prefix(&[DOWN_TAG])?).ok()
     }
 }
 

@@ -12,12 +12,12 @@ import type { Receipt } from "../verify/statement.js";
 import type { Verified } from "../verify/verified.js";
 import { utf8 } from "../wire/bcs.js";
 import type { Addressed, Content } from "../wire/entries.js";
-import type { Refusal } from "../wire/frames.js";
+import type { Offer, Refusal } from "../wire/frames.js";
 import type { Card, Hint } from "../wire/records.js";
 import type { MapName, Window } from "../wire/requests.js";
 import type { Hash, Signed } from "../wire/state.js";
 import { Directory, type User } from "./directory.js";
-import { OutcomeUnknown, Refused, Stopped, Unreachable } from "./errors.js";
+import { Incompatible, OutcomeUnknown, Refused, Stopped, Unreachable } from "./errors.js";
 import { GroupReader, NO_SLOTS } from "./reader.js";
 import { isAboutTime, Requester } from "./requester.js";
 import { readSaved, writeSaved } from "./saved.js";
@@ -135,6 +135,11 @@ export class Group {
     return this.parts.reader.list(stream, map, never());
   }
 
+  /** The places in circles that the user has been offered. Answer one by writing `Accept` or `Decline` to its circle. */
+  offers(): AsyncIterable<Offer> {
+    return this.parts.reader.offers(never());
+  }
+
   sendText(stream: Hash, text: string): Promise<Receipt> {
     return this.write(stream, { kind: "Message", content_type: "text/plain", body: utf8(text) });
   }
@@ -162,7 +167,8 @@ export class Group {
       throw new RangeError(`submit 1 to ${LIMITS.entries} entries`);
     for (const { stream } of entries) await this.parts.reader.makeRoomForReceipt(stream, never());
     return this.parts.requester.submit(entries, never()).catch((error: unknown) => {
-      throw error instanceof Unreachable || error instanceof Stopped ? new OutcomeUnknown(entries, error) : error;
+      const isUnsigned = error instanceof Unreachable || error instanceof Stopped || error instanceof Incompatible;
+      throw isUnsigned ? new OutcomeUnknown(entries, error) : error;
     });
   }
 

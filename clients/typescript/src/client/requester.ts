@@ -5,11 +5,12 @@ import type { Frames, Lane } from "../net/transport.js";
 import { hash } from "../rules/hashes.js";
 import { randomHex } from "../rules/keys.js";
 import type { Chain } from "../verify/chain.js";
+import { holdsOffers } from "../verify/offers.js";
 import { type Answer, verifyReceipts, verifyVerdict } from "../verify/statement.js";
 import type { Addressed } from "../wire/entries.js";
 import type { Frame, Refusal } from "../wire/frames.js";
 import type { Ask, Operation, Request } from "../wire/requests.js";
-import { busyMs, declines, type Route, type Send, type Won } from "./caller.js";
+import { busyMs, declines, incompatibility, type Route, type Send, type Won } from "./caller.js";
 import type { Directory, User } from "./directory.js";
 import { Declined, Refused, Stopped, Unreachable } from "./errors.js";
 import { Ledger } from "./ledger.js";
@@ -81,7 +82,7 @@ export class Requester {
           return {
             request: via ? { kind: "ViaHome", ask: signed, secret } : { kind: "Ask", value: signed },
             verify(frame) {
-              if (frame.kind !== "Verdicts") {
+              if (frame.kind !== "Verdicts" || holdsOffers(frame)) {
                 const value = verify(chain, ask, frame);
                 return { statement: value.statement, value };
               }
@@ -141,6 +142,8 @@ export class Requester {
         call.hangUp();
       } catch (error) {
         if (!(error instanceof Unreachable)) throw error;
+        const incompatible = incompatibility(error);
+        if (incompatible) throw incompatible;
         if (await this.isStopped(error, signal)) throw new Stopped();
         const [now, askedMs] = [performance.now(), busyMs(error)];
         const pauseMs = retryPauseMs(this.outage.failed(began), timeLimitMs, askedMs);

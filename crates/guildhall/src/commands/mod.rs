@@ -7,6 +7,7 @@ mod identity;
 mod invites;
 mod members;
 mod messages;
+mod offers;
 mod reading;
 mod server;
 mod settings;
@@ -41,7 +42,7 @@ Exit codes: 0 done, 1 a local file or port, 2 usage, 3 unreachable, 4 invite not
 
 /// Federated group chat in which members verify everything that a server tells them
 #[derive(clap::Parser)]
-#[command(name = "guildhall", version, after_help = AFTER_HELP, max_term_width = 100)]
+#[command(name = "guildhall", version = version(), after_help = AFTER_HELP, max_term_width = 100)]
 pub struct Arguments {
     #[command(subcommand)]
     command: Command,
@@ -70,7 +71,7 @@ enum Command {
     /// Check proof that an authority signed two histories
     #[command(subcommand)]
     Evidence(audit::EvidenceCommand),
-    /// Set a server up
+    /// Set a server up, or confirm its time
     #[command(subcommand)]
     Server(server::ServerCommand),
     /// Run one replica of a server, until SIGTERM
@@ -108,6 +109,8 @@ enum UserCommand {
     Invite(invites::InviteCommand),
     #[command(flatten)]
     Members(members::MemberCommand),
+    #[command(flatten)]
+    Offers(offers::OfferCommand),
     /// Show or change a stream's name, topic, history policy, retention and application keys
     Settings(settings::SettingsCommand),
     #[command(flatten)]
@@ -169,6 +172,7 @@ impl UserCommand {
             Self::Circle(command) => command.run(account).await,
             Self::Invite(command) => command.run(account).await,
             Self::Members(command) => command.run(account).await,
+            Self::Offers(command) => command.run(account).await,
             Self::Settings(command) => command.run(account).await,
             Self::Governance(command) => command.run(account).await,
             Self::Audit(command) => command.run(account).await,
@@ -202,4 +206,8 @@ fn receipt_line(done: &str, receipt: &Receipt) -> String {
 #[test]
 fn the_arguments_are_consistent() {
     Arguments::command().debug_assert();
+}
+
+fn version() -> &'static str {
+    guildhall_server::Build::current().to_string().leak()
 }

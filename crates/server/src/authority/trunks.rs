@@ -54,7 +54,7 @@ impl Server {
                 return self.answer_passed(home, tenure, request, held).await;
             }
             Up::Backfill { group, tenure, stream, user, from } => {
-                let seat = self.seat(TenureId { group, number: tenure });
+                let seat = self.seat(TenureId { group, number: tenure }).reached_by(1);
                 let _turn = self.admission.admit(vec![super::Load::Replica])?;
                 let cut = seat.current().await?;
                 cut.check_relay(user, Some(home)).or(Err(Frame::Renew))?;
@@ -75,11 +75,14 @@ impl Server {
     ) -> Answer {
         match Request::from_bytes(&request)? {
             Request::Submit(submit) => {
-                self.seat(TenureId { group: submit.group, number }).submit(submit).await
+                self.seat(TenureId { group: submit.group, number })
+                    .reached_by(submit.entries.len())
+                    .submit(submit)
+                    .await
             }
             Request::Ask(ask) if ask.value.via == Some(home) && ask.value.tenure <= number => {
                 let seat = self.seat(TenureId { group: ask.value.group, number });
-                seat.answer(ask, Some(home), held).await
+                seat.reached_by(1).answer(ask, Some(home), held).await
             }
             _ => Err(bad_request("not a request that this home may pass on")),
         }

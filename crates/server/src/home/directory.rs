@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt};
 use guildhall_client::Link;
 use guildhall_host::{Lane, Route};
 use guildhall_protocol::{
-    Card, ChainPart, Frame, GroupId, Hint, Lookup, Problem, Request, Signed, Tag, hash,
+    Card, ChainPart, Frame, GroupId, Hint, Lookup, Problem, PublicKey, Request, Signed, Tag, hash,
 };
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -176,5 +176,9 @@ impl guildhall_home::Directory for Filed {
 
     fn learn(&self, group: GroupId, part: &ChainPart) {
         self.0.upgrade().inspect(|server| server.learn(group, part));
+    }
+
+    fn is_incompatible(&self, other: PublicKey, answer: &[u8]) -> bool {
+        self.0.upgrade().is_some_and(|server| server.versions.check_answer(other, answer).is_err())
     }
 }

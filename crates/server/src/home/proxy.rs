@@ -10,7 +10,7 @@ use guildhall_host::Response;
 use guildhall_protocol::limits::STATUS_PERIOD;
 use guildhall_protocol::{
     Ask, Frame, Lookup, Operation, Positions, Problem, PublicKey, Relayed, Request, Signed, Submit,
-    Want, decode,
+    Want, decode_message,
 };
 use guildhall_tail::Tail;
 use guildhall_trunk::{Class, Down, Up};
@@ -54,9 +54,11 @@ impl Server {
             let answer = if known.chain.current().server == self.config.key.public() {
                 match request.clone() {
                     Carried::Ask(ask) => {
-                        self.seat(id).answer(ask.into_ask(), None, Vec::new()).await
+                        self.seat(id).reached_by(1).answer(ask.into_ask(), None, Vec::new()).await
                     }
-                    Carried::Submit(submit) => self.seat(id).submit(submit).await,
+                    Carried::Submit(submit) => {
+                        self.seat(id).reached_by(submit.entries.len()).submit(submit).await
+                    }
                 }
             } else {
                 let user = match user {
@@ -73,7 +75,7 @@ impl Server {
             };
             let answer = match answer {
                 Err(early) if is_elsewhere(&early.0) && !request.is_order() => {
-                    if let Ok(Frame::Chain(part)) = decode(&early.0[4..]) {
+                    if let Ok(Frame::Chain(part)) = decode_message(&early.0[4..]) {
                         self.learn(group, &part);
                     }
                     (least, failure) = (id.number + 1, early);
@@ -159,7 +161,7 @@ impl Server {
             }
             Operation::Heads => pass(Class::Live(user), request, Vec::new()).await.map(one),
             Operation::HandOff { .. } => pass(Class::Control, request, Vec::new()).await.map(one),
-            Operation::List { .. } => {
+            Operation::List { .. } | Operation::Offers { .. } => {
                 pass(Class::History(user), request, Vec::new()).await.map(one)
             }
             Operation::Read(want) => {
@@ -189,7 +191,7 @@ impl Server {
                 metrics::counter!("guildhall_cached_slots_served_total").increment(hits);
                 (statement, vec![*part], None)
             }
-            _ => match decode(&answer[4..]) {
+            _ => match decode_message(&answer[4..]) {
                 Ok(Frame::Snapshot { statement, streams }) => (statement, streams, Some(answer)),
                 _ => return Ok(answer),
             },

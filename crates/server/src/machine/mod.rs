@@ -11,15 +11,20 @@ mod directory;
 mod format;
 mod format1;
 mod group;
+mod hold;
 mod manifest;
 mod refusals;
 mod sequence;
 mod source;
+mod sweep;
 mod target;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod upgrade_tests;
 mod view;
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -27,7 +32,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use guildhall_protocol::{Time, encode};
+use guildhall_protocol::limits::DEADLINE_S_MAX;
+use guildhall_protocol::{StreamId, Time, encode};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -38,6 +44,7 @@ pub use diff::diff;
 pub use digest::{Digest, period};
 pub use directory::{Accounts, Directory, Known};
 pub use format::FORMAT;
+pub use format::FORMAT as DATA_FORMAT;
 pub use group::{Attempt, Charge, Group, Halt, Incoming, Phase, TenureId};
 pub use manifest::Manifest;
 pub use view::{Changes, View};
@@ -63,6 +70,8 @@ pub struct Machine {
     bytes_since: usize,
     /// A stream has reached [`PENDING_RANGES_MAX`] since the last checkpoint ended.
     has_many_ranges: bool,
+    /// The streams that recent checkpoints wrote, each with that checkpoint's time.
+    written: VecDeque<(Time, TenureId, StreamId)>,
 }
 
 impl Machine {
@@ -78,6 +87,20 @@ impl Machine {
             saved_at: Instant::now(),
             bytes_since: 0,
             has_many_ranges: false,
+            written: VecDeque::new(),
+        }
+    }
+
+    /// Frees the retry indexes of streams that have fallen idle, so that all of them together hold
+    /// only the entries of the last few minutes.
+    fn forget_retries(&mut self) {
+        let now = self.view.time;
+        // The index rounds a withheld slot's deadline up, by as much again.
+        let is_old = |(time, ..): &mut (Time, _, _)| time.saturating_add(2 * DEADLINE_S_MAX) < now;
+        while let Some((_, id, name)) = self.written.pop_front_if(is_old) {
+            if let Some(stream) = self.view.stream_mut(id, name) {
+                stream.forget_retries(now);
+            }
         }
     }
 }
@@ -103,6 +126,11 @@ impl guildhall_log::Machine for Machine {
         self.view.apply(time, command, &mut self.changes)
     }
 
+    fn apply_loss(&mut self) {
+        self.holdings.applied.fetch_add(1, Ordering::SeqCst);
+        self.view.hold(&mut self.changes);
+    }
+
     fn publish(&mut self) {
         if self.view.erasures != self.holdings.view().erasures {
             let streams = self.changes.streams.iter();
@@ -116,7 +144,7 @@ impl guildhall_log::Machine for Machine {
 
     fn wants_checkpoint(&self) -> bool {
         let state_bytes = self.holdings.state_bytes.load(Ordering::Relaxed);
-        let erasing = self.view.erasures != self.saved.erasures || self.holdings.has_strays();
+        let erasing = self.awaits_erasure() || self.holdings.has_strays();
         let rewriting = self.holdings.rewrite.load(Ordering::Relaxed);
         // A copy that waits adds no more bytes, so it could never make a checkpoint due by those.
         let has_waiting_copy =
@@ -129,7 +157,12 @@ impl guildhall_log::Machine for Machine {
             || (erasing || rewriting) && self.saved_at.elapsed() >= CHECKPOINT_PAUSE
     }
 
+    fn awaits_erasure(&self) -> bool {
+        self.view.erasures != self.saved.erasures
+    }
+
     fn checkpoint(&mut self, mark: Vec<u8>) -> BoxFuture<'static, io::Result<()>> {
+        self.forget_retries();
         let (mut view, last) = (self.view.clone(), self.saved.clone());
         let (done, result) = oneshot::channel();
         self.saving = Some(result);
@@ -150,6 +183,7 @@ impl guildhall_log::Machine for Machine {
         let (view, Saved { streams, to_erase, .. }) =
             result.try_recv().expect("the checkpoint succeeded");
         self.view.forget(&streams);
+        self.written.extend(streams.iter().map(|(id, it)| (view.time, *id, it.tip().stream())));
         self.view.forget_copies(&view);
         self.has_many_ranges = false;
         self.publish();

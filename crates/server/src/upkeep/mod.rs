@@ -5,6 +5,7 @@ mod compare;
 mod currency;
 mod repair;
 mod retention;
+mod sweep;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,9 +29,11 @@ pub fn start(server: &Arc<Server>, shard: &Shard) {
     server.spawn(compare::compare(shard.clone()));
     server.spawn(currency::watch(shard.clone()));
     server.spawn(erase(shard.holdings.clone()));
+    server.spawn(crate::open::erase_damaged_store(shard.clone()));
     server.spawn(tidy(shard.holdings.clone()));
     server.spawn(repair::patrol(shard.holdings.clone()));
     server.spawn(repair::repair(shard.holdings.clone()));
+    server.spawn(sweep::run(shard.clone()));
     server.spawn(retention::enforce(shard.clone()));
 }
 
@@ -64,7 +67,10 @@ async fn tidy(holdings: Arc<Holdings>) {
 
 pub async fn answer_replica(server: &Server, request: ReplicaRequest) -> Answer<PeerFrame> {
     let (tenure, id, is_repair) = match request {
-        ReplicaRequest::Intact => return Ok(PeerFrame::Yes),
+        ReplicaRequest::Intact => {
+            let is_whole = server.shards.iter().all(|shard| shard.log.is_whole());
+            return Ok(if is_whole { PeerFrame::Yes } else { PeerFrame::No });
+        }
         ReplicaRequest::Digests { log } => {
             let shard = server.shards.get(usize::from(log)).ok_or(PeerFrame::No)?;
             return Ok(PeerFrame::Digests(shard.holdings.comparison.digests.lock().clone()));
@@ -99,7 +105,7 @@ pub async fn answer_replica(server: &Server, request: ReplicaRequest) -> Answer<
             ReplicaRequest::Slots { start, end, .. } if start < end && end <= stream.size() => {
                 PeerFrame::Part(part(&reader, id, start..end, SLOTS_BYTES)?)
             }
-            ReplicaRequest::Block { index, .. } if index < stream.size() / BLOCK_SLOTS => {
+            ReplicaRequest::Block { index, .. } if index < stream.size().div_ceil(BLOCK_SLOTS) => {
                 PeerFrame::Block((*reader.block(index)?).clone())
             }
             _ => PeerFrame::No,

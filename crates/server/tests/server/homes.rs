@@ -35,7 +35,7 @@ fn an_insider_and_an_outsider_share_a_home_but_not_a_circle() {
         reach(&mut sessions[0], circle, say("EARLY").await).await;
         history(&insider.group, circle).await;
 
-        scene.owner.add(circle, late.id).await.unwrap();
+        scene.admit(circle, &late).await;
         scene.owner.kick(circle, insider.id).await.unwrap();
         reach(&mut sessions[2], circle, say("LATER").await).await;
         for user in [&outsider, &insider] {
@@ -161,7 +161,7 @@ fn a_user_who_moves_takes_the_right_to_read_with_them() {
         let mut left_open = scene.join(&before).await;
         let circle = scene.circle(&[&before]).await;
         let wire = scene.wire(Some(old.key()));
-        let changes = [Change::AddReader(before.id), Change::Follow { stream: circle, from: 1 }];
+        let changes = [Change::AddReader(before.id), Change::Follow { stream: circle, from: 2 }];
         let mut follows = [wire.trunk((&scene.first, 1), 1, changes).await];
         let (bytes, has_ended) = drain(&mut follows[0], ms(200)).await;
         assert!(contains(&bytes, &circle.0) && !has_ended);
@@ -198,7 +198,7 @@ fn a_new_circle_reaches_an_open_tail_even_across_a_failover() {
             let began = Instant::now();
             let events = reach(&mut session, circle, last).await;
             assert!(events.iter().any(|it| matches!(it, Event::StreamAdded(id) if *id == circle)));
-            assert_eq!(positions(&delivered(&events, circle)), [1, 2]);
+            assert_eq!(positions(&delivered(&events, circle)), [2, 3]);
             // An idle tail is promised a status only every half minute, and a trunk is pinged.
             let failover = if via_home { seconds(6) } else { seconds(33) };
             assert!(began.elapsed() < if victim.is_some() { failover } else { ms(100) });
