@@ -19,7 +19,7 @@ use crate::{Error, Fault, Group, GroupState, Incident, Link, Session, View};
 /// Links that a client remembers the health of.
 const LINKS_MAX: usize = 256;
 /// The longest wait between tries, whatever a server asks for.
-const PAUSE_MAX: Duration = Duration::from_secs(10);
+const PAUSE_MAX: Duration = Duration::from_secs(5);
 
 /// What a client needs of its machine.
 #[allow(missing_docs)]

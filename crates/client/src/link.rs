@@ -77,6 +77,8 @@ struct Health {
     /// Of the first byte of a live reply.
     rtt: Rtt,
     sent: u64,
+    /// Every replica has failed since one last answered.
+    is_out: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -112,7 +114,7 @@ impl Link {
     ) -> Self {
         let addresses = server.addresses.iter().take(ADDRESSES_MAX);
         let addresses = addresses.map(|address| address.as_str().into()).collect();
-        let health = Mutex::new(Health { preferred, rtt: Rtt::default(), sent: 0 });
+        let health = Mutex::new(Health { preferred, rtt: Rtt::default(), sent: 0, is_out: false });
         Self { server: server.server, addresses, net, random, health }
     }
 
@@ -155,8 +157,9 @@ impl Link {
     /// that reply.
     ///
     /// Any frame but [`Problem::Unavailable`] is an answer, so obeying [`Problem::Busy`] is up to
-    /// the caller. The call fails once every replica has failed. While one stays silent it goes
-    /// on trying the others, so callers set their own time limit.
+    /// the caller. The call fails once every replica has failed, and from then on at the first
+    /// that says it cannot answer. While one stays silent it goes on trying the others, so callers
+    /// set their own time limit.
     pub async fn call(
         &self,
         route: Route,
@@ -192,7 +195,10 @@ impl Link {
                         _ => BULK_SILENCE / 2,
                     }
                 }
-                None if attempts.is_empty() => return Err(failure),
+                None if attempts.is_empty() => {
+                    self.health.lock().is_out = true;
+                    return Err(failure);
+                }
                 None => {
                     // Those that failed may be in an election, which a silent one has missed.
                     let failed = asked.iter_mut().filter(|asked| **asked == Asked::Failed);
@@ -217,7 +223,8 @@ impl Link {
                 biased;
                 Some((replica, result)) = attempts.next() => match result {
                     Ok(answer) => {
-                        self.health.lock().preferred = replica;
+                        let mut health = self.health.lock();
+                        (health.preferred, health.is_out) = (replica, false);
                         return Ok(answer);
                     }
                     Err(error) => {
@@ -225,7 +232,11 @@ impl Link {
                         self.avoid(replica);
                         // A refusal is no sign that an answer is on its way.
                         *pulse.0.lock() = None;
+                        let is_refusal = error == CallError::Unavailable;
                         failure = failure.or_more_telling(error);
+                        if is_refusal && attempts.is_empty() && self.health.lock().is_out {
+                            return Err(failure);
+                        }
                     }
                 },
                 () = silence => {

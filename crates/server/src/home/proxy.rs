@@ -129,7 +129,8 @@ impl Server {
         let pass = async |class, request: Request, held: Vec<Positions>| {
             let up = Up::Pass { tenure: known.tenure().number, request: request.to_bytes(), held };
             let answer = upstream.call(class, &up).await?;
-            if is_elsewhere(&answer) { Err(Early(answer)) } else { Ok(answer) }
+            let version = self.versions.check_answer(known.chain.current().server, &answer);
+            if version.is_err() || is_elsewhere(&answer) { Err(Early(answer)) } else { Ok(answer) }
         };
         let signed = match request {
             Carried::Ask(ask) => ask.as_ask(),

@@ -76,8 +76,7 @@ fn a_server_tells_and_counts_each_kind_of_caller_that_speaks_another_version() {
         for (peer, route, key, body) in callers {
             assert_eq!(last_met(&scene.first, peer), None);
             let frame = scene.wire(key).raw((&scene.first, 0), route, body.into()).await;
-            let refusal = guildhall_protocol::decode_message(&frame[4..]);
-            let Ok(guildhall_protocol::Frame::Problem(problem)) = refusal else { panic!() };
+            let problem = guildhall_protocol::Frame::problem(&frame).unwrap();
             let reported = Mismatch::reported_by(&problem);
             assert_eq!(reported, Some(Mismatch { caller: 1, called: WIRE_VERSION }));
             assert_eq!(last_met(&scene.first, peer), Some((1, key)));
