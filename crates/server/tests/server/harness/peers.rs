@@ -175,7 +175,8 @@ impl Peers {
         let Some((&kind, body)) = input.split_first() else { return };
         let frame = Bytes::from([&(body.len() as u32).to_le_bytes(), body].concat());
         match Heard::from_prefixed(&frame) {
-            Some(Heard::Peer(heard)) => assert_eq!(heard.to_bytes(), frame),
+            // A frame has one encoding, which additions may follow.
+            Some(Heard::Peer(heard)) => assert!(body.starts_with(&heard.to_bytes()[4..])),
             Some(Heard::Client(_)) => {}
             None => return,
         }
