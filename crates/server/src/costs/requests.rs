@@ -1,11 +1,14 @@
 use std::iter::repeat_n;
 
 use guildhall_protocol::Content;
-use guildhall_protocol::limits::{CIRCLES_MAX, ENTRIES_MAX, MESSAGE_BYTES_MAX, PURGE_RANGES_MAX};
+use guildhall_protocol::limits::{
+    CIRCLES_MAX, DEADLINE_S_MAX, ENTRIES_MAX, MESSAGE_BYTES_MAX, PURGE_RANGES_MAX,
+};
 
 use super::rig::*;
 use super::{KIB, MIB};
 use crate::history::{Reach, Reader};
+use crate::machine::Command;
 
 #[test]
 fn the_largest_messages_are_written_and_read_in_bounded_memory() {
@@ -80,4 +83,28 @@ fn an_idle_stream_does_not_keep_its_retry_index() {
         rig.checkpoint();
     });
     assert!(cost.kept < 256 * KIB as i64);
+}
+
+#[test]
+fn circles_that_were_made_and_left_leave_nothing_in_memory_or_in_the_store() {
+    let mut rig = Rig::new();
+    let round = |rig: &mut Rig| {
+        for _ in 0..CIRCLES_MAX {
+            let circle = rig.circle(owner());
+            rig.write(circle, [(owner(), Content::Leave)]);
+        }
+        rig.checkpoint();
+        rig.now += DEADLINE_S_MAX + 1;
+        for circles in rig.view().groups[&rig.id].spent_circles(rig.now) {
+            rig.apply(&Command::Sweep { tenure: rig.id, circles });
+        }
+        rig.checkpoint();
+    };
+    (0..2).for_each(|_| round(&mut rig));
+    let cost = rig.measure("8,192 more circles", |rig| (0..8).for_each(|_| round(rig)));
+    assert!(cost.peak < 16 * MIB && cost.kept < 64 * KIB as i64);
+    // The root, the tenure and the group-wide stream.
+    assert_eq!(rig.holdings.archive.store.spaces().len(), 3);
+    rig.restart();
+    assert_eq!(rig.view().groups[&rig.id].streams.len(), 1);
 }
