@@ -4,7 +4,7 @@
 mod checkpoints;
 mod purges;
 mod requests;
-mod rig;
+pub mod rig;
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;

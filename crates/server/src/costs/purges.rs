@@ -1,10 +1,12 @@
 use std::iter::repeat_n;
 
+use guildhall_log::Machine as _;
 use guildhall_protocol::limits::PURGE_RANGES_MAX;
-use guildhall_protocol::{Content, Slot, StreamId};
+use guildhall_protocol::{Addressed, Content, Slot, StreamId};
 
 use super::rig::*;
 use super::{KIB, MIB};
+use crate::machine::{Command, Write};
 
 /// A plain member's own circle, with its history in the store.
 fn circle_of(rig: &mut Rig, messages: u64) -> StreamId {
@@ -76,4 +78,19 @@ fn scattered_purges_are_stored_before_one_step_can_meet_very_many() {
     assert_eq!(rig.stream(circle).covered().len(), 1);
     let named = [1, 2, 2 * RANGES - 1].map(|position| purge_named(&rig, circle, position));
     assert_eq!(named, [2 * RANGES + 1, last, last - 1].map(Some));
+}
+
+#[test]
+fn a_retry_of_purged_text_is_erased_from_the_log_after_a_restart_too() {
+    let mut rig = Rig::new();
+    let stream = circle_of(&mut rig, 1);
+    let entry = rig.slot(stream, 1).entry().unwrap().clone();
+    rig.retract(stream, 1);
+    rig.checkpoint();
+    rig.restart();
+    assert!(!rig.machine.awaits_erasure());
+    let hashes = entry.hashes(rig.id.group, stream);
+    let writes = vec![Write { addressed: Addressed { stream, entry }, hashes, cited: None }];
+    rig.apply(&Command::Write { tenure: rig.id, writes, salt: [0; 16] });
+    assert!(rig.machine.awaits_erasure());
 }

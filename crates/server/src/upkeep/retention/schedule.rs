@@ -157,3 +157,53 @@ fn look(
     let salt = holdings.host.random.bytes();
     Ok(Some(Command::Expire { tenure, stream: name, before: last + 1, cited, salt }))
 }
+
+#[cfg(test)]
+mod tests {
+    use guildhall_protocol::{Content, Setting};
+
+    use super::*;
+    use crate::costs::rig::*;
+
+    const RETENTION_S: u32 = 100;
+
+    fn round(rig: &Rig, schedule: &mut Schedule) -> Vec<Command> {
+        schedule.follow(rig.view(), rig.now);
+        schedule.round(&rig.holdings, rig.now, |age_s| Some(rig.now - age_s))
+    }
+
+    #[test]
+    fn a_group_waits_one_round_for_any_backlog_and_idle_streams_cost_nothing() {
+        const CIRCLES: u32 = 30_000;
+        let (mut rig, mut schedule) = (Rig::new(), Schedule::default());
+        let begin = [Content::Set(Setting::RetentionS(Some(RETENTION_S))), message(1)];
+        rig.admit(1..31);
+        for author in (0..CIRCLES).map(|number| user(1 + number % 30)) {
+            let circle = rig.circle(author);
+            rig.write(circle, begin.clone().map(|content| (author, content)));
+        }
+        // The other group falls due last.
+        rig.now += 1;
+        rig.found();
+        let (other, stream) = (rig.id, rig.group_wide());
+        rig.write(stream, begin.map(|content| (owner(), content)));
+        while round(&rig, &mut schedule).is_empty() && schedule.has_backlog() {}
+
+        rig.now += RETENTION_S;
+        assert!(!schedule.has_work(&rig.view(), rig.now));
+        rig.write(stream, [(owner(), message(1))]);
+        let cost = rig.measure("a round", |rig| assert!(round(rig, &mut schedule).is_empty()));
+        assert!(cost.work < 8192);
+
+        rig.now += grace_s(RETENTION_S);
+        let first = round(&rig, &mut schedule);
+        assert!(
+            first.iter().any(|it| matches!(it, Command::Expire { tenure, .. } if *tenure == other))
+        );
+        let mut count = first.len();
+        while schedule.has_backlog() {
+            count += round(&rig, &mut schedule).len();
+        }
+        assert_eq!(count, CIRCLES as usize + 1);
+    }
+}
