@@ -2,19 +2,33 @@
 
 ## Telling damage from a torn write
 
-A crash tears the last write, which must be cut silently. A flipped bit in the last record looks
-much the same, but that record was acknowledged. So each frame has a checksum for its length and
-ends in a byte that is not zero. A torn write leaves a file that ends early or in zeros, and nothing
-else counts as torn. An index file names the segments and their synced sizes, which catches missing
-and shortened files. The test flips every bit, and cuts at every byte, of a small log's three files.
+Format 1 took a file that ended early or in zeros for a torn write, and anything else for damage, on
+which it dropped all entries as "just an old disk". Both halves were wrong guesses. A disk may persist a
+write's end before its middle, and one power cut strikes all three replicas. With zeros and then 1,000
+other bytes after each log, the released build came back "serving; groups 0" on real processes.
 
-Two limits remain. A cut within what was written since the index was last saved passes for a torn
-write. Three replicas have the start rule for that; a lone log saves the index after a second of
-quiet and at shutdown. And a file system that persists a write's end before its middle makes a crash
-look like damage, which costs a refill, or stops a lone log.
+| Option | Why not, or why |
+|---|---|
+| Cut at the first bad frame | A flipped bit early in a segment would silently drop acknowledged entries. |
+| Damage if a valid frame follows | A hole is followed by valid frames too. |
+| Save the synced size in the index at each write | Two more syncs for each. |
+| A mark at the start of each write | Never covers the last write, which on an idle log stays last. |
+| **An unsynced mark just after each sync** | One more 16-byte write and no sync. Its cost was not measured. |
 
-Keeping a damaged log's valid prefix was considered. Dropping all entries and keeping the machine's
-checkpoint is as safe, since either is just an old disk, and needs no repair code.
+A mark holds the segment's random salt and its own offset, so no message and no stale page can pose as
+one. Each frame's checksum continues from the one before. Binding it to the offset alone would accept a
+stale frame from a write that an earlier start had cut off; a new segment at each start would stop that, but a
+crash loop would make thousands.
+
+What stays undecidable: a flipped bit in the last write when the same power cut also took its mark, and
+the unpinned end of a format-1 segment. Both are cut as torn, which the start rule treats as an old disk.
+
+## Damage
+
+A damaged replica gives no answer at its peers' gates, and changes nothing, until both say that their
+data is whole and their own. So two damaged replicas keep each other shut with no further rule. Files are
+then renamed, and erased when the refill is done. A checkpoint that is ahead of an intact log used to
+count as damage. It is what a crash during a refill leaves, and no longer does.
 
 ## A full disk
 

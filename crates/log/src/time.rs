@@ -55,6 +55,13 @@ pub struct SavedTime {
     doubts: Doubts,
 }
 
+impl SavedTime {
+    /// Takes in the time of an entry, which may be later than the last save.
+    pub fn reach(&mut self, time: u32) {
+        self.time = self.time.max(time);
+    }
+}
+
 /// What every message says about time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reading {

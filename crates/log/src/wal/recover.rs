@@ -126,6 +126,9 @@ impl Files {
                 Record::Ballot(ballot) => self.ballot = ballot,
                 Record::Truncate(index) => drop(entries.split_off(&index)),
                 Record::Entry(entry) => {
+                    if let (Some(saved), Some(content)) = (&mut self.time, &entry.content) {
+                        saved.reach(content.time);
+                    }
                     entries.insert(entry.position.index, Slot::on_disk(&entry, place));
                 }
             }

@@ -11,6 +11,8 @@ use tokio::time::sleep;
 
 use crate::cluster::{Cluster, ms, seconds, until};
 
+type Edit = Box<dyn Fn(&mut Vec<u8>)>;
+
 /// Killed after 20 commands, with no checkpoint and no chance to note how long the log is.
 async fn killed(replicas: usize) -> Arc<Cluster> {
     let cluster = Cluster::new(1, replicas, 0);
@@ -55,7 +57,7 @@ fn set_aside(cluster: &Cluster, replica: usize) -> Vec<Vec<u8>> {
 
 #[test]
 fn the_valid_prefix_is_kept_whatever_lies_past_the_synced_end() {
-    let mut tails: Vec<Box<dyn Fn(&mut Vec<u8>)>> = vec![
+    let mut tails: Vec<Edit> = vec![
         Box::new(zeros_then_garbage),
         Box::new(|bytes| {
             let mut garbage = [0; 5000];

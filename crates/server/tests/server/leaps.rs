@@ -50,8 +50,11 @@ fn after_a_long_outage_it_serves_and_neither_admits_nor_purges_wrongly() {
         let (site, day) = (&scene.first, seconds(DAY_S as u64));
         scene.owner.set(scene.stream, Setting::RetentionS(Some(7 * DAY_S as u32))).await.unwrap();
         let (expired, valid) = (invite(&scene, day).await, invite(&scene, 90 * day).await);
+        sleep(seconds(60)).await;
         scene.say("old").await;
-        sleep(seconds(3610)).await;
+        // Past the grace that retention allows itself.
+        sleep(seconds(70)).await;
+        scene.owner.set(scene.stream, Setting::RetentionS(Some(8 * DAY_S as u32))).await.unwrap();
         site.crash_all();
         site.each(|node| node.set_clock_offset(30 * DAY_S));
         site.start_all().await;
