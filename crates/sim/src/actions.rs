@@ -9,10 +9,10 @@ use guildhall_protocol::{
     Addressed, Content, Entry, Positions, Profile, Refusal, Role, Setting, StreamId, Window,
 };
 
-use crate::Cast;
 use crate::cast::{FOR_GOOD, Guild, KEEPERS, NO_TAIL};
 use crate::marker::Marker;
 use crate::record::Seen;
+use crate::{Cast, Rule};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
@@ -150,10 +150,7 @@ impl<'a> Actor<'a> {
             Action::Roster => self.roster(stream).await,
             Action::Add => self.add(stream).await,
             Action::JoinCircle => self.join_circle().await,
-            Action::CreateCircle => match self.cast.sign_circle(self.guild, self.user).await {
-                Ok(entry) => self.submit(vec![entry]).await,
-                Err(error) => Err(error),
-            },
+            Action::CreateCircle => self.create_circle().await,
             Action::InviteToCircle => {
                 let link =
                     handle.invite(&[stream], FOR_GOOD, dice.pick(&[None, Some(1), Some(2)])).await;
@@ -350,6 +347,16 @@ impl<'a> Actor<'a> {
         let members = roster.members.iter().map(|(user, member)| (*user, member.clone())).collect();
         self.cast.stage.record.see(self.handle, began, Seen::Roster { head: roster.head, members });
         Ok(())
+    }
+
+    async fn create_circle(&mut self) -> Result<(), Error> {
+        let entry = self.cast.sign_circle(self.guild, self.user).await?;
+        let result = self.submit(vec![entry]).await;
+        if let Err(Error::Refused(Refusal::NoAccess)) = result {
+            let detail = format!("user{}, a member, was refused a new circle", self.user);
+            self.cast.stage.record.violate(Rule::Current, detail);
+        }
+        result
     }
 
     async fn join_circle(&self) -> Result<(), Error> {

@@ -35,17 +35,25 @@ impl Stage {
         self.is_dishonest(server) || is_home && self.suspects.lock().misled.contains(&server)
     }
 
+    /// Once the lies are over, no server at all may be caught in one.
+    pub fn vet_strictly(&self, group: &Group) {
+        self.vet_incidents(group, |_| false);
+    }
+
+    fn vet_incidents(&self, group: &Group, is_excused: impl Fn(PublicKey) -> bool) {
+        let (user, at) = (group.client().user(), self.record.elapsed());
+        for incident in group.take_incidents() {
+            if matches!(incident.fault, Fault::Lied(_)) && !is_excused(incident.server) {
+                self.record.violate(Rule::Honest, format!("{at:?}: user {user:.6}: {incident}"));
+            }
+        }
+    }
+
     /// Passes `result` on. A client that catches an honest server in a lie has found a bug, also
     /// if it got its answer another way.
     pub fn vet<T>(&self, group: &Group, result: Result<T, Error>) -> Result<T, Error> {
         let (record, user, at) = (&self.record, group.client().user(), self.record.elapsed());
-        for incident in group.take_incidents() {
-            if matches!(incident.fault, Fault::Lied(_))
-                && !self.may_seem_to_lie(incident.server, group)
-            {
-                record.violate(Rule::Honest, format!("{at:?}: user {user:.6}: {incident}"));
-            }
-        }
+        self.vet_incidents(group, |server| self.may_seem_to_lie(server, group));
         let Err(error) = &result else { return result };
         tracing::debug!("user {user:.6} in {:.6}: {error}", group.id());
         let cause = if let Error::OutcomeUnknown { cause, .. } = error { cause } else { error };

@@ -35,9 +35,10 @@ mod tally;
 mod wire;
 
 use cast::Cast;
+pub use dishonest::Move;
 pub use guildhall_judge::{Rule, Violation};
 pub use report::{Coverage, Report};
-pub use run::run;
+pub use run::{allows, run};
 use stage::Stage;
 pub use stampede::{Outage, Stampede, stampede};
 pub use sweep::sweep;

@@ -41,6 +41,10 @@ impl Plan {
     pub fn draw(dice: &Dice) -> Self {
         let groups = dice.weighted(&[(1, 12), (2, 3), (3, 1)]);
         let authorities = dice.weighted(&[(2, 3), (3, 1)]);
+        let dishonesty = Dishonesty::draw(dice, authorities);
+        let handoff_gaps_ms = [None, Some(8000), Some(4000), Some(1500)];
+        // Three of a dishonest server's five roles come only with a handoff.
+        let handoff_gaps_ms = &handoff_gaps_ms[if dishonesty.servers.is_empty() { 0 } else { 2 }..];
         Self {
             authorities,
             logs: dice.weighted(&[(1, 20), (2, 2), (3, 1)]),
@@ -51,7 +55,7 @@ impl Plan {
             length: ms(dice.weighted(&[(4000, 4), (10_000, 3), (24_000, 1)]) + dice.within(0..4000)),
             action_gap_ms: dice.pick(&[600, 1200, 2400]) * groups as u64,
             fault_gap_ms: dice.pick(&[300, 1000, 3000]),
-            handoff_gap_ms: dice.pick(&[None, Some(1500), Some(4000), Some(8000)]),
+            handoff_gap_ms: dice.pick(handoff_gaps_ms),
             delay_max: ms(dice.pick(&[1, 2, 2, 8, 25])),
             disk_delay_max: ms(dice.pick(&[0, 1, 3, 15])),
             history_delay_ms: dice.pick(&[0, 0, 200, 1500, 5000]),
@@ -59,7 +63,7 @@ impl Plan {
             mishap_odds: dice.pick(&[None, Some(8), Some(40)]),
             actions: thinned(dice, ACTIONS),
             faults: thinned(dice, FAULTS),
-            dishonesty: Dishonesty::draw(dice, authorities),
+            dishonesty,
         }
     }
 

@@ -9,6 +9,7 @@ use guildhall_protocol::PublicKey;
 use tokio::time::sleep;
 
 use crate::dice::{Dice, ms};
+use crate::dishonest::{Dishonesty, Move};
 use crate::plan::Plan;
 use crate::tails::Progress;
 use crate::{
@@ -37,6 +38,12 @@ pub fn run(seed: u64) -> Report {
     let panics = PANICS.take().into_iter().flatten();
     report.violations.splice(..0, panics.map(|detail| Violation { rule: Rule::Sound, detail }));
     report
+}
+
+/// Whether a server in the world of `seed` may make this move. It is quick, and runs nothing.
+pub fn allows(seed: u64, lie: Move) -> bool {
+    let Dishonesty { servers, moves, .. } = Plan::draw(&Dice::new(seed)).dishonesty;
+    !servers.is_empty() && moves.contains(&lie)
 }
 
 async fn simulate(seed: u64) -> Report {
@@ -94,6 +101,7 @@ async fn play(cast: &Arc<Cast>) -> Result<(), (Rule, String)> {
     // A broken promise says more than the outage that it leads to, so the checks go on.
     let live = async {
         settle::servers(cast).await?;
+        settle::homes(cast).await;
         settle::users(cast, &progress).await
     };
     let live = live.await;
@@ -109,7 +117,7 @@ async fn play(cast: &Arc<Cast>) -> Result<(), (Rule, String)> {
         (histories, chains) = settle::histories(cast).await?;
     }
     check::conclude(record, &histories, &readers(cast));
-    dishonest::judge_leaks(cast, &histories, &chains);
+    dishonest::judge(cast, &histories, &chains);
     tally::count(cast, &histories, &chains);
     ended
 }

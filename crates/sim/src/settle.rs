@@ -75,6 +75,22 @@ pub async fn servers(cast: &Cast) -> Settled {
     until(Rule::Live, RECOVERY, ms(100), trouble).await
 }
 
+/// No home that was lied to still passes the lie on.
+pub async fn homes(cast: &Cast) {
+    let misled = cast.stage.suspects.lock().misled.clone();
+    for guild in &cast.groups {
+        for handle in &guild.handles {
+            if handle.client().profile().home.is_some_and(|home| misled.contains(&home)) {
+                // An older handle may not have reported yet what it was sent during the lies.
+                let handle = handle.client().restore(handle.state());
+                let window = Window::From { start: 0, count: 4096 };
+                let _ = actions::read(cast, &handle, guild.id.stream(), window).await;
+                cast.stage.vet_strictly(&handle);
+            }
+        }
+    }
+}
+
 /// A newcomer gets in by the oldest link, every stream takes a message, and all tails show it.
 pub async fn users(cast: &Cast, tails: &BTreeMap<(usize, usize), Progress>) -> Settled {
     let newcomer = cast

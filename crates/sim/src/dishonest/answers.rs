@@ -167,6 +167,11 @@ impl Answer {
         {
             return Some((Move::RestorePurgedText, lie));
         }
+        let is_read =
+            self.ask.as_ref().is_some_and(|ask| matches!(ask.operation, Operation::Read(_)));
+        if is_read && self.caller.is_some() && liar.tries(Move::PoisonPage) {
+            return Some((Move::PoisonPage, forgery::with_slots(frame, forgery::other_text)?));
+        }
         let choices = [Move::CensorMessage, Move::ShortenChain, Move::SignForLaterTenure];
         let made = liar.draws(&choices)?;
         let lie = match (made, frame) {

@@ -141,7 +141,10 @@ impl Liar {
             }
             Then::Activate(_) => {
                 self.memory().copies.released.insert(tenure);
-                for (seal, _) in runs.iter().take(8).filter(|_| self.tries(Move::WrongStep)) {
+                let is_trying = self.tries(Move::WrongStep);
+                // Meanwhile users who have not heard of the release send it more entries.
+                dice.pause(0..if is_trying { 2000 } else { 0 }).await;
+                for (seal, _) in runs.iter().take(8).filter(|_| is_trying) {
                     let Some(run) = self.waiting_entry(tenure.group, seal, &held) else { continue };
                     self.count(Move::WrongStep, Role::Source);
                     let wrong =

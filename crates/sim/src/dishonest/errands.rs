@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use guildhall_host::{Call, Host, Lane, Route, Task};
 use guildhall_protocol::{
-    Ask, Chain, Frame, GroupId, Hint, PublicKey, Request, Signature, Submit, decode,
+    Ask, Chain, Content, Frame, GroupId, Hint, PublicKey, Request, Signature, Submit, decode,
 };
 
 use super::{Liar, Move, Role, homes};
@@ -115,7 +115,11 @@ impl Errands {
     }
 
     fn submit_late(&self) -> Option<(Role, Call, bool)> {
-        let (group, entry) = self.any(&self.liar.memory().entries)?;
+        let mut entries = self.liar.memory().entries.clone();
+        if self.liar.stage().dice.one_in(2) {
+            entries.retain(|(_, it)| !matches!(it.entry.content, Content::Message { .. }));
+        }
+        let (group, entry) = self.any(&entries)?;
         let tenure = *self.liar.memory().chains.get(&group)?.current();
         let submit = Submit { group, tenure: tenure.number, nonce: [0; _], entries: vec![entry] };
         let call =

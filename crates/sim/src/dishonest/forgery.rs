@@ -69,6 +69,17 @@ pub fn with_slots(
     changed.then_some(frame)
 }
 
+/// `slot` with other text of the same length, if it holds a message.
+pub fn other_text(_: GroupId, _: StreamId, slot: &Slot) -> Option<Slot> {
+    let mut slot = slot.clone();
+    let Slot::Full { entry: Entry { content: Content::Message { body, .. }, .. }, .. } = &mut slot
+    else {
+        return None;
+    };
+    *body = vec![b'!'; body.len()].into();
+    Some(slot)
+}
+
 /// An answer that hides a stream or refuses what was committed, signed with an earlier tenure's
 /// key. It names either that tenure or the true one.
 pub fn signed_by_earlier(

@@ -61,11 +61,8 @@ struct Secret {
     is_open_to_homes: bool,
 }
 
-pub fn judge_leaks(cast: &Cast, histories: &Histories, chains: &[Arc<Chain>]) {
+pub fn judge(cast: &Cast, histories: &Histories, chains: &[Arc<Chain>]) {
     let (stage, memory) = (&cast.stage, cast.adversary.memory.lock());
-    if memory.arrivals.is_empty() {
-        return;
-    }
     let users = cast.users.iter().filter_map(|user| {
         let home = user.client.profile().home?;
         stage.is_dishonest(home).then(|| user.client.user())

@@ -13,6 +13,7 @@
 //! | `copies`, `homes` | All that is known here of a handoff's messages, and of a home's |
 //! | `forgery` | Changes frames, and signs what is false |
 //! | `dupe` | The one user to whom an authority signs falsehoods, and what her client must make of them |
+//! | `visitor` | A user who joins once, whatever his home keeps |
 //! | `leaks` | Judges what the adversary learned |
 
 mod answers;
@@ -25,23 +26,26 @@ mod homes;
 mod leaks;
 mod memory;
 mod moves;
+mod visitor;
 
 use std::sync::Arc;
 
 use guildhall_host::{Handler, Host, Task};
-use guildhall_protocol::{GroupId, PublicKey, SecretKey};
+use guildhall_protocol::{Chain, GroupId, PublicKey, SecretKey};
 use parking_lot::{Mutex, MutexGuard};
 
+use crate::model::Histories;
 use crate::{Cast, Stage};
-pub use leaks::judge_leaks;
 use memory::Memory;
-pub use moves::Dishonesty;
-use moves::{Move, Role};
+use moves::Role;
+pub use moves::{Dishonesty, Move};
 
 pub struct Adversary {
     stage: Arc<Stage>,
     memory: Mutex<Memory>,
+    /// The keys of two users, for their clients and the judge. No server signs with them.
     dupe: SecretKey,
+    visitor: SecretKey,
 }
 
 /// One dishonest server.
@@ -51,7 +55,7 @@ pub struct Liar {
     server: PublicKey,
 }
 
-/// Lets the dishonest servers lie. Their dupe joins the tasks of the `storm`. Their errands are
+/// Lets the dishonest servers lie. The dupe and the visitor join the tasks of the `storm`. Their errands are
 /// returned, and hear what comes for as long as they are kept.
 pub fn begin(cast: &Arc<Cast>, storm: &mut Vec<Task>) -> Vec<Task> {
     let (plan, mut errands) = (&cast.stage.plan, Vec::new());
@@ -64,12 +68,23 @@ pub fn begin(cast: &Arc<Cast>, storm: &mut Vec<Task>) -> Vec<Task> {
     if plan.dishonesty.servers.iter().any(|&index| index < plan.authorities) {
         storm.extend((0..plan.groups).map(|group| Task::spawn(dupe::run(cast.clone(), group))));
     }
+    let home = plan.dishonesty.servers.last().map(|&index| hints[index].clone());
+    storm.extend(home.map(|home| Task::spawn(visitor::run(cast.clone(), home))));
     errands
+}
+
+/// Holds what the dishonest servers achieved against the final histories.
+pub fn judge(cast: &Cast, histories: &Histories, chains: &[Arc<Chain>]) {
+    if !cast.stage.plan.dishonesty.servers.is_empty() {
+        leaks::judge(cast, histories, chains);
+        visitor::judge(cast, histories);
+    }
 }
 
 impl Adversary {
     pub fn new(stage: &Arc<Stage>) -> Arc<Self> {
-        Arc::new(Self { stage: stage.clone(), memory: Mutex::default(), dupe: stage.dice.key() })
+        let (dupe, visitor) = (stage.dice.key(), stage.dice.key());
+        Arc::new(Self { stage: stage.clone(), memory: Mutex::default(), dupe, visitor })
     }
 
     /// Makes `server` dishonest.

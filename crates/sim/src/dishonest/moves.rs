@@ -2,6 +2,8 @@
 
 use crate::dice::Dice;
 
+/// One way to lie.
+#[allow(missing_docs)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Move {
     // Blind, on any frame of an answer.
@@ -21,6 +23,8 @@ pub enum Move {
     // On pages, tails and chains.
     RestorePurgedText,
     CensorMessage,
+    /// Other text in a page that a home may keep.
+    PoisonPage,
     ShortenChain,
     // On users' entries.
     SubmitToWrongStream,
@@ -62,7 +66,9 @@ const MOVES: &[Move] = {
         AlterRequest,
         DropRequest,
         ReplayRequest,
+        RestorePurgedText,
         CensorMessage,
+        PoisonPage,
         ShortenChain,
         SubmitToWrongStream,
         SubmitLate,
@@ -73,6 +79,9 @@ const MOVES: &[Move] = {
         SignFork,
         SignAfterRelease,
         FalseWitness,
+        WrongStep,
+        FalseOverlap,
+        ForgeEntry,
         FalseSizes,
         SettleEarly,
     ]
