@@ -10,7 +10,7 @@ use crate::answer::Answer;
 use crate::authority::{Grant, Seat};
 use crate::machine::{Charge, Group, Phase, TenureId, View};
 
-/// A way to sign heads that are not the group's.
+/// A way to sign heads that are not the group's, or to leak.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     /// A snapshot takes each stream's head from a view of its own.
@@ -19,6 +19,10 @@ pub enum Fault {
     ServeAfterRelease,
     /// An import that fails leaves its entries in the retry index of a copy that is ready.
     FailedImportLeavesRetries,
+    /// A home takes a user's signed request from anyone, without its secret.
+    HomeSkipsSecret,
+    /// A home leaves the user's signature for the authority to check.
+    HomeSkipsSignature,
 }
 
 thread_local!(static HERE: Cell<Option<Fault>> = const { Cell::new(None) });
@@ -28,8 +32,12 @@ pub fn set(fault: Option<Fault>) {
     HERE.set(fault);
 }
 
+pub(crate) fn has(fault: Fault) -> bool {
+    HERE.get() == Some(fault)
+}
+
 pub(crate) fn serves_released(charge: &Charge) -> bool {
-    HERE.get() == Some(Fault::ServeAfterRelease) && matches!(charge.phase, Phase::Released { .. })
+    has(Fault::ServeAfterRelease) && matches!(charge.phase, Phase::Released { .. })
 }
 
 pub(crate) fn keeps_copy(charge: &Charge) -> bool {
@@ -46,7 +54,7 @@ pub(crate) async fn tear(
     user: PublicKey,
     mut grants: Vec<Grant>,
 ) -> Answer<Vec<Grant>> {
-    if HERE.get() == Some(Fault::HeadsStreamByStream) {
+    if has(Fault::HeadsStreamByStream) {
         for grant in grants.iter_mut().skip(1) {
             *grant = seat.current().await?.grant(user, grant.stream()).unwrap_or(grant.clone());
         }
@@ -55,7 +63,7 @@ pub(crate) async fn tear(
 }
 
 pub(crate) fn leak_retries(view: &mut View, failed: &Group) {
-    if HERE.get() == Some(Fault::FailedImportLeavesRetries)
+    if has(Fault::FailedImportLeavesRetries)
         && let Some(held) = view.groups.get_mut(&failed.id())
     {
         for (id, leaked) in &failed.streams {

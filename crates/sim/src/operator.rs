@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use crate::dice::ms;
 use crate::dishonest::{Adversary, Liar};
 use crate::faults::Harm;
-use crate::{Stage, wire};
+use crate::{Rule, Stage, wire};
 
 pub struct Operator {
     stage: Arc<Stage>,
@@ -143,7 +143,17 @@ impl Operator {
         machine.starter = None;
         // It can reach nothing any more. This only ends its tasks.
         if let Some(server) = machine.server.take() {
+            self.check_agreement(&server);
             tokio::spawn(async move { server.shutdown().await });
+        }
+    }
+
+    /// Every process is asked as it ends, since a new start would hide that its state differed.
+    fn check_agreement(&self, server: &Server) {
+        let Status { replica, diverged_logs, .. } = server.status();
+        if !diverged_logs.is_empty() {
+            let detail = format!("{}{replica} diverged in logs {diverged_logs:?}", self.name);
+            self.stage.record.violate(Rule::OneHistory, detail);
         }
     }
 
@@ -158,6 +168,7 @@ impl Operator {
         let Some(server) = machine.server.clone() else { return };
         machine.starter = Some(Task::spawn(async move {
             server.shutdown().await;
+            operator.check_agreement(&server);
             operator.machines.lock()[replica].server = None;
             operator.open(replica).await;
         }));

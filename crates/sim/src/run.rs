@@ -68,10 +68,9 @@ async fn simulate(seed: u64) -> Report {
     }
     check::judge(&stage.record);
     stage.record.add("simulated seconds", stage.record.elapsed().as_secs());
-    let report = stage.record.report();
     // A server and the world that it runs in hold each other.
     cast.replicas().for_each(|(operator, replica)| operator.kill(replica));
-    report
+    stage.record.report()
 }
 
 async fn play(cast: &Arc<Cast>) -> Result<(), (Rule, String)> {
@@ -122,12 +121,14 @@ async fn play(cast: &Arc<Cast>) -> Result<(), (Rule, String)> {
     ended
 }
 
-/// Each user reads for themselves, and the home that governs nothing for its users.
+/// Each user reads for themselves, and the home that governs nothing for its users. A dishonest
+/// one is judged apart.
 fn readers(cast: &Cast) -> BTreeMap<String, Vec<PublicKey>> {
     let home = cast.home().hint();
     let tenants = cast.users.iter().filter(|user| user.client.profile().home == Some(home.server));
     let mut tenants: Vec<_> = tenants.map(|user| user.client.user()).collect();
     tenants.push(cast.newcomer.public());
     let users = cast.users.iter().map(|user| (user.address.clone(), vec![user.client.user()]));
-    users.chain([(home.addresses[0].clone(), tenants)]).collect()
+    let is_honest = !cast.stage.is_dishonest(home.server);
+    users.chain(is_honest.then(|| (home.addresses[0].clone(), tenants))).collect()
 }

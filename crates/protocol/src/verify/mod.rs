@@ -5,6 +5,8 @@ mod commits;
 mod lie;
 mod listing;
 mod offers;
+#[cfg(feature = "planted")]
+pub mod planted;
 mod snapshot;
 mod statement;
 mod tail;

@@ -179,7 +179,11 @@ impl Verifier<'_> {
             }
             streams.push(stream);
         }
-        ensure(Verdict::on_pages(parts).as_ref() == pages, Lie::Pages)?;
+        let is_signed_for = Verdict::on_pages(parts).as_ref() == pages;
+        #[cfg(feature = "planted")]
+        let is_signed_for =
+            is_signed_for || super::planted::has(super::planted::Fault::PagesUnsigned);
+        ensure(is_signed_for, Lie::Pages)?;
         ensure(self.authors.check(&claims), Lie::Author)?;
         Ok(VerifiedSnapshot { statement, streams })
     }

@@ -27,6 +27,10 @@ impl OwnAsk {
         if ask.value.via != Some(home) {
             return Err(bad_request("the request names another home"));
         }
+        #[cfg(feature = "planted")]
+        if crate::planted::has(crate::planted::Fault::HomeSkipsSecret) {
+            return Ok(Self(ask));
+        }
         if ask.value.nonce != Ask::nonce_of(secret) {
             return Err(bad_request("the request's nonce is not the hash of its secret"));
         }
@@ -41,6 +45,10 @@ impl OwnAsk {
 
 impl Server {
     pub(super) async fn caller_of_ask(&self, OwnAsk(ask): &OwnAsk) -> Answer<Caller> {
+        #[cfg(feature = "planted")]
+        if crate::planted::has(crate::planted::Fault::HomeSkipsSignature) {
+            return Ok(Caller(ask.value.user));
+        }
         self.caller(ask.value.group, ask.claim(ask.value.user)).await
     }
 

@@ -67,7 +67,8 @@ pub fn judge(cast: &Cast, histories: &Histories, chains: &[Arc<Chain>]) {
         let home = user.client.profile().home?;
         stage.is_dishonest(home).then(|| user.client.user())
     });
-    let users: Vec<_> = users.chain([cast.newcomer.public()]).collect();
+    let users: Vec<_> =
+        users.chain([cast.newcomer.public(), cast.adversary.visitor.public()]).collect();
     let (mut texts, mut circles) = (BTreeMap::new(), BTreeMap::new());
     for (stream, history) in histories {
         let mut is_circle_open = false;
