@@ -70,7 +70,6 @@ const MOVES: &[Move] = {
         CensorMessage,
         PoisonPage,
         ShortenChain,
-        SubmitToWrongStream,
         SubmitLate,
         ReplayOpen,
         ForgeOpen,
