@@ -121,6 +121,7 @@ impl Cast {
         home: Option<Hint>,
         only: Option<&str>,
     ) -> Client {
+        home.iter().for_each(|home| self.adversary.note_home(key.public(), home.server));
         let host = self.stage.world.node(address).start(None);
         let environment = Environment::from(&wire::tap(&self.stage, address, host, only));
         let options = Options {

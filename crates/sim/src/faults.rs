@@ -21,6 +21,8 @@ pub enum Fault {
     Shutdown,
     PowerLoss,
     Blackout,
+    /// The power fails a few times, each time between a write and its sync.
+    Flicker,
     Pause,
     Isolate,
     Cut,
@@ -50,6 +52,7 @@ pub const FAULTS: &[(Fault, u64)] = {
         (Shutdown, 1),
         (PowerLoss, 3),
         (Blackout, 1),
+        (Flicker, 3),
         (Pause, 2),
         (Isolate, 2),
         (Cut, 1),
@@ -101,6 +104,7 @@ pub async fn run(cast: Arc<Cast>) {
                 dice.pause(0..1500).await;
             }
             Fault::Amnesia => amnesia(&cast, operator).await,
+            Fault::Flicker => flicker(&cast, operator).await,
             _ => inflict(&cast, operator, replica, fault),
         }
     }
@@ -117,6 +121,23 @@ async fn amnesia(cast: &Cast, operator: &Arc<Operator>) {
     inflict(cast, operator, leader, Fault::Strand);
     inflict(cast, operator, forgetful, dice.pick(&[Fault::OldDisk, Fault::EmptyDisk]));
     dice.pause(0..2500).await;
+}
+
+/// A write and its sync take no simulated time, so a cut at a random moment never falls between them.
+/// Here each disk takes a last few changes and then no more, until the power goes.
+async fn flicker(cast: &Cast, operator: &Arc<Operator>) {
+    let Stage { dice, record, .. } = &*cast.stage;
+    for _ in 0..dice.within(1..6) {
+        for disk in operator.replicas().map(|replica| operator.node(replica).disk().clone()) {
+            let changes = if dice.one_in(4) { dice.within(0..12) } else { 1 };
+            disk.fail_writes(WriteFault::Lost, changes, u64::MAX / 2);
+        }
+        dice.pause(100..400).await;
+        record.count("fault: Flicker");
+        operator.replicas().for_each(|replica| operator.node(replica).disk().mend());
+        inflict(cast, operator, 0, Fault::Blackout);
+        dice.pause(0..300).await;
+    }
 }
 
 /// Brings `fault` about, at another replica or not at all if the promises would not cover it.

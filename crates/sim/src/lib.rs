@@ -35,10 +35,9 @@ mod tally;
 mod wire;
 
 use cast::Cast;
-pub use dishonest::Move;
 pub use guildhall_judge::{Rule, Violation};
 pub use report::{Coverage, Report};
-pub use run::{allows, run};
+pub use run::{run, run_focused};
 use stage::Stage;
 pub use stampede::{Outage, Stampede, stampede};
 pub use sweep::sweep;

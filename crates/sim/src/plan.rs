@@ -1,11 +1,12 @@
 //! The shape of a run. Each seed leaves some kinds of fault and action out, so that the rest
 //! come often enough to meet each other.
 
+use std::fmt::Debug;
 use std::time::Duration;
 
 use crate::actions::{ACTIONS, Action};
 use crate::dice::{Dice, ms};
-use crate::dishonest::Dishonesty;
+use crate::dishonest::{Dishonesty, MOVES};
 use crate::faults::{FAULTS, Fault};
 
 #[derive(Debug)]
@@ -64,6 +65,22 @@ impl Plan {
             actions: thinned(dice, ACTIONS),
             faults: thinned(dice, FAULTS),
             dishonesty,
+        }
+    }
+
+    /// Makes the action, fault or lie of this name common. A lie has the run to itself.
+    pub fn focus_on(&mut self, name: &str) {
+        let is_it = |choice: &dyn Debug| format!("{choice:?}") == name;
+        (self.circles, self.action_gap_ms) = (self.circles.clamp(1, 3), 600);
+        self.dishonesty.servers.clear();
+        if let Some(&(action, _)) = ACTIONS.iter().find(|(action, _)| is_it(action)) {
+            self.actions.push((action, 40));
+        } else if let Some(&(fault, _)) = FAULTS.iter().find(|(fault, _)| is_it(fault)) {
+            self.faults.push((fault, 20));
+        } else {
+            let lie = MOVES.iter().find(|lie| is_it(lie)).expect("something has this name");
+            (self.dishonesty.servers, self.dishonesty.moves) = (vec![0], vec![*lie]);
+            (self.faults, self.handoff_gap_ms) = (FAULTS[..1].to_vec(), Some(1500));
         }
     }
 

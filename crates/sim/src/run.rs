@@ -9,7 +9,6 @@ use guildhall_protocol::PublicKey;
 use tokio::time::sleep;
 
 use crate::dice::{Dice, ms};
-use crate::dishonest::{Dishonesty, Move};
 use crate::plan::Plan;
 use crate::tails::Progress;
 use crate::{
@@ -22,6 +21,15 @@ thread_local!(static PANICS: RefCell<Option<Vec<String>>> = const { RefCell::new
 
 /// Runs the world that `seed` stands for, on this thread.
 pub fn run(seed: u64) -> Report {
+    run_guarded(seed, None)
+}
+
+/// As [`run`], with much more of the action, fault or lie that the tally calls `name`.
+pub fn run_focused(seed: u64, name: &str) -> Report {
+    run_guarded(seed, Some(name))
+}
+
+fn run_guarded(seed: u64, focus: Option<&str>) -> Report {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let others = std::panic::take_hook();
@@ -33,22 +41,17 @@ pub fn run(seed: u64) -> Report {
         }));
     });
     PANICS.set(Some(Vec::new()));
-    let mut report =
-        std::panic::catch_unwind(|| guildhall_testhost::run(simulate(seed))).unwrap_or_default();
+    let mut report = std::panic::catch_unwind(|| guildhall_testhost::run(simulate(seed, focus)))
+        .unwrap_or_default();
     let panics = PANICS.take().into_iter().flatten();
     report.violations.splice(..0, panics.map(|detail| Violation { rule: Rule::Sound, detail }));
     report
 }
 
-/// Whether a server in the world of `seed` may make this move. It is quick, and runs nothing.
-pub fn allows(seed: u64, lie: Move) -> bool {
-    let Dishonesty { servers, moves, .. } = Plan::draw(&Dice::new(seed)).dishonesty;
-    !servers.is_empty() && moves.contains(&lie)
-}
-
-async fn simulate(seed: u64) -> Report {
+async fn simulate(seed: u64, focus: Option<&str>) -> Report {
     let dice = Dice::new(seed);
-    let plan = Plan::draw(&dice);
+    let mut plan = Plan::draw(&dice);
+    focus.inspect(|name| plan.focus_on(name));
     let stage = Stage::new(dice, plan);
     // Founding and registering meet lost answers and repeated requests too.
     stage.set_stormy(true);

@@ -122,6 +122,10 @@ impl Liar {
 
     /// As a source: sends a false piece of the copy ahead of `request`, if that is an opening.
     pub(super) async fn precede_copy(&self, net: &dyn Net, call: &Call, request: PeerRequest) {
+        if matches!(request, PeerRequest::Offer { .. }) && self.stage().is_lying() {
+            self.adversary.leaving.notify_waiters();
+            self.stage().dice.pause(0..200).await;
+        }
         let PeerRequest::Copy { tenure, attempt, runs, then } = request else { return };
         let piece = |run, then| {
             let body = PeerRequest::Copy { tenure, attempt, runs: vec![(run, None)], then };

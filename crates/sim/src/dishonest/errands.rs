@@ -18,7 +18,7 @@ const ERRANDS: &[Move] = {
     &[ReplayRequest, ReplayRequest, SubmitLate, ReplayOpen, ForgeOpen, FollowStranger, FalseWitness]
 };
 /// Answers that are listened to at once.
-const LISTENING_MAX: usize = 24;
+const LISTENING_MAX: usize = 48;
 
 struct Errands {
     liar: Liar,
@@ -40,12 +40,19 @@ pub async fn run(liar: Liar, name: String, hints: Vec<Hint>) {
     let nameless = host(format!("{name}-nameless:1"), None);
     let mut errands = Errands { liar, hints, named, nameless, listening: VecDeque::new() };
     while stage.is_lying() {
-        errands.fetch_chains().await;
-        let chosen = stage.dice.pick(ERRANDS);
-        if stage.is_lying() && stage.plan.dishonesty.moves.contains(&chosen) {
-            errands.make(chosen);
-        }
-        stage.dice.pause(1..stage.plan.dishonesty.errand_gap_ms).await;
+        let routine = async {
+            stage.dice.pause(1..stage.plan.dishonesty.errand_gap_ms).await;
+            errands.fetch_chains().await;
+            vec![stage.dice.pick(ERRANDS)]
+        };
+        let mut chosen = tokio::select! {
+            biased;
+            // Its last chance to be let in as a member.
+            () = errands.liar.adversary.leaving.notified() => [Move::ReplayOpen, Move::ForgeOpen].repeat(4),
+            chosen = routine => chosen,
+        };
+        chosen.retain(|chosen| stage.is_lying() && stage.plan.dishonesty.moves.contains(chosen));
+        chosen.into_iter().for_each(|chosen| _ = errands.make(chosen));
     }
     std::future::pending().await
 }
@@ -165,7 +172,10 @@ impl Errands {
             self.liar.memory().forged_nonces.insert(ask.value.nonce);
         }
         let Ask { group, tenure, via, .. } = ask.value;
-        let request = stage.dice.pick(&[Request::Ask(ask.clone()), Request::for_ask(ask, secret)]);
+        let request = match stage.dice.one_in(4) {
+            true => Request::Ask(ask),
+            false => Request::for_ask(ask, secret),
+        };
         let call = self.call_to(via?, Route::Client, request.to_bytes())?;
         Some((self.liar.role(group, tenure), call, false))
     }

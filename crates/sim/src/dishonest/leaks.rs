@@ -63,12 +63,7 @@ struct Secret {
 
 pub fn judge(cast: &Cast, histories: &Histories, chains: &[Arc<Chain>]) {
     let (stage, memory) = (&cast.stage, cast.adversary.memory.lock());
-    let users = cast.users.iter().filter_map(|user| {
-        let home = user.client.profile().home?;
-        stage.is_dishonest(home).then(|| user.client.user())
-    });
-    let users: Vec<_> =
-        users.chain([cast.newcomer.public(), cast.adversary.visitor.public()]).collect();
+    let users = &memory.users;
     let (mut texts, mut circles) = (BTreeMap::new(), BTreeMap::new());
     for (stream, history) in histories {
         let mut is_circle_open = false;

@@ -39,7 +39,9 @@ pub struct Memory {
     /// The statements that it signed for commits which do not exist.
     pub perjuries: Vec<Signed<Statement>>,
     pub copies: super::copies::Copies,
-    /// The handoffs that owners ordered, and all that came from other parties, for the judge.
+    /// For the judge: the users whose homes are dishonest, the handoffs that owners ordered, and
+    /// all that came from other parties.
+    pub users: BTreeSet<PublicKey>,
     pub orders: BTreeSet<(GroupId, PublicKey)>,
     pub arrivals: Vec<Arrival>,
 }

@@ -33,16 +33,19 @@ use std::sync::Arc;
 use guildhall_host::{Handler, Host, Task};
 use guildhall_protocol::{Chain, GroupId, PublicKey, SecretKey};
 use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::Notify;
 
 use crate::model::Histories;
 use crate::{Cast, Stage};
 use memory::Memory;
-use moves::Role;
-pub use moves::{Dishonesty, Move};
+pub use moves::{Dishonesty, MOVES};
+use moves::{Move, Role};
 
 pub struct Adversary {
     stage: Arc<Stage>,
     memory: Mutex<Memory>,
+    /// Tells the errands that a group is about to be handed away.
+    leaving: Notify,
     /// The keys of two users, for their clients and the judge. No server signs with them.
     dupe: SecretKey,
     visitor: SecretKey,
@@ -84,13 +87,24 @@ pub fn judge(cast: &Cast, histories: &Histories, chains: &[Arc<Chain>]) {
 impl Adversary {
     pub fn new(stage: &Arc<Stage>) -> Arc<Self> {
         let (dupe, visitor) = (stage.dice.key(), stage.dice.key());
-        Arc::new(Self { stage: stage.clone(), memory: Mutex::default(), dupe, visitor })
+        Arc::new(Self {
+            stage: stage.clone(),
+            memory: Mutex::default(),
+            leaving: Notify::new(),
+            dupe,
+            visitor,
+        })
     }
 
     /// Makes `server` dishonest.
     pub fn recruit(self: &Arc<Self>, server: PublicKey) -> Liar {
         self.stage.suspects.lock().dishonest.insert(server);
         Liar { adversary: self.clone(), server }
+    }
+
+    /// Notes a user's home, which may read what they can.
+    pub fn note_home(&self, user: PublicKey, home: PublicKey) {
+        self.memory.lock().users.extend(self.stage.is_dishonest(home).then_some(user));
     }
 
     /// Notes an owner's order, which entitles `target` to a copy.

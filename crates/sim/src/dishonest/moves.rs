@@ -3,7 +3,6 @@
 use crate::dice::Dice;
 
 /// One way to lie.
-#[allow(missing_docs)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Move {
     // Blind, on any frame of an answer.
@@ -53,7 +52,7 @@ pub enum Move {
     SettleEarly,
 }
 
-const MOVES: &[Move] = {
+pub const MOVES: &[Move] = {
     use Move::*;
     &[
         AlterFrame,

@@ -3,82 +3,75 @@
 use std::process::Command;
 
 use guildhall_protocol::verify;
-use guildhall_sim::{Move, Rule, Violation, allows, run};
+use guildhall_sim::{Rule, Violation, run_focused};
 use {guildhall_log as log, guildhall_server as server};
 
-/// Runs `seeds` on this thread, where the fault is, until one breaks `rule` with a `sign` of why.
-fn assert_named(mut seeds: impl Iterator<Item = u64>, rule: Rule, sign: &str) {
+/// Runs seeds on this thread, where the fault is, until one breaks `rule` with a `sign` of why.
+/// A `focus` on what exposes the fault shortens the search.
+fn assert_breaks(focus: &str, rule: Rule, sign: &str) {
+    let run = |seed| run_focused(seed, focus).violations;
     let is_it = |found: &Violation| found.rule == rule && found.detail.contains(sign);
-    let seed = seeds.find(|seed| run(*seed).violations.iter().any(is_it));
-    let seed = seed.unwrap_or_else(|| panic!("no seed broke {rule:?}"));
+    let found = (0..200).find_map(|seed| Some((seed, run(seed).into_iter().find(is_it)?)));
+    let (seed, violation) = found.unwrap_or_else(|| panic!("no seed broke {rule:?}"));
     log::planted::set(None);
     server::planted::set(None);
     verify::planted::set(None);
-    println!("seed {seed} breaks {rule:?}");
-    assert_eq!(run(seed).violations, [], "seed {seed} fails without the fault too");
-}
-
-fn assert_breaks(rule: Rule) {
-    assert_named(0..200, rule, "");
-}
-
-/// The first seeds in which a dishonest server may tell this lie.
-fn seeds_with(lie: Move) -> impl Iterator<Item = u64> {
-    (0..).filter(move |seed| allows(*seed, lie)).take(200)
+    println!("seed {seed}: {violation}");
+    assert_eq!(run(seed), [], "seed {seed} fails without the fault too");
 }
 
 #[test]
 fn acknowledging_before_a_quorum_loses_a_saved_commit() {
     log::planted::set(Some(log::planted::Fault::AcknowledgeBeforeQuorum));
-    assert_breaks(Rule::Saved);
+    assert_breaks("Amnesia", Rule::Saved, "");
 }
 
 #[test]
 fn starting_without_the_start_rule_loses_a_saved_commit() {
     log::planted::set(Some(log::planted::Fault::SkipStartRule));
-    assert_breaks(Rule::Saved);
+    assert_breaks("Amnesia", Rule::Saved, "");
 }
 
 #[test]
 fn heads_read_stream_by_stream_are_not_atomic() {
     server::planted::set(Some(server::planted::Fault::HeadsStreamByStream));
-    assert_breaks(Rule::Atomic);
+    assert_breaks("Zigzag", Rule::Atomic, "");
 }
 
 #[test]
 fn a_released_server_that_keeps_serving_is_not_current() {
     server::planted::set(Some(server::planted::Fault::ServeAfterRelease));
-    assert_breaks(Rule::Current);
+    assert_breaks("WakeUp", Rule::Current, "");
 }
 
 #[test]
 fn a_home_that_takes_a_replayed_open_lets_a_former_authority_read_on() {
     server::planted::set(Some(server::planted::Fault::HomeSkipsSecret));
-    assert_named(seeds_with(Move::ReplayOpen), Rule::Private, "a dishonest server learned");
+    assert_breaks("ReplayOpen", Rule::Private, "a dishonest server learned");
 }
 
 #[test]
 fn a_home_that_takes_a_forged_open_lets_a_former_authority_read_on() {
     server::planted::set(Some(server::planted::Fault::HomeSkipsSignature));
-    assert_named(seeds_with(Move::ForgeOpen), Rule::Private, "a dishonest server learned");
+    assert_breaks("ForgeOpen", Rule::Private, "a dishonest server learned");
 }
 
 #[test]
 fn a_page_that_is_not_signed_for_brings_purged_text_back() {
     verify::planted::set(Some(verify::planted::Fault::PagesUnsigned));
-    assert_named(seeds_with(Move::RestorePurgedText), Rule::Withheld, "");
+    assert_breaks("RestorePurgedText", Rule::Withheld, "");
 }
 
 #[test]
-fn dropping_a_log_at_a_hole_loses_a_saved_commit() {
+fn dropping_a_log_at_a_hole_takes_its_server_down_for_good() {
     log::planted::set(Some(log::planted::Fault::DropLogAtHole));
-    assert_breaks(Rule::Saved);
+    assert_breaks("Flicker", Rule::Live, "");
 }
 
 #[test]
 fn a_failed_import_that_leaves_a_retry_makes_an_honest_target_lie() {
     server::planted::set(Some(server::planted::Fault::FailedImportLeavesRetries));
-    assert_named(seeds_with(Move::WrongStep), Rule::Honest, "the receipt is not for the entry");
+    assert_breaks("WrongStep", Rule::Honest, "the receipt is not for the entry");
 }
 
 /// Cargo unifies features across a build, but leaves out those that only tests ask for.
