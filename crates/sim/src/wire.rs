@@ -6,6 +6,8 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use guildhall_host::{Call, Host, Lane, Net, NetError, Random, Reply, Route};
+use guildhall_protocol::WIRE_VERSION;
+use guildhall_server::peers::REPLICA_TAG;
 
 use crate::Stage;
 use crate::marker::Marker;
@@ -13,10 +15,10 @@ use crate::marker::Marker;
 /// No second copy of a request leaves later than this after the first.
 pub const ECHO_MS_MAX: u64 = 3000;
 /// How a replica's requests to its fellows begin.
-pub const SLOTS_REQUEST: &[u8] = &[0xff, 0];
+pub const SLOTS_REQUEST: &[u8] = &[REPLICA_TAG, WIRE_VERSION, 0];
 const REPLICA_REQUESTS: [(&[u8], &str); 2] = [
     (SLOTS_REQUEST, "recovery: history fetched for a snapshot"),
-    (&[0xff, 1], "recovery: damaged block fetched"),
+    (&[REPLICA_TAG, WIRE_VERSION, 1], "recovery: damaged block fetched"),
 ];
 
 #[derive(Clone)]
