@@ -1,0 +1,32 @@
+# Links that can fill
+
+## The problem
+
+On real machines, a pause of the authority brought a stampede that outlasted it. The simulation could show
+nothing of the kind: any number of requests cost nothing, and so did a connection.
+
+## The model
+
+A link passes so many packets a second, both ways together. Each connection has one packet at a time in its
+queue, so connections share it equally, as under TCP. One queue for all messages would have put Raft's
+heartbeats behind the whole backlog, which no design could survive. What a connection has been handed uses the
+link even if its caller gives up. A handshake is 12 packets in two round trips. No packet is dropped and no
+connection times out, so the model is kinder than a real network.
+
+## Figures, with calls and follows between home and authority
+
+400 members at four homes, 24 open tails, 40 writes and 10 joins a second, 2,700 packets a second at each
+replica, and an outage of 12 s. The calm load took 42% of the busiest link. One seed.
+
+| Outage | Requests for each that a user made | Recovery | Failed requests | New connections |
+|---|---:|---:|---:|---:|
+| None | 1.04 | 0 | 0 | 0 |
+| Leader down | 1.08 | 0 | 0 | 8 |
+| Leader paused | 1.10 | 0 | 0 | 0 |
+| Leader cut off from its fellows | 1.09 | 0 | 0 | 0 |
+| Two replicas down | 33.3 | 3.1 s | 0 | 827 |
+| All down | 61.9 | 7.2 s | 55 | 1,274 |
+| All paused | 16.0 | 6.0 s | 19 | 1,365 |
+
+The limits are 2 and 5 s. With 200 open tails and 3,000 packets a second the last two took 11.8 s and 8.5 s to
+recover, but the six runs took 131 s, against 35 s for these.
