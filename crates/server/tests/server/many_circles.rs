@@ -115,3 +115,23 @@ fn a_batch_of_bans_takes_turns_with_the_logs_other_work() {
         assert!(logged() - before >= 256 / 4);
     });
 }
+
+#[test]
+fn a_refill_ends_although_circles_keep_falling_due() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (member, site) = (scene.member().await, &scene.first);
+        for _ in 0..50 {
+            make(&scene, &member, 20, &[Content::Leave]).await;
+            sleep(seconds(6)).await;
+        }
+        // The first are now due, and from here on some are at any time.
+        sleep(seconds(40)).await;
+        scene.world.set_delay(ms(100), ms(100));
+        let follower = (site.leader() + 1) % 3;
+        site.crash(follower);
+        site.node(follower).disk().restore(&<_>::default());
+        site.start(follower).await;
+        within(seconds(40), "the refill ends", || site.status(follower).serving).await;
+    });
+}
