@@ -37,7 +37,7 @@ mod wire;
 use cast::Cast;
 pub use guildhall_judge::{Rule, Violation};
 pub use report::{Coverage, Report};
-pub use run::run;
+pub use run::{run, run_focused};
 use stage::Stage;
 pub use stampede::{Outage, Stampede, stampede};
 pub use sweep::sweep;

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use futures::StreamExt;
 use guildhall_host::{Call, Host, Lane, Route, Task};
 use guildhall_protocol::{
-    Ask, Chain, Frame, GroupId, Hint, PublicKey, Request, SecretKey, Signature, Submit, decode,
+    Ask, Chain, Content, Frame, GroupId, Hint, PublicKey, Request, SecretKey, Signature, Submit,
+    decode,
 };
 
 use super::{Liar, Move, Role, homes};
@@ -18,7 +19,7 @@ const ERRANDS: &[Move] = {
     &[ReplayRequest, ReplayRequest, SubmitLate, ReplayOpen, ForgeOpen, FollowStranger, FalseWitness]
 };
 /// Answers that are listened to at once.
-const LISTENING_MAX: usize = 24;
+const LISTENING_MAX: usize = 48;
 
 struct Errands {
     liar: Liar,
@@ -40,12 +41,19 @@ pub async fn run(liar: Liar, name: String, hints: Vec<Hint>) {
     let nameless = host(format!("{name}-nameless:1"), None);
     let mut errands = Errands { liar, hints, named, nameless, listening: VecDeque::new() };
     while stage.is_lying() {
-        errands.fetch_chains().await;
-        let chosen = stage.dice.pick(ERRANDS);
-        if stage.is_lying() && stage.plan.dishonesty.moves.contains(&chosen) {
-            errands.make(chosen);
-        }
-        stage.dice.pause(1..stage.plan.dishonesty.errand_gap_ms).await;
+        let routine = async {
+            stage.dice.pause(1..stage.plan.dishonesty.errand_gap_ms).await;
+            errands.fetch_chains().await;
+            vec![stage.dice.pick(ERRANDS)]
+        };
+        let mut chosen = tokio::select! {
+            biased;
+            // Its last chance to be let in as a member.
+            () = errands.liar.adversary.leaving.notified() => [Move::ReplayOpen, Move::ForgeOpen].repeat(4),
+            chosen = routine => chosen,
+        };
+        chosen.retain(|chosen| stage.is_lying() && stage.plan.dishonesty.moves.contains(chosen));
+        chosen.into_iter().for_each(|chosen| _ = errands.make(chosen));
     }
     std::future::pending().await
 }
@@ -115,7 +123,11 @@ impl Errands {
     }
 
     fn submit_late(&self) -> Option<(Role, Call, bool)> {
-        let (group, entry) = self.any(&self.liar.memory().entries)?;
+        let mut entries = self.liar.memory().entries.clone();
+        if self.liar.stage().dice.one_in(2) {
+            entries.retain(|(_, it)| !matches!(it.entry.content, Content::Message { .. }));
+        }
+        let (group, entry) = self.any(&entries)?;
         let tenure = *self.liar.memory().chains.get(&group)?.current();
         let submit = Submit { group, tenure: tenure.number, nonce: [0; _], entries: vec![entry] };
         let call =
@@ -161,10 +173,12 @@ impl Errands {
             self.liar.memory().forged_nonces.insert(ask.value.nonce);
         }
         let Ask { group, tenure, via, .. } = ask.value;
-        let request = stage.dice.pick(&[
-            Request::Ask(ask.clone()),
-            Request::for_ask(&SecretKey::from_seed(self.nameless.random.bytes()), ask, secret),
-        ]);
+        let request = match stage.dice.one_in(4) {
+            true => Request::Ask(ask),
+            false => {
+                Request::for_ask(&SecretKey::from_seed(self.nameless.random.bytes()), ask, secret)
+            }
+        };
         let call = self.call_to(via?, Route::Client, request.to_bytes())?;
         Some((self.liar.role(group, tenure), call, false))
     }

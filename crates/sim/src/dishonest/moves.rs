@@ -2,6 +2,7 @@
 
 use crate::dice::Dice;
 
+/// One way to lie.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Move {
     // Blind, on any frame of an answer.
@@ -21,6 +22,8 @@ pub enum Move {
     // On pages, tails and chains.
     RestorePurgedText,
     CensorMessage,
+    /// Other text in a page that a home may keep.
+    PoisonPage,
     ShortenChain,
     // On users' entries.
     SubmitToWrongStream,
@@ -49,7 +52,7 @@ pub enum Move {
     SettleEarly,
 }
 
-const MOVES: &[Move] = {
+pub const MOVES: &[Move] = {
     use Move::*;
     &[
         AlterFrame,
@@ -62,9 +65,10 @@ const MOVES: &[Move] = {
         AlterRequest,
         DropRequest,
         ReplayRequest,
+        RestorePurgedText,
         CensorMessage,
+        PoisonPage,
         ShortenChain,
-        SubmitToWrongStream,
         SubmitLate,
         ReplayOpen,
         ForgeOpen,
@@ -73,6 +77,9 @@ const MOVES: &[Move] = {
         SignFork,
         SignAfterRelease,
         FalseWitness,
+        WrongStep,
+        FalseOverlap,
+        ForgeEntry,
         FalseSizes,
         SettleEarly,
     ]
