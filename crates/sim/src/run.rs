@@ -21,6 +21,15 @@ thread_local!(static PANICS: RefCell<Option<Vec<String>>> = const { RefCell::new
 
 /// Runs the world that `seed` stands for, on this thread.
 pub fn run(seed: u64) -> Report {
+    run_guarded(seed, None)
+}
+
+/// As [`run`], with much more of the action, fault or lie that the tally calls `name`.
+pub fn run_focused(seed: u64, name: &str) -> Report {
+    run_guarded(seed, Some(name))
+}
+
+fn run_guarded(seed: u64, focus: Option<&str>) -> Report {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let others = std::panic::take_hook();
@@ -32,16 +41,17 @@ pub fn run(seed: u64) -> Report {
         }));
     });
     PANICS.set(Some(Vec::new()));
-    let mut report =
-        std::panic::catch_unwind(|| guildhall_testhost::run(simulate(seed))).unwrap_or_default();
+    let mut report = std::panic::catch_unwind(|| guildhall_testhost::run(simulate(seed, focus)))
+        .unwrap_or_default();
     let panics = PANICS.take().into_iter().flatten();
     report.violations.splice(..0, panics.map(|detail| Violation { rule: Rule::Sound, detail }));
     report
 }
 
-async fn simulate(seed: u64) -> Report {
+async fn simulate(seed: u64, focus: Option<&str>) -> Report {
     let dice = Dice::new(seed);
-    let plan = Plan::draw(&dice);
+    let mut plan = Plan::draw(&dice);
+    focus.inspect(|name| plan.focus_on(name));
     let stage = Stage::new(dice, plan);
     // Founding and registering meet lost answers and repeated requests too.
     stage.set_stormy(true);
@@ -61,10 +71,9 @@ async fn simulate(seed: u64) -> Report {
     }
     check::judge(&stage.record);
     stage.record.add("simulated seconds", stage.record.elapsed().as_secs());
-    let report = stage.record.report();
     // A server and the world that it runs in hold each other.
     cast.replicas().for_each(|(operator, replica)| operator.kill(replica));
-    report
+    stage.record.report()
 }
 
 async fn play(cast: &Arc<Cast>) -> Result<(), (Rule, String)> {
@@ -94,6 +103,7 @@ async fn play(cast: &Arc<Cast>) -> Result<(), (Rule, String)> {
     // A broken promise says more than the outage that it leads to, so the checks go on.
     let live = async {
         settle::servers(cast).await?;
+        settle::homes(cast).await;
         settle::users(cast, &progress).await
     };
     let live = live.await;
@@ -109,17 +119,19 @@ async fn play(cast: &Arc<Cast>) -> Result<(), (Rule, String)> {
         (histories, chains) = settle::histories(cast).await?;
     }
     check::conclude(record, &histories, &readers(cast));
-    dishonest::judge_leaks(cast, &histories, &chains);
+    dishonest::judge(cast, &histories, &chains);
     tally::count(cast, &histories, &chains);
     ended
 }
 
-/// Each user reads for themselves, and the home that governs nothing for its users.
+/// Each user reads for themselves, and the home that governs nothing for its users. A dishonest
+/// one is judged apart.
 fn readers(cast: &Cast) -> BTreeMap<String, Vec<PublicKey>> {
     let home = cast.home().hint();
     let tenants = cast.users.iter().filter(|user| user.client.profile().home == Some(home.server));
     let mut tenants: Vec<_> = tenants.map(|user| user.client.user()).collect();
     tenants.push(cast.newcomer.public());
     let users = cast.users.iter().map(|user| (user.address.clone(), vec![user.client.user()]));
-    users.chain([(home.addresses[0].clone(), tenants)]).collect()
+    let is_honest = !cast.stage.is_dishonest(home.server);
+    users.chain(is_honest.then(|| (home.addresses[0].clone(), tenants))).collect()
 }

@@ -121,6 +121,10 @@ impl Liar {
 
     /// As a source: sends a false piece of the copy ahead of `request`, if that is an opening.
     pub(super) async fn precede_copy(&self, net: &dyn Net, call: &Call, request: PeerRequest) {
+        if matches!(request, PeerRequest::Offer { .. }) && self.stage().is_lying() {
+            self.adversary.leaving.notify_waiters();
+            self.stage().dice.pause(0..200).await;
+        }
         let PeerRequest::Copy { tenure, attempt, runs, then } = request else { return };
         let piece = |run, then| {
             let body = PeerRequest::Copy { tenure, attempt, runs: vec![(run, None)], then };
@@ -140,7 +144,10 @@ impl Liar {
             }
             Then::Activate(_) => {
                 self.memory().copies.released.insert(tenure);
-                for (seal, _) in runs.iter().take(8).filter(|_| self.tries(Move::WrongStep)) {
+                let is_trying = self.tries(Move::WrongStep);
+                // Meanwhile users who have not heard of the release send it more entries.
+                dice.pause(0..if is_trying { 2000 } else { 0 }).await;
+                for (seal, _) in runs.iter().take(8).filter(|_| is_trying) {
                     let Some(run) = self.waiting_entry(tenure.group, seal, &held) else { continue };
                     self.count(Move::WrongStep, Role::Source);
                     let wrong =
