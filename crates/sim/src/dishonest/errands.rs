@@ -7,8 +7,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use guildhall_host::{Call, Host, Lane, Route, Task};
 use guildhall_protocol::{
-    Ask, Chain, Content, Frame, GroupId, Hint, PublicKey, Request, SecretKey, Signature, Submit,
-    decode,
+    Ask, Chain, Content, Frame, GroupId, Hint, PublicKey, Request, Signature, Submit, decode,
 };
 
 use super::{Liar, Move, Role, homes};
@@ -175,9 +174,7 @@ impl Errands {
         let Ask { group, tenure, via, .. } = ask.value;
         let request = match stage.dice.one_in(4) {
             true => Request::Ask(ask),
-            false => {
-                Request::for_ask(&SecretKey::from_seed(self.nameless.random.bytes()), ask, secret)
-            }
+            false => Request::for_ask(&stage.dice.key(), ask, secret),
         };
         let call = self.call_to(via?, Route::Client, request.to_bytes())?;
         Some((self.liar.role(group, tenure), call, false))
