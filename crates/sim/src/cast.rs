@@ -128,6 +128,7 @@ impl Cast {
             home,
             name: address.into(),
             authors: self.authors.clone(),
+            spot_check_after: self.stage.plan.spot_check_after,
             ..Options::default()
         };
         Client::new(key.clone(), environment, options)

@@ -4,6 +4,8 @@
 use std::fmt::Debug;
 use std::time::Duration;
 
+use guildhall_client::Options;
+
 use crate::actions::{ACTIONS, Action};
 use crate::dice::{Dice, ms};
 use crate::dishonest::{Dishonesty, MOVES};
@@ -33,6 +35,8 @@ pub struct Plan {
     pub server_delay_ms: u64,
     /// One call in this many loses its answer, or arrives a second time.
     pub mishap_odds: Option<u64>,
+    /// Shorter than the default in most runs, so that spot checks meet faults.
+    pub spot_check_after: Duration,
     pub actions: Vec<(Action, u64)>,
     pub faults: Vec<(Fault, u64)>,
     pub dishonesty: Dishonesty,
@@ -62,6 +66,11 @@ impl Plan {
             history_delay_ms: dice.pick(&[0, 0, 200, 1500, 5000]),
             server_delay_ms: dice.pick(&[0, 0, 60, 700]),
             mishap_odds: dice.pick(&[None, Some(8), Some(40)]),
+            spot_check_after: ms(if dishonesty.servers.is_empty() {
+                dice.pick(&[3000, 60_000])
+            } else {
+                3000
+            }),
             actions: thinned(dice, ACTIONS),
             faults: thinned(dice, FAULTS),
             dishonesty,
@@ -80,6 +89,7 @@ impl Plan {
         } else {
             let lie = MOVES.iter().find(|lie| is_it(lie)).expect("something has this name");
             (self.dishonesty.servers, self.dishonesty.moves) = (vec![0], vec![*lie]);
+            self.spot_check_after = ms(3000);
             (self.faults, self.handoff_gap_ms) = (FAULTS[..1].to_vec(), Some(1500));
         }
     }
@@ -94,6 +104,7 @@ impl Plan {
             past_messages: 0,
             delay_max: ms(2),
             disk_delay_max: ms(1),
+            spot_check_after: Options::default().spot_check_after,
             dishonesty: Dishonesty::default(),
             ..Self::draw(dice)
         }

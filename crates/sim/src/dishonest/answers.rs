@@ -11,8 +11,8 @@ use guildhall_protocol::{Ask, Frame, Operation, PublicKey, Request, Slot, decode
 use guildhall_server::peers::PeerRequest;
 
 use super::leaks::Arrival;
-use super::memory::{named_tenure, users_request};
-use super::{Liar, Move, Role, copies, forgery, homes};
+use super::memory::users_request;
+use super::{Liar, Move, Role, copies, forgery};
 
 const BLIND: &[Move] = {
     use Move::*;
@@ -40,14 +40,17 @@ struct Answer {
     /// The server that asked, if it was one.
     caller: Option<PublicKey>,
     ask: Option<Ask>,
+    /// The tenure that was asked, until the answer's first frame has passed.
+    tenure: Option<u32>,
     /// The request, if it is part of a handoff.
     handoff: Option<PeerRequest>,
     real: Frames,
     ready: VecDeque<Bytes>,
     /// Goes out after the next frame.
     swapped: Option<Bytes>,
-    /// Such an answer ends when the lies do: a client cannot yet notice every withheld frame.
-    is_tampered: bool,
+    /// Set once a frame on a trunk has been tampered with. An authority can deny service, so the
+    /// trunk ends when the lies do. A user's answer goes on, and their client must notice what it lacks.
+    is_spoiled: bool,
 }
 
 impl Handler for Front {
@@ -57,10 +60,11 @@ impl Handler for Front {
             return self.real.clone().handle(incoming);
         }
         let caller = caller.map(PublicKey);
-        let (request, handoff) = (users_request(route, &body), copies::request(route, &body));
+        let (request, named) = users_request(route, &body).unzip();
+        let (named, handoff) = (named.flatten(), copies::request(route, &body));
         if caller.is_none_or(|caller| !liar.stage().is_dishonest(caller)) {
             let mut memory = liar.memory();
-            let arrival = Arrival::request(liar.server, caller, &body, &request, &handoff);
+            let arrival = Arrival::request(liar.server, &body, caller.and(named), &handoff);
             memory.arrivals.push(arrival);
             memory.requests.push((route, body.clone()));
             request.iter().for_each(|request| memory.keep_request(request));
@@ -72,20 +76,29 @@ impl Handler for Front {
         {
             return stream::iter([Frame::Done.to_bytes()]).boxed();
         }
-        let named = request.as_ref().and_then(named_tenure).or(homes::named_tenure(route, &body));
-        let role = named.map_or(Role::Home, |(group, tenure)| liar.role(group, tenure));
+        let role = match named {
+            Some((group, tenure)) => liar.role(group, tenure),
+            None if route == Route::Trunk => Role::Authority,
+            None => Role::Home,
+        };
         let answer = Answer {
             role: handoff.as_ref().map_or(role, copies::role_of_receiver),
-            liar,
+            liar: liar.clone(),
+            tenure: named.map(|(_, tenure)| tenure),
             caller,
-            ask: request.and_then(|request| Some(request.ask()?.value.clone())),
+            ask: request.as_ref().and_then(|request| Some(request.ask()?.value.clone())),
             handoff,
             real: Frames::new(self.real.clone().handle(incoming).map(Ok).boxed(), FRAME_BYTES_MAX),
             ready: VecDeque::new(),
             swapped: None,
-            is_tampered: false,
+            is_spoiled: false,
         };
-        stream::unfold(answer, async |mut answer| Some((answer.next().await?, answer))).boxed()
+        let frames =
+            stream::unfold(answer, async |mut answer| Some((answer.next().await?, answer)));
+        match request.filter(|_| caller.is_none()) {
+            Some(request) => liar.stall(&request, role, frames.boxed()),
+            None => frames.boxed(),
+        }
     }
 }
 
@@ -94,7 +107,7 @@ impl Answer {
         while self.ready.is_empty() {
             let bytes = tokio::select! {
                 biased;
-                () = self.liar.stage().until_lies_end(), if self.is_tampered => return None,
+                () = self.liar.stage().until_lies_end(), if self.is_spoiled => return None,
                 next = self.real.next_prefixed() => next.ok()??,
             };
             let (frame, swapped) = (decode::<Frame>(&bytes[4..]).ok(), self.swapped.take());
@@ -103,6 +116,11 @@ impl Answer {
             let informed = frame.and_then(|frame| self.inform(frame));
             let informed = informed.or_else(|| {
                 let (made, lie) = self.liar.answer_as_target(self.handoff.as_ref()?, &bytes)?;
+                Some((made, vec![lie]))
+            });
+            let informed = informed.or_else(|| {
+                let (made, role, lie) = self.liar.false_flush(&bytes)?;
+                self.role = role;
                 Some((made, vec![lie]))
             });
             match (informed, self.liar.draws(BLIND)) {
@@ -121,7 +139,7 @@ impl Answer {
         suspects.misled.extend(self.caller.filter(|_| self.handoff.is_none()));
         lies.iter().for_each(|lie| suspects.spill(lie));
         self.ready.extend(lies);
-        self.is_tampered = true;
+        self.is_spoiled |= self.caller.is_some() && made != Move::HideHandoff;
     }
 
     /// Makes a blind move. `None` ends the answer.
@@ -196,7 +214,8 @@ impl Answer {
     /// Lies under the key of the tenure that was asked. They go to the dupe, and to a home that
     /// passes on a forged open.
     fn sign_falsely(&mut self, frame: &Frame) -> Option<(Move, Vec<Frame>)> {
-        let ask = self.ask.take_if(|ask| matches!(ask.operation, Operation::Open(_)))?;
+        let tenure = self.tenure.take_if(|_| !matches!(frame, Frame::Status(_)))?;
+        let ask = self.ask.clone().filter(|ask| matches!(ask.operation, Operation::Open(_)))?;
         let liar = &self.liar;
         let made = match frame {
             _ if liar.memory().forged_nonces.contains(&ask.nonce) => Move::ForgeOpen,
@@ -206,8 +225,8 @@ impl Answer {
             _ => return None,
         };
         let mut memory = liar.memory();
-        let key = memory.tenure_key(ask.group, ask.tenure)?;
-        let earlier = memory.snapshots.get(&(ask.group, ask.tenure, ask.user))?.clone();
+        let key = memory.tenure_key(ask.group, tenure)?;
+        let earlier = memory.snapshots.get(&(ask.group, tenure, ask.user))?.clone();
         let mut lies = vec![forgery::answering(&ask, earlier, &key)?];
         if made != Move::ForgeOpen {
             let tail = forgery::continuation(&liar.stage().dice, &lies[0], &key)?;

@@ -8,11 +8,11 @@ use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt};
 use guildhall_host::{Call, Frames, Host, Net, NetError, Random, Reply, Route};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
-use guildhall_protocol::{PublicKey, Request, SecretKey};
+use guildhall_protocol::{PublicKey, Request, SecretKey, Submit};
 use tokio::time::timeout;
 
 use super::leaks::Arrival;
-use super::{Liar, Move, Role, copies, forgery};
+use super::{Liar, Move, Role, copies, forgery, trunks};
 use crate::dice::seconds;
 
 pub struct Caller {
@@ -46,6 +46,10 @@ impl Liar {
             Some(request) => self.precede_copy(&*net, &call, request).await,
             None => self.precede_submit(&*net, &call).await,
         }
+        if let Some(body) = self.clinging(call.route, &call.body) {
+            self.count(Move::KeepFollowing, role);
+            call.body = body;
+        }
         if let Some(made) = self.draws(&[Move::AlterRequest, Move::AlterRequest, Move::DropRequest])
         {
             self.count(made, role);
@@ -59,14 +63,17 @@ impl Liar {
 
     /// Sends a user's entries to other streams before the true request can arrive.
     async fn precede_submit(&self, net: &dyn Net, call: &Call) {
-        let request = Request::from_bytes(&call.body).ok().filter(|_| call.route == Route::Client);
-        let Some(Request::Submit(mut submit)) = request else { return };
+        let Some((Request::Submit(mut submit), tenure)) = trunks::passed(call.route, &call.body)
+        else {
+            return;
+        };
         if self.tries(Move::SubmitToWrongStream) {
             let streams = self.memory().readers.keys().map(|(_, stream, _)| *stream).collect();
             let wrong = self.stage().dice.pick(&[streams, vec![submit.group.stream()]].concat());
             submit.entries.iter_mut().for_each(|addressed| addressed.stream = wrong);
             self.count(Move::SubmitToWrongStream, Role::Home);
-            self.ask(net, Call { body: Request::Submit(submit).to_bytes(), ..call.clone() }).await;
+            let body = Request::Submit(Submit { tenure, ..submit }).to_bytes();
+            self.ask(net, Call { route: Route::Client, body, ..call.clone() }).await;
         }
     }
 

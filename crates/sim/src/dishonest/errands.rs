@@ -10,7 +10,7 @@ use guildhall_protocol::{
     Ask, Chain, Content, Frame, GroupId, Hint, PublicKey, Request, Signature, Submit, decode,
 };
 
-use super::{Liar, Move, Role, homes};
+use super::{Liar, Move, Role, trunks};
 use crate::wire;
 
 const ERRANDS: &[Move] = {
@@ -95,21 +95,28 @@ impl Errands {
         let (role, call, is_named) = match chosen {
             Move::ReplayRequest => self.replay_request(),
             Move::SubmitLate => self.submit_late(),
-            Move::FollowStranger => self.follow_stranger(),
+            Move::FollowStranger => return self.follow_strangers(),
             Move::FalseWitness => self.false_witness(),
             _ => self.open_at_home(chosen),
         }?;
         self.liar.count(chosen, role);
+        self.send(is_named, vec![call]);
+        Some(())
+    }
+
+    /// Makes `calls` a little apart, and listens to their answers.
+    fn send(&mut self, is_named: bool, calls: Vec<Call>) {
         let (liar, host) = (self.liar.clone(), if is_named { &self.named } else { &self.nameless });
         let net = host.net.clone();
         self.listening.retain(|task| !task.0.is_finished());
         self.listening.push_front(Task::spawn(async move {
-            if let Ok(reply) = liar.call(&*net, call).await {
-                reply.count().await;
-            }
+            let listen = async |(index, call): (u64, Call)| {
+                liar.stage().dice.pause(400 * index..400 * (index + index.min(1))).await;
+                Some(liar.call(&*net, call).await.ok()?.count().await)
+            };
+            futures::future::join_all((0..).zip(calls).map(listen)).await;
         }));
         self.listening.truncate(LISTENING_MAX);
-        Some(())
     }
 
     fn replay_request(&self) -> Option<(Role, Call, bool)> {
@@ -118,7 +125,7 @@ impl Errands {
         let body = if dice.one_in(3) { self.liar.altered(route, &body)? } else { body };
         let role = super::copies::request(route, &body).as_ref().map(super::copies::role_of_sender);
         let call = self.call_to(self.any_server(), route, body)?;
-        Some((role.unwrap_or(Role::Home), call, route == Route::Server || dice.one_in(2)))
+        Some((role.unwrap_or(Role::Home), call, route != Route::Client || dice.one_in(2)))
     }
 
     fn submit_late(&self) -> Option<(Role, Call, bool)> {
@@ -134,14 +141,14 @@ impl Errands {
         Some((Role::Home, call, false))
     }
 
-    fn follow_stranger(&self) -> Option<(Role, Call, bool)> {
-        let readers: Vec<_> = self.liar.memory().readers.clone().into_iter().collect();
-        let ((group, stream, user), position) = self.any(&readers)?;
-        let (dice, tenure) =
-            (&self.liar.stage().dice, *self.liar.memory().chains.get(&group)?.current());
-        let body =
-            homes::request_as_home_of(dice, (group, tenure.number), user, (stream, position));
-        Some((Role::Home, self.call_to(tenure.server, Route::Trunk, body)?, true))
+    fn follow_strangers(&mut self) -> Option<()> {
+        let chain = self.any(&Vec::from_iter(self.liar.memory().chains.values().cloned()))?;
+        let (dice, tenure) = (&self.liar.stage().dice, chain.current());
+        let bodies = trunks::prying(dice, &self.liar.memory(), (chain.group(), tenure.number));
+        let call = self.call_to(tenure.server, Route::Trunk, Bytes::new())?;
+        self.liar.count(Move::FollowStranger, Role::Home);
+        self.send(true, bodies.into_iter().map(|body| Call { body, ..call.clone() }).collect());
+        Some(())
     }
 
     fn false_witness(&self) -> Option<(Role, Call, bool)> {

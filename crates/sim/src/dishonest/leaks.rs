@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use guildhall_protocol::{Chain, GroupId, PublicKey, Request, StreamId};
+use guildhall_protocol::{Chain, Content, GroupId, PublicKey, StreamId};
 use guildhall_server::peers::PeerRequest;
 
-use super::memory::{Memory, named_tenure};
+use super::memory::Memory;
 use crate::marker::Marker;
 use crate::model::Histories;
 use crate::{Cast, Rule};
@@ -35,12 +35,10 @@ enum Way {
 impl Arrival {
     pub(super) fn request(
         to: PublicKey,
-        caller: Option<PublicKey>,
         bytes: &Bytes,
-        request: &Option<Request>,
+        passed: Option<(GroupId, u32)>,
         handoff: &Option<PeerRequest>,
     ) -> Self {
-        let passed = caller.and(request.as_ref()).and_then(named_tenure);
         let way = match (handoff.as_ref().and_then(super::copies::group), passed) {
             (Some(group), _) => Way::Copied { to, group },
             (_, Some((group, tenure))) => Way::Passed { to, group, tenure },
@@ -73,7 +71,10 @@ pub fn judge(cast: &Cast, histories: &Histories, chains: &[Arc<Chain>]) {
             let name = format!("the text at position {position} of {stream:.6}");
             let marker = stage.record.notes().markers.get(&commit.header().entry).copied();
             texts.extend(marker.map(|marker| (marker, Secret { name, is_open_to_homes })));
-            is_circle_open |= is_open_to_homes;
+            let is_offer = commit.entry().is_some_and(
+                |entry| matches!(entry.content, Content::Offer { user } if users.contains(&user)),
+            );
+            is_circle_open |= is_open_to_homes || is_offer;
         }
         if *stream != history.group.stream() {
             let name = format!("the id of circle {stream:.6}");

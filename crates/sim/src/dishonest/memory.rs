@@ -11,7 +11,7 @@ use guildhall_protocol::{
 };
 
 use super::leaks::Arrival;
-use super::{forgery, homes};
+use super::{forgery, trunks};
 
 #[derive(Default)]
 pub struct Memory {
@@ -46,28 +46,27 @@ pub struct Memory {
     pub arrivals: Vec<Arrival>,
 }
 
-/// The user's request in `body`, if it is one or carries one.
-pub fn users_request(route: Route, body: &Bytes) -> Option<Request> {
-    match route {
-        Route::Client => Request::from_bytes(body).ok(),
-        _ => homes::passed_request(body),
-    }
-}
-
-/// The group and the tenure that `request` is for.
-pub fn named_tenure(request: &Request) -> Option<(GroupId, u32)> {
-    match request {
-        Request::Submit(submit) => Some((submit.group, submit.tenure)),
-        _ => request.ask().map(|ask| (ask.value.group, ask.value.tenure)),
-    }
+/// The user's request in `body`, if it is one or carries one, and the group and tenure that it is for.
+pub fn users_request(route: Route, body: &Bytes) -> Option<(Request, Option<(GroupId, u32)>)> {
+    let (request, tenure) = match route {
+        Route::Client => {
+            let request = Request::from_bytes(body).ok()?;
+            let tenure = request.ask().map(|ask| ask.value.tenure);
+            let tenure = tenure.or(request.submit().map(|submit| submit.tenure));
+            (request, tenure)
+        }
+        _ => trunks::passed(route, body).map(|(request, tenure)| (request, Some(tenure)))?,
+    };
+    let named = request.awaited_group().zip(tenure);
+    Some((request, named))
 }
 
 impl Memory {
     pub fn keep_request(&mut self, request: &Request) {
-        let Some((group, _)) = named_tenure(request) else { return };
+        let Some(group) = request.awaited_group() else { return };
         self.groups.insert(group);
-        let entries = match (request, request.ask()) {
-            (Request::Submit(submit), _) => &submit.entries,
+        let entries = match (request.submit(), request.ask()) {
+            (Some(submit), _) => &submit.entries,
             (_, Some(ask @ Signed { value: Ask { operation: Operation::Open(open), .. }, .. })) => {
                 if ask.value.via.is_some() && open.tail.is_some() {
                     self.opens.push(ask.clone());

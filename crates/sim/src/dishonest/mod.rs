@@ -10,7 +10,8 @@
 //! | `memory` | What it has seen and kept |
 //! | `answers`, `calls` | Tampers with what the real server answers, and with what it sends |
 //! | `errands` | Calls that the real server would never make |
-//! | `copies`, `homes` | All that is known here of a handoff's messages, and of a home's |
+//! | `copies`, `trunks` | All that is known here of a handoff's messages, and of a trunk's |
+//! | `stalls` | Holds users up, while saying that all is well |
 //! | `forgery` | Changes frames, and signs what is false |
 //! | `dupe` | The one user to whom an authority signs falsehoods, and what her client must make of them |
 //! | `visitor` | A user who joins once, whatever his home keeps |
@@ -22,10 +23,11 @@ mod copies;
 mod dupe;
 mod errands;
 mod forgery;
-mod homes;
 mod leaks;
 mod memory;
 mod moves;
+mod stalls;
+mod trunks;
 mod visitor;
 
 use std::sync::Arc;

@@ -33,8 +33,19 @@ pub enum Move {
     ReplayOpen,
     /// The same with a new nonce and no signature. When the home passes it on, it is answered.
     ForgeOpen,
-    /// Asks the authority, as a home, for members of other homes.
+    // On a trunk.
+    /// Asks for readers of other homes, and for streams from any position.
     FollowStranger,
+    /// Never says that a reader has gone.
+    KeepFollowing,
+    /// Grants every stream to everyone.
+    ForgeGrant,
+    SpeakForOtherTenure,
+    HideHandoff,
+    // To hold a user up.
+    FalseWait,
+    MuteTail,
+    SlowTail,
     // With tenure keys.
     SignForLaterTenure,
     SignFork,
@@ -73,6 +84,13 @@ pub const MOVES: &[Move] = {
         ReplayOpen,
         ForgeOpen,
         FollowStranger,
+        KeepFollowing,
+        ForgeGrant,
+        SpeakForOtherTenure,
+        HideHandoff,
+        FalseWait,
+        MuteTail,
+        SlowTail,
         SignForLaterTenure,
         SignFork,
         SignAfterRelease,

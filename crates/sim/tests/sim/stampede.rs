@@ -30,13 +30,11 @@ fn with_no_outage_the_load_fits() {
 }
 
 #[test]
-#[ignore = "homes and clients still multiply their retries"]
 fn the_authority_gets_at_most_two_requests_for_each_that_a_user_made() {
     assert_in_every_outage(|figures| figures.amplification <= AMPLIFICATION_MAX);
 }
 
 #[test]
-#[ignore = "homes and clients still multiply their retries"]
 fn service_recovers_with_the_load_still_on() {
     assert_in_every_outage(|figures| figures.recovery <= RECOVERY_MAX);
 }
