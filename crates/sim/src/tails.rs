@@ -77,7 +77,10 @@ impl App {
                 continue;
             };
             match stage.vet(&self.handle, next) {
-                Ok(Some(event @ Event::Handoff(_))) => self.take(event, &session, mode, began),
+                // These may come between a reconnect and its snapshot.
+                Ok(Some(event @ (Event::Handoff(_) | Event::Reachable(_)))) => {
+                    self.take(event, &session, mode, began)
+                }
                 Ok(Some(event)) => {
                     self.take(event, &session, mode, began);
                     // A session reconnects only once it has handed over all that it had.
