@@ -34,6 +34,8 @@ pub struct Failover {
     current: Option<usize>,
     /// For each candidate, whether an opening is under way.
     opening: Vec<bool>,
+    /// The better candidate that was last tried while the trunk worked.
+    improving: Option<usize>,
     is_pinging: bool,
     /// Commits have come since the last ping.
     is_busy: bool,
@@ -56,6 +58,7 @@ impl Failover {
             rtt: Rtt::default(),
             current: None,
             opening: vec![false; candidates],
+            improving: None,
             is_pinging: false,
             is_busy: false,
             waiting: 0,
@@ -99,7 +102,7 @@ impl Failover {
             self.improve_at = now + IDLE_SILENCE;
             let better = self.current.and_then(|current| (random as usize).checked_rem(current));
             if let Some(better) = better.filter(|&better| !self.opening[better]) {
-                self.opening[better] = true;
+                (self.opening[better], self.improving) = (true, Some(better));
                 return Some(Action::Open(better));
             }
         }
@@ -179,8 +182,13 @@ impl Failover {
     /// `candidate` `took` so long to accept a trunk. Returns whether that one replaces the current one.
     pub fn opened(&mut self, candidate: usize, took: Duration, now: Instant) -> bool {
         self.opening[candidate] = false;
-        let is_wanted = self.tries > 0 || self.current.is_none_or(|current| candidate < current);
+        // A move sends every waiting request again. The openings of an outage all succeed at its end,
+        // when most are waiting, so a better one among them does not replace the first.
+        let may_move = self.improving.take_if(|it| *it == candidate).is_some() || self.waiting == 0;
+        let is_wanted =
+            self.tries > 0 || self.current.is_none_or(|current| candidate < current && may_move);
         if is_wanted {
+            self.improve_at = now + IDLE_SILENCE;
             self.rtt.sample(took);
             (self.current, self.is_pinging, self.pongs) = (Some(candidate), false, 0);
             self.is_busy = false;
@@ -192,6 +200,7 @@ impl Failover {
     /// An opening at `candidate` failed, or the trunk there has.
     pub fn failed(&mut self, candidate: usize, now: Instant, random: u64) {
         self.opening[candidate] = false;
+        self.improving.take_if(|it| *it == candidate);
         if self.current == Some(candidate) {
             (self.current, self.is_pinging) = (None, false);
             self.turn = if self.tries == 0 && candidate > 0 { 0 } else { candidate + 1 };
@@ -255,6 +264,21 @@ mod tests {
         assert!(failover.opened(1, PATH, began));
         assert_eq!(silence(&mut failover, began, IDLE_SILENCE), [(5000, Action::Open(0))]);
         assert!(failover.opened(0, PATH, began + IDLE_SILENCE));
+    }
+
+    #[test]
+    fn the_end_of_an_outage_moves_a_trunk_once_while_requests_wait() {
+        let (mut failover, began) = established();
+        failover.sent(began);
+        let ended = began + Duration::from_secs(12);
+        silence(&mut failover, began, ended - began);
+        assert!(failover.opened(2, PATH, ended));
+        assert!(!failover.opened(1, PATH, ended));
+        failover.finished();
+        failover.answered(ended);
+        assert_eq!(silence(&mut failover, ended, IDLE_SILENCE), [(5000, Action::Open(0))]);
+        failover.sent(ended + IDLE_SILENCE);
+        assert!(failover.opened(0, PATH, ended + IDLE_SILENCE));
     }
 
     #[test]
