@@ -30,3 +30,22 @@ replica, and an outage of 12 s. The calm load took 42% of the busiest link. One 
 
 The limits are 2 and 5 s. With 200 open tails and 3,000 packets a second the last two took 11.8 s and 8.5 s to
 recover, but the six runs took 131 s, against 35 s for these.
+
+## Figures, with trunks
+
+The same load and seed. The calm load took 37% of the busiest link, and no request failed.
+
+| Outage | Requests for each that a user made | Recovery | New connections |
+|---|---:|---:|---:|
+| None | 1.11 | 0 | 0 |
+| Leader down | 1.16 | 0 | 11 |
+| Leader paused | 1.13 | 0 | 2 |
+| Leader cut off from its fellows | 1.11 | 0 | 3 |
+| Two replicas down | 1.20 | 0.6 s | 27 |
+| All down | 1.40 | 0.3 s | 29 |
+| All paused | 1.79 | 0 | 7 |
+
+The first run with trunks failed the last row, with 2.61 and 145 connections. A home's openings at all three replicas
+succeed together when a pause ends. Each better one took the trunk in turn, the backlog was sent again each time,
+and requests that ran out of sends went direct. Now only an opening that was begun in order to improve the trunk may
+move it while requests wait.
