@@ -11,6 +11,7 @@ import {
   type Session,
   type StreamState,
   type StreamView,
+  Unreachable,
 } from "guildhall";
 import type { Checks } from "./checks.js";
 import { Composer } from "./composer.js";
@@ -29,6 +30,10 @@ interface Stream {
   readonly timeline: Timeline;
   state: StreamState;
   unread: number;
+}
+
+function showOutage(isOut: boolean): void {
+  byId("outage").textContent = isOut ? "This group cannot be reached. It will catch up by itself." : "";
 }
 
 export class Hall {
@@ -69,6 +74,9 @@ export class Hall {
       byId("notice").replaceChildren("Part of this invite is no longer good.");
     }
     const stopOffers = new Offers(this.group, this.people).watch();
+    // A connection that died while the device slept or changed networks would take half a minute to fall silent.
+    addEventListener("online", session.reconnect);
+    document.addEventListener("visibilitychange", () => document.hidden || session.reconnect());
     for await (const event of session) {
       this.handle(event);
       this.draw();
@@ -93,6 +101,7 @@ export class Hall {
         if (group.chain) checks.showChain(group.chain, group);
         checks.showSnapshot(event.snapshot);
         checks.set("tail", "running", "Catching up");
+        showOutage(false);
         for (const view of event.snapshot.streams) this.open(view);
         break;
       case "Commits":
@@ -113,7 +122,13 @@ export class Hall {
           ". The owner and both servers signed for it.",
         );
         break;
+      case "Reachable":
+        showOutage(!event.isReachable);
+        if (event.isReachable) checks.set("tail", "passed", "Each commit links to the last");
+        else checks.set("tail", "running", "Your home is waiting for the authority");
+        break;
       case "Reconnecting":
+        if (event.cause instanceof Unreachable) showOutage(true);
         checks.set("tail", "running", `Reconnecting. ${explain(event.cause)}`);
         break;
     }

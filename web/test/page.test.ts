@@ -3,6 +3,8 @@
 import assert from "node:assert/strict";
 import { after, before, type TestContext, test } from "node:test";
 import type { Browser, Page, Route } from "playwright-core";
+import { decode } from "../../clients/typescript/src/wire/bcs.js";
+import { Request } from "../../clients/typescript/src/wire/requests.js";
 import { type Cluster, startCluster } from "../../clients/typescript/test/cluster.js";
 import { launch } from "./browser.js";
 
@@ -132,11 +134,14 @@ async function messages(place: string): Promise<string[]> {
   return (await cluster.lines("owner", "history", place)).flatMap(({ text }) => text ?? []);
 }
 
-/** Holds each `Submit` back until `handle` lets it go on. */
+/** Holds each `Submit` back until `handle` lets it go on, whether it goes through the home or direct. */
 function interceptWrites(page: Page, handle: (route: Route) => Promise<void>) {
-  return page.route("**/v1/client", (route) =>
-    route.request().postDataBuffer()?.[1] === 2 ? handle(route) : route.continue(),
-  );
+  return page.route("**/v1/client", (route) => {
+    const request = decode(Request, route.request().postDataBuffer()?.subarray(1) ?? assert.fail());
+    return (request.kind === "ViaHome" ? request.request : request).kind === "Submit"
+      ? handle(route)
+      : route.continue();
+  });
 }
 
 test("a draft stays with its stream, and goes nowhere once the user is removed from it", async (context) => {
@@ -229,7 +234,7 @@ test("a false answer from the home is thrown away, and the page goes to the auth
   // The home is played by this route: it gives chains truly, and answers every `ViaHome` with a false `Done`.
   let lies = 0;
   await page.route(`${new URL(cluster.web).origin}/v1/client`, (route) => {
-    if (route.request().postDataBuffer()?.[1] !== 8) return route.continue();
+    if (route.request().postDataBuffer()?.[1] !== 7) return route.continue();
     lies++;
     return route.fulfill({ body: Buffer.from("0100000006", "hex") });
   });
@@ -253,4 +258,38 @@ test("a circle appears only once its offer is accepted", async (context) => {
   assert.deepEqual(await page.locator("#streams button").allTextContents(), ["Asking"]);
   await offer("Wanted").getByRole("button", { name: "Accept" }).click();
   await sees(page, "#streams button", "Wanted");
+});
+
+test("the page says when its group cannot be reached, and when it can again", async (context) => {
+  const page = await newcomer(context);
+  await join(page, await cluster.found("Outage"));
+  await sees(page, "#check-tail.passed");
+  for (const replica of cluster.emberProcesses) process.kill(replica, "SIGSTOP");
+  try {
+    await page.keyboard.type("held at home\n");
+    await sees(page, "#outage", "cannot be reached");
+  } finally {
+    for (const replica of cluster.emberProcesses) process.kill(replica, "SIGCONT");
+  }
+  await page.locator("#outage").waitFor({ state: "hidden" });
+  await sees(page, ".text", "held at home");
+});
+
+test("the page opens its tail again when it comes back online or into view", async (context) => {
+  const page = await newcomer(context);
+  await join(page, await cluster.found("Waking"));
+  for (const [target, name] of [
+    ["window", "online"],
+    ["document", "visibilitychange"],
+  ]) {
+    await sees(page, "#check-tail.passed");
+    const opened = page.waitForRequest((sent) => {
+      const request = decode(Request, sent.postDataBuffer()?.subarray(1) ?? assert.fail());
+      const ask = request.kind === "ViaHome" && request.request.kind === "Ask" && request.request.ask.value;
+      return ask && ask.operation.kind === "Open" && ask.operation.tail !== null;
+    });
+    await page.evaluate(`${target}.dispatchEvent(new Event("${name}"))`);
+    await opened;
+    await say(page, `after ${name}`);
+  }
 });

@@ -300,24 +300,6 @@ test("a write whose receipts are lost is unknown, and then lands once", limit, a
   );
 });
 
-test("a home that only repeats old heartbeats is left", limit, async ({ signal }) => {
-  const link = await cluster.found("Stalled");
-  const home = parseHint(cluster.hearth).server;
-  const transport = meddling(async function* (call, body) {
-    for await (const chunk of body) {
-      yield chunk;
-      const isHeartbeat = chunk[4] === 4 && chunk.at(-1) === 0;
-      while (call.server === home && isHeartbeat) yield await setTimeout(500, chunk, { signal: call.signal });
-    }
-  });
-  const { group, session } = await (await atHome({ transport })).join(link, { signal });
-  const watch = new Watch(session);
-  await watch.until("Reconnecting");
-  assert.deepEqual(watch.events.at(-1), { kind: "Reconnecting", cause: new Error("the tail stalled") });
-  await group.sendText(group.id, "meanwhile");
-  await watch.until({ text: "meanwhile" });
-});
-
 test("a direct tail tries its home ever more rarely, and returns with no gap", limit, async ({ signal, mock }) => {
   const link = await cluster.found("Detour");
   const home = parseHint(cluster.hearth).server;
@@ -332,7 +314,7 @@ test("a direct tail tries its home ever more rarely, and returns with no gap", l
     lastServer = call.server;
     yield* body;
   });
-  const client = await atHome({ transport });
+  const client = await atHome({ transport, spotCheckAfterMs: Infinity });
   isDown = true;
   const { group, session } = await client.join(link, { signal });
   const writer = (await direct().join(link, { signal })).group;
@@ -358,11 +340,8 @@ test("a direct tail tries its home ever more rarely, and returns with no gap", l
   skippedMs += 1_439_000;
   await watch.until("CaughtUp");
 
-  // Another request finds the home down just before the next try, so it rests for 30 s. The spread adds 15.
-  assert.equal(await reopenedAfter(1430), 0);
-  await group.snapshot();
   isDown = false;
-  assert.deepEqual([await reopenedAfter(20), await reopenedAfter(15), await reopenedAfter(10)], [0, 0, 1]);
+  assert.deepEqual([await reopenedAfter(1430), await reopenedAfter(10)], [0, 1]);
   assert.equal(lastServer, home);
   assert.deepEqual([await reopenedAfter(10_000), watch.count("Reconnecting")], [0, 0]);
 });

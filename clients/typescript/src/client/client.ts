@@ -6,13 +6,12 @@ import { fits, LIMITS } from "../rules/limits.js";
 import { parseLink } from "../rules/link.js";
 import type { Hint } from "../wire/records.js";
 import type { Hash } from "../wire/state.js";
-import { busyMs, Caller, declines, incompatibility } from "./caller.js";
 import type { User } from "./directory.js";
-import { Unreachable } from "./errors.js";
+import { askedWaitMs, causes, Declined, incompatibility, isDeclined, Unreachable } from "./errors.js";
 import { Group } from "./group.js";
-import { retryPauseMs } from "./outage.js";
+import { failureAt, Link, Links, unlessProblem } from "./link.js";
 import type { Session, View } from "./session.js";
-import { never, sleep } from "./timing.js";
+import { backoffMs, never, race, sleep } from "./timing.js";
 
 export interface Options {
   readonly key: SecretKey;
@@ -22,47 +21,49 @@ export interface Options {
   readonly home?: Server;
   /** The name to join under. */
   readonly name?: string;
-  /** When a request stops starting new tries. The default is 20 s. */
+  /** When a request is given up. The default is 20 s. */
   readonly timeLimitMs?: number;
+  /** A session makes a spot check after this and up to as long again. The default is 60 s. */
+  readonly spotCheckAfterMs?: number;
 }
 
 /** One user. It trusts their key and each group's id, and hands over only what it has verified. */
 export class Client {
   private readonly user: User;
 
-  constructor({ key, transport, home, name = "", timeLimitMs = 20_000 }: Options) {
+  constructor({ key, transport, home, name = "", timeLimitMs = 20_000, spotCheckAfterMs = 60_000 }: Options) {
     if (!fits(name, LIMITS.labelBytes)) throw new RangeError(`a name has at most ${LIMITS.labelBytes} bytes`);
-    this.user = { key, name, home: home ?? null, caller: new Caller(transport), timeLimitMs };
+    if (!(spotCheckAfterMs > 0)) throw new RangeError("spotCheckAfterMs must be more than 0");
+    const homeLink = home ? new Link(transport, home.server, transport.addresses(home)) : null;
+    this.user = { key, name, home: homeLink, links: new Links(transport), timeLimitMs, spotCheckAfterMs };
   }
 
   /** Registers the user at their home. Throws `Declined` if the handle is taken or the home says no. */
   async register(handle: string): Promise<void> {
-    const { key, home, caller, timeLimitMs } = this.user;
+    const { key, home, timeLimitMs } = this.user;
     if (!home) throw new RangeError("the client has no home");
     const value = key.signed(hash.registration, { user: key.public, home: home.server, handle });
-    const began = performance.now();
-    for (;;) {
-      try {
-        const { hangUp } = await caller.race({
-          routes: caller.routes(home, home.server),
-          lane: "live",
-          limitMs: began + timeLimitMs - performance.now(),
-          signal: never(),
-          attempt: async (send) => check((await send({ kind: "Register", value })).first.kind === "Done", "Shape"),
-        });
-        return hangUp();
-      } catch (error) {
-        if (!(error instanceof Unreachable)) throw error;
-        const [spentMs, askedMs] = [performance.now() - began, busyMs(error)];
-        const pauseMs = retryPauseMs(spentMs, timeLimitMs, askedMs);
-        if (askedMs === null || spentMs + pauseMs >= timeLimitMs) {
-          throw (
-            declines(error).find(({ problem }) => problem.kind !== "Unavailable") ?? incompatibility(error) ?? error
-          );
+    let errors = [failureAt(home.addresses.join(), "no answer")];
+    const ask = async (signal: AbortSignal) => {
+      for (let failures = 1; ; failures++) {
+        try {
+          return await home.call({ kind: "Register", value }, { signal }, ({ first, hangUp }) => {
+            hangUp();
+            check(unlessProblem(first).kind === "Done", "Shape");
+            return true;
+          });
+        } catch (error) {
+          if (!(error instanceof Unreachable)) throw error;
+          errors = error.errors;
+          const askedMs = askedWaitMs(errors);
+          if (askedMs === null) return false;
+          await sleep(backoffMs(failures, timeLimitMs, askedMs), signal);
         }
-        await sleep(pauseMs, never());
       }
-    }
+    };
+    if (await race((signal) => [ask(signal)], timeLimitMs, never())) return;
+    const declined = causes(errors).find((cause) => cause instanceof Declined && !isDeclined(cause, "Unavailable"));
+    throw declined ?? incompatibility(errors) ?? new Unreachable(errors);
   }
 
   /** Joins by a pasted invite link. Throws `Refused` if that leaves the user outside the group. */

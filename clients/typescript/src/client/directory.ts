@@ -8,19 +8,20 @@ import { LIMITS } from "../rules/limits.js";
 import { Chain, verifyCard } from "../verify/chain.js";
 import type { Verified } from "../verify/verified.js";
 import type { Card, ChainPart, Hint } from "../wire/records.js";
-import type { Request } from "../wire/requests.js";
+import type { Lookup, Request } from "../wire/requests.js";
 import type { Hash, Key, Signed } from "../wire/state.js";
-import { type Caller, incompatibility, type Route } from "./caller.js";
-import { Unreachable } from "./errors.js";
-import { never, within } from "./timing.js";
+import { incompatibility, Unreachable } from "./errors.js";
+import { failureAt, type Link, type Links, unlessProblem } from "./link.js";
+import { never, race } from "./timing.js";
 
 /** What all of one user's groups share. */
 export interface User {
   readonly key: SecretKey;
   readonly name: string;
-  readonly home: Server | null;
-  readonly caller: Caller;
+  readonly home: Link | null;
+  readonly links: Links;
   readonly timeLimitMs: number;
+  readonly spotCheckAfterMs: number;
 }
 
 const SOURCE_LIMIT_MS = 5000;
@@ -32,6 +33,10 @@ export class Directory {
   hints: readonly Hint[] = [];
   /** A chain must reach this tenure to be of use. */
   private leastTenure = 0;
+  /** The questions to sources that are under way, which all requests share. */
+  private readonly asking = new Map<Link, Promise<readonly Error[]>>();
+  /** The last lookup, with its hash, since every request through the home carries one. */
+  private signedLookup: { readonly digest: Hash; readonly lookup: Signed<Lookup> } | null = null;
 
   constructor(
     private readonly user: User,
@@ -39,6 +44,7 @@ export class Directory {
   ) {}
 
   expect(tenure: number, hints: readonly Hint[]): void {
+    this.asking.clear();
     this.leastTenure = Math.max(this.leastTenure, tenure);
     const distinct = new Map([...hints, ...this.hints].map((hint) => [`${hint.server}@${hint.addresses}`, hint]));
     this.hints = [...distinct.values()].slice(0, LIMITS.hints);
@@ -47,6 +53,15 @@ export class Directory {
   /** The chain, unless it is missing or older than an invite. */
   get usable(): Chain | null {
     return this.chain && this.chain.current.number >= this.leastTenure ? this.chain : null;
+  }
+
+  /** The least tenure that may answer. */
+  get tenure(): number {
+    return Math.max(this.leastTenure, this.chain?.current.number ?? 0);
+  }
+
+  get authority(): Link | null {
+    return this.usable && this.user.links.to(this.usable.current.server, this.sources());
   }
 
   learn(part: ChainPart): Chain {
@@ -65,62 +80,82 @@ export class Directory {
     return chain;
   }
 
-  /** Where a signed request may go: the home, and then the authority. */
-  routes(chain: Chain): Route[] {
-    const { caller, home } = this.user;
-    const direct = this.sources()
-      .filter(({ server }) => server === chain.current.server)
-      .flatMap((server) => caller.routes(server, null));
-    const distinct = new Map(direct.map((route) => [route.address, route]));
-    return [...(home ? caller.routes(home, home.server) : []), ...distinct.values()];
-  }
-
   private sources(): Server[] {
     const card = this.card?.value;
     return card ? [{ ...card.hint, web: card.web }, ...this.hints] : [...this.hints];
   }
 
-  lookup(home: Key): Request {
+  lookup(home: Key): Signed<Lookup> {
     const { key } = this.user;
     const hints = [...(this.card ? [this.card.value.hint] : []), ...this.hints].slice(0, LIMITS.hints);
-    const tenure = Math.max(this.leastTenure, this.chain?.current.number ?? 0);
-    const lookup = { user: key.public, home, group: this.group, known: this.chain?.records.length ?? 0, tenure, hints };
-    return { kind: "Lookup", value: key.signed(hash.lookup, lookup) };
+    const { group, tenure } = this;
+    const lookup = { user: key.public, home, group, known: this.chain?.records.length ?? 0, tenure, hints };
+    const digest = hash.lookup(lookup);
+    if (this.signedLookup?.digest !== digest) this.signedLookup = { digest, lookup: key.signed(hash.lookup, lookup) };
+    return this.signedLookup.lookup;
   }
 
   /** Asks every source at once, and returns with the first usable chain. Slower ones may still lengthen it. */
-  async locate(signal: AbortSignal, hearAll = false): Promise<Chain> {
-    const { caller, home } = this.user;
-    const sources = [
-      ...(home ? [caller.routes(home, home.server)] : []),
-      ...this.sources().map((server) => caller.routes(server, null)),
-    ];
-    const asked = sources.map(async (routes) => {
-      const { value, hangUp } = await caller.race({
-        routes,
-        lane: "live",
-        limitMs: SOURCE_LIMIT_MS,
-        signal: never(),
-        attempt: async (send, { via }) => {
-          const { first } = await send(
-            via ? this.lookup(via) : { kind: "Chain", group: this.group, known: this.chain?.records.length ?? 0 },
-          );
-          check(first.kind === "Chain", "Shape");
-          this.learn(first.value);
-          if (!this.usable) throw new Error("its chain is older than the invite");
-          return this.usable;
-        },
+  async locate(): Promise<Chain> {
+    const errors = await this.askSources((hasAnswered) => hasAnswered);
+    if (errors.length === 0 && this.usable) return this.usable;
+    throw incompatibility(errors) ?? new Unreachable(errors);
+  }
+
+  /** Asks every source at once. Gives nothing as soon as that `isEnough`, and otherwise why any of them failed. */
+  askSources(isEnough: (hasAnswered: boolean) => boolean): Promise<readonly Error[]> {
+    const { home } = this.user;
+    const links = new Set([...(home ? [home] : []), ...this.sourceLinks()]);
+    return new Promise((resolve, reject) => {
+      const asked = [...links].map(async (link) => {
+        const errors = await this.ask(link);
+        if (isEnough(errors.length === 0)) resolve([]);
+        return errors;
       });
-      hangUp();
-      return value;
+      Promise.all(asked).then((errors) => resolve(errors.flat()), reject);
     });
-    if (hearAll) await within(Promise.allSettled(asked), SOURCE_LIMIT_MS, signal);
-    const first = Promise.any(asked).catch(({ errors }: AggregateError) => {
-      const error = new Unreachable(errors.flatMap((source: Unreachable) => source.errors));
-      throw incompatibility(error) ?? error;
-    });
-    const chain = await within(first, this.user.timeLimitMs, signal);
-    if (!chain) throw new Unreachable([new Error("no source of the chain answered")]);
-    return chain;
+  }
+
+  /** The user's home may be a deposed authority, which would never tell of its successor. */
+  askSecondSource(): void {
+    const others = this.sourceLinks().filter(({ server }) => server !== this.user.home?.server);
+    // The authority is spared if another source is known.
+    const spare = others.filter(({ server }) => server !== this.chain?.current.server);
+    const links = spare.length > 0 ? spare : others;
+    const link = links[Math.floor(Math.random() * links.length)];
+    if (link) void this.ask(link);
+  }
+
+  private sourceLinks(): Link[] {
+    const links = this.sources().map((source) => this.user.links.to(source.server, [source]));
+    return links.filter(({ addresses }) => addresses.length > 0);
+  }
+
+  /** Gives why the source failed, if it did. Only the home gets a signed request, which lets it ask others. */
+  private ask(link: Link): Promise<readonly Error[]> {
+    const call = (signal: AbortSignal) => {
+      const request: Request =
+        link === this.user.home
+          ? { kind: "Lookup", value: this.lookup(link.server) }
+          : { kind: "Chain", group: this.group, known: this.chain?.records.length ?? 0 };
+      return link.call(request, { signal }, ({ first, hangUp }) => {
+        hangUp();
+        const frame = unlessProblem(first);
+        check(frame.kind === "Chain", "Shape");
+        this.learn(frame.value);
+        if (!this.usable) throw new Error("its chain is older than the invite");
+        return [];
+      });
+    };
+    const asking =
+      this.asking.get(link) ??
+      race((signal) => [call(signal)], Math.min(SOURCE_LIMIT_MS, this.user.timeLimitMs), never())
+        .then(
+          (errors) => errors ?? [failureAt(link.addresses.join(), "no answer")],
+          (error: Error) => (error instanceof Unreachable ? error.errors : [error]),
+        )
+        .finally(() => this.asking.delete(link));
+    this.asking.set(link, asking);
+    return asking;
   }
 }

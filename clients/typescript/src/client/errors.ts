@@ -86,3 +86,33 @@ export class Forked extends Error {
     super("the group's authority signed two different histories");
   }
 }
+
+/** A tail did not bring what a spot check showed. */
+export class Withheld extends Error {
+  override readonly name = "Withheld";
+
+  constructor() {
+    super("the server held back commits that the group's authority had signed");
+  }
+}
+
+/** What lies behind the `errors` of an `Unreachable`. */
+export function causes(errors: readonly Error[]): unknown[] {
+  return errors.map(({ cause }) => cause);
+}
+
+export function isDeclined(cause: unknown, kind: Problem["kind"]): boolean {
+  return cause instanceof Declined && cause.problem.kind === kind;
+}
+
+/** The wait that a server asked for, or null if none was busy. */
+export function askedWaitMs(errors: readonly Error[]): number | null {
+  const [cause] = causes(errors);
+  return cause instanceof Declined && cause.problem.kind === "Busy" ? cause.problem.retry_after_ms : null;
+}
+
+/** The version error among `errors`, unless some server might yet help. */
+export function incompatibility(errors: readonly Error[]): Incompatible | undefined {
+  const helpful = causes(errors).filter((cause) => !isDeclined(cause, "UnknownGroup"));
+  return helpful.every((cause) => cause instanceof Incompatible) ? helpful.at(-1) : undefined;
+}

@@ -20,6 +20,7 @@ import { Directory, type User } from "./directory.js";
 import { Incompatible, OutcomeUnknown, Refused, Stopped, Unreachable } from "./errors.js";
 import { GroupReader, NO_SLOTS } from "./reader.js";
 import { isAboutTime, Requester } from "./requester.js";
+import { Router } from "./router.js";
 import { readSaved, writeSaved } from "./saved.js";
 import { Follower, type GroupParts, type Session, type View } from "./session.js";
 import { never } from "./timing.js";
@@ -36,8 +37,9 @@ export class Group {
   ) {
     const directory = new Directory(user, id);
     directory.expect(0, hints);
-    const requester = new Requester(user, directory);
-    this.parts = { user, directory, requester, reader: new GroupReader(requester), cursors: new Map() };
+    const router = new Router(user, directory);
+    const requester = new Requester(user, directory, router);
+    this.parts = { user, directory, router, requester, reader: new GroupReader(requester), cursors: new Map() };
   }
 
   static restore(user: User, text: string): Group {
@@ -78,7 +80,7 @@ export class Group {
   /** Finds and verifies the chain now. Every other call does so when it needs to. */
   locate(link?: InviteLink): Promise<Chain> {
     if (link) this.expect(link);
-    return this.parts.directory.locate(never());
+    return this.parts.directory.locate();
   }
 
   /** Joins the link's streams, unless the user is in them, and follows all of the user's streams. */

@@ -11,10 +11,10 @@ import type { Head } from "../wire/entries.js";
 import type { Frame, Offer } from "../wire/frames.js";
 import type { Ask, MapName, Operation, Window } from "../wire/requests.js";
 import { type Hash, ZERO } from "../wire/state.js";
-import type { Won } from "./caller.js";
 import { Refused } from "./errors.js";
 import { RECEIPTS_MAX } from "./receipts.js";
 import type { Reply, Requester } from "./requester.js";
+import type { Won } from "./router.js";
 
 /** Small enough that checking a page's signatures does not hold up a browser for long. */
 export const PAGE_SLOTS = 200;

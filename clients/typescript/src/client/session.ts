@@ -1,23 +1,26 @@
 // Following a group: one sequence of events across reconnects, renewals and handoffs.
 
+import { Lie } from "../lie.js";
+import { LIMITS } from "../rules/limits.js";
 import type { Chain } from "../verify/chain.js";
 import type { Commit } from "../verify/slots.js";
 import { type Snapshot, type StreamState, type StreamView, windowRange } from "../verify/snapshot.js";
 import { type TailUpdate, verifyTail } from "../verify/tail.js";
 import type { Addressed } from "../wire/entries.js";
+import type { Frame } from "../wire/frames.js";
 import type { TailMode, Window } from "../wire/requests.js";
 import type { Hash, Key } from "../wire/state.js";
-import type { Route, Won } from "./caller.js";
 import { type Cursor, cursorAfter, cursorAt, wasDelivered } from "./cursors.js";
 import type { Directory, User } from "./directory.js";
-import { Declined, Forked, Incompatible, Refused, Stopped } from "./errors.js";
-import { retryPauseMs } from "./outage.js";
+import { Declined, Forked, Incompatible, Refused, Stopped, Withheld } from "./errors.js";
 import { type GroupReader, NO_SLOTS, newest, PAGE_SLOTS } from "./reader.js";
 import type { Reply, Requester } from "./requester.js";
-import { sleep, within } from "./timing.js";
+import type { Router, Won } from "./router.js";
+import { SpotChecks } from "./spot-check.js";
+import { backoffMs, sleep, within } from "./timing.js";
 
-/** Three missed heartbeats, and a little. */
-const STALL_MS = 10_000;
+/** Tails that end within `briefMs` make a streak. After `free` of them it is slowed, and after `maxMs` the home is left. */
+const STREAK = { briefMs: 1000, free: 3, maxMs: 10_000 };
 /**
  * A direct tail tries the home again after this and up to as long again, or after an outage the authority would
  * carry every tail for good. Each try that fails doubles it.
@@ -40,6 +43,8 @@ export type Event =
   | { readonly kind: "StreamRemoved"; readonly stream: Hash }
   /** The group has a new authority: `chain.current`. */
   | { readonly kind: "Handoff"; readonly chain: Chain }
+  /** The home has lost touch with the authority, or is in touch again. The tail stays open meanwhile. */
+  | { readonly kind: "Reachable"; readonly isReachable: boolean }
   /** The tail broke, or could not be opened. It is being tried again. */
   | { readonly kind: "Reconnecting"; readonly cause: unknown };
 
@@ -55,6 +60,7 @@ export interface View {
 export interface GroupParts {
   readonly user: User;
   readonly directory: Directory;
+  readonly router: Router;
   readonly requester: Requester;
   readonly reader: GroupReader;
   readonly cursors: Map<Hash, Cursor>;
@@ -64,6 +70,10 @@ export interface GroupParts {
 export interface Session extends AsyncIterable<Event> {
   /** What the session opened with. Its `refusals` tell which of a link's circles were not joined. */
   readonly snapshot: Snapshot;
+  /** Makes the next spot check at once. */
+  spotCheck(): void;
+  /** Opens the tail again at once, for an application that knows its connection may be dead. */
+  reconnect(): void;
   close(): void;
 }
 
@@ -71,14 +81,19 @@ type Opened = Won<Reply<Snapshot>>;
 
 export class Follower {
   private readonly closed = new AbortController();
-  private readonly signal: AbortSignal;
+  /** Ends the present tail, or the try to open one. */
+  private round = new AbortController();
+  private readonly spotChecks: SpotChecks;
+  /** Makes a tail that waits for a frame look at its spot checks. */
+  private wake = () => {};
+  private isReachable = true;
   private readonly mode: TailMode;
   private readonly screen: Window;
   private readonly followed = new Map<Hash, StreamState>();
   private opened: Opened | null = null;
   private announcedTenure: number | null = null;
   /** If the tail goes around the user's home: for how long at least, and until when. */
-  private detour: { readonly spanMs: number; until: number } | null = null;
+  private detour: { readonly spanMs: number; readonly until: number } | null = null;
 
   constructor(
     private readonly parts: GroupParts,
@@ -89,11 +104,12 @@ export class Follower {
     view.signal?.throwIfAborted();
     this.mode = view.mode ?? "Full";
     this.screen = newest(view.screen ?? 50);
-    this.signal = this.closed.signal;
+    this.spotChecks = new SpotChecks(parts, () => this.wake());
     reader.tailing = true;
     const close = () => this.close();
     view.signal?.addEventListener("abort", close);
-    this.signal.addEventListener("abort", () => {
+    this.closed.signal.addEventListener("abort", () => {
+      this.round.abort();
       view.signal?.removeEventListener("abort", close);
       reader.tailing = false;
       this.opened?.hangUp();
@@ -110,17 +126,26 @@ export class Follower {
     const expected = [directory.group, ...joins.map(({ stream }) => stream)];
     const opened = await reader.open(
       { joins, tail: this.mode, expected, windowOf: (stream) => this.windowOf(stream) },
-      this.signal,
+      this.round.signal,
     );
     this.opened = opened;
     this.announcedTenure ??= opened.value.chain.current.number;
-    if (this.signal.aborted) opened.hangUp();
+    if (this.round.signal.aborted) opened.hangUp();
     return opened;
   }
 
   session(first: Opened): Session {
     const events = this.events(first);
-    return { snapshot: first.value.answer, close: () => this.close(), [Symbol.asyncIterator]: () => events };
+    return {
+      snapshot: first.value.answer,
+      spotCheck: () => this.spotChecks.hasten(),
+      reconnect: () => {
+        this.parts.user.links.transport.forgetConnections?.();
+        this.round.abort();
+      },
+      close: () => this.close(),
+      [Symbol.asyncIterator]: () => events,
+    };
   }
 
   private windowOf(stream: Hash): Window {
@@ -131,50 +156,59 @@ export class Follower {
   }
 
   private async *events(first: Opened): AsyncGenerator<Event, void> {
+    const { router, user } = this.parts;
     let opened: Opened | null = first;
     let streak = { ends: 0, since: performance.now() };
     try {
-      while (!this.signal.aborted) {
+      while (!this.closed.signal.aborted) {
         const start = performance.now();
         try {
           opened ??= await this.open();
-          this.planDetour(opened.route);
+          this.planDetour(opened);
           yield* this.catchUp(opened.value.answer);
           if (this.followed.size === 0) return;
           yield* this.tail(opened);
         } catch (cause) {
-          if (this.signal.aborted) return;
-          if (cause instanceof Stopped || cause instanceof Incompatible) throw cause;
-          // `NoAccess` comes from a gap in a stream that the user has just left, and the next snapshot says so.
-          if (cause instanceof Forked || (cause instanceof Refused && cause.refusal !== "NoAccess")) throw cause;
-          if (opened) this.parts.user.caller.demote(opened.route);
-          yield { kind: "Reconnecting", cause };
+          if (!this.round.signal.aborted) yield this.blame(opened, cause);
         }
         opened?.hangUp();
         // A server that ends every tail at once must not be asked in a tight loop.
         const now = performance.now();
-        streak = opened && now - start > 1000 ? { ends: 0, since: now } : { ...streak, ends: streak.ends + 1 };
+        const isBrief = !this.round.signal.aborted && (!opened || now - start < STREAK.briefMs);
+        streak = isBrief ? { ...streak, ends: streak.ends + 1 } : { ends: 0, since: now };
+        if (streak.ends > STREAK.free) {
+          if (opened?.isViaHome && now - streak.since > STREAK.maxMs) router.restHome();
+          await sleep(backoffMs(streak.ends - STREAK.free, user.timeLimitMs), this.round.signal).catch(() => {});
+        }
         opened = null;
-        const pauseMs = retryPauseMs(now - streak.since, this.parts.user.timeLimitMs);
-        if (streak.ends > 1) await sleep(pauseMs, this.signal).catch(() => {});
+        this.round.abort();
+        this.round = new AbortController();
       }
     } finally {
       this.close();
     }
   }
 
-  private planDetour({ via }: Route): void {
-    const spanMs = this.detour ? Math.min(this.detour.spanMs * 2, DETOUR_MAX_MS) : DETOUR_MS;
-    this.detour = via ? null : { spanMs, until: performance.now() + spanMs * (1 + Math.random()) };
+  /** Steers the next tail away from what ended this one. Throws if no other tail would do better. */
+  private blame(opened: Opened | null, cause: unknown): Event {
+    if (cause instanceof Stopped || cause instanceof Incompatible) throw cause;
+    // `NoAccess` comes from a gap in a stream that the user has just left, and the next snapshot says so.
+    if (cause instanceof Forked || (cause instanceof Refused && cause.refusal !== "NoAccess")) throw cause;
+    opened?.link.avoid(opened.address);
+    if (opened?.isViaHome && (cause instanceof Lie || cause instanceof Withheld)) this.parts.router.restHome(cause);
+    return { kind: "Reconnecting", cause };
   }
 
-  /** While the home rests, a new tail would only go direct again. Many clients' rests end together. */
-  private detourLeftMs(): number {
-    const { home, caller } = this.parts.user;
-    if (!home || !this.detour) return Infinity;
-    const [now, restMs] = [performance.now(), caller.restMs(home)];
-    if (restMs > 0 && now + restMs > this.detour.until) this.detour.until = now + restMs + DETOUR_MS * Math.random();
-    return this.detour.until - now;
+  private planDetour({ isViaHome }: Opened): void {
+    const spanMs = this.detour ? Math.min(this.detour.spanMs * 2, DETOUR_MAX_MS) : DETOUR_MS;
+    const until = Math.max(this.parts.router.homeRestsUntil, performance.now() + spanMs) + spanMs * Math.random();
+    this.detour = isViaHome || !this.parts.user.home ? null : { spanMs, until };
+  }
+
+  private *setReachable(isReachable: boolean): Generator<Event> {
+    if (this.isReachable === isReachable) return;
+    this.isReachable = isReachable;
+    yield { kind: "Reachable", isReachable };
   }
 
   private *announce(): Generator<Event> {
@@ -185,9 +219,11 @@ export class Follower {
   }
 
   private async *catchUp(snapshot: Snapshot): AsyncGenerator<Event> {
+    yield* this.setReachable(true);
     yield* this.announce();
     this.followed.clear();
     for (const { state } of snapshot.streams) this.followed.set(state.head.stream, state);
+    this.spotChecks.settle(this.followed.keys());
     for (const stream of [...this.parts.cursors.keys()]) if (!this.followed.has(stream)) yield this.remove(stream);
     yield { kind: "Snapshot", snapshot };
     for (const view of snapshot.streams) {
@@ -213,9 +249,9 @@ export class Follower {
     const { reader } = this.parts;
     const size = head.position + 1n;
     const { start } = windowRange(this.windowOf(head.stream), member.floor, size);
-    yield* reader.pages(head.stream, start, page[0]?.position ?? size, this.signal);
+    yield* reader.pages(head.stream, start, page[0]?.position ?? size, this.round.signal);
     if (page.length > 0) yield page;
-    yield* reader.pages(head.stream, (page.at(-1) ?? head).position + 1n, size, this.signal);
+    yield* reader.pages(head.stream, (page.at(-1) ?? head).position + 1n, size, this.round.signal);
   }
 
   /** `commits` are what the session's mode has of the positions from `start` up to `through`. */
@@ -232,30 +268,53 @@ export class Follower {
     return { kind: "StreamRemoved", stream };
   }
 
-  /** Returns when it is time to resume, and throws if this route is at fault. */
-  private async *tail({ value: { answer, rest, chain: openedUnder } }: Opened): AsyncGenerator<Event> {
+  /** The tail's next frame, which was promised within `periodMs`. Null once it is time to resume. */
+  private async nextFrame({ rest, pulse, link, isViaHome }: Opened, periodMs: number) {
+    const { signal } = this.round;
+    // Any byte counts, because a large frame on a slow link is late and not lost.
+    const limits = { periodMs: periodMs + LIMITS.statusPeriodMs / 2, marginMs: link.marginMs() };
+    let coming: Promise<IteratorResult<Frame, void> | null> | undefined;
+    for (;;) {
+      const [checkMs, start] = [this.spotChecks.poll(this.followed, isViaHome, signal), performance.now()];
+      const detourMs = (this.detour?.until ?? Infinity) - start;
+      if (checkMs === null || detourMs <= 0) return null;
+      coming ??= pulse.watch(rest.next(), limits, signal);
+      const woken = new Promise<{ next: Awaited<typeof coming> } | null>((resolve, reject) => {
+        this.wake = () => resolve(null);
+        coming?.then((next) => resolve({ next }), reject);
+      });
+      const came = await within(woken, Math.min(checkMs, detourMs), signal);
+      this.spotChecks.waited(performance.now() - start);
+      if (came?.next) return came.next;
+      if (came) throw new Error("the tail fell silent");
+    }
+  }
+
+  /** Returns when it is time to resume, and throws if this way is at fault. */
+  private async *tail(opened: Opened): AsyncGenerator<Event> {
     const { directory, requester, reader, user } = this.parts;
-    const pulse = new Pulse(answer.statement.value.time);
-    while (this.followed.size > 0) {
-      const leftMs = this.detourLeftMs();
-      const next = leftMs > 0 && (await pulse.watch(rest.next(), this.followed.keys(), leftMs, this.signal));
+    const openedUnder = opened.value.chain;
+    for (let isIdle = false; this.followed.size > 0; ) {
+      const next = await this.nextFrame(opened, isIdle ? LIMITS.idleStatusPeriodMs : LIMITS.statusPeriodMs);
       if (!next) return;
       const chain = directory.chain ?? openedUnder;
       if (next.done && chain.current.number > openedUnder.current.number) return;
       if (next.done) throw new Error("the server ended the tail");
       const frame = next.value;
+      isIdle = frame.kind === "Status";
       if (frame.kind === "Renew") return;
       if (frame.kind === "Problem") throw new Declined(frame.value);
       if (frame.kind === "Chain") directory.learn(frame.value);
+      if (frame.kind === "Status") yield* this.setReachable(frame.value !== "UpstreamDown");
       yield* this.announce();
-      if (frame.kind === "Chain") continue;
+      if (frame.kind === "Chain" || frame.kind === "Status") continue;
+      // Such a frame may lie beyond a seal, and a direct tail would end at the seals anyway.
+      if (!opened.isViaHome && frame.kind === "Tail" && frame.statement.value.tenure < chain.current.number) return;
 
       const update = verifyTail(chain, this.mode, this.followed, frame);
       const { statement, commits, state } = update;
       const { stream } = state.head;
       requester.ledger.record(chain, statement, commits);
-      // A former tenure that kept its key could go on signing heartbeats.
-      if (statement.value.tenure === chain.current.number) pulse.beat(stream, statement.value.time);
       const start = (this.followed.get(stream) ?? state).head.position + 1n;
       this.followed.set(stream, state);
       reader.hold(state.head);
@@ -274,27 +333,4 @@ function removes({ commits }: TailUpdate, user: Key): boolean {
       (content?.kind === "Kick" || content?.kind === "Ban" || content?.kind === "Removal") && content.user === user
     );
   });
-}
-
-/** Notices a stream whose signed time stands still. Only time spent waiting counts, so a slow reader blames nobody. */
-class Pulse {
-  private waitedMs = 0;
-  private readonly beats = new Map<Hash, { time: number; atMs: number }>();
-
-  constructor(private readonly startTime: number) {}
-
-  beat(stream: Hash, time: number): void {
-    if (time > (this.beats.get(stream)?.time ?? this.startTime)) this.beats.set(stream, { time, atMs: this.waitedMs });
-  }
-
-  /** Null if `limitMs` is up before the tail counts as stalled. */
-  async watch<T>(next: Promise<T>, streams: Iterable<Hash>, limitMs: number, signal: AbortSignal): Promise<T | null> {
-    const oldestMs = Math.min(...Array.from(streams, (stream) => this.beats.get(stream)?.atMs ?? 0));
-    const start = performance.now();
-    const stallMs = oldestMs + STALL_MS - this.waitedMs;
-    const value = await within(next, Math.min(stallMs, limitMs), signal);
-    if (stallMs < 0 || (value === null && stallMs <= limitMs)) throw new Error("the tail stalled");
-    this.waitedMs += performance.now() - start;
-    return value;
-  }
 }

@@ -60,6 +60,11 @@ export class PinnedTransport implements Transport {
     if (status !== 200) throw new Error(status ? `HTTP status ${status}` : "the connection broke");
   }
 
+  forgetConnections(): void {
+    for (const connection of this.connections.values()) connection.then(({ session }) => session.close(), ignore);
+    this.connections.clear();
+  }
+
   /** Closes every connection, which fails the calls on it. */
   close(): void {
     for (const connection of this.connections.values()) connection.then(({ session }) => session.destroy(), ignore);

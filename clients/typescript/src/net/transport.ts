@@ -30,6 +30,8 @@ export interface Transport {
   addresses(server: Server): readonly string[];
   /** The response's body. It throws unless the status is 200. */
   call(call: Call): AsyncIterable<Uint8Array>;
+  /** Makes later calls use new connections. */
+  forgetConnections?(): void;
 }
 
 export type Frames = AsyncGenerator<Frame, void>;

@@ -24,6 +24,11 @@ export const LIMITS = {
   addresses: 8,
   addressBytes: 255,
   pasteBytes: 64 << 10,
+  /** A request that has no answer after this long gets a status. */
+  firstStatusMs: 150,
+  /** Any frame of a response that goes on is followed by another within this long, except for a tail's status. */
+  statusPeriodMs: 1000,
+  idleStatusPeriodMs: 30_000,
 } as const;
 
 export function fits(text: string, bytes: number): boolean {

@@ -68,6 +68,14 @@ export function verifyVerdict(
   return verified({ statement, verdict });
 }
 
+/** The answer to a spot check. Its statement's heads are those of all the user's streams. */
+export function verifyHeads(chain: Chain, ask: Ask, frame: Frame): Verified<Answer> {
+  check(frame.kind === "Verdicts", "Shape");
+  const statement = verifyAnswers(chain, hash.ask(ask), frame.value);
+  check(statement.value.verdicts.length === 0, "Shape");
+  return verified({ statement });
+}
+
 /** The heads that a statement vouches for. */
 export function vouched({ value }: VerifiedStatement): Head[] {
   const receipts = value.verdicts.flatMap((verdict) =>

@@ -89,6 +89,9 @@ export const Problem = variants({
 });
 export type Problem = Infer<typeof Problem>;
 
+/** A server's unsigned word that it is still there. */
+export const Status = choice("Waiting", "Idle", "UpstreamDown");
+
 const statement = signed(Statement);
 
 export const Frame = variants({
@@ -100,6 +103,7 @@ export const Frame = variants({
   Renew: {},
   Done: {},
   Problem: { value: Problem },
+  Status: { value: Status },
 });
 export type Frame = Infer<typeof Frame>;
 

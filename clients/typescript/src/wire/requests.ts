@@ -7,6 +7,8 @@ import { ChainPart, Charter, Hint, Order } from "./records.js";
 import { Hash, Key, Salt, signed } from "./state.js";
 
 export const Lookup = struct({ user: Key, home: Key, group: Hash, known: u32, tenure: u32, hints: list(Hint) });
+export type Lookup = Infer<typeof Lookup>;
+
 export const Registration = struct({ user: Key, home: Key, handle: string });
 
 export const Submit = struct({ group: Hash, tenure: u32, nonce: Salt, entries: list(Addressed) });
@@ -29,6 +31,7 @@ export const Operation = variants({
   Read: { value: Want },
   List: { stream: Hash, map: MapName, from: Hash, rows: u32 },
   HandOff: { order: signed(Order), target: Hint },
+  Heads: {},
   Offers: { after: Hash },
 });
 export type Operation = Infer<typeof Operation>;
@@ -44,6 +47,8 @@ export const Ask = struct({
 });
 export type Ask = Infer<typeof Ask>;
 
+export const Relayed = variants({ Submit: { value: Submit }, Ask: { ask: signed(Ask), secret: Salt } });
+
 export const Request = variants({
   Chain: { group: Hash, known: u32 },
   Lookup: { value: signed(Lookup) },
@@ -52,7 +57,6 @@ export const Request = variants({
   Register: { value: signed(Registration) },
   Found: { value: signed(Charter) },
   Witness: { group: Hash, chain: ChainPart, statement: option(signed(Statement)) },
-  Crowded: { group: Hash },
-  ViaHome: { ask: signed(Ask), secret: Salt },
+  ViaHome: { lookup: signed(Lookup), request: Relayed },
 });
 export type Request = Infer<typeof Request>;

@@ -27,6 +27,8 @@ pub fn requests() -> Vec<Request> {
     let chain = moved.chain.part(0, Some(key("server 0").sign(card())));
     let lookup = Lookup { user, home, group, known: 1, tenure: 2, hints: vec![hint()] };
     let ask = Ask { via: Some(home), ..moved.ask("ada", Operation::Open(Open::default())).value };
+    let submit = of_case("submit: receipts and a refusal").request.submit().unwrap();
+    let via_home = |request| Request::via_home(&key("ada"), home, request);
     let made = [
         Request::Chain { group, known: 2 },
         Request::Lookup(key("ada").sign(lookup)),
@@ -34,11 +36,9 @@ pub fn requests() -> Vec<Request> {
         Request::Register(key("ada").sign(Registration { user, home, handle: "ada".into() })),
         Request::Found(genesis.charter.clone()),
         Request::Witness { group, chain, statement: Some(moved.statement(None, vec![], vec![])) },
-        Request::via_home(
-            &key("ada"),
-            key("home").public(),
-            Relayed::Ask { ask: key("ada").sign(ask), secret: [3; 16] },
-        ),
+        via_home(Relayed::Ask { ask: key("ada").sign(ask), secret: [3; 16] }),
+        via_home(Relayed::Submit(submit.clone())),
+        Request::Ask(moved.ask("ada", Operation::Heads)),
     ];
     let sent = [
         "submit: receipts and a refusal",
@@ -76,7 +76,8 @@ fn frames() -> Vec<Frame> {
         "tail: Messages, the seal inside the new tenure's frame",
     ];
     let answered = answered.map(|name| of_case(name).frames.last().unwrap().clone());
-    [&answered[..], &[Frame::Renew, Frame::Done], &problems.map(Frame::Problem)].concat()
+    let statuses = [Status::Waiting, Status::Idle, Status::UpstreamDown].map(Frame::Status);
+    [&answered[..], &[Frame::Renew, Frame::Done], &problems.map(Frame::Problem), &statuses].concat()
 }
 
 fn contents(group: &Authority) -> Vec<Content> {
