@@ -26,6 +26,12 @@ function outsidersRefusal(fact: Fact<"write"> | Fact<"refusedRead">): string {
   return fact.kind === "write" && fact.deed.kind === "Accept" ? "InviteInvalid" : "NoAccess";
 }
 
+/** Whether the user may have been outside the group of `stream` during the request. Of an absent stream it is not known. */
+function mayBeStranger(streams: Model["streams"], asked: { stream: string; user: string; start: number; end: number }) {
+  const group = streams.get(streams.get(asked.stream)?.history.group ?? "");
+  return group?.during(asked).some(({ roster }) => !roster.has(asked.user)) ?? true;
+}
+
 const saved = {
   receiptsKept({ facts, streams }, expect) {
     for (const write of only(facts, "write")) {
@@ -56,10 +62,9 @@ const saved = {
   refusedIsNotSaved({ facts, streams }, expect) {
     const slots = [...streams.values()].flatMap(({ history }) => history.slots);
     const salts = new Set(slots.map(({ entry }) => entry?.salt));
-    // What a non-member sent is not remembered, and lands if it is repeated after a join.
+    // `NotMember` is about the author. The entry lands if it is repeated after a join.
     for (const write of only(facts, "write"))
-      if (write.salt && write.refusal && write.refusal !== outsidersRefusal(write))
-        expect(!salts.has(write.salt), write);
+      if (write.salt && write.refusal && write.refusal !== "NotMember") expect(!salts.has(write.salt), write);
   },
   refusalsAreTrue({ facts, streams, firstSent }, expect) {
     for (const write of only(facts, "write")) {
@@ -77,7 +82,11 @@ const saved = {
           .some(outside)
       )
         reasons?.push(write.deed.kind === "Offer" ? "NoSuchTarget" : "InviteInvalid");
-      expect((reasons ?? ["NoAccess"]).includes(write.refusal), { write, reasons: [...new Set(reasons)] });
+      const isTrue =
+        write.refusal === "NotMember"
+          ? mayBeStranger(streams, write)
+          : (reasons ?? ["NoAccess"]).includes(write.refusal);
+      expect(isTrue, { write, reasons: [...new Set(reasons)] });
     }
   },
 } satisfies Record<string, Rule>;
@@ -233,7 +242,11 @@ const secret = {
       const stream = streams.get(fact.stream);
       if (stream && !stream.isCircle) continue;
       const hidden = !stream?.during({ ...fact, start: 0 }).some(({ roster }) => roster.has(fact.user));
-      if (hidden && (fact.refusal || "receipt" in fact)) expect(fact.refusal === outsidersRefusal(fact), fact);
+      if (hidden && (fact.refusal || "receipt" in fact))
+        expect(
+          fact.refusal === outsidersRefusal(fact) || (fact.refusal === "NotMember" && mayBeStranger(streams, fact)),
+          fact,
+        );
     }
   },
   circlesLeaveNoTrace({ streams, firstSent }, expect) {

@@ -1,6 +1,15 @@
 // Messages between the composer and their receipts. Each stays on screen until it is saved or the user drops it.
 
-import { type Addressed, type Commit, type Group, type Hash, OutcomeUnknown, Refused } from "guildhall";
+import {
+  type Addressed,
+  type Commit,
+  errorForEntry,
+  type Group,
+  type Hash,
+  NotMember,
+  OutcomeUnknown,
+  Refused,
+} from "guildhall";
 import { button, byId, element, quoted } from "./dom.js";
 import { explain, showProblem } from "./problems.js";
 
@@ -57,14 +66,14 @@ export class Outbox {
     message.entry = entry;
     const [result] = await this.group.submit([entry]);
     message.entry = null;
-    if (result === "DeadlinePassed") throw new OutcomeUnknown([entry], new Refused(result));
-    if (typeof result === "string") throw new Refused(result);
+    if (typeof result === "string") throw errorForEntry(entry, result);
     this.remove(message);
     this.onReceipt(stream);
   }
 
   private fail(message: Unsent, error: unknown): void {
-    if (!(error instanceof OutcomeUnknown || error instanceof Refused)) showProblem(error);
+    if (!(error instanceof OutcomeUnknown || error instanceof Refused || error instanceof NotMember))
+      showProblem(error);
     const again = button("link", () => this.enqueue(message), "Send again");
     const discard = button("link", () => this.remove(message), "Discard");
     this.draw(message, "failed", "To ", quoted(message.streamName), `: ${explain(error)}`, again, discard);

@@ -1,5 +1,15 @@
 export { Client, type Options } from "./client/client.js";
-export { Declined, Forked, Incompatible, OutcomeUnknown, Refused, Stopped, Unreachable } from "./client/errors.js";
+export {
+  Declined,
+  errorForEntry,
+  Forked,
+  Incompatible,
+  NotMember,
+  OutcomeUnknown,
+  Refused,
+  Stopped,
+  Unreachable,
+} from "./client/errors.js";
 export type { Group } from "./client/group.js";
 export type { Event, Session, View } from "./client/session.js";
 export { type Failure, Lie } from "./lie.js";

@@ -10,8 +10,9 @@ use crate::{Error, Fault, Group};
 /// How long a request or an entry stays good. The authority allows 300 s, so a guess at its time
 /// may be two minutes slow or three fast.
 pub(crate) const LIFETIME_S: Time = 120;
-/// Corrections of the time that one request takes.
-const CORRECTIONS_MAX: u32 = 3;
+/// Corrections of the time that one request takes. A fast clock needs three: for the ask, for the
+/// join to the group, and for those to circles.
+const CORRECTIONS_MAX: u32 = 5;
 
 /// Signs one question's asks, and counts the authority's corrections of them.
 #[derive(Default)]

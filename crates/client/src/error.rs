@@ -29,10 +29,11 @@ pub enum Error {
     /// The authority signed two histories. Anyone can check the evidence offline.
     #[error("the authority signed two histories; keep the evidence and show it to the owner")]
     Forked(Box<Evidence>),
-    /// The authority signed a refusal.
+    /// The authority signed a refusal. An entry that met this is never committed.
     #[error("refused: {}; {}", .0, after_refusal(*.0))]
     Refused(Refusal),
-    /// The authority signed a snapshot without the user in it.
+    /// The authority signed that the user is not in the group. That is no verdict on an entry, which
+    /// could be committed if the user joined before its deadline.
     #[error("you are not a member of this group; ask a moderator for an invite")]
     NotMember,
     /// The home has no account for the user, and no other way led to the authority.
@@ -98,6 +99,7 @@ impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         match refusal {
             Refusal::InviteInvalid => Self::InviteInvalid,
+            Refusal::NotMember => Self::NotMember,
             refusal => Self::Refused(refusal),
         }
     }
@@ -106,7 +108,7 @@ impl From<Refusal> for Error {
 fn after_refusal(refusal: Refusal) -> &'static str {
     use Refusal::*;
     match refusal {
-        NoAccess | InviteInvalid => "check the stream's id, or ask for an invite",
+        NoAccess | InviteInvalid | NotMember => "check the stream's id, or ask for an invite",
         Banned => "a moderator can lift the ban",
         AlreadyMember => "there is nothing to do",
         NotAllowed => "ask a moderator or the owner",
@@ -114,6 +116,7 @@ fn after_refusal(refusal: Refusal) -> &'static str {
         TooLarge => "make it smaller",
         OwnerMustStay => "choose the next owner",
         DeadlinePassed | DeadlineTooFar => "sign new entries by the authority's time",
+        Unsettled => "read the stream once the entry's deadline has passed",
         BadSignature => "check the key that signed it",
         WrongHome => "change your home in this group, or connect directly",
         StaleChain | HandoffUnderWay => "check who governs the group, and try again",

@@ -95,6 +95,8 @@ impl Group {
     pub async fn hand_off(&self, target: &Hint) -> Result<Tenure, Error> {
         let order = self.client().key().sign(self.locate().await?.order(target.server));
         let number = order.value.tenure;
+        // An order that expired by a fast clock could be sent again once that time came.
+        self.time().await?;
         let Err(error) =
             self.exchange(&mut HandOff { order, target, asker: Asker::default() }).await;
         let begun = self.chain().and_then(|chain| chain.tenure(number).copied());

@@ -14,6 +14,7 @@ use crate::anchors::Anchors;
 use crate::ask::{Asker, LIFETIME_S, is_about_time};
 use crate::exchange::Exchange;
 use crate::question::{Connection, Manner, Question, Setback};
+use crate::write::refused;
 use crate::{Direction, Error, Group, Session};
 
 /// Slots of each stream's gap that are asked for with the snapshot. The rest are paged.
@@ -87,16 +88,21 @@ impl Opener {
         Ok(Opened { snapshot, pages, connection })
     }
 
-    fn sign_joins(&mut self, group: &Group) {
+    fn sign_join(group: &Group, (stream, invite): &(StreamId, SecretKey)) -> Addressed {
         let (client, id) = (group.client(), group.id());
-        let deadline = group.guess_time().saturating_add(LIFETIME_S);
-        let join = |(stream, invite): &(StreamId, SecretKey)| {
-            let profile =
-                if *stream == id.stream() { client.profile() } else { Default::default() };
-            let content = Content::join(id, *stream, invite, client.user(), profile);
-            group.sign_until(*stream, content, deadline)
-        };
-        self.joins = self.invites.iter().map(join).collect();
+        let profile = if *stream == id.stream() { client.profile() } else { Default::default() };
+        let content = Content::join(id, *stream, invite, client.user(), profile);
+        group.sign_until(*stream, content, group.guess_time().saturating_add(LIFETIME_S))
+    }
+
+    /// Signs anew each join that is among `void`. A join that could still be committed is never
+    /// replaced: a home could keep it, and bring the user back after they had left.
+    fn replace_joins(&mut self, group: &Group, void: &[&Addressed]) {
+        for (join, invite) in self.joins.iter_mut().zip(&self.invites) {
+            if void.contains(&&*join) {
+                *join = Self::sign_join(group, invite);
+            }
+        }
     }
 
     /// Why the joins failed, if the user is not in the first stream that they are for.
@@ -105,7 +111,7 @@ impl Opener {
         match refusal {
             _ if snapshot.stream(join.stream).is_some() => None,
             None | Some(Refusal::AlreadyMember) => Some(Error::NotMember),
-            Some(refusal) => Some(refusal.into()),
+            Some(refusal) => Some(refused(join, refusal)),
         }
     }
 }
@@ -125,7 +131,7 @@ impl Question for Opener {
         via: Option<PublicKey>,
     ) -> Result<(Bytes, Self::Sent), Error> {
         if self.joins.is_empty() {
-            self.sign_joins(group);
+            self.joins = self.invites.iter().map(|invite| Self::sign_join(group, invite)).collect();
         }
         let mut anchors = Anchors::of(group, None);
         let want = |(&stream, &window)| (stream, Want { stream, known: None, window });
@@ -151,23 +157,28 @@ impl Question for Opener {
         (ask, anchors): Self::Sent,
         frame: Frame,
     ) -> Result<VerifiedSnapshot, Setback> {
-        let setback = match frame {
-            Frame::Snapshot { statement, streams } => {
-                let snapshot = anchors.check(group, verifier, &ask, statement, &streams)?;
-                let late = snapshot.refusals().flatten().find(|refusal| is_about_time(*refusal));
-                match (late, self.refusal(&snapshot)) {
-                    (Some(refusal), _) => self.asker.refused(&ask, refusal),
-                    (None, Some(error)) => error.into(),
-                    (None, None) => return Ok(snapshot),
-                }
-            }
-            frame => self.asker.other(group, verifier, &ask, frame),
+        let Operation::Open(Open { joins: sent, .. }) = &ask.operation else {
+            unreachable!("it was made as an open")
         };
-        // Unlike other writes, a second join does nothing, so it is safe to sign another.
-        if matches!(setback, Setback::Again) {
-            self.joins.clear();
+        let Frame::Snapshot { statement, streams } = frame else {
+            let time = if let Frame::Verdicts(signed) = &frame { signed.value.time } else { 0 };
+            let setback = self.asker.other(group, verifier, &ask, frame);
+            if matches!(setback, Setback::Again) {
+                let passed = sent.iter().filter(|join| join.entry.deadline < time);
+                self.replace_joins(group, &Vec::from_iter(passed));
+            }
+            return Err(setback);
+        };
+        let snapshot = anchors.check(group, verifier, &ask, statement, &streams)?;
+        let verdicts = sent.iter().zip(snapshot.refusals());
+        let mistimed = verdicts.filter_map(|(join, refusal)| Some((join, refusal?)));
+        let (void, refusals): (Vec<_>, Vec<_>) = mistimed.filter(|it| is_about_time(it.1)).unzip();
+        self.replace_joins(group, &void);
+        match (refusals.first(), self.refusal(&snapshot)) {
+            (Some(&refusal), _) => Err(self.asker.refused(&ask, refusal)),
+            (None, Some(error)) => Err(error.into()),
+            (None, None) => Ok(snapshot),
         }
-        Err(setback)
     }
 }
 

@@ -69,7 +69,7 @@ impl Question for Submission {
 /// The error for one entry's refusal.
 pub(crate) fn refused(entry: &Addressed, refusal: Refusal) -> Error {
     match refusal {
-        Refusal::DeadlinePassed => {
+        Refusal::DeadlinePassed | Refusal::Unsettled => {
             Error::OutcomeUnknown { entries: vec![entry.clone()], cause: Box::new(refusal.into()) }
         }
         _ => refusal.into(),

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// A final answer, signed by the authority. A refused request changed nothing.
+/// A no, signed by the authority. The request changed nothing. See [`Refusal::is_final`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     /// The one answer for a stream that is absent, hidden, or no longer the asker's.
@@ -50,4 +50,18 @@ pub enum Refusal {
     /// Handoffs run one at a time, and ownership stays put during one.
     #[error("a handoff is under way")]
     HandoffUnderWay,
+    /// The entry's author is outside the group. Keys cost nothing, so the authority keeps no record
+    /// of this, and a copy could be committed if the author joined before its deadline.
+    #[error("you are not a member of this group")]
+    NotMember,
+    /// The entry was not committed, but the authority has no room to remember that.
+    #[error("too many entries like this one were refused lately for another refusal to be final")]
+    Unsettled,
+}
+
+impl Refusal {
+    /// Whether no copy of the entry has been or will ever be committed, by any tenure.
+    pub fn is_final(self) -> bool {
+        !matches!(self, Self::DeadlinePassed | Self::NotMember | Self::Unsettled)
+    }
 }

@@ -125,6 +125,9 @@ impl Server {
             PeerRequest::Copy { tenure, attempt, runs, then } => {
                 handoff::copy(&self.seat(tenure), caller, attempt, runs, then).await?
             }
+            PeerRequest::Refusals { tenure, attempt, rows } => {
+                handoff::refusals(&self.seat(tenure), caller, attempt, rows).await?
+            }
             PeerRequest::Settled { tenure } => handoff::settled(&self.seat(tenure)).await?,
             PeerRequest::Fate { tenure, attempt } => {
                 handoff::fate(&self, caller, tenure, attempt).await?

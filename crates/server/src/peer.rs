@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Config;
 use crate::history::{Block, ReadError, Reader};
-use crate::machine::{Notice, Run, TenureId, Then};
+use crate::machine::{Notice, Refused, Run, TenureId, Then};
 use crate::upkeep::Digests;
 
 /// The first byte of a [`PeerFrame`], which no client frame starts with.
@@ -45,6 +45,8 @@ pub enum PeerRequest {
     Settled { tenure: TenureId },
     /// By a handoff's target: what became of the attempt to begin this tenure?
     Fate { tenure: TenureId, attempt: u64 },
+    /// By a handoff's source, before it asks for Ready: entries that must stay refused.
+    Refusals { tenure: TenureId, attempt: u64, rows: Vec<Refused> },
 }
 
 #[doc(hidden)]

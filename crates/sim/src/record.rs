@@ -11,8 +11,7 @@ use guildhall_judge::record::{self as shared, *};
 use guildhall_judge::translate::{self, Numbering};
 use guildhall_protocol::verify::{Commit, VerifiedStream, VerifiedVerdicts};
 use guildhall_protocol::{
-    Addressed, Chain, GroupId, Hash, Head, Member, PublicKey, Refusal, StreamId, TailMode, Window,
-    encode,
+    Addressed, Chain, GroupId, Hash, Head, Member, PublicKey, StreamId, TailMode, Window, encode,
 };
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
@@ -140,7 +139,7 @@ impl Record {
             write.answered = answered;
             write.answer = match result {
                 Ok(receipt) => Answer::Saved(translate::receipt(receipt)),
-                Err(Refusal::DeadlinePassed) => Answer::Unknown,
+                Err(refusal) if !refusal.is_final() => Answer::Unknown,
                 Err(_) => Answer::Refused,
             };
             tracing::debug!("an entry for stream {} gets {:?}", write.stream, write.answer);

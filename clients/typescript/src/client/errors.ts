@@ -14,13 +14,29 @@ export class Unreachable extends AggregateError {
   }
 }
 
-/** The authority signed a no. */
+/** The authority signed a no. An entry that met this is never committed. */
 export class Refused extends Error {
   override readonly name = "Refused";
 
   constructor(readonly refusal: Refusal) {
     super(`the group's authority refused: ${refusal}`);
   }
+}
+
+/** The user is not in the group. That is no verdict on an entry, which could land if they joined before its deadline. */
+export class NotMember extends Error {
+  override readonly name = "NotMember";
+
+  constructor() {
+    super("you are not a member of this group; to come in, you need an invite to it");
+  }
+}
+
+/** The error for what `submit` said of `entry`. It is `Refused` only if the entry has not landed and never will. */
+export function errorForEntry(entry: Addressed, refusal: Refusal): Refused | NotMember | OutcomeUnknown {
+  if (refusal === "NotMember") return new NotMember();
+  const refused = new Refused(refusal);
+  return refusal === "DeadlinePassed" || refusal === "Unsettled" ? new OutcomeUnknown([entry], refused) : refused;
 }
 
 /** A server's own, unsigned no. */

@@ -17,7 +17,7 @@ import type { Card, Hint } from "../wire/records.js";
 import type { MapName, Window } from "../wire/requests.js";
 import type { Hash, Signed } from "../wire/state.js";
 import { Directory, type User } from "./directory.js";
-import { Incompatible, OutcomeUnknown, Refused, Stopped, Unreachable } from "./errors.js";
+import { errorForEntry, Incompatible, OutcomeUnknown, Refused, Stopped, Unreachable } from "./errors.js";
 import { GroupReader, NO_SLOTS } from "./reader.js";
 import { isAboutTime, Requester } from "./requester.js";
 import { readSaved, writeSaved } from "./saved.js";
@@ -144,13 +144,12 @@ export class Group {
     return this.write(stream, { kind: "Message", content_type: "text/plain", body: utf8(text) });
   }
 
-  /** Signs and commits any content. Throws `Refused` or `OutcomeUnknown`. */
+  /** Signs and commits any content. Throws `Refused`, `NotMember` or `OutcomeUnknown`. */
   async write(stream: Hash, content: Content): Promise<Receipt> {
     const entry = await this.sign(stream, content);
     const [result = "Misplaced"] = await this.submit([entry]);
     if (typeof result !== "string") return result;
-    // An earlier try may have landed before the deadline.
-    throw isAboutTime(result) ? new OutcomeUnknown([entry], new Refused(result)) : new Refused(result);
+    throw errorForEntry(entry, result);
   }
 
   /** An entry that can be submitted for two minutes, by the authority's clock. */
@@ -180,11 +179,18 @@ export class Group {
   private async follow(view: View, joins: () => Addressed[]): Promise<Session> {
     const follower = new Follower(this.parts, view);
     try {
-      let opened = await follower.open(joins());
-      // The answer has set the clock.
-      if (opened.value.answer.refusals.some(isAboutTime)) opened = await follower.open(joins());
+      let sent = joins();
+      let opened = await follower.open(sent);
+      // The answer has set the clock. A fast one takes a round for the group, and one for its circles.
+      for (let round = 0; round < 2 && opened.value.answer.refusals.some(isAboutTime); round++) {
+        // A join that could still land is never replaced: a home could use it after the user had left.
+        const [{ refusals }, anew] = [opened.value.answer, joins()];
+        sent = sent.map((join, index) => (isAboutTime(refusals[index] ?? null) && anew[index]) || join);
+        opened = await follower.open(sent);
+      }
       const { streams, refusals } = opened.value.answer;
-      if (streams.length === 0) throw new Refused(refusals[0] ?? "NoAccess");
+      if (streams.length === 0)
+        throw sent[0] && refusals[0] ? errorForEntry(sent[0], refusals[0]) : new Refused("NoAccess");
       return follower.session(opened);
     } catch (error) {
       follower.close();

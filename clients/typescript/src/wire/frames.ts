@@ -21,6 +21,8 @@ export const Refusal = choice(
   "WrongHome",
   "StaleChain",
   "HandoffUnderWay",
+  "NotMember",
+  "Unsettled",
 );
 export type Refusal = Infer<typeof Refusal>;
 

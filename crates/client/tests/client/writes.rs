@@ -125,7 +125,7 @@ fn a_writer_batches_within_the_limits_and_gives_each_entry_its_own_verdict() {
         let commits = join_all(entries.iter().map(|entry| writer.commit(entry.clone())));
         let (mut results, handed) = tokio::join!(commits, world.owner.hand_off(&world.second));
         handed.unwrap();
-        assert_eq!(results.remove(1500), Err(Refusal::NoAccess.into()));
+        assert_eq!(results.remove(1500), Err(Error::NotMember));
         let positions: BTreeSet<_> =
             results.iter().map(|result| result.as_ref().unwrap().position()).collect();
         assert_eq!(positions.len(), 2999);

@@ -41,22 +41,14 @@ impl Judge<'_> {
         }
     }
 
-    /// An entry that has a receipt is never refused, and the tenure that refuses a member's entry
-    /// never saves it.
+    /// An entry that has a receipt is never refused, and one that is refused is never saved.
     fn check_refusal(&mut self, subject: Subject, write: &Write, fate: Fate) {
         let (evidence, stream) = (self.evidence, write.stream);
-        let (model, sent) = (evidence.stream(stream), write.sent - evidence.record.skew);
+        let sent = write.sent - evidence.record.skew;
         let problem = format_args!("stream {stream} refused an entry that had a receipt");
         self.check(Rule::Once, fate.receipt.is_none_or(|first| first >= sent), subject, problem);
-        let known = model.saved_before(sent).and_then(|saved| model.slot(saved));
-        let is_same_tenure =
-            fate.tenure.zip(known).is_some_and(|(tenure, known)| tenure <= known.tenure);
-        if is_same_tenure
-            && evidence.was_surely_in(write.author, stream, (write.sent, write.answered))
-        {
-            let problem = format_args!("stream {stream} refused a member's entry, and saved it");
-            self.check(Rule::Once, false, subject, problem);
-        }
+        let problem = format_args!("stream {stream} refused an entry, and saved it");
+        self.check(Rule::Once, fate.tenure.is_none(), subject, problem);
     }
 
     fn check_receipt(&mut self, subject: Subject, write: &Write, receipt: Receipt) {

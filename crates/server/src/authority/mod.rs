@@ -17,7 +17,7 @@ mod submit;
 pub use access::Cut;
 #[cfg(feature = "planted")]
 pub use access::Grant;
-pub use admission::{Admission, COPY_PIECES_MAX, Load};
+pub use admission::{Admission, COPY_PIECES_MAX, Load, Ticket};
 pub use publish::wake_tails;
 pub use seat::Seat;
 pub use signatures::Signatures;

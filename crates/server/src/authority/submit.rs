@@ -8,7 +8,7 @@ use super::admission::Ticket;
 use super::{Cut, Load, Seat};
 use crate::answer::{Answer, one};
 use crate::history::{ReadError, Reader};
-use crate::machine::{Write, Written};
+use crate::machine::{Finality, Sender, Write, Written};
 
 /// A removal from the group also commits in each of the member's circles, so one command carries
 /// only this many. Going by their real number of circles would show it.
@@ -176,12 +176,16 @@ fn prejudge(cut: &Cut, write: &Write, authentic: bool) -> Option<Written> {
 
 /// The refusal that the log would give an author who is outside the group and has no way in.
 fn judge_stranger(cut: &Cut, write: &Write) -> Option<Written> {
-    let (entry, state) = (&write.addressed.entry, cut.group.group_wide()?.state());
-    let refusal = match &entry.content {
-        _ if cut.is_invited(&write.addressed) => return None,
-        _ if state.roster.get(&entry.author).is_some() => return None,
-        Content::Join { .. } | Content::Accept | Content::Decline => Refusal::InviteInvalid,
-        _ => Refusal::NoAccess,
+    let form = write.addressed.entry.check_form(cut.time);
+    if cut.group.member(&write.addressed.entry.author).is_some() {
+        return None;
+    }
+    let refusal = match Sender::of(cut.group.id().group, &write.addressed).finality(&cut.group) {
+        Finality::Kept(..) => return None,
+        Finality::Inherent => form.err().unwrap_or(Refusal::InviteInvalid),
+        Finality::None => {
+            form.err().filter(|&it| it != Refusal::DeadlineTooFar).unwrap_or(Refusal::NotMember)
+        }
     };
-    Some(Written::Refused(entry.check_form(cut.time).err().unwrap_or(refusal)))
+    Some(Written::Refused(refusal))
 }

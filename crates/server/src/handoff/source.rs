@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::copy::{Pass, Sizes};
 use crate::authority::{COPY_PIECES_MAX, Seat};
-use crate::machine::{Attempt, Command, Group, Phase, SourceStep, Then};
+use crate::machine::{Attempt, Command, Group, Phase, Refusals, SourceStep, Then};
 use crate::peer::{Heard, Part, PeerFrame, PeerRequest};
 
 /// An attempt is aborted after this long without progress: before the target accepts, while
@@ -37,6 +37,9 @@ const LAG_BYTES_MAX: usize = 8 << 20;
 /// otherwise a target could go on reading the group for ever, with no notice to its members.
 const PASSES_MAX: u32 = 100;
 
+/// Refusals in one request, which is then about 280 KiB.
+const REFUSALS_MAX: usize = 4096;
+
 enum Failure {
     /// Worth another try.
     Again,
@@ -52,6 +55,8 @@ struct Driver {
     links: Vec<Link>,
     /// `None` after a failure, until the target has said.
     sizes: Option<Sizes>,
+    /// Those that the target is known to have.
+    refusals: Refusals,
     /// When to give up, unless the group is released.
     deadline: Mutex<Instant>,
     passes: u32,
@@ -70,6 +75,7 @@ pub async fn drive(seat: Seat, number: u64, attempt: Attempt) {
         attempt,
         links,
         sizes: None,
+        refusals: Refusals::default(),
         deadline,
         passes: 0,
         last_pass_bytes: usize::MAX,
@@ -94,7 +100,7 @@ pub async fn drive(seat: Seat, number: u64, attempt: Attempt) {
                 (Instant::now() >= *driver.deadline.lock()).then_some(HandoffOutcome::Stalled)
             }
         };
-        driver.sizes = None;
+        (driver.sizes, driver.refusals) = (None, Refusals::default());
         if let Some(outcome) = outcome.filter(|_| !is_released) {
             tracing::warn!(group = %driver.seat.id.group, %outcome, "aborting a handoff");
             let salt = driver.seat.server.host.random.bytes();
@@ -230,9 +236,25 @@ impl Driver {
         Ok(())
     }
 
+    /// Sends the refusals that the target lacks. Only a copy that is not frozen earns time by it.
+    async fn send_refusals(&mut self, all: &Refusals, is_serving: bool) -> Result<(), Failure> {
+        let (tenure, attempt) = (self.seat.id.next(), self.number);
+        for rows in Vec::from_iter(all.since(&self.refusals)).chunks(REFUSALS_MAX) {
+            taken(self.call(PeerRequest::Refusals { tenure, attempt, rows: rows.to_vec() }).await)?;
+            if is_serving {
+                self.allow(COPY_WAIT);
+            }
+        }
+        self.refusals = all.clone();
+        Ok(())
+    }
+
     /// Sends all of `group` that the target lacks, with `then` on the last request. Returns the
     /// last answer, and the bytes sent.
     async fn send(&mut self, group: Arc<Group>, then: Then) -> Result<(PeerFrame, usize), Failure> {
+        if !matches!(then, Then::Activate(_)) {
+            self.send_refusals(&group.charge.refusals, matches!(then, Then::Wait)).await?;
+        }
         let mut pass = Pass::new(group.clone(), self.sizes.as_ref().ok_or(Failure::Again)?);
         // Writers wait for the last passes, so those do not queue behind other copies.
         let is_bulk = matches!(then, Then::Wait) && self.last_pass_bytes > LAG_BYTES_MAX;

@@ -14,10 +14,10 @@ use tokio::time::{Instant, sleep, timeout};
 use super::copy::weight;
 use crate::Server;
 use crate::answer::{Answer, bad_request};
-use crate::authority::{Load, Seat};
+use crate::authority::{Load, Seat, Ticket};
 use crate::machine::{
-    Checked, Command, Group, Hashed, Incoming, Known, Outcome, Run, TargetStep, TenureId, Then,
-    View,
+    Checked, Command, Group, Hashed, Incoming, Known, Outcome, Refused, Run, TargetStep, TenureId,
+    Then, View,
 };
 use crate::peer::{Heard, Part, PeerFrame, PeerRequest, ReplicaRequest, all_replicas_say};
 
@@ -141,17 +141,8 @@ pub async fn copy(
     parts: Vec<Part>,
     then: Then,
 ) -> Answer<PeerFrame> {
-    let (shard, id, admission) = (seat.shard(), seat.id, &seat.server.admission);
-    let is_expected = || incoming(&shard.view(), id, attempt, caller).is_some();
-    if !is_expected() {
-        // Any server can get this far, and must not use up the source's share.
-        let _ticket = admission.admit(vec![Load::Errands])?;
-        shard.log.confirm().await?;
-    }
-    if !is_expected() {
-        return Ok(if shard.view().has_activated(id) { PeerFrame::Yes } else { PeerFrame::No });
-    }
-    let _ticket = admission.admit(vec![Load::Copy(id.group.stream()), Load::Copies(caller)])?;
+    let (shard, id) = (seat.shard(), seat.id);
+    let _ticket = admit_piece(seat, caller, attempt).await?;
     let propose = async |step| shard.propose(&Command::Target { tenure: id, attempt, step }).await;
     let runs = match verify(seat, parts).await {
         Ok(runs) => runs,
@@ -227,4 +218,33 @@ pub async fn await_fate(seat: Seat, attempt: u64, source: Hint) {
             heard = Instant::now();
         }
     }
+}
+
+/// Takes entries that the source has refused.
+pub async fn refusals(
+    seat: &Seat,
+    caller: PublicKey,
+    attempt: u64,
+    rows: Vec<Refused>,
+) -> Answer<PeerFrame> {
+    let _ticket = admit_piece(seat, caller, attempt).await?;
+    let command = Command::Target { tenure: seat.id, attempt, step: TargetStep::Refusals(rows) };
+    let is_taken = matches!(seat.shard().propose(&command).await?, Outcome::Done);
+    Ok(if is_taken { PeerFrame::Yes } else { PeerFrame::No })
+}
+
+/// Ends the request unless `caller` is sending this attempt's copy: with `Yes` if that is over.
+async fn admit_piece(seat: &Seat, caller: PublicKey, attempt: u64) -> Answer<Ticket> {
+    let (shard, id, admission) = (seat.shard(), seat.id, &seat.server.admission);
+    let is_expected = || incoming(&shard.view(), id, attempt, caller).is_some();
+    if !is_expected() {
+        // Any server can get this far, and must not use up the source's share.
+        let _ticket = admission.admit(vec![Load::Errands])?;
+        shard.log.confirm().await?;
+    }
+    if !is_expected() {
+        let has_activated = shard.view().has_activated(id);
+        return Err(if has_activated { PeerFrame::Yes } else { PeerFrame::No }.into());
+    }
+    admission.admit(vec![Load::Copy(id.group.stream()), Load::Copies(caller)])
 }

@@ -6,7 +6,7 @@ use guildhall_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Checked, Halt, Incoming, Known, TenureId};
+use super::{Checked, Halt, Incoming, Known, Refused, TenureId};
 
 /// Signatures, chains and links in a command were checked by the replica that proposed it. Any
 /// command may be applied twice. A `salt` seeds the entries that the tenure key signs.
@@ -92,6 +92,8 @@ pub enum TargetStep {
         runs: Vec<Checked>,
         then: Then,
     },
+    /// What earlier tenures refused, and this one must refuse too.
+    Refusals(Vec<Refused>),
 }
 
 /// Consecutive slots of one stream.

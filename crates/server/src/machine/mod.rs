@@ -47,6 +47,7 @@ pub use format::FORMAT;
 pub use format::FORMAT as DATA_FORMAT;
 pub use group::{Attempt, Charge, Group, Halt, Incoming, Phase, TenureId};
 pub use manifest::Manifest;
+pub use refusals::{Finality, Refusals, Refused, Sender};
 pub use view::{Changes, Notice, View};
 
 use crate::shard::Holdings;

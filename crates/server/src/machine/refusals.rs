@@ -1,26 +1,122 @@
-//! Which entries were refused lately, so that a refusal is final.
+//! Which entries were refused, so that a refusal is final.
 //!
-//! A hedged or repeated request puts a second copy of an entry in the log. Judged afresh, it could
-//! be committed after its author was told that it was not.
+//! Anyone who has seen an entry can send it again until its deadline. Judged afresh, it could be
+//! committed after its author was told that it was not, or had signed another in its place. So a
+//! refusal is kept until that deadline, however far off, and a handoff carries it along.
 
-use guildhall_protocol::{Hash, Refusal, Time};
+use guildhall_protocol::{Addressed, Content, GroupId, Hash, PublicKey, Refusal, Time};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-/// By deadline and entry hash. Past its deadline an entry is refused in any case.
+use super::{Group, diff};
+
+/// Refusals kept for one member. It counts only entries that they signed, in any stream or none.
+const MEMBER_REFUSALS_MAX: u32 = 1024;
+/// Refusals kept for all the strangers who hold one invite to the group.
+const INVITE_REFUSALS_MAX: u32 = 1 << 16;
+
+/// A refusal, and the member or invite that it counts against.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[doc(hidden)]
+pub struct Refused {
+    pub deadline: Time,
+    pub entry: Hash,
+    pub refusal: Refusal,
+    pub account: PublicKey,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Refusals(OrdMap<(Time, Hash), Refusal>);
+pub struct Refusals {
+    /// By deadline and entry hash. Past its deadline an entry is refused in any case.
+    rows: OrdMap<(Time, Hash), (Refusal, PublicKey)>,
+    counts: OrdMap<PublicKey, u32>,
+}
 
 impl Refusals {
     pub fn find(&self, deadline: Time, entry: Hash) -> Option<Refusal> {
-        self.0.get(&(deadline, entry)).copied()
+        self.rows.get(&(deadline, entry)).map(|(refusal, _)| *refusal)
     }
 
-    pub fn note(&mut self, deadline: Time, entry: Hash, refusal: Refusal, now: Time) {
-        while let Some(&(oldest, _)) = self.0.get_min().filter(|((deadline, _), _)| *deadline < now)
-        {
-            self.0.remove(&oldest);
+    pub fn insert(&mut self, Refused { deadline, entry, refusal, account }: Refused) {
+        if self.find(deadline, entry).is_none() {
+            self.rows.insert((deadline, entry), (refusal, account));
+            *self.counts.entry(account).or_default() += 1;
         }
-        self.0.insert((deadline, entry), refusal);
+    }
+
+    /// The refusals that `earlier`, a past version of these, lacks.
+    pub fn since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = Refused> + 'a {
+        diff(&earlier.rows, &self.rows).filter_map(|(&(deadline, entry), _, row)| {
+            row.map(|&(refusal, account)| Refused { deadline, entry, refusal, account })
+        })
+    }
+
+    /// Keeps `refused` unless its account has `most` already. Returns what its sender is told.
+    pub(super) fn note(&mut self, refused: Refused, most: u32, now: Time) -> Refusal {
+        self.forget_before(now);
+        if self.counts.get(&refused.account).is_some_and(|count| *count >= most) {
+            return Refusal::Unsettled;
+        }
+        self.insert(refused);
+        refused.refusal
+    }
+
+    fn forget_before(&mut self, now: Time) {
+        while let Some(&(key, (_, account))) = self.rows.get_min().filter(|(key, _)| key.0 < now) {
+            self.rows.remove(&key);
+            if let Some(count) = self.counts.remove(&account).filter(|count| *count > 1) {
+                self.counts.insert(account, count - 1);
+            }
+        }
+    }
+}
+
+/// What of an entry decides how its refusal is made final.
+#[derive(Clone, Copy)]
+pub struct Sender {
+    author: PublicKey,
+    /// If it is a join to the group.
+    invite: Option<PublicKey>,
+    /// A circle's creation is signed for no stream, so anyone can send it to a wrong one.
+    is_misaddressed: bool,
+}
+
+/// See [`Sender::finality`].
+pub enum Finality {
+    /// The entry is one that this stream can never take.
+    Inherent,
+    /// The refusal must be kept, as one of at most so many of this account.
+    Kept(PublicKey, u32),
+    /// The author is a stranger, for whom nothing is kept.
+    None,
+}
+
+impl Sender {
+    pub fn of(group: GroupId, Addressed { stream, entry }: &Addressed) -> Self {
+        let (invite, is_misaddressed) = match entry.content {
+            Content::Join { invite, .. } if *stream == group.stream() => (Some(invite), false),
+            Content::Create { .. } if *stream != group.stream() => {
+                (None, *stream != entry.circle(group))
+            }
+            _ => (None, false),
+        };
+        Self { author: entry.author, invite, is_misaddressed }
+    }
+
+    /// It depends on the group-wide stream alone, so it is the same for hidden and absent circles.
+    pub fn finality(self, group: &Group) -> Finality {
+        let invites = group.group_wide().map(|stream| &stream.state().invites);
+        let is_member =
+            group.member(&self.author).is_some() || self.author == group.charge.chain.owner();
+        match self.invite {
+            _ if is_member && self.is_misaddressed => Finality::Inherent,
+            _ if is_member => Finality::Kept(self.author, MEMBER_REFUSALS_MAX),
+            Some(key) if invites.is_some_and(|invites| invites.get(&key).is_some()) => {
+                Finality::Kept(key, INVITE_REFUSALS_MAX)
+            }
+            // A link is made after its invite is committed, and an invite's key is used once.
+            Some(_) => Finality::Inherent,
+            None => Finality::None,
+        }
     }
 }

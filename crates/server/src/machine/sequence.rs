@@ -5,11 +5,12 @@ use std::hint::black_box;
 use std::sync::Arc;
 
 use guildhall_protocol::{
-    Addressed, Class, Closing, Content, Entry, FORMAT_1, FORMAT_VERSION, Facts, Header, MerkleMap,
-    PublicKey, Record, Refusal, Salt, StreamId, Tag, Time, hash,
+    Addressed, Class, Closing, Content, Entry, FORMAT_1, FORMAT_VERSION, Facts, Hash, Header,
+    MerkleMap, PublicKey, Record, Refusal, Salt, StreamId, Tag, Time, hash,
 };
 
 use super::group::RosterChange;
+use super::refusals::{Finality, Refused, Sender};
 use super::{Changes, Group, Known, Notice, Outcome, TenureId, View, Write, Written};
 use crate::history::Stream;
 
@@ -106,19 +107,38 @@ impl Sequencer<'_> {
             stream.and_then(|stream| Some((stream, stream.position_of(&entry, deadline)?)));
         // A retry has put the text in the log again.
         *self.erasures += u64::from(earlier.is_some_and(|(stream, at)| stream.purged_since(at)));
-        let refused = self.group.charge.refusals.find(deadline, entry);
-        if let Some(refusal) = write.addressed.entry.check_form(self.time).err().or(refused) {
+        let form = write.addressed.entry.check_form(self.time);
+        // A deadline that is too far off comes near in time. Other faults of form stay.
+        let lasting =
+            form.err().filter(|&it| it != Refusal::DeadlineTooFar || self.format == FORMAT_1);
+        if let Some(refusal) = lasting.or(self.group.charge.refusals.find(deadline, entry)) {
             return Written::Refused(refusal);
         }
         if let Some((_, position)) = earlier {
             return Written::Earlier(position);
         }
-        let written = self.write_new(write).inspect_err(|&refusal| {
-            Arc::make_mut(&mut self.group.charge)
-                .refusals
-                .note(deadline, entry, refusal, self.time);
-        });
-        written.map_or_else(Written::Refused, Written::New)
+        let sender = Sender::of(self.group.id().group, &write.addressed);
+        match form.and_then(|()| self.write_new(write)) {
+            Ok(header) => Written::New(header),
+            Err(refusal) => Written::Refused(self.settle(sender, (deadline, entry), refusal)),
+        }
+    }
+
+    /// Makes `refusal` final and returns it, or else returns a refusal that is not final.
+    fn settle(
+        &mut self,
+        sender: Sender,
+        (deadline, entry): (Time, Hash),
+        refusal: Refusal,
+    ) -> Refusal {
+        let (account, most) = match sender.finality(self.group) {
+            _ if self.format == FORMAT_1 => (PublicKey::ZERO, u32::MAX),
+            Finality::Kept(account, most) => (account, most),
+            Finality::Inherent => return refusal,
+            Finality::None => return Refusal::NotMember,
+        };
+        let refusals = &mut Arc::make_mut(&mut self.group.charge).refusals;
+        refusals.note(Refused { deadline, entry, refusal, account }, most, self.time)
     }
 
     fn write_new(&mut self, write: Write) -> Result<Header, Refusal> {

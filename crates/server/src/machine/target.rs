@@ -77,6 +77,11 @@ impl View {
                 self.erase(id, changes);
                 Some(Outcome::Done)
             }
+            TargetStep::Refusals(rows) => {
+                let charge = Arc::make_mut(&mut Arc::make_mut(self.groups.get_mut(&id)?).charge);
+                rows.into_iter().for_each(|row| charge.refusals.insert(row));
+                Some(Outcome::Done)
+            }
             TargetStep::Import { runs, then } => {
                 // Only this clone is changed, so a command that fails leaves nothing.
                 let (mut group, mut bytes) = ((**held).clone(), 0);

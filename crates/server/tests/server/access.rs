@@ -183,9 +183,10 @@ fn a_removal_ends_tails_cursors_and_writes_on_every_replica() {
         scene.owner.submit(entries).await.unwrap();
 
         for (replica, reply) in unread.iter_mut().enumerate() {
-            for request in signed_before.iter().chain([&write]) {
+            let reads = signed_before.iter().map(|read| (read, Refusal::NoAccess));
+            for (request, expected) in reads.chain([(&write, Refusal::NotMember)]) {
                 let frame = wire.call((&scene.first, replica), request).await;
-                assert_eq!(refusal(&frame), Some(Refusal::NoAccess));
+                assert_eq!(refusal(&frame), Some(expected));
             }
             let (bytes, ended) = drain(reply, seconds(5)).await;
             assert!(ended && contains(&bytes, b"BEFORE") && !contains(&bytes, b"AFTER"));

@@ -133,7 +133,7 @@ fn a_strangers_own_signature_buys_no_room_in_the_log() {
         let join =
             Content::join(wire.group, scene.stream, &invite, stranger.public(), <_>::default());
         for (content, expected) in
-            [(text(&"x".repeat(30_000)), Refusal::NoAccess), (join, Refusal::InviteInvalid)]
+            [(text(&"x".repeat(30_000)), Refusal::NotMember), (join, Refusal::InviteInvalid)]
         {
             let request = wire.submit(vec![wire.entry(&stranger, scene.stream, content)]);
             assert_eq!(refusal(&wire.call((site, 1), &request).await), Some(expected));

@@ -22,6 +22,7 @@ mod overload;
 mod paging;
 mod privacy;
 mod recovery;
+mod refusals;
 mod slowness;
 mod timing;
 mod versions;

@@ -39,7 +39,7 @@ fn requests_held_up_by_a_partition_are_judged_by_the_state_when_they_arrive() {
             }
         );
         assert_eq!(topic.err(), Some(Refusal::NotAllowed.into()));
-        assert_eq!(message.err(), Some(Refusal::NoAccess.into()));
+        assert_eq!(message.err(), Some(Error::NotMember));
         assert_eq!(joined.err(), Some(Error::InviteInvalid));
 
         reach(&mut old_hand, stream, scene.say("the end").await).await;
@@ -68,7 +68,7 @@ fn whatever_is_acknowledged_in_a_race_with_a_removal_verifies() {
             );
             match &written {
                 Ok(receipt) => assert!(receipt.position() < kicked.position()),
-                Err(error) => assert_eq!(*error, Refusal::NoAccess.into()),
+                Err(error) => assert_eq!(*error, Error::NotMember),
             }
             outcomes.push(written.is_ok());
         }

@@ -96,7 +96,7 @@ impl From<Charge> for now::Charge {
     fn from(old: Charge) -> Self {
         let mut refusals = Refusals::default();
         for ((deadline, entry), refusal) in old.refusals {
-            refusals.note(deadline, entry, refusal, 0);
+            refusals.insert(now::Refused { deadline, entry, refusal, account: PublicKey::ZERO });
         }
         Self {
             attempt: old.attempt,

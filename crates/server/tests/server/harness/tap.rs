@@ -19,16 +19,21 @@ pub struct Tap {
     arrivals: Arc<Mutex<BTreeSet<Instant>>>,
     called: Mutex<BTreeSet<[u8; 32]>>,
     cuts: Mutex<VecDeque<usize>>,
+    requests: Mutex<Vec<Request>>,
 }
 
 impl Tap {
     pub fn new(net: Arc<dyn Net>) -> Self {
-        let (received, arrivals, called, cuts) = Default::default();
-        Self { net, received, arrivals, called, cuts }
+        let (received, arrivals, called, cuts, requests) = Default::default();
+        Self { net, received, arrivals, called, cuts, requests }
     }
 
     pub fn has_seen(&self, marker: &str) -> bool {
         contains(&self.received.lock(), marker.as_bytes())
+    }
+
+    pub fn requests(&self) -> Vec<Request> {
+        self.requests.lock().clone()
     }
 
     pub fn has_called(&self, server: PublicKey) -> bool {
@@ -55,6 +60,7 @@ impl Net for Tap {
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
         let is_ask = Request::from_bytes(&call.body).is_ok_and(|request| request.ask().is_some());
         let cut = is_ask.then(|| self.cuts.lock().pop_front()).flatten();
+        self.requests.lock().extend(Request::from_bytes(&call.body));
         self.called.lock().insert(call.server);
         let (received, arrivals) = (self.received.clone(), self.arrivals.clone());
         let reply = self.net.call(call);

@@ -1,0 +1,111 @@
+//! What was reported as refused never lands, whatever a home sends again, however late.
+
+use guildhall_client::{Error, View};
+use guildhall_protocol::{
+    Addressed, Content, Operation, Policy, Profile, Refusal, Request, Role, Setting, StreamId,
+    Verdict,
+};
+
+use crate::harness::*;
+
+const YEAR_S: u64 = 365 * 24 * 3600;
+
+/// The verdict when anyone sends `entry` to `site`, which holds `tenure`.
+async fn replay(scene: &Scene, (site, tenure): (&Site, u32), entry: &Addressed) -> Verdict {
+    let mut wire = scene.wire(None);
+    wire.tenure = tenure;
+    verdicts(&wire.call((site, 0), &wire.submit(vec![entry.clone()])).await)[0].clone()
+}
+
+fn topic() -> Content {
+    Content::Set(Setting::Topic("by a moderator".into()))
+}
+
+#[test]
+fn a_creation_sent_to_a_wrong_stream_first_still_lands_in_its_own() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (name, profile) = ("Scouts".into(), Profile::default());
+        let create = Content::Create { name, history: Policy::Full, profile };
+        let entry = scene.owner.sign(StreamId::ZERO, create).await.unwrap().entry;
+        for wrong in [StreamId([9; 32]), scene.circle(&[]).await] {
+            let misled = Addressed { stream: wrong, entry: entry.clone() };
+            assert!(matches!(
+                replay(&scene, (&scene.first, 0), &misled).await,
+                Verdict::Refused(_)
+            ));
+        }
+        let stream = entry.circle(scene.owner.id());
+        assert_eq!(scene.owner.commit(Addressed { stream, entry }).await.unwrap().position(), 0);
+    });
+}
+
+#[test]
+fn a_refusal_holds_through_handoffs_and_a_restart() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let user = scene.member().await;
+        let entry = user.group.sign(scene.stream, topic()).await.unwrap();
+        assert_eq!(user.group.commit(entry.clone()).await, Err(Refusal::NotAllowed.into()));
+        scene.owner.set_role(scene.stream, user.id, Role::Moderator).await.unwrap();
+        let refused = Verdict::Refused(Refusal::NotAllowed);
+        let second = scene.hand_off("second").await;
+        assert_eq!(replay(&scene, (&second, 1), &entry).await, refused);
+        let third = scene.hand_off("third").await;
+        third.crash_all();
+        third.start_all().await;
+        assert_eq!(replay(&scene, (&third, 2), &entry).await, refused);
+    });
+}
+
+#[test]
+fn a_join_that_was_signed_anew_for_a_fast_clock_cannot_land_as_well() {
+    for (ahead_s, hands_off) in [(200, false), (200, true), (1000, true), (YEAR_S, true)] {
+        run(async move {
+            let scene = Scene::new(Policy::Full).await;
+            let (circle, long) = (scene.circle(&[]).await, seconds(2 * YEAR_S));
+            let link = scene.owner.invite(&[scene.stream, circle], long, None).await.unwrap();
+            let user = scene.user();
+            user.node.set_clock_offset(ahead_s as i64);
+            let view = View { tail: None, ..View::default() };
+            assert_eq!(user.group.join(&link, &view).await.unwrap().snapshot().streams().len(), 2);
+            let requests = user.tap.requests();
+            let mut asks = requests.iter().filter_map(Request::ask);
+            let Operation::Open(first) = &asks.next().unwrap().value.operation else {
+                panic!("a join begins with an open");
+            };
+
+            user.group.leave(circle).await.unwrap();
+            let second = if hands_off { Some(scene.hand_off("second").await) } else { None };
+            let at = (second.as_ref().unwrap_or(&scene.first), u32::from(hands_off));
+            // Until the first entries are in time, unless that is a year off.
+            sleep(seconds(ahead_s.min(1000) - 140)).await;
+            let void = Verdict::Refused(Refusal::DeadlineTooFar);
+            assert_eq!(replay(&scene, at, &first.joins[1]).await, void);
+            user.group.leave(scene.stream).await.unwrap();
+            assert_eq!(replay(&scene, at, &first.joins[0]).await, void);
+        });
+    }
+}
+
+#[test]
+fn a_refusal_that_cannot_be_made_final_is_not_called_one() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let stranger = scene.user().group.send_text(scene.stream, "let me in").await;
+        assert_eq!(stranger, Err(Error::NotMember));
+
+        let (user, other) = (scene.member().await, scene.member().await);
+        let refused = Err(Refusal::NotAllowed.into());
+        for _ in 0..1024 {
+            assert_eq!(user.group.write(scene.stream, topic()).await, refused);
+        }
+        let unkept = user.group.write(scene.stream, topic()).await;
+        assert!(matches!(unkept, Err(Error::OutcomeUnknown { .. })), "{unkept:?}");
+        // The limit holds back nobody else, and no entry that is allowed. It passes by itself.
+        assert_eq!(other.group.write(scene.stream, topic()).await, refused);
+        user.group.send_text(scene.stream, "hello").await.unwrap();
+        sleep(seconds(125)).await;
+        assert_eq!(user.group.write(scene.stream, topic()).await, refused);
+    });
+}
