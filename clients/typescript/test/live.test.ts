@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import {
+  type Addressed,
   type Call,
   Client,
   type Commit,
@@ -13,6 +14,7 @@ import {
   type Group,
   hash,
   Lie,
+  NotMember,
   type Options,
   OutcomeUnknown,
   parseHint,
@@ -26,6 +28,8 @@ import {
   WebTransport,
 } from "../src/index.js";
 import { PinnedTransport } from "../src/net/pinned.js";
+import { decode } from "../src/wire/bcs.js";
+import { Request } from "../src/wire/requests.js";
 import { type Cluster, startCluster } from "./cluster.js";
 
 const limit = { timeout: 120_000 };
@@ -227,6 +231,29 @@ test("a wrong clock, a dead invite and a taken handle", limit, async ({ signal, 
   await assert.rejects(direct().join(link), new Refused("InviteInvalid"));
   const taken = direct({ home: parseHint(cluster.hearth) }).register("watcher");
   await assert.rejects(taken, new Declined({ kind: "HandleTaken" }));
+});
+
+test("a fast clock's first joins are void before they are signed anew", limit, async ({ signal, mock }) => {
+  const link = await cluster.found("Hasty");
+  const now = Date.now.bind(Date);
+  const sent: Addressed[] = [];
+  const transport: Transport = {
+    addresses: (server) => pinned.addresses(server),
+    call(call) {
+      const request = decode(Request, call.body.subarray(1));
+      const operation = request.kind === "Ask" ? request.value.value.operation : null;
+      if (operation?.kind === "Open") sent.push(...operation.joins);
+      return pinned.call(call);
+    },
+  };
+  // Just too fast, so that the first join is in time a moment later.
+  const clock = mock.method(Date, "now", () => now() + 184_000);
+  const { group } = await direct({ transport }).join(link, { signal });
+  clock.mock.restore();
+  await group.write(group.id, { kind: "Leave" });
+  await assert.rejects(group.sendText(group.id, "from outside"), new NotMember());
+  await setTimeout(5500);
+  assert.deepEqual(await group.submit(sent.slice(0, 1)), ["DeadlineTooFar"]);
 });
 
 test("a home that the roster does not name is passed over", limit, async ({ signal }) => {
