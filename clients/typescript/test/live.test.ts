@@ -247,9 +247,8 @@ test("a fast clock's first joins are void before they are signed anew", limit, a
     },
   };
   // Just too fast, so that the first join is in time a moment later.
-  const clock = mock.method(Date, "now", () => now() + 184_000);
+  mock.method(Date, "now", () => now() + 184_000);
   const { group } = await direct({ transport }).join(link, { signal });
-  clock.mock.restore();
   await group.write(group.id, { kind: "Leave" });
   await assert.rejects(group.sendText(group.id, "from outside"), new NotMember());
   await setTimeout(5500);
