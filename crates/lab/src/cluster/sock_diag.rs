@@ -105,21 +105,33 @@ fn request(address: Ipv4Addr) -> Vec<u8> {
     [&length[..], &SOCK_DIAG_BY_FAMILY.to_ne_bytes(), &DUMP.to_ne_bytes(), &[0; 8], &body].concat()
 }
 
-/// The connections that are bound to `address` now.
-pub fn list(address: Ipv4Addr) -> io::Result<Vec<Socket>> {
-    let (kernel, mut buffer, mut sockets) = (open()?, vec![0; DATAGRAM_BYTES_MAX], Vec::new());
-    net::send(&kernel, &request(address), SendFlags::empty())?;
-    loop {
-        let receive = || net::recv(&kernel, &mut buffer[..], RecvFlags::empty());
-        let (length, _) = rustix::io::retry_on_intr(receive)?;
-        for (kind, body) in messages(&buffer[..length]) {
-            if matches!(kind, NLMSG_DONE | NLMSG_ERROR) {
-                return match field(body, 0).map_or(0, i32::from_ne_bytes) {
-                    0 => Ok(sockets),
-                    code => Err(io::Error::from_raw_os_error(-code)),
-                };
+/// Lists the connections that are bound to one address. It keeps its descriptor, since a listing
+/// matters most when the lab has none to spare.
+pub struct Lister {
+    kernel: OwnedFd,
+    request: Vec<u8>,
+}
+
+impl Lister {
+    pub fn new(address: Ipv4Addr) -> io::Result<Self> {
+        Ok(Self { kernel: open()?, request: request(address) })
+    }
+
+    pub fn list(&self) -> io::Result<Vec<Socket>> {
+        let (mut buffer, mut sockets) = (vec![0; DATAGRAM_BYTES_MAX], Vec::new());
+        net::send(&self.kernel, &self.request, SendFlags::empty())?;
+        loop {
+            let receive = || net::recv(&self.kernel, &mut buffer[..], RecvFlags::empty());
+            let (length, _) = rustix::io::retry_on_intr(receive)?;
+            for (kind, body) in messages(&buffer[..length]) {
+                if matches!(kind, NLMSG_DONE | NLMSG_ERROR) {
+                    return match field(body, 0).map_or(0, i32::from_ne_bytes) {
+                        0 => Ok(sockets),
+                        code => Err(io::Error::from_raw_os_error(-code)),
+                    };
+                }
+                sockets.extend(socket(body));
             }
-            sockets.extend(socket(body));
         }
     }
 }

@@ -6,10 +6,11 @@ use std::net::SocketAddrV4;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::sock_diag::{self, Socket};
+use super::sock_diag::{Lister, Socket};
 
 /// The sockets of one process.
 pub struct SocketMeter {
+    lister: Lister,
     /// Where it listens. Its own connections come from the same IP address.
     listen: SocketAddrV4,
     /// The lab's own traffic on that address: to the operator's port, and at a relay's.
@@ -28,15 +29,9 @@ impl SocketMeter {
         operator_port: u16,
         relay_port: Option<u16>,
         is_alone: bool,
-    ) -> Self {
-        Self {
-            listen,
-            operator_port,
-            relay_port,
-            is_alone,
-            seen: FxHashMap::default(),
-            segments: 0,
-        }
+    ) -> io::Result<Self> {
+        let (lister, seen) = (Lister::new(*listen.ip())?, FxHashMap::default());
+        Ok(Self { lister, listen, operator_port, relay_port, is_alone, seen, segments: 0 })
     }
 
     /// Counts what is new on `socket`, and returns whether it is the process's. `has_open` says
@@ -67,7 +62,7 @@ impl SocketMeter {
     /// The segments in and out since the last sample, and the connections held now.
     pub fn sample(&mut self, process: Option<u32>) -> io::Result<(u64, u32)> {
         let (mut inodes, mut held) = (None, 0);
-        for socket in sock_diag::list(*self.listen.ip())? {
+        for socket in self.lister.list()? {
             let has_open =
                 |inode| inodes.get_or_insert_with(|| open_sockets(process)).contains(&inode);
             held += u32::from(self.count(socket, has_open) && socket.is_held);
@@ -91,8 +86,8 @@ mod tests {
     use std::net::{SocketAddr, TcpListener, TcpStream};
     use std::time::Duration;
 
-    use super::sock_diag::Closings;
     use super::*;
+    use crate::cluster::sock_diag::Closings;
 
     /// Each round trip is two segments at either end, since the answer carries the acknowledgement.
     fn talk(listener: &TcpListener, round_trips: usize) -> [TcpStream; 2] {
@@ -111,7 +106,7 @@ mod tests {
         let [own, other] = [(); 2].map(|()| TcpListener::bind("127.15.0.1:0").unwrap());
         let SocketAddr::V4(listen) = own.local_addr().unwrap() else { unreachable!() };
         let (mut meter, mut closings) =
-            (SocketMeter::new(listen, 0, None, false), Closings::subscribe().unwrap());
+            (SocketMeter::new(listen, 0, None, false).unwrap(), Closings::subscribe().unwrap());
         let _open = (talk(&own, 100), talk(&own, 0), talk(&other, 500));
         let (segments, connections) = meter.sample(None).unwrap();
         assert!((200..300).contains(&segments) && connections == 2, "{segments}, {connections}");

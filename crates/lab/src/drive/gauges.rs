@@ -50,6 +50,8 @@ pub async fn count_requests(world: Arc<World>, cluster: Arc<Cluster>) {
 /// Samples the sockets of named servers' replicas, from time zero for as long as `goes_on`.
 pub fn count_sockets(world: &World, cluster: &Cluster, goes_on: impl Fn() -> bool) {
     if let Err(error) = sample_sockets(world, cluster, goes_on) {
+        // Figures from part of a run would meet budgets that the whole may miss.
+        world.recorder.part().sockets.clear();
         world.recorder.note(format!("the kernel did not list the replicas' sockets: {error}"));
     }
 }
@@ -58,11 +60,13 @@ fn sample_sockets(world: &World, cluster: &Cluster, goes_on: impl Fn() -> bool) 
     let (addresses, clock) = (&world.network.addresses, &world.clock);
     let is_alone = !addresses.is_spread() || cluster.ids.len() == 1 && world.share.site.is_none();
     let named = cluster.ids.iter().filter(|id| world.plan.federation.servers[id.server].named);
-    let mut meters = Vec::from_iter(named.filter_map(|&id| {
-        let SocketAddr::V4(listen) = addresses.listen(id) else { return None };
+    let mut meters = Vec::new();
+    for &id in named {
+        let SocketAddr::V4(listen) = addresses.listen(id) else { continue };
         let relay = addresses.relayed.then(|| addresses.public(id).port());
-        Some((id, SocketMeter::new(listen, addresses.operator(id).port(), relay, is_alone)))
-    }));
+        meters
+            .push((id, SocketMeter::new(listen, addresses.operator(id).port(), relay, is_alone)?));
+    }
     if meters.is_empty() {
         return Ok(());
     }
