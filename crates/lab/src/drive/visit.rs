@@ -77,12 +77,16 @@ impl Member {
             Ok(session) => {
                 visit.tenure = session.snapshot().statement().value.tenure;
                 let mut watcher = Watcher::new(self, session, cursors, screens);
+                // A slow reader's backlog may grow faster than it reads, so it is back once it holds
+                // a new snapshot.
+                let is_back = link.is_none() && world.plan.slowness(visit.user).is_some();
                 visit.outcome = match world.patiently(scheduled, watcher.catch_up()).await {
                     Some(true) => Outcome::Finished,
                     Some(false) => Outcome::Refused,
+                    None if is_back => Outcome::Finished,
                     None => Outcome::Unfinished,
                 };
-                if link.is_none() {
+                if link.is_none() && !is_back {
                     visit.ended = world.clock.now();
                 }
                 match visit.outcome {

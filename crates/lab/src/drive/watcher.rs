@@ -223,6 +223,11 @@ impl Watcher {
             views,
         });
         world.take_complaints(reader, self.member.number, &self.member.group);
+        // A slow reader is back now, however long its backlog takes.
+        if let Some(since) = self.resuming_since.take_if(|_| world.plan.slowness(reader).is_some())
+        {
+            self.record_resume(since, Outcome::Finished);
+        }
     }
 
     /// Starts the runs of one stream of a snapshot.
