@@ -77,6 +77,7 @@ is compared with kept all the blocks of the last one. Looking for more of the ki
   block by a shorter one" needs none of that. Sixteen such circles now hold 105 kB.
 - A stream forgot its retries only when it was written again: 2.6 MB for 50,000 messages, now 24 kB.
 - Reading ahead, a reader's held blocks and a refill's flushes counted blocks, which can have 3.8 MiB.
+- A group's refusals were saved whole with its key: 1.4 MB for one more beside 19,800, now 569 bytes.
 - The daily check of the store held the lock that erasure needs for its whole pass, and erasure ran at
   low priority.
 - After a start, a stream had forgotten that it had purges, so a retry could put purged text in the log
