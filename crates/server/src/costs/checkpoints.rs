@@ -89,3 +89,19 @@ fn a_restart_finds_the_state_that_many_small_checkpoints_add_up_to() {
     }
     assert!(circles.len() > 10 && !rig.stream(stream).covered().is_empty());
 }
+
+#[test]
+fn one_more_refusal_does_not_rewrite_the_others() {
+    let (mut rig, ban) = (Rig::new(), Content::Ban { user: owner() });
+    rig.admit(1..101);
+    (1..100).for_each(|number| rig.refuse(user(number), &ban, 200));
+    rig.checkpoint();
+    let cost = rig.measure("a refusal", |rig| {
+        rig.refuse(user(100), &ban, 1);
+        rig.checkpoint();
+    });
+    assert!(cost.written < 4 * KIB);
+    let before = encode(&rig.view().groups[&rig.id].charge);
+    rig.restart();
+    assert!(encode(&rig.view().groups[&rig.id].charge) == before);
+}

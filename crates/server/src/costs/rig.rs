@@ -149,7 +149,19 @@ impl Rig {
         }
     }
 
+    /// Sends entries that must all be refused.
+    pub fn refuse(&mut self, author: PublicKey, content: &Content, count: usize) {
+        let entries = (0..count).map(|_| (self.group_wide(), self.entry(author, content.clone())));
+        let entries = entries.collect();
+        assert!(self.send(entries).iter().all(|it| matches!(it, Written::Refused(_))));
+    }
+
     fn commit(&mut self, entries: Vec<(StreamId, Entry)>) {
+        let all = self.send(entries);
+        assert!(all.iter().all(|it| matches!(it, Written::New(_))), "{all:?}");
+    }
+
+    fn send(&mut self, entries: Vec<(StreamId, Entry)>) -> Vec<Written> {
         let write = |(stream, entry): (StreamId, Entry)| Write {
             hashes: entry.hashes(self.id.group, stream),
             cited: entry.content.cites().map(|position| self.slot(stream, position).facts()),
@@ -157,7 +169,7 @@ impl Rig {
         };
         let writes = entries.into_iter().map(write).collect();
         match self.apply(&Command::Write { tenure: self.id, writes, salt: [0; 16] }) {
-            Outcome::Written(all) if all.iter().all(|it| matches!(it, Written::New(_))) => {}
+            Outcome::Written(all) => all,
             outcome => panic!("{outcome:?}"),
         }
     }

@@ -3,7 +3,7 @@
 //! | Table | Header | Rows |
 //! |---|---|---|
 //! | Root | The format, the log's mark and the time | Tenures, the directory, offers, accounts |
-//! | Tenure | The charge, with the key | Its streams |
+//! | Tenure | The charge, with the key | Its streams, its refusals |
 //! | Stream | The head, the settings and the open block | Roster, bans, invites, purged ranges |
 
 mod save;
@@ -12,14 +12,16 @@ mod table;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use guildhall_protocol::{GroupId, Invite, Member, PublicKey, StreamId, Tag, Time, hash};
+use guildhall_protocol::{
+    GroupId, Hash, Invite, Member, PublicKey, Refusal, StreamId, Tag, Time, hash,
+};
 use guildhall_store::{Batch, Key, Space, StoreError};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::save::{Saved, save};
 use self::table::{Rows, fold};
-use super::{Charge, FORMAT, Group, Known, TenureId, View, format1};
+use super::{Charge, FORMAT, Group, Known, Refused, TenureId, View, format1};
 use crate::history::{Archive, SavedStream, Stream};
 
 /// In every format, this value begins with the format's number.
@@ -39,6 +41,8 @@ type RootChanges = (
     Rows<GroupId, (u32, u64)>,
     Rows<String, PublicKey>,
 );
+/// The streams, and the refusals.
+type TenureChanges = (Rows<StreamId, ()>, Rows<(Time, Hash), (Refusal, PublicKey)>);
 /// The roster, the bans, the invites, and the ends of purged ranges.
 type StreamChanges =
     (Rows<PublicKey, Member>, Rows<PublicKey, u64>, Rows<PublicKey, Invite>, Rows<u64, u64>);
@@ -132,11 +136,15 @@ fn load_group(
     arrival: u64,
     time: Time,
 ) -> Result<Group, StoreError> {
-    let (charge, streams): (Arc<Charge>, Vec<Rows<StreamId, ()>>) =
+    let (mut charge, changes): (Charge, Vec<TenureChanges>) =
         table::load(&*archive.store, tenure_table(id, arrival))?;
+    let (streams, refusals): (Vec<_>, Vec<_>) = changes.into_iter().unzip();
+    for ((deadline, entry), (refusal, account)) in fold(refusals) {
+        charge.refusals.insert(Refused { deadline, entry, refusal, account });
+    }
     let stream = |(id, ())| Ok((id, Arc::new(load_stream(archive, &charge, id, time)?)));
     let streams = fold(streams).map(stream).collect::<Result<_, StoreError>>()?;
-    Ok(Group::with_streams(charge, streams))
+    Ok(Group::with_streams(Arc::new(charge), streams))
 }
 
 /// The head's state root vouches for the rows that the table adds up to.

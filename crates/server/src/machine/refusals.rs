@@ -37,6 +37,11 @@ impl Refusals {
         self.rows.get(&(deadline, entry)).map(|(refusal, _)| *refusal)
     }
 
+    /// The refusal and the account, by deadline and entry hash.
+    pub fn rows(&self) -> &OrdMap<(Time, Hash), (Refusal, PublicKey)> {
+        &self.rows
+    }
+
     pub fn insert(&mut self, Refused { deadline, entry, refusal, account }: Refused) {
         if self.find(deadline, entry).is_none() {
             self.rows.insert((deadline, entry), (refusal, account));

@@ -11,7 +11,7 @@ use imbl::OrdMap;
 use super::table::{self, rows};
 use super::{ROOT, Root, stream_table, tenure_table};
 use crate::history::{Archive, BlockWriter, Purges, Stream};
-use crate::machine::{FORMAT, Group, TenureId, View, diff};
+use crate::machine::{Charge, FORMAT, Group, Refusals, TenureId, View, diff};
 
 /// What a checkpoint did.
 #[derive(Default)]
@@ -90,22 +90,17 @@ impl Saver<'_> {
 
     fn group(&mut self, old: Option<&Arc<Group>>, new: &Group) -> Result<(), StoreError> {
         let empty = OrdMap::new();
-        let streams = |old: Option<_>| diff(old.unwrap_or(&empty), &new.streams);
-        let old_streams = old.map(|old| &old.streams);
         let mut is_changed = old.is_none_or(|old| !Arc::ptr_eq(&old.charge, &new.charge));
-        for (_, old, stream) in streams(old_streams) {
+        for (_, old, stream) in diff(old.map_or(&empty, |old| &old.streams), &new.streams) {
             is_changed |= old.is_none() || stream.is_none();
             if let Some(stream) = stream {
                 self.stream(new.id(), old, stream)?;
             }
         }
         if is_changed {
-            let changes = |old| {
-                let listed = streams(old).filter(|(_, old, new)| old.is_some() != new.is_some());
-                encode(&Vec::from_iter(listed.map(|(id, _, new)| (id, new.map(drop)))))
-            };
             let space = tenure_table(new.id(), new.charge.arrival);
-            table::save(self.output(), space, &new.charge, old_streams, changes);
+            let header = Charge { refusals: Refusals::default(), ..(*new.charge).clone() };
+            table::save(self.output(), space, &header, old, |old| tenure_changes(old, new));
         }
         Ok(())
     }
@@ -147,6 +142,18 @@ fn stream_changes(old: Option<&Arc<Stream>>, new: &Stream) -> Vec<u8> {
         new.state().bans.changes_from(&state.bans),
         new.state().invites.changes_from(&state.invites),
         Vec::from_iter(purged),
+    ))
+}
+
+/// Encodes a `TenureChanges`.
+fn tenure_changes(old: Option<&Arc<Group>>, new: &Group) -> Vec<u8> {
+    let empty = (OrdMap::new(), Refusals::default());
+    let (streams, refusals) =
+        old.map_or((&empty.0, &empty.1), |old| (&old.streams, &old.charge.refusals));
+    let listed = diff(streams, &new.streams).filter(|(_, old, new)| old.is_some() != new.is_some());
+    encode(&(
+        Vec::from_iter(listed.map(|(id, _, new)| (id, new.map(drop)))),
+        rows(refusals.rows(), new.charge.refusals.rows()),
     ))
 }
 
