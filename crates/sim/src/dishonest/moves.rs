@@ -69,6 +69,7 @@ pub const MOVES: &[Move] = {
         CensorMessage,
         PoisonPage,
         ShortenChain,
+        SubmitToWrongStream,
         SubmitLate,
         ReplayOpen,
         ForgeOpen,

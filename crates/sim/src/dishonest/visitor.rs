@@ -18,7 +18,7 @@ const LIFETIME_S: u32 = 120;
 
 pub async fn run(cast: Arc<Cast>, home: Hint) {
     let (stage, link) = (&cast.stage, &cast.groups[0].link);
-    stage.world.node("visitor").set_clock_offset((DEADLINE_S_MAX - LIFETIME_S - 2).into());
+    stage.world.node("visitor").set_clock_offset((DEADLINE_S_MAX - LIFETIME_S + 2).into());
     let client = cast.client("visitor", &cast.adversary.visitor, Some(home), None);
     let handle = client.invited(link);
     if client.register("visitor").await.is_ok()
