@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use guildhall_protocol::{Chain, GroupId, PublicKey, Request, StreamId};
+use guildhall_protocol::{Chain, Content, GroupId, PublicKey, Request, StreamId};
 use guildhall_server::peers::PeerRequest;
 
 use super::memory::{Memory, named_tenure};
@@ -73,7 +73,10 @@ pub fn judge(cast: &Cast, histories: &Histories, chains: &[Arc<Chain>]) {
             let name = format!("the text at position {position} of {stream:.6}");
             let marker = stage.record.notes().markers.get(&commit.header().entry).copied();
             texts.extend(marker.map(|marker| (marker, Secret { name, is_open_to_homes })));
-            is_circle_open |= is_open_to_homes;
+            let is_offer = commit.entry().is_some_and(
+                |entry| matches!(entry.content, Content::Offer { user } if users.contains(&user)),
+            );
+            is_circle_open |= is_open_to_homes || is_offer;
         }
         if *stream != history.group.stream() {
             let name = format!("the id of circle {stream:.6}");
