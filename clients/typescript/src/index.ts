@@ -1,8 +1,10 @@
 export { Client, type Options } from "./client/client.js";
 export {
   Declined,
+  errorForEntry,
   Forked,
   Incompatible,
+  NotMember,
   OutcomeUnknown,
   Refused,
   Stopped,

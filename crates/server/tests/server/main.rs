@@ -21,5 +21,6 @@ mod overload;
 mod paging;
 mod privacy;
 mod recovery;
+mod refusals;
 mod timing;
 mod versions;

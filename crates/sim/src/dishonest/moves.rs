@@ -80,6 +80,7 @@ pub const MOVES: &[Move] = {
         CensorMessage,
         PoisonPage,
         ShortenChain,
+        SubmitToWrongStream,
         SubmitLate,
         ReplayOpen,
         ForgeOpen,
