@@ -284,15 +284,16 @@ test("a lying home is passed over, and only lies give no answer at all", limit, 
   let [lies, everyoneLies] = [0, false];
   const transport = meddling(async function* (call, body) {
     for await (const chunk of body) {
-      // In a snapshot, this is inside the request's hash.
-      const lie = (call.server === home || everyoneLies) && chunk[4] === 2;
+      // A snapshot may come behind the chain. Its byte 50 is inside the request's hash.
+      const start = chunk[4] === 0 ? 4 + Buffer.from(chunk).readUInt32LE() : 0;
+      const lie = (call.server === home || everyoneLies) && chunk[start + 4] === 2;
       if (lie) lies++;
-      yield chunk.map((byte, index) => (lie && index === 50 ? byte ^ 1 : byte));
+      yield chunk.map((byte, index) => (lie && index === start + 50 ? byte ^ 1 : byte));
     }
   });
   const key = new SecretKey();
   const { group } = await (await atHome({ key, transport })).join(link, { signal });
-  assert.ok(lies > 0);
+  assert.equal(lies, 1);
   everyoneLies = true;
   const error = await direct({ key, transport, timeLimitMs: 4000 })
     .restore(group.save())

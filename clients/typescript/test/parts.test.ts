@@ -5,8 +5,8 @@ import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { inspect } from "node:util";
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { Caller } from "../src/client/caller.js";
 import { Ledger } from "../src/client/ledger.js";
+import { Links } from "../src/client/link.js";
 import {
   Client,
   type Commit,
@@ -101,7 +101,7 @@ test("a key does not print its seed, and bad input is named", () => {
 test("a page that comes slowly is asked for once", async () => {
   const [key, done] = ["00".repeat(32) as Key, encode(Frame, { kind: "Done" })];
   let calls = 0;
-  const caller = new Caller({
+  const links = new Links({
     addresses: () => ["a:1", "b:1"],
     async *call() {
       calls++;
@@ -110,12 +110,8 @@ test("a page that comes slowly is asked for once", async () => {
       yield done;
     },
   });
-  const { value } = await caller.race({
-    routes: caller.routes({ server: key }, null),
-    lane: "history",
-    limitMs: 60_000,
-    signal: new AbortController().signal,
-    attempt: async (send) => (await send({ kind: "Chain", group: key, known: 0 })).first.kind,
-  });
+  const options = { lane: "history", signal: new AbortController().signal } as const;
+  const link = links.to(key, [{ server: key }]);
+  const value = await link.call({ kind: "Chain", group: key, known: 0 }, options, ({ first }) => first.kind);
   assert.deepEqual([value, calls], ["Done", 1]);
 });

@@ -159,7 +159,7 @@ test("the replicas of a silent home are asked ever more slowly, and once each", 
 test("a page is given longer to begin", async (context) => {
   const { group, settled, times } = await scene(context, () => null, { home });
   await settled(group.read(group.id, { kind: "From", start: 0n, count: 1 }));
-  assert.deepEqual(["h1", "h2", "a1"].map(times), [[0], [10_000], [11_750]]);
+  assert.deepEqual(["h1", "h2", "a1"].map(times), [[0], [11_000], [11_750]]);
 });
 
 test("liars are not asked twice, and nobody waits for them", async (context) => {

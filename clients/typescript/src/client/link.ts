@@ -114,7 +114,7 @@ export class Link {
           running.set(address, { hangUp, outcome });
           // Two silent replicas point to load, which more copies would add to.
           const waitMs = ((this.rtt ? LIMITS.firstStatusMs : 0) + limits.marginMs) * 2 ** Math.min(silences, 2);
-          if (lane === "live") limits.firstMs = waitMs - limits.marginMs;
+          limits.firstMs = lane === "live" ? waitMs - limits.marginMs : limits.periodMs;
         } else if (running.size > 0) {
           // Those that failed may be in an election, which a silent one has missed.
           failed.clear();
