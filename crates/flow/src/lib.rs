@@ -1,6 +1,7 @@
 //! Flow control that clients and servers share. Nothing here does I/O or reads a clock.
 
 mod backoff;
+mod rota;
 mod rtt;
 mod turns;
 mod window;
@@ -8,4 +9,4 @@ mod window;
 pub use backoff::backoff;
 pub use rtt::Rtt;
 pub use turns::{Turn, Turns};
-pub use window::{Admitted, Window};
+pub use window::{Admitted, Flow, Room, Window};

@@ -73,7 +73,7 @@ impl Server {
         let frame = match request {
             Request::Submit(submit) => {
                 let id = TenureId { group: submit.group, number: submit.tenure };
-                return self.seat(id).reached_by(submit.entries.len()).submit(submit).await;
+                return self.seat(id).reached_by(submit.entries.len()).submit(submit, None).await;
             }
             Request::Ask(ask) => {
                 let id = TenureId { group: ask.value.group, number: ask.value.tenure };

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
-use crate::authority::{Admission, Signatures, watch_quorum};
+use crate::authority::{Admission, Queues, Signatures, watch_quorum};
 use crate::home::Home;
 use crate::open::open_shard;
 use crate::shard::Shard;
@@ -29,6 +29,7 @@ pub struct Server {
     pub(crate) shards: Vec<Shard>,
     pub(crate) signatures: Signatures,
     pub(crate) admission: Admission,
+    pub(crate) queues: Queues,
     pub(crate) versions: Versions,
     pub(crate) home: Home,
     pub(crate) draining: AtomicBool,
@@ -81,6 +82,7 @@ impl Server {
             shards,
             signatures: Signatures::default(),
             admission: Admission::default(),
+            queues: Queues::default(),
             versions: Versions::new(),
             draining: AtomicBool::new(false),
             fanout,

@@ -2,15 +2,12 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use guildhall_protocol::limits::READS_MAX;
 use guildhall_protocol::{Problem, PublicKey, StreamId};
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
-use super::line::{Line, WAIT_WITHOUT_PLACE};
 use crate::answer::{Answer, Early};
 
 /// Pieces of one copy. More than twice what a source sends, since those that it has given up on
@@ -22,8 +19,10 @@ pub const SNAPSHOT_PART_BYTES: usize = 256 << 10;
 /// What a limit counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Load {
-    /// Joins and snapshots of one group, by its group-wide stream.
-    Opens(StreamId),
+    /// Joins and snapshots that wait for their turn at one group. Their queue counts them.
+    Opens,
+    /// The same, of writes.
+    Checks,
     /// Entries for one stream. No stream's limit counts another's entries.
     Entries(StreamId),
     /// One reader's pages.
@@ -57,9 +56,8 @@ impl Load {
     /// The name that an operator sees, the limit, and how long a refused caller should wait.
     fn limit(self) -> (&'static str, usize, u32) {
         match self {
-            // Small enough that those who are taken are answered before they ask a second replica.
-            // Each caller's wait comes from the line.
-            Self::Opens(_) => ("opens_per_group", 512, 0),
+            Self::Opens => ("opens_per_group", usize::MAX, 2000),
+            Self::Checks => ("writes_per_group", usize::MAX, 1000),
             Self::Entries(_) => ("entries_per_stream", 4096, 200),
             Self::Pages(_) => ("pages_per_reader", READS_MAX, 20),
             Self::History => ("history_queue", 1024, 100),
@@ -78,33 +76,7 @@ impl Load {
 #[derive(Default)]
 struct Counts {
     in_flight: HashMap<Load, usize>,
-    lines: BTreeMap<StreamId, Line>,
     fired: BTreeMap<&'static str, u64>,
-}
-
-enum Turn {
-    Now,
-    After(Duration),
-    NoPlace,
-}
-
-impl Counts {
-    /// When `user` may open `group`.
-    fn turn(&mut self, group: StreamId, user: PublicKey, is_proven: bool) -> Turn {
-        let (now, load) = (Instant::now(), Load::Opens(group));
-        let (taken, limit) = (self.in_flight.get(&load).copied().unwrap_or(0), load.limit().1);
-        self.lines.retain(|_, line| line.has_anyone(now));
-        if taken < limit && !self.lines.contains_key(&group) {
-            return Turn::Now;
-        }
-        let line = self.lines.entry(group).or_insert_with(|| Line::new(now));
-        // Half is kept for those whose time has come. The other half never stands idle for them.
-        if taken < limit / 2 || taken < limit && line.is_due(&user, now) {
-            line.served(&user, now);
-            return Turn::Now;
-        }
-        line.wait(user, is_proven, now).map_or(Turn::NoPlace, Turn::After)
-    }
 }
 
 #[derive(Default)]
@@ -120,10 +92,11 @@ impl Admission {
     /// Shows each limit's counter at zero, so that a monitor sees its first rise.
     pub fn announce_counters() {
         let (stream, user) = (StreamId::ZERO, PublicKey::ZERO);
-        let by_stream = [Load::Opens, Load::Entries, Load::Copy].map(|load| load(stream));
+        let by_stream = [Load::Entries, Load::Copy].map(|load| load(stream));
         let by_key = [Load::Pages, Load::Copies, Load::ReaderSnapshots].map(|load| load(user));
+        let queues = [Load::Opens, Load::Checks];
         let shared = [Load::History, Load::Errands, Load::Replica, Load::Snapshots];
-        for load in by_stream.into_iter().chain(by_key).chain(shared) {
+        for load in by_stream.into_iter().chain(by_key).chain(queues).chain(shared) {
             load.refusals().increment(0);
         }
     }
@@ -137,30 +110,6 @@ impl Admission {
     /// Refuses if any of `loads` is at its limit.
     pub fn check(&self, loads: &[Load]) -> Answer<()> {
         self.full(loads).first().map_or(Ok(()), |&index| Err(self.refuse(loads[index])))
-    }
-
-    /// Admits a join or a snapshot of `group`, or gives `user` a place in its [`Line`].
-    /// `has_credential` is asked only if the line is too long for just anyone.
-    pub fn admit_open(
-        &self,
-        group: StreamId,
-        user: PublicKey,
-        has_credential: impl FnOnce() -> bool,
-    ) -> Answer<Ticket> {
-        let turn = |is_proven| self.0.lock().turn(group, user, is_proven);
-        let turn = match turn(false) {
-            Turn::NoPlace if has_credential() => turn(true),
-            turn => turn,
-        };
-        let wait = match turn {
-            Turn::Now => {
-                self.check(&[Load::Replica])?;
-                return Ok(self.force(vec![Load::Opens(group), Load::Replica]));
-            }
-            Turn::After(wait) => wait,
-            Turn::NoPlace => WAIT_WITHOUT_PLACE,
-        };
-        Err(self.refuse_for(Load::Opens(group), wait.as_micros().div_ceil(1000) as u32))
     }
 
     /// Counts a large snapshot against its limits until the transport has let go of it.
@@ -192,13 +141,9 @@ impl Admission {
 
     /// Tells the caller when to come back, and the operator which limit fired.
     pub fn refuse(&self, load: Load) -> Early {
-        self.refuse_for(load, load.limit().2)
-    }
-
-    fn refuse_for(&self, load: Load, retry_after_ms: u32) -> Early {
         *self.0.lock().fired.entry(load.limit().0).or_default() += 1;
         load.refusals().increment(1);
-        Problem::Busy { retry_after_ms }.into()
+        Problem::Busy { retry_after_ms: load.limit().2 }.into()
     }
 
     pub fn fired(&self) -> BTreeMap<String, u64> {
@@ -231,54 +176,5 @@ impl Drop for Ticket {
                 _ => drop(counts.in_flight.remove(load)),
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use guildhall_testhost::run;
-    use tokio::time::sleep;
-
-    use super::*;
-
-    const GROUP: StreamId = StreamId::ZERO;
-
-    fn user(number: u8) -> PublicKey {
-        PublicKey([number; 32])
-    }
-
-    fn fill(admission: &Admission) -> Vec<Ticket> {
-        std::iter::from_fn(|| admission.admit_open(GROUP, user(0), || true).ok()).collect()
-    }
-
-    #[test]
-    fn whoever_is_due_goes_before_a_newcomer_and_asking_early_loses_no_place() {
-        run(async {
-            let admission = Admission::default();
-            let mut tickets = fill(&admission);
-            assert!(admission.admit_open(GROUP, user(1), || true).is_err());
-            tickets.pop();
-            sleep(Duration::from_millis(90)).await;
-            assert!(admission.admit_open(GROUP, user(1), || true).is_err());
-            sleep(Duration::from_millis(20)).await;
-            assert!(admission.admit_open(GROUP, user(2), || true).is_err());
-            assert!(admission.admit_open(StreamId([1; 32]), user(2), || true).is_ok());
-            assert!(admission.admit_open(GROUP, user(1), || true).is_ok());
-        });
-    }
-
-    #[test]
-    fn places_that_nobody_claims_hold_back_half_of_the_limit_and_then_go() {
-        run(async {
-            let admission = Admission::default();
-            let tickets = fill(&admission);
-            assert!(admission.admit_open(GROUP, user(1), || true).is_err());
-            let limit = tickets.len();
-            drop(tickets);
-            assert_eq!(fill(&admission).len(), limit / 2);
-            sleep(Duration::from_secs(11)).await;
-            assert!(admission.admit_open(GROUP, user(2), || true).is_ok());
-            assert!(admission.0.lock().lines.is_empty());
-        });
     }
 }

@@ -6,8 +6,8 @@
 mod access;
 mod admission;
 mod founding;
-mod line;
 mod publish;
+mod queues;
 mod seat;
 mod signatures;
 mod snapshot;
@@ -17,6 +17,7 @@ mod trunks;
 pub use access::{Cut, Grant};
 pub use admission::{Admission, COPY_PIECES_MAX, Load};
 pub use publish::wake_tails;
+pub use queues::Queues;
 pub use seat::Seat;
 pub use signatures::Signatures;
 pub use trunks::watch_quorum;

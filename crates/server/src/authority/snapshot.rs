@@ -6,15 +6,15 @@ use bytes::Bytes;
 use futures::StreamExt;
 use guildhall_protocol::limits::{LISTING_ROWS_MAX, SNAPSHOT_PAGES_WEIGHT};
 use guildhall_protocol::{
-    Addressed, Ask, Frame, Operation, Page, Positions, Problem, PublicKey, Refusal, Signed,
-    Statement, StreamId, StreamSnapshot, Verdict, Want, Window,
+    Ask, Frame, Operation, Page, Positions, Problem, PublicKey, Refusal, Signed, Statement,
+    StreamId, StreamSnapshot, Verdict, Want, Window,
 };
 use guildhall_tail::Tail;
 use guildhall_trunk::Down;
 
 use super::access::Grant;
 use super::admission::SNAPSHOT_PART_BYTES;
-use super::{Cut, Load, Seat};
+use super::{Load, Seat};
 use crate::answer::{Answer, bad_request, one};
 use crate::history::{Archive, PAGE_BYTES_MAX, Reach, ReadError};
 use crate::home::thin;
@@ -50,25 +50,16 @@ fn read_frame(statement: Signed<Statement>, mut part: StreamSnapshot, held: &[Po
     }
 }
 
-/// Whether the asker knows a live invite's key, which only links and members show, or has signed
-/// as a member. A signature alone proves nothing, and a member's name alone would make the answer
-/// tell anyone who is in the group.
-fn has_credential(cut: &Cut, ask: &Signed<Ask>, joins: &[Addressed]) -> bool {
-    let user = ask.value.user;
-    joins.iter().any(|join| cut.is_invited(join))
-        || cut.group.member(&user).is_some() && ask.claim(user).holds()
-}
-
 impl Seat {
     /// Join, snapshot and tail. `relay` is the home that passed it on, which carries the tail itself.
     pub async fn open(self, ask: Signed<Ask>, relay: Option<PublicKey>) -> Answer {
         let Operation::Open(open) = &ask.value.operation else {
             return Err(bad_request("not an open"));
         };
-        let (user, recent) = (ask.value.user, self.recent().await?);
-        let admission = &self.server.admission;
-        let has_credential = || has_credential(&recent, &ask, &open.joins);
-        let _ticket = admission.admit_open(self.id.group.stream(), user, has_credential)?;
+        let (user, admission) = (ask.value.user, &self.server.admission);
+        let _turn = self.turn_to_open((&ask, &open.joins), relay).await?;
+        let _ticket = admission.admit(vec![Load::Replica])?;
+        let recent = self.recent().await?;
         let claim = ask.claim(user);
         let (joins, authentic) = self.check_signatures(open.joins.clone(), Some(claim)).await;
         self.check_ask(&recent, &ask, claim.digest, authentic).await?;
@@ -111,8 +102,9 @@ impl Seat {
 
     /// A spot check: the heads of the user's streams, and nothing else.
     pub async fn heads(self, ask: Signed<Ask>, relay: Option<PublicKey>) -> Answer {
-        let (user, cut) = (ask.value.user, self.current().await?);
+        let _turn = self.turn_to_open((&ask, &[]), relay).await?;
         let _ticket = self.server.admission.admit(vec![Load::Replica])?;
+        let (user, cut) = (ask.value.user, self.current().await?);
         let claim = ask.claim(user);
         let authentic = self.server.signatures.holds(self.id.group, claim).await;
         self.check_ask(&cut, &ask, claim.digest, authentic).await?;

@@ -1,10 +1,9 @@
 //! Takes entries from a request to the log, and their outcomes back.
 
 use guildhall_protocol::{
-    Addressed, Claim, Content, Frame, Refusal, StreamId, Submit, Tagged, Verdict,
+    Addressed, Claim, Content, Frame, PublicKey, Refusal, StreamId, Submit, Tagged, Verdict,
 };
 
-use super::admission::Ticket;
 use super::{Cut, Load, Seat};
 use crate::answer::{Answer, one};
 use crate::history::{ReadError, Reader};
@@ -18,13 +17,20 @@ const REMOVALS_MAX: usize = 4;
 pub struct CheckedWrites(Vec<(Write, bool)>);
 
 impl Seat {
-    pub async fn submit(self, submit: Submit) -> Answer {
-        let cut = self.recent().await?;
-        let _ticket = self.admit_entries(&cut, &submit.entries)?;
+    /// `home` is the one that passed it on.
+    pub async fn submit(self, submit: Submit, home: Option<PublicKey>) -> Answer {
+        let turn = self.turn_to_check(&submit.entries, home).await?;
+        let (cut, admission) = (self.recent().await?, &self.server.admission);
+        self.check_room(&cut, submit.entries.iter())?;
+        let _ticket = admission.admit(vec![Load::Replica; submit.entries.len()])?;
         let digest = submit.digest();
         let streams: Vec<StreamId> =
             submit.entries.iter().map(|addressed| addressed.stream).collect();
         let (checked, _) = self.check_signatures(submit.entries, None).await;
+        drop(turn);
+        // Entries count against their streams only from here, so forgeries that wait fill none.
+        self.check_room(&cut, checked.0.iter().map(|(write, _)| &write.addressed))?;
+        let _counted = admission.force(streams.iter().copied().map(Load::Entries).collect());
         let (cut, written) = self.commit(&cut, checked).await?;
         let group = cut.group.clone();
         let verdicts = self.shard().holdings.read(move |archive, reach| {
@@ -43,17 +49,22 @@ impl Seat {
 
     /// A stream that is at its limit refuses only its own members, on their own fresh signature.
     /// Anyone else could learn from the refusal that it exists and is busy.
-    fn admit_entries(&self, cut: &Cut, entries: &[Addressed]) -> Answer<(Ticket, Ticket)> {
+    fn check_room<'a>(
+        &self,
+        cut: &Cut,
+        entries: impl Iterator<Item = &'a Addressed>,
+    ) -> Answer<()> {
+        let entries = Vec::from_iter(entries);
         let (admission, group) = (&self.server.admission, self.id.group);
         let loads: Vec<Load> =
             entries.iter().map(|addressed| Load::Entries(addressed.stream)).collect();
         let may_know = |&index: &usize| {
-            let Addressed { stream, entry } = &entries[index];
+            let Addressed { stream, entry } = entries[index];
             *stream == group.stream()
                 || entry.check_form(cut.time).is_ok() && cut.grant(entry.author, *stream).is_some()
         };
         if let Some(index) = admission.full(&loads).into_iter().find(may_know) {
-            let Addressed { stream, entry } = &entries[index];
+            let Addressed { stream, entry } = entries[index];
             let hashes = entry.hashes(group, *stream);
             // A former member may hold entries that are committed and still fresh.
             let is_new =
@@ -62,7 +73,7 @@ impl Seat {
                 return Err(admission.refuse(loads[index]));
             }
         }
-        Ok((admission.admit(vec![Load::Replica; entries.len()])?, admission.force(loads)))
+        Ok(())
     }
 
     /// Checks `entries`, and the request's own signature in the same batch.

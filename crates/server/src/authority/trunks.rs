@@ -77,7 +77,7 @@ impl Server {
             Request::Submit(submit) => {
                 self.seat(TenureId { group: submit.group, number })
                     .reached_by(submit.entries.len())
-                    .submit(submit)
+                    .submit(submit, Some(home))
                     .await
             }
             Request::Ask(ask) if ask.value.via == Some(home) && ask.value.tenure <= number => {

@@ -57,7 +57,7 @@ impl Server {
                         self.seat(id).reached_by(1).answer(ask.into_ask(), None, Vec::new()).await
                     }
                     Carried::Submit(submit) => {
-                        self.seat(id).reached_by(submit.entries.len()).submit(submit).await
+                        self.seat(id).reached_by(submit.entries.len()).submit(submit, None).await
                     }
                 }
             } else {

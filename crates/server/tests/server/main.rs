@@ -20,6 +20,7 @@ mod ordering;
 mod overload;
 mod paging;
 mod privacy;
+mod queues;
 mod recovery;
 mod timing;
 mod versions;
