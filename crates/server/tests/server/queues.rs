@@ -220,13 +220,13 @@ fn homes_take_turns_by_their_members_and_fresh_keys_share_one() {
             joined_and_head(&wire.call(at, &request).await).0
         };
         join_all([&large; 30].into_iter().chain([&small; 10]).map(&join)).await;
+        // The roster is counted once someone has had to wait.
+        let resume = large.ask(&key_of("rush-0"), open(Vec::new(), None));
+        join_all((0..2 * OPENS_PER_GROUP).map(|_| large.call(at, &resume))).await;
         scene.first.each(|node| node.set_disk_delay(ms(200), ms(200)));
         let crowd = async |wires: Vec<&Wire>, after_ms| {
-            let later = async |(number, wire)| {
-                sleep(ms(after_ms + number / 4)).await;
-                join(wire).await
-            };
-            join_all((0..1000u64).zip(wires.into_iter().cycle()).map(later)).await
+            sleep(ms(after_ms)).await;
+            join_all(wires.into_iter().cycle().take(1000).map(&join)).await
         };
         let (first, large, small, fresh, direct) = tokio::join!(
             join_all([&direct; OPENS_PER_GROUP].map(&join)),
