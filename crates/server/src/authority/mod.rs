@@ -15,7 +15,7 @@ mod submit;
 mod trunks;
 
 pub use access::{Cut, Grant};
-pub use admission::{Admission, COPY_PIECES_MAX, Load};
+pub use admission::{Admission, COPY_PIECES_MAX, Load, Ticket};
 pub use publish::wake_tails;
 pub use queues::Queues;
 pub use seat::Seat;

@@ -22,5 +22,6 @@ mod paging;
 mod privacy;
 mod queues;
 mod recovery;
+mod refusals;
 mod timing;
 mod versions;
