@@ -16,7 +16,7 @@ the roots of the roster, the bans or the invites.
 | The lab's record, widened | Chosen. |
 
 A run of slots gained the ranges that it skipped, and the sum of its ids, which the checker compares with a prefix
-sum. So every id is checked for four more bytes a run. A slot gained its time and tenure. Users stay numbers, and
+sum. So every id is checked for four more bytes a run. A slot gained its time. Users stay numbers, and
 the caller says which key and usual profile a number stands for, so a million joins hold no keys or names.
 
 The fold keeps a trie of leaf hashes for each map, and hashes a branch only when a root is wanted. It has its own
@@ -50,7 +50,11 @@ A record that lacks reads makes the run void, not failed: it shows a fault in th
 
 ## Wrong guesses
 
-- "A refused entry is never in the history" failed in 8 of the simulation's first 27 seeds. The product promises
-  that only within a tenure, and only to members. That narrower rule held in 300 seeds.
+- "A refused entry is never in the history" failed in 8 of the simulation's first 27 seeds. The product then promised
+  that only within a tenure, and only to members. That narrower rule held in 300 seeds. Refusals have since become
+  final, and the checker holds them to it.
+- Holding a slow client's reconnect to the deadline cannot mean catching up: in `faults.toml` its stream can be
+  faster than its link. It is back once it holds a new snapshot. In a harsher copy of that scenario (64 kbit/s, 12 s),
+  one slow client got none for 27 s after reopening its tail, in one run of two. The cause was not traced.
 - Gate 9's false leaks looked like a want of longer names. But any eight bytes of text can collide. A word now
   only says where to look, and all sixteen bytes must match.

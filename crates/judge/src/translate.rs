@@ -104,7 +104,6 @@ pub fn slot(users: &mut impl Numbering, commit: &Commit) -> Slot {
     Slot {
         id: digest(&commit.id().0),
         entry: long_digest(&header.entry.0),
-        tenure: header.tenure,
         time: header.time,
         fact: fact(users, commit.entry()),
     }

@@ -11,7 +11,8 @@ use guildhall_judge::record::{self as shared, *};
 use guildhall_judge::translate::{self, Numbering};
 use guildhall_protocol::verify::{Commit, VerifiedStream, VerifiedVerdicts};
 use guildhall_protocol::{
-    Addressed, Chain, GroupId, Hash, Head, Member, PublicKey, StreamId, TailMode, Window, encode,
+    Addressed, Chain, GroupId, Hash, Head, Member, PublicKey, Refusal, StreamId, TailMode, Window,
+    encode,
 };
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
@@ -139,6 +140,7 @@ impl Record {
             write.answered = answered;
             write.answer = match result {
                 Ok(receipt) => Answer::Saved(translate::receipt(receipt)),
+                Err(Refusal::NotMember) => Answer::NotMember,
                 Err(refusal) if !refusal.is_final() => Answer::Unknown,
                 Err(_) => Answer::Refused,
             };

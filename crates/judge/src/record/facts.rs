@@ -118,7 +118,6 @@ pub enum Fact {
 pub struct Slot {
     pub id: Digest,
     pub entry: u64,
-    pub tenure: u32,
     /// In seconds since 1970.
     pub time: u32,
     pub fact: Fact,

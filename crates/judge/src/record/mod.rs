@@ -59,6 +59,8 @@ pub enum Answer {
     Saved(Receipt),
     /// A signed, final refusal.
     Refused,
+    /// The author was outside the group. That is not final, since they may yet join.
+    NotMember,
     Unknown,
 }
 
@@ -96,8 +98,13 @@ impl Write {
     pub fn receipt(&self) -> Option<Receipt> {
         match self.answer {
             Answer::Saved(receipt) => Some(receipt),
-            Answer::Refused | Answer::Unknown => None,
+            Answer::Refused | Answer::NotMember | Answer::Unknown => None,
         }
+    }
+
+    /// For good or not.
+    pub fn is_refused(&self) -> bool {
+        matches!(self.answer, Answer::Refused | Answer::NotMember)
     }
 }
 

@@ -12,15 +12,14 @@ use crate::record::{Answer, Fact, FinalStream, Micros, Receipt, Slot, StreamNumb
 struct Fate {
     /// When its first receipt came.
     receipt: Option<Micros>,
-    /// The tenure that saved it.
-    tenure: Option<u32>,
+    is_saved: bool,
 }
 
 impl Judge<'_> {
     pub(super) fn check_writes(&mut self) {
         let evidence = self.evidence;
         let subject = |write: &Write| evidence.subject(write.author, write.stream, write.answered);
-        let refused = evidence.record.writes.iter().filter(|one| one.answer == Answer::Refused);
+        let refused = evidence.record.writes.iter().filter(|one| one.is_refused());
         let mut fates = FxHashMap::from_iter(
             refused.clone().map(|one| ((one.stream, one.entry), Fate::default())),
         );
@@ -32,8 +31,8 @@ impl Judge<'_> {
             }
         }
         for FinalStream { stream, slots } in &evidence.record.final_streams {
-            for Slot { entry, tenure, .. } in slots {
-                fates.entry((*stream, *entry)).and_modify(|fate| fate.tenure = Some(*tenure));
+            for Slot { entry, .. } in slots {
+                fates.entry((*stream, *entry)).and_modify(|fate| fate.is_saved = true);
             }
         }
         for write in refused {
@@ -41,14 +40,14 @@ impl Judge<'_> {
         }
     }
 
-    /// An entry that has a receipt is never refused, and one that is refused is never saved.
+    /// An entry that has a receipt is never refused, and one that is refused for good is never saved.
     fn check_refusal(&mut self, subject: Subject, write: &Write, fate: Fate) {
         let (evidence, stream) = (self.evidence, write.stream);
         let sent = write.sent - evidence.record.skew;
         let problem = format_args!("stream {stream} refused an entry that had a receipt");
         self.check(Rule::Once, fate.receipt.is_none_or(|first| first >= sent), subject, problem);
         let problem = format_args!("stream {stream} refused an entry, and saved it");
-        self.check(Rule::Once, fate.tenure.is_none(), subject, problem);
+        self.check(Rule::Once, !fate.is_saved || write.answer != Answer::Refused, subject, problem);
     }
 
     fn check_receipt(&mut self, subject: Subject, write: &Write, receipt: Receipt) {

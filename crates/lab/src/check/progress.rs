@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use super::Circumstances;
 use super::removals::Removals;
 use crate::plan::{StreamKind, micros};
-use crate::record::{Answer, Crash, Micros, Motive, Outcome, Purpose, Visit};
+use crate::record::{Crash, Micros, Motive, Outcome, Purpose, Visit};
 
 pub(super) struct Progress<'a> {
     pub run: &'a Circumstances<'a>,
@@ -76,10 +76,10 @@ impl Progress<'_> {
         }
     }
 
-    /// Only a removal by then can excuse refusing a member's commit for good.
+    /// Only a removal by then can excuse refusing a member's commit.
     fn check_refusals(&mut self) {
         let (run, evidence) = (self.run, self.evidence);
-        for write in run.record.answers.writes.iter().filter(|one| one.answer == Answer::Refused) {
+        for write in run.record.answers.writes.iter().filter(|one| one.is_refused()) {
             let (user, stream, model) = (write.author, write.stream, evidence.stream(write.stream));
             let lapsed = run.timeline.lapses(write.scheduled, write.answered);
             if write.motive != Motive::Control && model.slots.is_some() && !lapsed {

@@ -22,7 +22,7 @@ pub struct Removals {
 impl Removals {
     pub fn new(plan: &Plan, record: &Record) -> Self {
         let mut changes = FxHashMap::<_, Changes>::default();
-        for write in record.answers.writes.iter().filter(|one| one.answer != Answer::Refused) {
+        for write in record.answers.writes.iter().filter(|one| !one.is_refused()) {
             let (Fact::Remove(user) | Fact::Ban(user)) = write.fact else { continue };
             let group = plan.stream(write.stream).group;
             if plan.group(group).groupwide == write.stream {

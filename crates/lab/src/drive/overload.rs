@@ -98,9 +98,8 @@ async fn submit(
     for (index, mut write) in writes.into_iter().enumerate() {
         let answer = match verdicts.as_ref().map(|verdicts| &verdicts.results()[index]) {
             Some(Ok(receipt)) => world.saved(&write, receipt),
-            None | Some(Err(Refusal::DeadlinePassed | Refusal::NotMember | Refusal::Unsettled)) => {
-                Answer::Unknown
-            }
+            Some(Err(Refusal::NotMember)) => Answer::NotMember,
+            None | Some(Err(Refusal::DeadlinePassed | Refusal::Unsettled)) => Answer::Unknown,
             Some(Err(_)) => Answer::Refused,
         };
         write.sent = sent;

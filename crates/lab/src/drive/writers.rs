@@ -138,6 +138,7 @@ impl World {
         let answer = match self.patiently(write.sent, commit).await {
             Some(Ok(receipt)) => self.saved(&write, &receipt),
             Some(Err(Error::Refused(_) | Error::InviteInvalid)) => Answer::Refused,
+            Some(Err(Error::NotMember)) => Answer::NotMember,
             Some(Err(error)) => {
                 self.complain(write.author, group, &error);
                 Answer::Unknown

@@ -50,7 +50,7 @@ impl<'a> Measured<'a> {
             let latency = match write.answer {
                 crate::record::Answer::Saved(_) => write.answered - write.scheduled,
                 crate::record::Answer::Unknown => timeline::NEVER,
-                crate::record::Answer::Refused => return None,
+                crate::record::Answer::Refused | crate::record::Answer::NotMember => return None,
             };
             let counts =
                 matches!(write.motive, Motive::Traffic | Motive::After(..) | Motive::Resent);

@@ -12,13 +12,12 @@ use std::collections::BTreeMap;
 
 use figures::{Figures, Measured};
 pub use plot::plot;
-use rustc_hash::FxHashSet;
 use samples::Samples;
 use serde::Serialize;
 
 use crate::check::{self, Gates};
 use crate::plan::Plan;
-use crate::record::{Answer, Names, Outcome, Purpose, Record, StartingStream, Visit};
+use crate::record::{Names, Outcome, Purpose, Record, StartingStream, Visit};
 use crate::scenario::Scenario;
 
 /// A generator that is later than this at p99 has not offered the scenario's load.
@@ -85,9 +84,6 @@ impl Report {
         let joins = join_figures(plan, record);
         let (scenario, seed, budgets) = (plan.scenario.name.clone(), plan.seed, BTreeMap::new());
         let mut report = Self { scenario, seed, void, gates, figures, joins, budgets, notes };
-        if let count @ 1.. = refused_yet_saved(record) {
-            report.notes.push(format!("{count} refused entries were committed all the same"));
-        }
         plan.scenario.budget.iter().for_each(|(key, limit)| report.judge_budget(key, *limit));
         report
     }
@@ -150,16 +146,6 @@ impl Report {
             0
         }
     }
-}
-
-/// No gate forbids all of these: a refusal of a stranger, or by an earlier tenure, is not final.
-fn refused_yet_saved(record: &Record) -> usize {
-    let writes = || record.answers.writes.iter();
-    let refused = writes().filter(|write| write.answer == Answer::Refused);
-    let mut refused = FxHashSet::from_iter(refused.map(|write| write.entry));
-    writes().filter(|one| one.receipt().is_some()).for_each(|one| _ = refused.remove(&one.entry));
-    let slots = record.answers.final_streams.iter().flat_map(|stream| &stream.slots);
-    slots.filter(|slot| refused.contains(&slot.entry)).count()
 }
 
 fn join_figures(plan: &Plan, record: &Record) -> BTreeMap<String, JoinFigures> {

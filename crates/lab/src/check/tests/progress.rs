@@ -47,16 +47,18 @@ fn a_removal_that_a_rejoin_undid_excuses_nothing() {
 
 #[test]
 fn a_later_ban_does_not_excuse_refusing_a_commit() {
-    let refuse = |sent_s| {
+    let refuse = |sent_s, answer| {
         move |history: &mut History| {
             let (author, first) = (history.banned, history.record.answers.writes[0].clone());
-            let (sent, answered, answer) = (at(sent_s), at(sent_s + 0.01), Answer::Refused);
+            let (sent, answered) = (at(sent_s), at(sent_s + 0.01));
             let write = Write { author, entry: 0xbad, sent, answered, answer, ..first };
             history.record.answers.writes.push(write);
         }
     };
-    plant(&[], refuse(6.0));
-    plant(&[EveryoneIn], refuse(5.0));
+    for answer in [Answer::Refused, Answer::NotMember] {
+        plant(&[], refuse(6.0, answer));
+        plant(&[EveryoneIn], refuse(5.0, answer));
+    }
 }
 
 #[test]
