@@ -2,7 +2,9 @@
 
 const TAIL = 4;
 const PROBLEM = 7;
-const PROBLEMS = "Busy Unavailable UnknownGroup NotRegistered HandleTaken NotAllowed BadRequest Stopped".split(" ");
+const PROBLEMS = "Busy Unavailable UnknownGroup NotRegistered HandleTaken NotAllowed BadRequest Stopped Full".split(
+  " ",
+);
 /** After the length and the variant: the group, the tenure, the time, no request, and a count of one. */
 const TAIL_STREAM_AT = 4 + 1 + 32 + 4 + 4 + 1 + 1;
 const KEPT_BYTES = TAIL_STREAM_AT + 32;

@@ -1,4 +1,4 @@
-import { Declined, Forked, Lie, OutcomeUnknown, type Refusal, Refused, Unreachable } from "guildhall";
+import { Declined, Forked, Full, Lie, OutcomeUnknown, type Refusal, Refused, Unreachable } from "guildhall";
 import { button, byId } from "./dom.js";
 import { loadKey } from "./storage.js";
 
@@ -10,6 +10,10 @@ const REFUSALS: Partial<Record<Refusal, string>> = {
 
 export function explain(error: unknown): string {
   if (error instanceof Refused) return REFUSALS[error.refusal] ?? `The group's authority refused: ${error.refusal}.`;
+  const isFull = error instanceof Declined && error.problem.kind === "Full";
+  if (isFull || (error instanceof OutcomeUnknown ? error.cause : error) instanceof Full) {
+    return "The server is full. You can still read, leave and delete. Ask its operator for more room.";
+  }
   if (error instanceof OutcomeUnknown) return "No receipt came, so that may or may not be saved.";
   if (error instanceof Declined && error.problem.kind === "NotAllowed") {
     return `This server does not let you register. Ask its operator to allow your key: ${loadKey().public}`;

@@ -3,6 +3,7 @@ export {
   Declined,
   errorForEntry,
   Forked,
+  Full,
   Incompatible,
   NotMember,
   OutcomeUnknown,

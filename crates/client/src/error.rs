@@ -60,6 +60,9 @@ pub enum Error {
          help; ask its operator, or have the owner found a new group"
     )]
     Stopped { server: PublicKey },
+    /// The server takes nothing that only adds. Reads, removals and purges go on.
+    #[error("server {server:.12} is full; purge history, or ask its operator for more room")]
+    Full { server: PublicKey },
     /// A purge named a position that the stream had not reached.
     #[error("nothing was purged: position {position} is past the stream's head; name earlier ones")]
     PastHead { position: u64 },
@@ -202,6 +205,7 @@ impl From<Incident> for Error {
             Fault::Problem(Problem::NotRegistered) => Self::NotRegistered { home: server },
             Fault::Problem(Problem::Busy { .. }) => Self::Busy { server },
             Fault::Problem(Problem::Stopped) => Self::Stopped { server },
+            Fault::Problem(Problem::Full) => Self::Full { server },
             Fault::Problem(problem)
                 if !matches!(problem, Problem::UnknownGroup | Problem::Unavailable) =>
             {

@@ -83,6 +83,12 @@ impl From<Error> for Failure {
             Error::Forked(evidence) => {
                 Self { evidence: Some(evidence), ..failure(Kind::ServerLied) }
             }
+            // The answer is not signed, and says nothing of a try at another replica.
+            Error::OutcomeUnknown { cause, .. } if matches!(*cause, Error::Full { .. }) => {
+                let full = Self::from(*cause);
+                let cause = format!("{}, and gave no receipt for the write", full.cause);
+                Self { kind: Kind::OutcomeUnknown, cause, ..full }
+            }
             Error::OutcomeUnknown { cause, .. } => {
                 let cause = Self::from(*cause).cause;
                 Self::new(

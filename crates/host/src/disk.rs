@@ -2,9 +2,11 @@
 
 use std::fs::{self, DirBuilder, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
+
+use crate::OpenFiles;
 
 /// A file system. Every call may block. A created, renamed or removed name survives a power
 /// loss only after [`Disk::sync_dir`], and written bytes only after [`File::sync`].
@@ -23,6 +25,28 @@ pub trait Disk: Send + Sync + 'static {
     fn remove(&self, path: &Path) -> io::Result<()>;
     /// Makes a directory's names durable.
     fn sync_dir(&self, path: &Path) -> io::Result<()>;
+    /// The file system that holds `path`, or would once that was created.
+    fn space(&self, path: &Path) -> io::Result<FreeSpace>;
+    /// How many files the process may keep open only to save opening them again.
+    fn cached_files_max(&self) -> usize {
+        usize::MAX
+    }
+}
+
+/// The room on one file system.
+#[derive(Clone, Copy, Debug)]
+pub struct FreeSpace {
+    /// Tells file systems apart.
+    pub volume: u64,
+    /// What this user may still write.
+    pub free_bytes: u64,
+    /// Its size.
+    pub total_bytes: u64,
+}
+
+impl FreeSpace {
+    /// Stands for the size of a file system that states none.
+    pub const UNLIMITED_BYTES: u64 = 1 << 60;
 }
 
 /// An open file.
@@ -74,6 +98,24 @@ impl Disk for SystemDisk {
 
     fn sync_dir(&self, path: &Path) -> io::Result<()> {
         fs::File::open(path)?.sync_all()
+    }
+
+    fn space(&self, path: &Path) -> io::Result<FreeSpace> {
+        let path = path.ancestors().find(|path| path.exists()).unwrap_or(Path::new("."));
+        let (volume, stats) = (fs::metadata(path)?.dev(), rustix::fs::statvfs(path)?);
+        let bytes = |blocks: u64| match stats.f_blocks {
+            0 => FreeSpace::UNLIMITED_BYTES,
+            _ => blocks.saturating_mul(stats.f_frsize).min(FreeSpace::UNLIMITED_BYTES),
+        };
+        Ok(FreeSpace {
+            volume,
+            free_bytes: bytes(stats.f_bavail),
+            total_bytes: bytes(stats.f_blocks),
+        })
+    }
+
+    fn cached_files_max(&self) -> usize {
+        OpenFiles::of_process().cached()
     }
 }
 

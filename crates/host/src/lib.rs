@@ -8,15 +8,17 @@ mod aside;
 mod disk;
 mod frames;
 mod net;
+mod open_files;
 mod system;
 mod threads;
 
 use std::sync::Arc;
 
 pub use aside::{erase_set_aside, set_aside};
-pub use disk::{Disk, File, SystemDisk};
+pub use disk::{Disk, File, FreeSpace, SystemDisk};
 pub use frames::Frames;
 pub use net::{Call, Handler, Incoming, Lane, Net, NetError, Reply, Response, Route, ServerKey};
+pub use open_files::OpenFiles;
 pub use system::{Clock, Random, SystemClock, SystemRandom};
 pub use threads::{InlineThreads, Task, Threads};
 

@@ -159,6 +159,12 @@ impl<M: Machine> Log<M> {
         self.0.replica.clone().respond(message).map(stream::iter).flatten_stream().boxed()
     }
 
+    /// Keeps this replica out of the log, as a failing disk would, until it is called with `None`.
+    pub fn suspend(&self, reason: Option<String>) {
+        self.0.replica.wal.suspend(reason);
+        self.0.replica.reconsider.notify_one();
+    }
+
     /// Passes leadership on if a follower can take it, and declines it for the next half minute.
     pub async fn step_down(&self) {
         self.0.replica.step_down().await;

@@ -116,6 +116,9 @@ pub enum Problem {
     /// The authority has lost part of the group's history, and will not sign a second one.
     #[error("the server has stopped the group, because it lost part of its history")]
     Stopped,
+    /// The server has no room for what only adds, or the caller has used their part of its reserve.
+    #[error("the server's disk is full")]
+    Full,
 }
 
 /// A stream's commit at one position.
@@ -222,6 +225,9 @@ pub enum HandoffOutcome {
     /// The target runs a release that the authority cannot talk to.
     #[error("the target server speaks wire version {0}, and the group's authority another")]
     Incompatible(u8),
+    /// The group does not fit on the target's disks.
+    #[error("the target server has no room for the group")]
+    NoRoom,
 }
 
 /// Consecutive slots that can be checked alone against a head.

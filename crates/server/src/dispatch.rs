@@ -128,6 +128,9 @@ impl Server {
             PeerRequest::Refusals { tenure, attempt, rows } => {
                 handoff::refusals(&self.seat(tenure), caller, attempt, rows).await?
             }
+            PeerRequest::Fits { tenure, attempt, bytes } => {
+                handoff::fits(&self.seat(tenure), caller, attempt, bytes).await?
+            }
             PeerRequest::Settled { tenure } => handoff::settled(&self.seat(tenure)).await?,
             PeerRequest::Fate { tenure, attempt } => {
                 handoff::fate(&self, caller, tenure, attempt).await?

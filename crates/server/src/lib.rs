@@ -11,6 +11,7 @@
 //! | `tail` | Fans commits out to open tails, at an authority and at a home alike |
 //! | `home` | Accounts, the directory, and passing requests and tails on |
 //! | `handoff` | Drives the two sides of a handoff |
+//! | `space` | The reserve of disk, and what may enter it |
 //! | `upkeep` | Retention, erasure, repair and catching up |
 //! | [`seed`] | Builds a replica's data offline |
 
@@ -37,6 +38,7 @@ pub mod planted;
 pub mod seed;
 mod server;
 mod shard;
+mod space;
 mod status;
 mod tail;
 mod upkeep;
@@ -45,6 +47,7 @@ mod versions;
 pub use config::{Allow, Config};
 pub use open::OpenError;
 pub use server::Server;
+pub use space::DiskStatus;
 pub use status::{GroupStatus, Status};
 pub use versions::{Build, Mismatches};
 

@@ -12,6 +12,7 @@ use crate::history::Archive;
 use crate::machine::{self, Machine, View};
 use crate::peer::{ReplicaRequest, all_replicas_say};
 use crate::shard::{Holdings, Shard};
+use crate::space::Volumes;
 
 /// How many seconds a damaged replica looks for two whole peers.
 const PEER_WAIT_S: u32 = 60;
@@ -32,6 +33,9 @@ pub enum OpenError {
          whole copies. Start them, or check that the data and sealed directories are mounted"
     )]
     Damaged(StoreError),
+    /// A directory's file system does not say how much room it has.
+    #[error("cannot measure the free space: {0}")]
+    Space(#[source] std::io::Error),
     /// The log cannot be opened.
     #[error(transparent)]
     Log(#[from] guildhall_log::OpenError),
@@ -61,6 +65,7 @@ type Loaded = (Archive, View, Option<Vec<u8>>);
 async fn load(
     host: &Host,
     config: &Config,
+    volumes: Arc<Volumes>,
     log: u8,
     set_aside: bool,
 ) -> Result<Loaded, StoreError> {
@@ -69,7 +74,9 @@ async fn load(
         if set_aside {
             PackStore::set_aside(disk.clone(), &current, &sealed)?;
         }
-        let archive = Archive::new(Arc::new(PackStore::open(disk, &current, &sealed)?));
+        let store = PackStore::open_with_limits(disk, &current, &sealed, volumes.store_limits())?;
+        let mut archive = Archive::new(Arc::new(store));
+        archive.volumes = Some(volumes);
         let (view, mark) = machine::load(&archive)?;
         Ok((archive, view, mark))
     };
@@ -107,17 +114,18 @@ pub async fn erase_damaged_store(shard: Shard) {
 pub async fn open_shard(
     host: &Host,
     config: &Arc<Config>,
+    volumes: &Arc<Volumes>,
     number: u8,
     report: &impl Fn(String),
 ) -> Result<Shard, OpenError> {
-    let (archive, view, mark) = match load(host, config, number, false).await {
+    let (archive, view, mark) = match load(host, config, volumes.clone(), number, false).await {
         Err(damage @ (StoreError::Damaged(_) | StoreError::DamagedValue(_))) => {
             tracing::warn!(log = number, %damage, "the store will be refilled once both other replicas are whole");
             report(format!("log {number}: {damage}; shut until both other replicas are whole"));
             if !peers_are_whole(host, config).await {
                 return Err(OpenError::Damaged(damage));
             }
-            load(host, config, number, true).await?
+            load(host, config, volumes.clone(), number, true).await?
         }
         loaded => loaded?,
     };

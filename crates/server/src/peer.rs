@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::Config;
 use crate::history::{Block, ReadError, Reader};
 use crate::machine::{Notice, Refused, Run, TenureId, Then};
+use crate::space::Reading;
 use crate::upkeep::Digests;
 
 /// The first byte of a [`PeerFrame`], which no client frame starts with.
@@ -47,6 +48,8 @@ pub enum PeerRequest {
     Fate { tenure: TenureId, attempt: u64 },
     /// By a handoff's source, before it asks for Ready: entries that must stay refused.
     Refusals { tenure: TenureId, attempt: u64, rows: Vec<Refused> },
+    /// By a handoff's source, once the target has accepted: is there room for this much more?
+    Fits { tenure: TenureId, attempt: u64, bytes: u64 },
 }
 
 #[doc(hidden)]
@@ -89,6 +92,8 @@ pub enum ReplicaRequest {
     Intact,
     /// The latest digests of the state of one log.
     Digests { log: u8 },
+    /// The room that replica `from` has, and a question about the answerer's.
+    Space { from: usize, reading: Reading },
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.
@@ -129,6 +134,7 @@ pub enum PeerFrame {
     Part(Part),
     Block(Block),
     Digests(Digests),
+    Space(Reading),
 }
 
 #[doc(hidden)]

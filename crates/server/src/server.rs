@@ -15,6 +15,7 @@ use crate::authority::{Admission, Signatures};
 use crate::home::Home;
 use crate::open::open_shard;
 use crate::shard::Shard;
+use crate::space::{self, Space, Volumes};
 use crate::tail::Wakes;
 use crate::versions::Versions;
 use crate::{Config, OpenError, handoff, upkeep};
@@ -29,6 +30,7 @@ pub struct Server {
     pub(crate) shards: Vec<Shard>,
     pub(crate) signatures: Signatures,
     pub(crate) admission: Admission,
+    pub(crate) space: Space,
     pub(crate) versions: Versions,
     pub(crate) home: Home,
     pub(crate) draining: AtomicBool,
@@ -67,10 +69,18 @@ impl Server {
             metrics::counter!(format!("guildhall_{name}_total")).increment(0);
         }
         let config = Arc::new(config);
-        let shards =
-            try_join_all((0..config.logs).map(|log| open_shard(&host, &config, log, &report)))
-                .await?;
+        let (disk, shared) = (host.disk.clone(), config.clone());
+        let volumes = host.threads.blocking(move || Volumes::open(disk, &shared)).await;
+        let volumes = Arc::new(volumes.map_err(OpenError::Space)?);
+        let shards = try_join_all(
+            (0..config.logs).map(|log| open_shard(&host, &config, &volumes, log, &report)),
+        )
+        .await?;
+        let logs = shards.iter().map(|shard| shard.holdings.clone()).collect();
+        let peers = config.peers().count();
+        let space = host.threads.blocking(move || Space::new(volumes, logs, peers)).await;
         let server = Arc::new(Self {
+            space: space.map_err(OpenError::Space)?,
             host,
             config,
             shards,
@@ -89,6 +99,7 @@ impl Server {
             server.spawn(server.signatures.worker());
         }
         server.spawn(server.clone().date_card());
+        space::start(&server);
         let sweeper = server.clone();
         server.spawn(async move { sweeper.home.cache.sweep().await });
         for shard in &server.shards {

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::Config;
 use crate::history::{Archive, Reach, ReadError, Stream};
 use crate::machine::{self, Changes, Command, Machine, Outcome, Saved, TenureId, View};
+use crate::space::Usage;
 use crate::tail::Hubs;
 use crate::upkeep::Comparison;
 
@@ -63,6 +64,7 @@ pub struct Holdings {
     /// Told when a checkpoint has been saved.
     pub tidy_now: Notify,
     pub comparison: Comparison,
+    pub usage: Usage,
     next_page_beat: Mutex<Instant>,
 }
 
@@ -91,6 +93,7 @@ impl Holdings {
             erase_now: Notify::new(),
             tidy_now: Notify::new(),
             comparison: Comparison::default(),
+            usage: Usage::default(),
             next_page_beat: Mutex::new(Instant::now()),
         }
     }

@@ -8,7 +8,7 @@ use guildhall_protocol::{GroupId, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::machine::{Group, Halt, Phase};
-use crate::{Build, Mismatches, Server};
+use crate::{Build, DiskStatus, Mismatches, Server};
 
 /// One replica, now.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,6 +23,8 @@ pub struct Status {
     pub serving: bool,
     /// Each log's leader, lag and start-up.
     pub logs: Vec<guildhall_log::Status>,
+    /// The room that is left.
+    pub disk: DiskStatus,
     /// Groups governed.
     pub groups: usize,
     /// Registered users.
@@ -107,6 +109,7 @@ impl Server {
             replica: self.config.replica,
             serving: logs.iter().all(is_healthy) && !self.draining.load(Ordering::Relaxed),
             logs,
+            disk: self.space.status(),
             groups: groups().filter(|group| group.charge.governs()).count(),
             accounts: views[0].accounts.len(),
             open_tails: self.open_tails.load(Ordering::Relaxed),

@@ -86,6 +86,9 @@ pub trait Store: Send + Sync + 'static {
     /// The length of each value that `space` has at `indexes`, in order. Reads no file.
     fn lengths(&self, space: Space, indexes: Range<u64>) -> Vec<u32>;
 
+    /// The bytes of values in the files, those that wait for erasure included.
+    fn size(&self) -> u64;
+
     /// Applies `batch` durably.
     fn commit(&self, batch: Batch) -> Result<(), StoreError>;
 

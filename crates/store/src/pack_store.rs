@@ -319,6 +319,11 @@ impl Store for PackStore {
         self.index.read().lengths(space, indexes)
     }
 
+    fn size(&self) -> u64 {
+        let ledger = self.ledger.lock();
+        ledger.manifest().packs.values().map(|pack| u64::from(pack.shape.values_bytes)).sum()
+    }
+
     fn commit(&self, batch: Batch) -> Result<(), StoreError> {
         if batch.puts.iter().any(|(_, _, value)| value.len() > VALUE_BYTES_MAX) {
             return Err(

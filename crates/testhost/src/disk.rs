@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use guildhall_host::{Disk, File};
+use guildhall_host::{Disk, File, FreeSpace};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::SeededRandom;
@@ -41,6 +41,8 @@ struct State {
     /// Handles from earlier mounts belong to processes that have ended.
     mount: u64,
     full: bool,
+    /// The size of each volume, by the directory that it is mounted on.
+    capacities: BTreeMap<PathBuf, u64>,
     /// The fault, how many changes pass before it, and how many it then fails.
     fault: Option<(WriteFault, u64, u64)>,
     changes: u64,
@@ -58,6 +60,7 @@ impl MemoryDisk {
             synced_names: BTreeMap::new(),
             mount: 0,
             full: false,
+            capacities: BTreeMap::new(),
             fault: None,
             changes: 0,
         })))
@@ -120,7 +123,18 @@ impl MemoryDisk {
         self.0.lock().names[path].lock().bytes[(bit / 8) as usize] ^= 1 << (bit % 8);
     }
 
+    /// Makes `directory` a volume of this size. An append past it writes what fits.
+    pub fn set_capacity(&self, directory: &str, bytes: u64) {
+        self.0.lock().capacities.insert(directory.into(), bytes);
+    }
+
+    /// No file can be made in `directory`, nor can it be listed or synced, until it is made again.
+    pub fn forget_directory(&self, directory: &str) {
+        self.0.lock().directories.remove(Path::new(directory));
+    }
+
     /// While the disk is full, an append writes only a random prefix, and no file can be created.
+    /// As with a quota, [`Disk::space`] does not show it.
     pub fn set_full(&self, full: bool) {
         self.0.lock().full = full;
     }
@@ -151,6 +165,20 @@ impl State {
         self.synced_names.retain(|path, _| path.parent() != Some(directory));
         let names = self.names.iter().filter(|(path, _)| path.parent() == Some(directory));
         self.synced_names.extend(names.map(|(path, inode)| (path.clone(), inode.clone())));
+    }
+
+    fn space(&self, path: &Path) -> FreeSpace {
+        let volume_of = |path: &Path| {
+            let mut volumes = (1..).zip(&self.capacities);
+            volumes.find(|(_, (root, _))| path.starts_with(root)).map(|(id, (_, size))| (id, *size))
+        };
+        let Some((volume, total_bytes)) = volume_of(path) else {
+            let bytes = FreeSpace::UNLIMITED_BYTES;
+            return FreeSpace { volume: 0, free_bytes: bytes, total_bytes: bytes };
+        };
+        let files = self.names.iter().filter(|(name, _)| volume_of(name) == volume_of(path));
+        let used: u64 = files.map(|(_, file)| file.lock().bytes.len() as u64).sum();
+        FreeSpace { volume, free_bytes: total_bytes.saturating_sub(used), total_bytes }
     }
 
     fn next_fault(&mut self) -> Option<WriteFault> {
@@ -191,8 +219,8 @@ impl Mount {
         Err(io::Error::other("planned write failure"))
     }
 
-    fn handle(&self, inode: Inode) -> Arc<dyn File> {
-        Arc::new(Handle { mount: self.clone(), inode })
+    fn handle(&self, path: &Path, inode: Inode) -> Arc<dyn File> {
+        Arc::new(Handle { mount: self.clone(), directory: parent(path), inode })
     }
 }
 
@@ -224,12 +252,12 @@ impl Disk for Mount {
             if state.full {
                 return Err(ErrorKind::StorageFull.into());
             }
-            Ok(self.handle(state.names.entry(path.to_owned()).or_default().clone()))
+            Ok(self.handle(path, state.names.entry(path.to_owned()).or_default().clone()))
         })
     }
 
     fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        Ok(self.handle(self.state()?.names.get(path).ok_or(ErrorKind::NotFound)?.clone()))
+        Ok(self.handle(path, self.state()?.names.get(path).ok_or(ErrorKind::NotFound)?.clone()))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -247,10 +275,15 @@ impl Disk for Mount {
     fn sync_dir(&self, path: &Path) -> io::Result<()> {
         self.change(|state| state.require_directory(path).map(|()| state.sync_names(path)))
     }
+
+    fn space(&self, path: &Path) -> io::Result<FreeSpace> {
+        Ok(self.state()?.space(path))
+    }
 }
 
 struct Handle {
     mount: Mount,
+    directory: PathBuf,
     inode: Inode,
 }
 
@@ -272,7 +305,7 @@ impl File for Handle {
             let count = if state.full {
                 state.random.below(bytes.len() as u64) as usize
             } else {
-                bytes.len()
+                bytes.len().min(state.space(&self.directory).free_bytes as usize)
             };
             self.inode.lock().bytes.extend_from_slice(&bytes[..count]);
             if count < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }

@@ -70,6 +70,15 @@ export function errorOf(problem: Problem): Declined | Incompatible {
   return version ? new Incompatible(Number(version)) : new Declined(problem);
 }
 
+/** The server takes nothing that only adds. Reads, removals and purges go on. */
+export class Full extends Error {
+  override readonly name = "Full";
+
+  constructor() {
+    super("the server is full; purge history, or ask its operator for more room");
+  }
+}
+
 /** The authority was restored from a backup, and stopped the group rather than fork it. */
 export class Stopped extends Error {
   override readonly name = "Stopped";

@@ -17,7 +17,7 @@ import type { Card, Hint } from "../wire/records.js";
 import type { MapName, Window } from "../wire/requests.js";
 import type { Hash, Signed } from "../wire/state.js";
 import { Directory, type User } from "./directory.js";
-import { errorForEntry, Incompatible, OutcomeUnknown, Refused, Stopped, Unreachable } from "./errors.js";
+import { errorForEntry, Full, Incompatible, OutcomeUnknown, Refused, Stopped, Unreachable } from "./errors.js";
 import { GroupReader, NO_SLOTS } from "./reader.js";
 import { isAboutTime, Requester } from "./requester.js";
 import { readSaved, writeSaved } from "./saved.js";
@@ -166,8 +166,8 @@ export class Group {
       throw new RangeError(`submit 1 to ${LIMITS.entries} entries`);
     for (const { stream } of entries) await this.parts.reader.makeRoomForReceipt(stream, never());
     return this.parts.requester.submit(entries, never()).catch((error: unknown) => {
-      const isUnsigned = error instanceof Unreachable || error instanceof Stopped || error instanceof Incompatible;
-      throw isUnsigned ? new OutcomeUnknown(entries, error) : error;
+      const isUnsigned = [Unreachable, Stopped, Incompatible, Full].some((kind) => error instanceof kind);
+      throw isUnsigned && error instanceof Error ? new OutcomeUnknown(entries, error) : error;
     });
   }
 

@@ -12,7 +12,7 @@ import type { Frame, Refusal } from "../wire/frames.js";
 import type { Ask, Operation, Request } from "../wire/requests.js";
 import { busyMs, declines, incompatibility, type Route, type Send, type Won } from "./caller.js";
 import type { Directory, User } from "./directory.js";
-import { Declined, Refused, Stopped, Unreachable } from "./errors.js";
+import { Declined, Full, Refused, Stopped, Unreachable } from "./errors.js";
 import { Ledger } from "./ledger.js";
 import { Outage, retryPauseMs } from "./outage.js";
 import { sleep } from "./timing.js";
@@ -145,6 +145,7 @@ export class Requester {
         const incompatible = incompatibility(error);
         if (incompatible) throw incompatible;
         if (await this.isStopped(error, signal)) throw new Stopped();
+        if (declines(error).some(({ problem }) => problem.kind === "Full")) throw new Full();
         const [now, askedMs] = [performance.now(), busyMs(error)];
         const pauseMs = retryPauseMs(this.outage.failed(began), timeLimitMs, askedMs);
         if (now + pauseMs >= began + timeLimitMs) throw error;

@@ -10,7 +10,7 @@ import type { Hash, Key } from "../wire/state.js";
 import type { Route, Won } from "./caller.js";
 import { type Cursor, cursorAfter, cursorAt, wasDelivered } from "./cursors.js";
 import type { Directory, User } from "./directory.js";
-import { Declined, Forked, Incompatible, Refused, Stopped } from "./errors.js";
+import { Declined, Forked, Full, Incompatible, Refused, Stopped } from "./errors.js";
 import { retryPauseMs } from "./outage.js";
 import { type GroupReader, NO_SLOTS, newest, PAGE_SLOTS } from "./reader.js";
 import type { Reply, Requester } from "./requester.js";
@@ -144,7 +144,7 @@ export class Follower {
           yield* this.tail(opened);
         } catch (cause) {
           if (this.signal.aborted) return;
-          if (cause instanceof Stopped || cause instanceof Incompatible) throw cause;
+          if (cause instanceof Stopped || cause instanceof Incompatible || cause instanceof Full) throw cause;
           // `NoAccess` comes from a gap in a stream that the user has just left, and the next snapshot says so.
           if (cause instanceof Forked || (cause instanceof Refused && cause.refusal !== "NoAccess")) throw cause;
           if (opened) this.parts.user.caller.demote(opened.route);

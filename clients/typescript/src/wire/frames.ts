@@ -34,7 +34,7 @@ export const Verdict = variants({
   Committed: { value: Header },
   Joined: {},
   Refused: { value: Refusal },
-  Handoff: { value: variants({ Declined: {}, Stalled: {}, CopyFailed: {}, Incompatible: { value: u8 } }) },
+  Handoff: { value: variants({ Declined: {}, Stalled: {}, CopyFailed: {}, Incompatible: { value: u8 }, NoRoom: {} }) },
   Pages: { value: Hash },
   Offers: { value: list(Offer, 256) },
 });
@@ -88,6 +88,7 @@ export const Problem = variants({
   NotAllowed: {},
   BadRequest: { value: string },
   Stopped: {},
+  Full: {},
 });
 export type Problem = Infer<typeof Problem>;
 

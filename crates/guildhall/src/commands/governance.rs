@@ -57,6 +57,9 @@ async fn hand_off(account: &mut Account, group: &str, server: Option<Hint>) -> O
         Error::HandoffFailed(HandoffOutcome::Declined) => Failure::from(error).next(
             "ask its operator to add your key (`guildhall key show`) to `handoffs` under [allow]",
         ),
+        Error::HandoffFailed(HandoffOutcome::NoRoom) => {
+            Failure::from(error).next("purge history, or ask its operator for more room")
+        }
         Error::HandoffFailed(HandoffOutcome::Incompatible(_)) => Failure::from(error)
             .next("the older of the two servers must be upgraded; `guildhall status` shows each one's build"),
         _ => error.into(),

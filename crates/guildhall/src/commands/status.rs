@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use guildhall_server::{GroupStatus, Mismatches, Status};
+use guildhall_server::{DiskStatus, GroupStatus, Mismatches, Status};
 use serde_json::json;
 
 use super::values;
@@ -96,6 +96,13 @@ fn describe(status: &Status) -> Vec<String> {
         if status.serving { "serving" } else { "NOT SERVING" },
     )];
     lines.push(format!("  build {}", status.build));
+    let DiskStatus { is_full, room_bytes, reserve_bytes, refusals } = status.disk;
+    lines.push(format!(
+        "  disk: {}room for {} MiB above a reserve of {} MiB; requests refused: {refusals}",
+        if is_full { "THE SERVER IS FULL, and takes only removals and purges; " } else { "" },
+        room_bytes >> 20,
+        reserve_bytes >> 20,
+    ));
     lines.extend(status.logs.iter().map(describe_log));
     lines.extend(status.version_mismatches.iter().map(|(peer, seen)| {
         let Mismatches { calls, version, server } = seen;

@@ -94,6 +94,9 @@ fn publish(status: &Status) {
     gauge!("guildhall_open_tails").set(status.open_tails as f64);
     gauge!("guildhall_damaged_values").set(status.damaged_values as f64);
     gauge!("guildhall_diverged_logs").set(status.diverged_logs.len() as f64);
+    gauge!("guildhall_disk_full").set(u8::from(status.disk.is_full));
+    gauge!("guildhall_disk_room_bytes").set(status.disk.room_bytes as f64);
+    metrics::counter!("guildhall_disk_refusals_total").absolute(status.disk.refusals);
     let is_unconfirmed = status.logs.iter().any(|log| log.unconfirmed_time.is_some());
     gauge!("guildhall_time_unconfirmed").set(u8::from(is_unconfirmed));
     for log in &status.logs {

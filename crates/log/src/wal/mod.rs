@@ -57,6 +57,7 @@ struct State {
     next_ticket: u64,
     writing_since: Option<Instant>,
     write_error: Option<String>,
+    suspension: Option<String>,
     damage: Option<String>,
     is_own: bool,
 }
@@ -96,6 +97,7 @@ impl Wal {
             next_ticket: 1,
             writing_since: None,
             write_error: None,
+            suspension: None,
             damage,
             is_own: files.is_own(),
         };
@@ -137,7 +139,13 @@ impl Wal {
         let state = self.state.lock();
         let stalled = state.writing_since.filter(|since| since.elapsed() > DISK_STALL);
         let stall = stalled.map(|since| format!("a write has taken {:.0?}", since.elapsed()));
-        state.write_error.clone().or_else(|| state.damage.clone()).or(stall)
+        let lasting = [&state.write_error, &state.damage, &state.suspension];
+        lasting.into_iter().find_map(Clone::clone).or(stall)
+    }
+
+    /// Reports `reason` as trouble, although writes work.
+    pub fn suspend(&self, reason: Option<String>) {
+        self.state.lock().suspension = reason;
     }
 
     pub fn append(&self, entries: Vec<Entry>, when_synced: impl FnOnce() + Send + 'static) {

@@ -15,6 +15,7 @@ use crate::answer::{Answer, bad_request};
 use crate::history::{ReadError, Reader};
 use crate::machine::{Command, Halt, Known, Outcome, TenureId};
 use crate::shard::Shard;
+use crate::space::{COMMAND_BYTES, Floor};
 
 impl Server {
     pub(crate) async fn found(&self, charter: Signed<Charter>) -> Answer<Frame> {
@@ -35,6 +36,7 @@ impl Server {
         };
         let mut founded = self.founded_by(charter.clone()).await?;
         if founded.is_none() {
+            let _booking = self.space.book(Floor::Additions, COMMAND_BYTES).await?;
             let known = Known { chain, card: None };
             founded = match self.shards[log]
                 .propose(&Command::Found { known: known.clone(), key })
@@ -68,7 +70,7 @@ impl Server {
         if let Some(better) =
             Known::from_part(Some(&ours), group, &part).and_then(|shown| ours.improved_by(&shown))
         {
-            shard.propose(&Command::Learn(better)).await?;
+            self.file(&better).await?;
         }
         if let Some(statement) =
             statement.as_ref().and_then(|signed| check_statement(&ours.chain, signed).ok())

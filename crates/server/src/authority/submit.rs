@@ -113,6 +113,7 @@ impl Seat {
             writes.extend(outcome.is_none().then_some(write));
             known.push(outcome);
         }
+        let _booking = self.server.space.book_writes(&recent.group, &writes).await?;
         self.cite(&mut writes).await?;
         let mut written = Vec::with_capacity(writes.len());
         let cut = loop {

@@ -10,7 +10,7 @@ use crate::machine::{Group, Phase};
 use crate::peer::{Part, part};
 
 /// The slots in one request. The target applies them in one step, while other groups wait.
-const CHUNK_BYTES: usize = 512 << 10;
+pub const CHUNK_BYTES: usize = 512 << 10;
 /// What a run costs beside its slots.
 const RUN_BYTES: usize = 64;
 const OPENING_BYTES: usize = 2 << 10;

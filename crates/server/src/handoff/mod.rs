@@ -11,7 +11,7 @@ use std::sync::Arc;
 use guildhall_host::Task;
 
 pub use order::{fate, order};
-pub use target::{copy, offer, refusals, settled};
+pub use target::{copy, fits, offer, refusals, settled};
 
 use crate::Server;
 use crate::shard::Shard;

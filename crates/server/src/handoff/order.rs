@@ -12,6 +12,9 @@ use crate::authority::{Load, Seat};
 use crate::machine::{Command, Outcome, Phase, SourceStep, TenureId};
 use crate::peer::PeerFrame;
 
+/// What the steps of one attempt and its notice take of the reserve.
+const ATTEMPT_BYTES: usize = 4 << 10;
+
 /// Begins an attempt, or finds the same one under way, and answers when it has ended.
 pub async fn order(seat: Seat, ask: Signed<Ask>, relay: Option<PublicKey>) -> Answer {
     let Operation::HandOff { order, target } = &ask.value.operation else {
@@ -37,6 +40,7 @@ pub async fn order(seat: Seat, ask: Signed<Ask>, relay: Option<PublicKey>) -> An
             Some(_) => return Err(refuse(Refusal::HandoffUnderWay)),
             None => {}
         }
+        seat.server.space.admit_member(&cut.group, user, ATTEMPT_BYTES)?;
         let (attempt, step) = (
             charge.attempt + 1,
             SourceStep::Begin {

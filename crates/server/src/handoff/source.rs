@@ -13,7 +13,7 @@ use guildhall_protocol::{Claim, Frame, HandoffOutcome, Problem, Record};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::copy::{Pass, Sizes};
+use super::copy::{CHUNK_BYTES, Pass, Sizes};
 use crate::authority::{COPY_PIECES_MAX, Seat};
 use crate::machine::{Attempt, Command, Group, Phase, Refusals, SourceStep, Then};
 use crate::peer::{Heard, Part, PeerFrame, PeerRequest};
@@ -143,6 +143,9 @@ impl Driver {
             Some(Heard::Client(Frame::Problem(Problem::NotAllowed | Problem::BadRequest(_)))) => {
                 Err(Failure::Final(HandoffOutcome::Declined))
             }
+            Some(Heard::Client(Frame::Problem(Problem::Full))) => {
+                Err(Failure::Final(HandoffOutcome::NoRoom))
+            }
             _ => Err(Failure::Again),
         }
     }
@@ -218,10 +221,26 @@ impl Driver {
         Ok(())
     }
 
+    /// The size counts hidden circles. So it is told only to a target that has accepted, which the
+    /// copy would show as much, and of which the members will hear.
+    async fn ask_for_room(&self, group: Arc<Group>) -> Result<(), Failure> {
+        let size = move |archive: &_, _| Ok(group.size_bytes(archive));
+        let bytes = self.seat.shard().holdings.read_for_copy(size).await.or(Err(Failure::Again))?;
+        // The first request of a smaller copy asks the same.
+        if bytes > CHUNK_BYTES as u64 {
+            let (tenure, attempt) = (self.seat.id.next(), self.number);
+            self.call(PeerRequest::Fits { tenure, attempt, bytes }).await?;
+        }
+        Ok(())
+    }
+
     /// One pass while the group is served, and the freeze once little is left.
     async fn copy(&mut self, group: Arc<Group>) -> Result<(), Failure> {
         if self.passes >= PASSES_MAX {
             return Err(Failure::Final(HandoffOutcome::Stalled));
+        }
+        if self.passes == 0 && self.sizes.as_ref().is_some_and(Sizes::is_empty) {
+            self.ask_for_room(group.clone()).await?;
         }
         let deadline = *self.deadline.lock();
         let sent = self.send(group, Then::Wait).await;

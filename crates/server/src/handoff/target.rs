@@ -20,11 +20,14 @@ use crate::machine::{
     Then, View,
 };
 use crate::peer::{Heard, Part, PeerFrame, PeerRequest, ReplicaRequest, all_replicas_say};
+use crate::space::{Booking, COMMAND_BYTES, Floor};
 
 /// How long a request waits for the ones before it, or for the disk to keep up.
 const TURN_WAIT: Duration = Duration::from_secs(5);
 /// A request this small is checked at once, and so waits for no other copy: about a millisecond.
 const INLINE_BYTES: usize = 16 << 10;
+/// What the source of a ready copy may put in the reserve, for each stream.
+const SEAL_ALLOWANCE_BYTES: i64 = 8 << 10;
 const FATE_PAUSE: Duration = Duration::from_secs(1);
 /// A copy that is not ready is dropped when its source has been silent for this long.
 const ABANDONED: Duration = Duration::from_secs(600);
@@ -79,6 +82,7 @@ pub async fn offer(
     if !config.can_govern() || !(is_renewal || is_admitted) {
         return Err(Problem::NotAllowed.into());
     }
+    let _booking = server.space.book(Floor::Copies, records.len() * COMMAND_BYTES).await?;
     let chain = server.host.threads.bulk(move || Chain::verify(id.group, &records)).await;
     let chain = chain.map_err(unverified)?;
     let key = SecretKey::from_seed(server.host.random.bytes());
@@ -88,6 +92,31 @@ pub async fn offer(
         TargetStep::Accept { known, key, incoming: Incoming { source, succession, ready: None } };
     shard.propose(&Command::Target { tenure: id, attempt, step }).await?;
     Ok(held(&shard.view()).unwrap_or(PeerFrame::No))
+}
+
+/// `Full` if `bytes` more of the caller's copy would not fit. They are counted again as they come.
+pub async fn fits(seat: &Seat, caller: PublicKey, attempt: u64, bytes: u64) -> Answer<PeerFrame> {
+    let _ticket = seat.server.admission.admit(vec![Load::Errands])?;
+    if incoming(&*seat.shard().confirmed_view().await?, seat.id, attempt, caller).is_none() {
+        return Ok(PeerFrame::No);
+    }
+    let space = &seat.server.space;
+    if space.fits(bytes) { Ok(PeerFrame::Yes) } else { Err(space.refuse().into()) }
+}
+
+/// A ready copy may have been released, so its seals are taken even into the reserve, a few times.
+async fn book<'a>(
+    seat: &'a Seat,
+    copy: &Group,
+    source: PublicKey,
+    bytes: usize,
+) -> Result<Option<Booking<'a>>, Problem> {
+    let space = &seat.server.space;
+    if copy.is_unfinished_copy() {
+        return space.book(Floor::Copies, bytes).await.map(Some);
+    }
+    let allowance = SEAL_ALLOWANCE_BYTES * (copy.streams.len() as i64 + 16);
+    space.admit((seat.id.group, source), bytes + COMMAND_BYTES, allowance).map(|()| None)
 }
 
 /// The copy, once it reaches the start of every run and its replica has room for more.
@@ -144,6 +173,7 @@ pub async fn copy(
     let (shard, id) = (seat.shard(), seat.id);
     let _ticket = admit_piece(seat, caller, attempt).await?;
     let propose = async |step| shard.propose(&Command::Target { tenure: id, attempt, step }).await;
+    let bytes = weight(&parts);
     let runs = match verify(seat, parts).await {
         Ok(runs) => runs,
         Err(flaw) => {
@@ -154,6 +184,7 @@ pub async fn copy(
     };
     let mut outcome = Outcome::NotNow;
     if let Some(group) = await_turn(seat, caller, attempt, &runs).await? {
+        let _booking = book(seat, &group, caller, bytes).await?;
         let runs = beyond(seat, group, runs).await?;
         outcome = propose(TargetStep::Import { runs, then: then.clone() }).await?;
     }
@@ -168,8 +199,17 @@ pub async fn copy(
         (_, Some(_)) if matches!(outcome, Outcome::NotNow) => {
             return Err(Problem::Unavailable.into());
         }
+        (_, None) => return gone(seat),
         _ => PeerFrame::No,
     })
+}
+
+/// The answer about a copy that is not here. It may have been dropped for lack of room.
+fn gone(seat: &Seat) -> Answer<PeerFrame> {
+    match seat.server.space.has_room(Floor::Copies) {
+        true => Ok(PeerFrame::No),
+        false => Err(seat.server.space.refuse().into()),
+    }
 }
 
 /// Whether the tenure has been activated on all three replicas.
@@ -212,7 +252,9 @@ pub async fn await_fate(seat: Seat, attempt: u64, source: Hint) {
             .filter(|chain| chain.records().starts_with(charge.chain.records()))
             .find_map(|chain| Some(chain.tenure(id.number)?.key));
         let even_ready = named.map_or(is_dead, |named| named != charge.key.public());
-        if even_ready || heard.elapsed() > ABANDONED {
+        let is_in_the_way = !server.space.has_room(Floor::Additions)
+            && charge.incoming().is_some_and(|copy| copy.ready.is_none());
+        if even_ready || is_in_the_way || heard.elapsed() > ABANDONED {
             let step = TargetStep::Discard { even_ready };
             let _ = seat.shard().propose(&Command::Target { tenure: id, attempt, step }).await;
             heard = Instant::now();
@@ -228,6 +270,7 @@ pub async fn refusals(
     rows: Vec<Refused>,
 ) -> Answer<PeerFrame> {
     let _ticket = admit_piece(seat, caller, attempt).await?;
+    let _booking = seat.server.space.book(Floor::Copies, size_of_val(&rows[..])).await?;
     let command = Command::Target { tenure: seat.id, attempt, step: TargetStep::Refusals(rows) };
     let is_taken = matches!(seat.shard().propose(&command).await?, Outcome::Done);
     Ok(if is_taken { PeerFrame::Yes } else { PeerFrame::No })
@@ -244,7 +287,7 @@ async fn admit_piece(seat: &Seat, caller: PublicKey, attempt: u64) -> Answer<Tic
     }
     if !is_expected() {
         let has_activated = shard.view().has_activated(id);
-        return Err(if has_activated { PeerFrame::Yes } else { PeerFrame::No }.into());
+        return Err(if has_activated { PeerFrame::Yes } else { gone(seat)? }.into());
     }
     admission.admit(vec![Load::Copy(id.group.stream()), Load::Copies(caller)])
 }

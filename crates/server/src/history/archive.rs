@@ -13,6 +13,7 @@ use quick_cache::sync::Cache;
 use tokio::sync::Notify;
 
 use super::{BLOCK_SLOTS, Block, Stream};
+use crate::space::Volumes;
 
 const BLOCK_CACHE_BYTES: u64 = 32 << 20;
 const SPAN_CACHE_BYTES: u64 = 16 << 20;
@@ -53,6 +54,8 @@ impl<K> Weighter<K, Span> for BySize {
 
 pub struct Archive {
     pub store: Arc<dyn Store>,
+    /// Asked for room before blocks are written. `None` outside a running replica.
+    pub volumes: Option<Arc<Volumes>>,
     /// By key, [`Stream::scrubbed`] and the slots needed, so that no later view finds a block from
     /// before a purge or from before it grew.
     pub(super) blocks: Cache<(Key, u64, u64), Arc<Block>, BySize>,
@@ -69,6 +72,7 @@ impl Archive {
     pub fn new(store: Arc<dyn Store>) -> Self {
         Self {
             store,
+            volumes: None,
             blocks: Cache::with_weighter(256, BLOCK_CACHE_BYTES, BySize),
             nodes: Cache::new(NODE_CACHE_ITEMS),
             spans: Cache::with_weighter(256, SPAN_CACHE_BYTES, BySize),
@@ -190,27 +194,36 @@ impl Archive {
         Ok(())
     }
 
+    /// The bytes of a stream's blocks, stored or not. Reads no file.
+    pub fn size_of(&self, stream: &Stream) -> u64 {
+        let end = stream.unsaved.get_min().map_or(stream.size() / BLOCK_SLOTS, |(index, _)| *index);
+        let stored = self.store.lengths(stream.space, 0..end).into_iter().map(u64::from);
+        stored.sum::<u64>() + (stream.unsaved_bytes() + stream.open.block().slots.0.len()) as u64
+    }
+
     /// Waits for any other writer of blocks to finish.
     pub fn writer(&self) -> BlockWriter<'_> {
         let _only = self.writing.lock();
-        BlockWriter { store: &*self.store, batch: Batch::default(), bytes: 0, _only }
+        BlockWriter { archive: self, batch: Batch::default(), bytes: 0, has_copy: false, _only }
     }
 }
 
 /// Writes blocks in bounded memory. A block is safe to store before the checkpoint that counts
 /// it, because every replica makes the same one, and a purge is committed before it is applied.
 pub struct BlockWriter<'a> {
-    store: &'a dyn Store,
+    archive: &'a Archive,
     pub batch: Batch,
     bytes: usize,
+    /// Some of the blocks belong to a copy that may yet be dropped.
+    pub has_copy: bool,
     _only: parking_lot::MutexGuard<'a, ()>,
 }
 
 impl BlockWriter<'_> {
     pub fn put(&mut self, key: Key, block: &Block) -> Result<(), StoreError> {
-        if self.bytes >= BATCH_BYTES {
-            self.bytes = 0;
-            self.store.commit(std::mem::take(&mut self.batch))?;
+        let step_bytes = self.archive.volumes.as_ref().map_or(usize::MAX, |it| it.step_bytes());
+        if self.bytes >= BATCH_BYTES.min(step_bytes) {
+            self.write()?;
         }
         self.bytes += block.slots.0.len();
         let life = if block.slots.count() == BLOCK_SLOTS { Life::Sealed } else { Life::Changing };
@@ -218,7 +231,16 @@ impl BlockWriter<'_> {
         Ok(())
     }
 
-    pub fn commit(self) -> Result<(), StoreError> {
-        self.store.commit(self.batch)
+    pub fn commit(mut self) -> Result<(), StoreError> {
+        self.write()
+    }
+
+    fn write(&mut self) -> Result<(), StoreError> {
+        let (Archive { store, volumes, .. }, bytes) =
+            (self.archive, std::mem::take(&mut self.bytes));
+        if let Some(volumes) = volumes.as_ref().filter(|_| bytes > 0) {
+            volumes.make_room(&**store, bytes, self.has_copy)?;
+        }
+        store.commit(std::mem::take(&mut self.batch))
     }
 }

@@ -6,6 +6,7 @@ use crate::Server;
 use crate::answer::{Answer, bad_request};
 use crate::authority::Load;
 use crate::machine::{Command, Outcome};
+use crate::space::{COMMAND_BYTES, Floor};
 
 impl Server {
     pub(crate) async fn register(&self, registration: Signed<Registration>) -> Answer<Frame> {
@@ -25,6 +26,7 @@ impl Server {
         if home != self.config.key.public() || !self.signatures.holds(GroupId::ZERO, claim).await {
             return Err(bad_request("the registration is not signed for this server"));
         }
+        let _booking = self.space.book(Floor::Additions, COMMAND_BYTES).await?;
         match self.shards[0].propose(&Command::Register { user, handle }).await? {
             Outcome::Done => Ok(Frame::Done),
             _ => Err(Problem::HandleTaken.into()),

@@ -11,11 +11,14 @@ use guildhall_protocol::{ChainPart, Frame, GroupId, Hint, Lookup, Problem, Reque
 use crate::Server;
 use crate::answer::Answer;
 use crate::authority::Load;
-use crate::machine::{Command, Known};
+use crate::machine::{Command, Group, Known, TenureId};
 use crate::peer::Heard;
+use crate::space::{COMMAND_BYTES, Floor};
 
 /// How long a lookup waits for its hints.
 const LOOKUP_WAIT: Duration = Duration::from_secs(1);
+/// How long a full server keeps a chain in memory, so that its users can go on reading.
+const UNFILED_FOR: Duration = Duration::from_secs(60);
 const CROWDED_WAIT_MS: u32 = 5000;
 
 impl Server {
@@ -45,12 +48,29 @@ impl Server {
         learning.insert(group, better.clone());
         let server = self.clone();
         self.spawn(async move {
-            let command = Command::Learn((*better).clone());
-            while server.shard(group).propose(&command).await.is_err() {
+            while let Err(problem) = server.file(&better).await {
+                if problem == Problem::Full {
+                    tokio::time::sleep(UNFILED_FOR).await;
+                    break;
+                }
                 tokio::time::sleep(Duration::from_secs(1)).await;
             }
             server.home.learning.write().retain(|_, latest| !Arc::ptr_eq(latest, &better));
         });
+    }
+
+    /// A chain that may end a tenure here is filed even on a full disk.
+    pub(crate) async fn file(&self, known: &Known) -> Result<(), Problem> {
+        let (group, records) = (known.chain.group(), known.chain.records().len());
+        let (shard, tenure) = (self.shard(group), |number| TenureId { group, number });
+        let is_behind = |held: &Arc<Group>| held.charge.chain.records().len() < records;
+        let tenures = tenure(0)..=tenure(u32::MAX);
+        let may_end = shard.view().groups.range(tenures).any(|(_, held)| is_behind(held));
+        let _booking = match self.space.book(Floor::Additions, records * COMMAND_BYTES).await {
+            Err(_) if may_end => None,
+            booking => Some(booking?),
+        };
+        shard.propose(&Command::Learn(known.clone())).await.map(drop).or(Err(Problem::Unavailable))
     }
 
     pub(crate) async fn chain(&self, group: GroupId, had: u32) -> Answer<Frame> {

@@ -200,6 +200,16 @@ impl Group {
         self.group_wide()?.state().roster.get(user)
     }
 
+    /// Whether this is an incoming copy that may still be dropped.
+    pub fn is_unfinished_copy(&self) -> bool {
+        self.charge.incoming().is_some_and(|copy| copy.ready.is_none())
+    }
+
+    /// About what a copy of the group takes on disk. It looks at every block's entry in the index.
+    pub fn size_bytes(&self, archive: &crate::history::Archive) -> u64 {
+        self.streams.values().map(|stream| archive.size_of(stream)).sum()
+    }
+
     pub fn circles_of(&self, user: &PublicKey) -> &[StreamId] {
         self.circles.of(user)
     }

@@ -118,6 +118,7 @@ impl guildhall_log::Machine for Machine {
     fn apply(&mut self, time: Time, command: Bytes) -> Outcome {
         self.holdings.applied.fetch_add(1, Ordering::SeqCst);
         self.bytes_since += command.len();
+        self.holdings.usage.note_applied(command.len());
         let (format, command) = Command::decode(&command).expect("a replica proposed the command");
         self.view.replays_format1 = format == 1;
         if period(time) != period(self.view.time) {
@@ -169,8 +170,11 @@ impl guildhall_log::Machine for Machine {
         self.saving = Some(result);
         (self.saved_at, self.bytes_since) = (Instant::now(), 0);
         let (holdings, threads) = (self.holdings.clone(), self.holdings.host.threads.clone());
+        let applied_bytes = holdings.usage.applied_bytes();
         let save = move || {
-            let saved = holdings.save(&view, &last, mark).map_err(io::Error::other)?;
+            let saved = holdings.save(&view, &last, mark);
+            holdings.usage.note_checkpoint(applied_bytes, saved.is_ok());
+            let saved = saved.map_err(io::Error::other)?;
             // The next checkpoint is compared with this view, which must not keep its blocks alive.
             view.forget(&saved.streams);
             let _ = done.send((view, saved));

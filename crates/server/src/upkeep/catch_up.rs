@@ -122,7 +122,10 @@ impl CatchUp {
         if start >= end {
             return Ok(None);
         }
-        let Holdings { host, config, .. } = &*self.holdings;
+        let Holdings { host, config, usage, .. } = &*self.holdings;
+        if usage.sits_out() {
+            return Err(io::Error::new(io::ErrorKind::StorageFull, "the copy would not fit"));
+        }
         let request = ReplicaRequest::Slots { tenure, stream, start, end };
         match ask_replica(host, config, self.from, &request).await {
             Some(PeerFrame::Part((run, opening))) if run.start == start => {

@@ -75,6 +75,9 @@ pub async fn answer_replica(server: &Server, request: ReplicaRequest) -> Answer<
             let shard = server.shards.get(usize::from(log)).ok_or(PeerFrame::No)?;
             return Ok(PeerFrame::Digests(shard.holdings.comparison.digests.lock().clone()));
         }
+        ReplicaRequest::Space { from, reading } => {
+            return Ok(PeerFrame::Space(crate::space::answer(server, from, reading)));
+        }
         ReplicaRequest::Holds { tenure } => {
             let holds = server.shard(tenure.group).view().has_activated(tenure);
             return Ok(if holds { PeerFrame::Yes } else { PeerFrame::No });

@@ -29,6 +29,7 @@ async fn false_target(
             PeerRequest::Copy { runs, then, .. } => {
                 answer(runs.first().map(|(run, _)| run.start), then)?
             }
+            PeerRequest::Fits { .. } => PeerFrame::Yes,
             _ => return None,
         };
         Some(frame.to_bytes())

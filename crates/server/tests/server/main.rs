@@ -10,6 +10,7 @@ mod divergence;
 mod erasure;
 mod false_peers;
 mod former_authority;
+mod full_disks;
 mod handoffs;
 mod harness;
 mod homes;

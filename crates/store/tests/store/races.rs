@@ -67,6 +67,9 @@ impl Disk for Spy {
     fn remove(&self, path: &Path) -> io::Result<()> {
         self.disk.remove(path)
     }
+    fn space(&self, path: &Path) -> io::Result<guildhall_host::FreeSpace> {
+        self.disk.space(path)
+    }
     fn sync_dir(&self, path: &Path) -> io::Result<()> {
         self.disk.sync_dir(path)
     }

@@ -59,6 +59,7 @@ fn frames() -> Vec<Frame> {
         Problem::HandleTaken,
         Problem::NotAllowed,
         Problem::Stopped,
+        Problem::Full,
         Problem::BadRequest("why".into()),
     ];
     let answered = [
@@ -147,6 +148,7 @@ pub fn all() -> Value {
             "Verdict",
             verdicts(2).chain(verdicts(3)).chain([
                 Verdict::Handoff(HandoffOutcome::Incompatible(3)),
+                Verdict::Handoff(HandoffOutcome::NoRoom),
                 Verdict::Joined,
                 Verdict::Pages(Hash([5; 32])),
             ]),

@@ -94,6 +94,7 @@ impl Saver<'_> {
         for (_, old, stream) in diff(old.map_or(&empty, |old| &old.streams), &new.streams) {
             is_changed |= old.is_none() || stream.is_none();
             if let Some(stream) = stream {
+                self.blocks.has_copy |= new.is_unfinished_copy() && stream.has_unsaved();
                 self.stream(new.id(), old, stream)?;
             }
         }
