@@ -9,6 +9,12 @@ pub trait Threads: Send + Sync + 'static {
     /// Runs a short job that a commit waits for and that blocks, such as an fsync.
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
 
+    /// Runs a short blocking read that a request waits for. Callers decide how many of these there
+    /// are, so they must never queue ahead of [`Threads::spawn_blocking`].
+    fn spawn_read(&self, job: Box<dyn FnOnce() + Send>) {
+        self.spawn_blocking(job);
+    }
+
     /// Runs a long blocking job that writers may come to wait for, such as a checkpoint or a part
     /// of a copy. A few threads take these in turn, at the live threads' priority.
     fn spawn_bulk(&self, job: Box<dyn FnOnce() + Send>);
@@ -24,6 +30,11 @@ impl dyn Threads {
     /// Awaits the result of [`Threads::spawn_blocking`].
     pub async fn blocking<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
         result_of(job, |job| self.spawn_blocking(job)).await
+    }
+
+    /// Awaits the result of [`Threads::spawn_read`].
+    pub async fn read<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        result_of(job, |job| self.spawn_read(job)).await
     }
 
     /// Awaits the result of [`Threads::spawn_bulk`].

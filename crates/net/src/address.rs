@@ -4,20 +4,13 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use guildhall_host::NetError;
 
-const CANDIDATES_MAX: usize = 8;
-
-/// Resolves `host:port`. The caller connects to exactly these results, so a name cannot pass the
-/// check with one address and then be dialled at another.
-pub(crate) async fn resolve(
-    address: &str,
+/// Those of a name's addresses that may be called. The caller connects to exactly these, so a name
+/// cannot pass the check with one address and then be dialled at another.
+pub(crate) fn allowed(
+    mut found: Vec<SocketAddr>,
     allow_private: bool,
     allow_loopback: bool,
 ) -> Result<Vec<SocketAddr>, NetError> {
-    let mut found: Vec<_> = tokio::net::lookup_host(address)
-        .await
-        .map_err(|error| NetError::Unreachable(error.to_string()))?
-        .take(CANDIDATES_MAX)
-        .collect();
     if found.is_empty() {
         return Err(NetError::Unreachable("the name has no address".into()));
     }
@@ -61,14 +54,12 @@ fn is_public_v6(address: Ipv6Addr) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
-
     use super::*;
 
     #[test]
     fn allowing_loopback_opens_no_other_private_address() {
-        // A literal address resolves at once, and nothing is sent to it.
-        let allowed = |address| resolve(address, false, true).now_or_never().unwrap().map(drop);
+        let allowed =
+            |address: &str| allowed(vec![address.parse().unwrap()], false, true).map(drop);
         assert_eq!(allowed("127.0.0.1:1"), Ok(()));
         assert_eq!(allowed("10.0.0.1:1"), Err(NetError::Forbidden));
     }

@@ -11,21 +11,21 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, Stream};
-use guildhall_host::{Call, Lane, Net, NetError, Reply, Route, Task, Threads};
+use guildhall_host::{Call, Lane, Net, NetError, OpenFiles, Reply, Route, Task, Threads};
 use h2::RecvStream;
 use h2::client::{ResponseFuture, SendRequest};
 use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{Request, StatusCode, Uri, header};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, timeout};
 
 use crate::connect::{Dial, Target, connect};
 use crate::drive::{Endpoint, drive};
 use crate::link::Link;
 use crate::watch::Patience;
-use crate::{Identity, lane_name, path};
+use crate::{Identity, Resolver, lane_name, path};
 
 /// Live work may keep a healthy peer's history threads waiting for seconds.
 const HISTORY_PATIENCE_FACTOR: u32 = 10;
@@ -49,6 +49,10 @@ pub struct NetOptions {
     /// Past this many connections, the longest unused is closed. If all are in use, calls that
     /// need another fail, except to replicas.
     pub connections_max: usize,
+    /// One permit for each socket that is open or connecting, except to replicas. Clones share it.
+    pub sockets: Arc<Semaphore>,
+    /// Resolves names. Clones share its limit.
+    pub resolver: Arc<Resolver>,
     /// Runs history connections. Without it they run with the others.
     pub threads: Option<Arc<dyn Threads>>,
     /// The local address that connections come from, if the system should not choose.
@@ -68,6 +72,8 @@ impl NetOptions {
             dead_after: Duration::from_secs(30),
             idle_after: Duration::from_secs(60),
             connections_max: 256,
+            sockets: Arc::new(Semaphore::new(Semaphore::MAX_PERMITS)),
+            resolver: Arc::new(Resolver::system()),
             threads: None,
             source_ip: None,
             dial: None,
@@ -76,13 +82,16 @@ impl NetOptions {
 
     /// For a server, which follows strangers' hints and so refuses private addresses.
     pub fn server(identity: Identity) -> Self {
+        let sockets = OpenFiles::of_process().outgoing();
         Self {
             identity: Some(identity),
             allow_private_addresses: false,
             connect_timeout: Duration::from_secs(5),
             dead_after: Duration::from_secs(3),
             idle_after: Duration::from_secs(600),
-            connections_max: 8192,
+            // The rest are for those that are closing, and for names with several addresses.
+            connections_max: (sockets - sockets / 6).min(8192),
+            sockets: Arc::new(Semaphore::new(sockets)),
             ..Self::user()
         }
     }
@@ -172,15 +181,20 @@ impl Pool {
                 None => return Err(NetError::Unreachable("too many open connections".into())),
             }
         }
-        let connection = Arc::new_cyclic(|connection| self.open(target, connection.clone()));
+        let connection = Arc::new_cyclic(|connection| self.open(target, route, connection.clone()));
         connections.insert(target.clone(), (connection.clone(), Instant::now()));
         Ok(connection)
     }
 
-    fn open(self: &Arc<Self>, target: &Target, connection: Weak<Connection>) -> Connection {
+    fn open(
+        self: &Arc<Self>,
+        target: &Target,
+        route: Route,
+        connection: Weak<Connection>,
+    ) -> Connection {
         let (sender, opened) = oneshot::channel();
         let place = Place { pool: Arc::downgrade(self), target: target.clone(), connection };
-        let mut task = run(place, self.options.clone(), sender).boxed();
+        let mut task = run(place, route, self.options.clone(), sender).boxed();
         if let Some(dial) = &self.options.dial {
             task = dial.wrap(task);
         }
@@ -221,11 +235,17 @@ impl Place {
 
 /// A connection's whole life. It leaves the pool before its callers learn of a failure, so that
 /// their next call opens a new one.
-async fn run(place: Place, options: Arc<NetOptions>, opened: oneshot::Sender<Opened>) {
-    let connecting = timeout(options.connect_timeout, Box::pin(connect(&place.target, &options)));
+async fn run(
+    place: Place,
+    route: Route,
+    options: Arc<NetOptions>,
+    opened: oneshot::Sender<Opened>,
+) {
+    let connecting = Box::pin(connect(&place.target, route == Route::Replica, &options));
+    let connecting = timeout(options.connect_timeout, connecting);
     let result =
         connecting.await.unwrap_or_else(|_| Err(NetError::Unreachable("timed out".into())));
-    let (sender, mut http, link) = match result {
+    let (sender, mut http, link, _socket_place) = match result {
         Ok(parts) => parts,
         Err(error) => {
             place.leave();

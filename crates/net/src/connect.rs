@@ -12,6 +12,7 @@ use h2::client::{Connection, SendRequest};
 use rustls::ClientConnection;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Duration, sleep};
 
 use crate::drive::{FRAME_BYTES_MAX, HEADER_BYTES_MAX, SERVER_CALLS_MAX, STREAM_ERRORS_MAX};
@@ -65,13 +66,18 @@ pub(crate) struct Target {
     pub(crate) allow_private: bool,
 }
 
+/// A socket's place in [`NetOptions::sockets`]. Those to fellow replicas need none.
+type Place = Option<OwnedSemaphorePermit>;
+
 pub(crate) async fn connect(
     target: &Target,
+    is_replica: bool,
     options: &NetOptions,
-) -> Result<(SendRequest<Bytes>, Connection<Link>, Link), NetError> {
-    let candidates =
-        address::resolve(&target.address, target.allow_private, options.allow_loopback).await?;
-    let mut socket = dial_any(candidates, target.lane, options).await.map_err(unreachable)?;
+) -> Result<(SendRequest<Bytes>, Connection<Link>, Link, Place), NetError> {
+    let found = options.resolver.find(&target.address, is_replica).await.map_err(unreachable)?;
+    let candidates = address::allowed(found, target.allow_private, options.allow_loopback)?;
+    let (mut socket, place) =
+        dial_any(candidates, target.lane, is_replica, options).await.map_err(unreachable)?;
     let name = ServerName::try_from(lane_name(target.lane)).map_err(unreachable)?;
     let config = Identity::calling(options.identity.as_ref());
     let tls = ClientConnection::new(config, name).map_err(unreachable)?;
@@ -92,7 +98,7 @@ pub(crate) async fn connect(
         .handshake(link.clone())
         .await
         .map_err(unreachable)?;
-    Ok((sender, connection, link))
+    Ok((sender, connection, link, place))
 }
 
 /// The most that an unread reply holds, and that a reply moves in one round trip.
@@ -106,13 +112,17 @@ const fn reply_window_bytes(lane: Lane) -> u32 {
 async fn dial_any(
     candidates: Vec<SocketAddr>,
     lane: Lane,
+    is_replica: bool,
     options: &NetOptions,
-) -> io::Result<Box<dyn ByteStream>> {
-    let dial = async |address| match &options.dial {
-        Some(dial) => dial.dial(address, lane).await,
-        None => {
-            Ok(Box::new(connect_from(options.source_ip, address).await?) as Box<dyn ByteStream>)
-        }
+) -> io::Result<(Box<dyn ByteStream>, Place)> {
+    let dial = async |address| {
+        let place = (!is_replica).then(|| options.sockets.clone().try_acquire_owned());
+        let place = place.transpose().map_err(|_| io::Error::other("too many open connections"))?;
+        let socket: Box<dyn ByteStream> = match &options.dial {
+            Some(dial) => dial.dial(address, lane).await?,
+            None => Box::new(connect_from(options.source_ip, address).await?),
+        };
+        Ok((socket, place))
     };
     let mut attempts = FuturesUnordered::new();
     let mut candidates = candidates.into_iter();

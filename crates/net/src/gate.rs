@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
-use guildhall_host::{Handler, Incoming, Response, Route, ServerKey};
+use guildhall_host::{Handler, Incoming, OpenFiles, Response, Route, ServerKey};
 use http::request::Parts;
 use http::{Method, StatusCode, header};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
-use crate::{listen, path};
+use crate::path;
 
 /// Requests this small are not counted, so a flood of large ones cannot shut out joins.
 const SMALL_REQUEST_BYTES: usize = 4 << 10;
@@ -21,9 +21,10 @@ const REPLICA_REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
 /// What one listener allows. Fellow replicas are exempt from the shared caps on calls and bytes.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Further connections are closed at once. By default 200,000, or seven eighths of the
-    /// process's limit on open files if that is less.
+    /// Further connections are closed at once. By default what [`OpenFiles`] leaves for them.
     pub connections_max: usize,
+    /// So many of those are kept for fellow replicas, or one in 64 if that is more.
+    pub replica_connections: usize,
     /// Further calls get 503.
     pub calls_max: usize,
     /// Open calls on one connection whose caller proved no key. At least 100.
@@ -41,10 +42,17 @@ pub struct Limits {
     pub silence_timeout: Duration,
 }
 
+impl Limits {
+    pub(crate) fn kept_for_replicas(&self) -> usize {
+        self.replica_connections.max(self.connections_max / 64)
+    }
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            connections_max: (listen::open_files_max() / 8 * 7).min(200_000),
+            connections_max: OpenFiles::of_process().incoming(0),
+            replica_connections: 0,
             calls_max: 500_000,
             anonymous_calls_max: 256,
             request_buffer_bytes_max: 256 << 20,

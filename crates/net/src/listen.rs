@@ -3,8 +3,12 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
+use futures::FutureExt;
+use guildhall_host::OpenFiles;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
@@ -12,6 +16,62 @@ use tokio::task::JoinSet;
 /// The kernel lowers this to its own limit.
 const BACKLOG: u32 = 65_535;
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+/// A listener says at most this often that it refuses connections.
+const WARN_PAUSE: Duration = Duration::from_secs(60);
+
+/// A count of open connections. Listeners that are given clones of it share one limit.
+#[derive(Clone, Debug, Default)]
+pub struct Connections(Arc<AtomicUsize>);
+
+/// One connection's place in the count.
+struct Place(Connections);
+
+impl Connections {
+    /// A place, and how many are open with it.
+    fn enter(&self, limit: usize) -> Option<(Place, usize)> {
+        let more = |open| (open < limit).then_some(open + 1);
+        let before = self.0.fetch_update(Ordering::Relaxed, Ordering::Relaxed, more).ok()?;
+        metrics::gauge!("guildhall_connections").increment(1);
+        Some((Place(self.clone()), before + 1))
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.0.0.fetch_sub(1, Ordering::Relaxed);
+        metrics::gauge!("guildhall_connections").decrement(1);
+    }
+}
+
+/// Tells the operator of the connections that one listener's limit has closed.
+pub(crate) struct Refusals {
+    listener: &'static str,
+    count: metrics::Counter,
+    warned_at: parking_lot::Mutex<Option<Instant>>,
+}
+
+impl Refusals {
+    pub(crate) fn new(listener: &'static str) -> Self {
+        let count =
+            metrics::counter!("guildhall_connections_refused_total", "listener" => listener);
+        count.increment(0);
+        Self { listener, count, warned_at: None.into() }
+    }
+
+    pub(crate) fn note(&self, limit: usize) {
+        self.count.increment(1);
+        let mut warned_at = self.warned_at.lock();
+        if warned_at.is_none_or(|at| at.elapsed() >= WARN_PAUSE) {
+            *warned_at = Some(Instant::now());
+            let listener = self.listener;
+            tracing::warn!(
+                listener,
+                limit,
+                "closing new callers: the limit on connections is reached"
+            );
+        }
+    }
+}
 
 /// Binds a listener that can take a rush of connections, and can be bound again at once after a
 /// restart. Needs a tokio runtime.
@@ -35,19 +95,15 @@ pub fn raise_open_file_limit() -> usize {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
-    open_files_max()
-}
-
-pub(crate) fn open_files_max() -> usize {
-    let limit = getrlimit(Resource::Nofile).current;
-    limit.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX)
+    OpenFiles::of_process().0
 }
 
 /// Runs a task for each connection, and tells it how many more connections there is room for.
 /// Dropping the future closes them all.
 pub(crate) async fn accept_all<F: Future<Output = ()> + Send + 'static>(
     listener: TcpListener,
-    connections_max: usize,
+    (count, connections_max): (Connections, usize),
+    refusals: &Refusals,
     run: impl Fn(TcpStream, usize) -> F,
 ) -> Infallible {
     // Accepted sockets inherit this, which saves each a system call.
@@ -65,8 +121,12 @@ pub(crate) async fn accept_all<F: Future<Output = ()> + Send + 'static>(
         match accepted {
             Ok((socket, _)) => {
                 failing = false;
-                if let Some(room) = connections_max.checked_sub(connections.len() + 1) {
-                    connections.spawn(run(socket, room));
+                match count.enter(connections_max) {
+                    Some((place, open)) => {
+                        let connection = run(socket, connections_max - open);
+                        connections.spawn(connection.map(move |()| drop(place)));
+                    }
+                    None => refusals.note(connections_max),
                 }
             }
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}

@@ -17,12 +17,10 @@ use crate::answer::answer;
 use crate::drive::{self, Endpoint, drive};
 use crate::gate::{Gate, Limits};
 use crate::link::{Link, Session};
-use crate::listen::accept_all;
+use crate::listen::{Connections, Refusals, accept_all};
 use crate::watch::Patience;
 use crate::{Identity, lane_name};
 
-/// One connection in this many is kept for fellow replicas.
-const REPLICA_SHARE: usize = 64;
 /// Longer than servers keep their own idle connections, so that the caller is the one to close.
 const SERVER_IDLE_FACTOR: u32 = 10;
 
@@ -33,12 +31,14 @@ pub struct ServeOptions {
     pub threads: Arc<dyn Threads>,
     /// What callers may use.
     pub limits: Limits,
+    /// What counts against the limit on connections.
+    pub connections: Connections,
 }
 
 impl ServeOptions {
     /// The default limits.
     pub fn new(threads: Arc<dyn Threads>) -> Self {
-        Self { threads, limits: Limits::default() }
+        Self { threads, limits: Limits::default(), connections: Connections::default() }
     }
 }
 
@@ -46,6 +46,7 @@ struct Server {
     identity: Identity,
     threads: Arc<dyn Threads>,
     gate: Arc<Gate>,
+    refusals: Refusals,
 }
 
 /// Answers calls until the future is dropped, which closes every connection. It never returns.
@@ -59,7 +60,8 @@ pub async fn serve(
     handler: Arc<dyn Handler>,
 ) {
     let gate = Arc::new(Gate::new(options.limits, Some(identity.key()), handler));
-    let server = Arc::new(Server { identity, threads: options.threads, gate });
+    let refusals = Refusals::new("public");
+    let server = Arc::new(Server { identity, threads: options.threads, gate, refusals });
     let run = |socket, room| {
         let server = server.clone();
         async move {
@@ -69,7 +71,8 @@ pub async fn serve(
             }
         }
     };
-    match accept_all(listener, options.limits.connections_max, run).await {}
+    let limit = (options.connections, options.limits.connections_max);
+    match accept_all(listener, limit, &server.refusals, run).await {}
 }
 
 impl Server {
@@ -84,7 +87,8 @@ impl Server {
         let handshake = Session::handshake(tls.into(), &mut socket);
         let session = timeout(gate.limits.handshake_timeout, handshake).await??;
         let caller = session.peer_key();
-        if room < gate.limits.connections_max / REPLICA_SHARE && !gate.is_replica(caller) {
+        if room < gate.limits.kept_for_replicas() && !gate.is_replica(caller) {
+            self.refusals.note(gate.limits.connections_max);
             return Err(io::Error::other("too many connections"));
         }
         if session.server_name() != Some(lane_name(Lane::History)) {

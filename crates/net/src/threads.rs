@@ -5,7 +5,7 @@ use std::num::NonZero;
 use std::sync::{Arc, OnceLock};
 
 use futures::future::BoxFuture;
-use guildhall_host::Threads;
+use guildhall_host::{OpenFiles, Threads};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinHandle;
 
@@ -27,7 +27,8 @@ pub struct SystemThreads {
     history: OnceLock<Runtime>,
     /// Threads that history tasks are lent to, if this is a server.
     idle: Option<OnceLock<(Runtime, Arc<Spare>)>>,
-    /// Of these two, only the pools for blocking jobs are used.
+    /// Of these three, only the pools for blocking jobs are used.
+    reads: OnceLock<Runtime>,
     bulk: OnceLock<Runtime>,
     background: OnceLock<Runtime>,
 }
@@ -44,8 +45,8 @@ impl SystemThreads {
 
     /// Like [`SystemThreads::new`], for a process that should use only `cores` cores.
     pub fn with_cores(cores: usize) -> Self {
-        let (history, bulk, background) = Default::default();
-        Self { live: Handle::current(), cores, history, idle: None, bulk, background }
+        let (history, reads, bulk, background) = Default::default();
+        Self { live: Handle::current(), cores, history, idle: None, reads, bulk, background }
     }
 
     /// For a server, whose pages must not slow its joins: on Linux, history tasks give way to any
@@ -69,6 +70,14 @@ impl SystemThreads {
 impl Threads for SystemThreads {
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
         self.spawn_from_live(&self.live, job);
+    }
+
+    fn spawn_read(&self, job: Box<dyn FnOnce() + Send>) {
+        let pool = self.reads.get_or_init(|| {
+            let count = OpenFiles::of_process().readers();
+            start(Builder::new_current_thread().max_blocking_threads(count), "read")
+        });
+        self.spawn_from_live(pool.handle(), job);
     }
 
     fn spawn_bulk(&self, job: Box<dyn FnOnce() + Send>) {
@@ -109,7 +118,13 @@ impl Drop for SystemThreads {
     fn drop(&mut self) {
         // The last owner may be a task, which must not wait for threads to end.
         let idle = self.idle.take().and_then(OnceLock::into_inner).map(|(idle, _)| idle);
-        let pools = [self.history.take(), idle, self.bulk.take(), self.background.take()];
+        let pools = [
+            self.history.take(),
+            idle,
+            self.reads.take(),
+            self.bulk.take(),
+            self.background.take(),
+        ];
         pools.into_iter().flatten().for_each(Runtime::shutdown_background);
     }
 }

@@ -24,7 +24,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::drive::HEADER_BYTES_MAX;
 use crate::gate::{Admitted, Gate, Limits};
 use crate::link::ByteStream;
-use crate::listen::accept_all;
+use crate::listen::{Connections, Refusals, accept_all};
 use crate::path;
 
 /// A page runs only this server's files, and may call any server that a group leads it to.
@@ -52,6 +52,8 @@ pub struct WebOptions {
     pub files: BTreeMap<String, StaticFile>,
     /// What callers may use.
     pub limits: Limits,
+    /// What counts against the limit on connections.
+    pub connections: Connections,
 }
 
 /// Why the web listener cannot start.
@@ -104,10 +106,12 @@ pub fn serve_web(
     if options.certificate.is_none() && !listener.local_addr()?.ip().is_loopback() {
         return Err(WebError::NeedsCertificate);
     }
-    let connections_max = options.limits.connections_max;
+    let limits = options.limits;
+    let connections_max = limits.connections_max.saturating_sub(limits.kept_for_replicas());
+    let (limit, refusals) = ((options.connections.clone(), connections_max), Refusals::new("web"));
     let site = Arc::new(Site { gate: Gate::new(options.limits, None, handler), options });
     let run = move |socket, _| site.clone().converse(socket);
-    Ok(async move { match accept_all(listener, connections_max, run).await {} })
+    Ok(async move { match accept_all(listener, limit, &refusals, run).await {} })
 }
 
 struct Site {

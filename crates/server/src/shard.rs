@@ -190,7 +190,7 @@ impl Holdings {
         match read(&self.archive, Reach::Memory) {
             Err(ReadError::NotInMemory) => {
                 let holdings = self.clone();
-                self.host.threads.blocking(move || read(&holdings.archive, Reach::Disk)).await
+                self.host.threads.read(move || read(&holdings.archive, Reach::Disk)).await
             }
             result => result,
         }

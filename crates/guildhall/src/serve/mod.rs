@@ -10,9 +10,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_host::{Host, Task};
+use guildhall_host::{Host, OpenFiles, Task};
 use guildhall_net::{
-    HttpNet, Identity, NetOptions, ServeOptions, SystemThreads, WebCertificate, WebOptions,
+    HttpNet, Identity, Limits, NetOptions, ServeOptions, SystemThreads, WebCertificate, WebOptions,
 };
 use guildhall_protocol::{PublicKey, SecretKey};
 use guildhall_server::{Allow, Server};
@@ -26,6 +26,8 @@ use crate::{files, process};
 
 /// Everything acknowledged is on disk already, so a drain that is stuck can be cut short.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// Two fellow replicas, with a connection for each lane.
+const REPLICA_CONNECTIONS: usize = 8;
 
 /// The arguments of `serve`.
 #[derive(clap::Args)]
@@ -112,6 +114,7 @@ async fn start(config: &Config, index: usize, key: SecretKey) -> Outcome<(Arc<Se
         .certificate_files()
         .map(|(chain, key)| WebCertificate::from_pem_files(&chain, &key).cannot("serve the web"))
         .transpose()?;
+    let limits = limits(config)?;
     let public = listen(replica.listener())?;
     let browsers = replica.web.as_ref().map(|web| listen(web.0)).transpose()?;
     let opening = Arc::new(operator::Opening::default());
@@ -122,7 +125,8 @@ async fn start(config: &Config, index: usize, key: SecretKey) -> Outcome<(Arc<Se
 
     let identity = Identity::new(key.seed());
     let host = host(config, index, identity.clone())?;
-    let options = ServeOptions::new(host.threads.clone());
+    let options = ServeOptions { limits, ..ServeOptions::new(host.threads.clone()) };
+    let connections = options.connections.clone();
     let hint = config.hint(key.public());
     let report = |damage| _ = opening.damage.set(damage);
     let server = Server::open_reporting(host, server_config(config, index, key), report).await;
@@ -130,13 +134,28 @@ async fn start(config: &Config, index: usize, key: SecretKey) -> Outcome<(Arc<Se
     listeners.push(Task::spawn(guildhall_net::serve(public, identity, options, server.clone())));
     if let Some(listener) = browsers {
         let files = web::files(hint.server, &config.name.0);
-        let options = WebOptions { certificate, files, ..WebOptions::default() };
+        let options = WebOptions { certificate, files, limits, connections };
         let serving = guildhall_net::serve_web(listener, options, server.clone());
         listeners.push(Task::spawn(serving.cannot("serve the web")?));
     }
     opening.server.get_or_init(|| server.clone());
-    tracing::info!(replica = index, listen = %replica.listener(), server = %hint, "started");
+    tracing::info!(replica = index, listen = %replica.listener(), server = %hint, connections_max = limits.connections_max, "started");
     Ok((server, listeners))
+}
+
+/// The limits of both listeners, which share what the logs leave of the limit on open files.
+fn limits(config: &Config) -> Outcome<Limits> {
+    let logs = config.logs.unwrap_or(guildhall_server::Config::LOGS_DEFAULT);
+    let files = OpenFiles::of_process();
+    let connections_max = files.incoming(logs.into());
+    if connections_max < 2 * REPLICA_CONNECTIONS {
+        return Err(Failure::local(format_args!(
+            "{} open files are too few for {logs} logs",
+            files.0
+        ))
+        .next("raise the limit to 1024 or more, with `ulimit -n` or systemd's LimitNOFILE"));
+    }
+    Ok(Limits { connections_max, replica_connections: REPLICA_CONNECTIONS, ..Limits::default() })
 }
 
 fn listen(address: SocketAddr) -> Outcome<TcpListener> {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::{Response, StatusCode, header};
 use axum::routing::{get, post};
+use axum::serve::Listener;
 use axum::{Json, Router};
 use guildhall_log::Role;
 use guildhall_protocol::{Claim, Hash, SecretKey, Signature, Tag, Time, hash};
@@ -14,10 +15,14 @@ use guildhall_server::{Build, Server, Status};
 use metrics::gauge;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use serde::{Deserialize, Serialize};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio_util::io::InspectReader;
 
 use crate::failure::{OrFail, Outcome};
 
+/// Further callers wait in the backlog, where they hold none of the process's descriptors.
+const CONNECTIONS_MAX: usize = 8;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// Samples wait in memory until upkeep or a scrape folds them into their histograms.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
@@ -58,6 +63,25 @@ impl Opening {
     }
 }
 
+/// A listener with [`CONNECTIONS_MAX`] places.
+struct Bounded(TcpListener, Arc<Semaphore>);
+
+impl Listener for Bounded {
+    /// The closure only holds the connection's place.
+    type Io = InspectReader<TcpStream, Box<dyn FnMut(&[u8]) + Send>>;
+    type Addr = SocketAddr;
+
+    async fn accept(&mut self) -> (Self::Io, SocketAddr) {
+        let place = self.1.clone().acquire_owned().await;
+        let (socket, caller) = Listener::accept(&mut self.0).await;
+        (InspectReader::new(socket, Box::new(move |_: &[u8]| _ = place.is_ok())), caller)
+    }
+
+    fn local_addr(&self) -> std::io::Result<SocketAddr> {
+        self.0.local_addr()
+    }
+}
+
 /// Starts recording metrics, and returns the future that answers on `listener`.
 pub fn serve(listener: TcpListener, opening: Opened) -> Outcome<impl Future<Output = ()>> {
     let metrics = PrometheusBuilder::new()
@@ -79,6 +103,7 @@ pub fn serve(listener: TcpListener, opening: Opened) -> Outcome<impl Future<Outp
         .route("/metrics", get(scrape))
         .route("/confirm-time", post(confirm_time))
         .with_state(opening);
+    let listener = Bounded(listener, Arc::new(Semaphore::new(CONNECTIONS_MAX)));
     Ok(async {
         // Neither ends: axum retries a failed accept.
         drop(tokio::join!(axum::serve(listener, routes), upkeep));

@@ -192,6 +192,10 @@ impl Running {
         seen
     }
 
+    pub fn id(&self) -> u32 {
+        self.child.id()
+    }
+
     pub fn wait(mut self) -> ExitStatus {
         eventually("the command ends", || self.child.try_wait().unwrap().is_some());
         self.child.wait().unwrap()

@@ -6,5 +6,6 @@ mod format_1;
 mod governance;
 mod members;
 mod offline;
+mod open_files;
 mod operating;
 mod serving;

@@ -98,7 +98,8 @@ impl Server {
     pub fn start_at(address: SocketAddr, limits: Limits) -> Self {
         let listener = listen(address).unwrap();
         let (address, script) = (listener.local_addr().unwrap(), Arc::<Script>::default());
-        let options = ServeOptions { threads: Arc::new(SystemThreads::with_cores(1)), limits };
+        let options =
+            ServeOptions { limits, ..ServeOptions::new(Arc::new(SystemThreads::with_cores(1))) };
         let task = Task::spawn(serve(listener, Identity::new(&SEED), options, script.clone()));
         Self { address, script, task }
     }

@@ -1,0 +1,83 @@
+//! Nothing that a stranger can make wait holds up the threads that sync the log.
+
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, RwLock};
+use std::time::Duration;
+
+use futures::{FutureExt, StreamExt};
+use guildhall_host::{Call, Handler, Incoming, Lane, NetError, Response, Route, Task};
+use guildhall_net::{Identity, NetOptions, Resolver, ServeOptions, listen, serve, system_host};
+
+struct Silent;
+
+impl Handler for Silent {
+    fn handle(self: Arc<Self>, _: Incoming) -> Response {
+        futures::stream::empty().boxed()
+    }
+}
+
+/// Runs `test` with one thread for blocking jobs, so that anything else there would take it.
+fn run(test: impl Future<Output = ()>) {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.max_blocking_threads(1).enable_all().build().unwrap();
+    let ended =
+        runtime.block_on(async { tokio::time::timeout(Duration::from_secs(60), test).await });
+    runtime.shutdown_background();
+    ended.expect("something waited for a stuck thread");
+}
+
+#[test]
+fn slow_names_hold_up_no_sync_no_replica_and_no_known_server() {
+    let (gate, started) = (Arc::new(RwLock::new(())), Arc::new(AtomicUsize::new(0)));
+    let _shut = gate.write().unwrap();
+    run(async {
+        let (listener, identity) =
+            (listen(([127, 0, 0, 1], 0).into()).unwrap(), Identity::new(&[1; 32]));
+        let (address, gate, count) =
+            (listener.local_addr().unwrap(), gate.clone(), started.clone());
+        let resolver = Arc::new(Resolver::new(4, move |name| {
+            if name.starts_with("slow") {
+                count.fetch_add(1, SeqCst);
+                drop(gate.read());
+            }
+            Ok(vec![address])
+        }));
+        let options = NetOptions { allow_loopback: true, ..NetOptions::server(identity.clone()) };
+        let host = system_host(NetOptions { resolver, ..options });
+        let (server, options) = (identity.key(), ServeOptions::new(host.threads.clone()));
+        let _server = Task::spawn(serve(listener, identity, options, Arc::new(Silent)));
+        let call = |name: &str, lane, route| {
+            let call = Call { server, address: name.into(), lane, route, body: "".into() };
+            host.net.call(call).map(|reply| reply.map(drop))
+        };
+        call("known.invalid:1", Lane::Live, Route::Server).await.unwrap();
+
+        let slow = |index| call(&format!("slow-{index}.invalid:1"), Lane::Live, Route::Server);
+        let refused = futures::stream::iter(0..100).map(slow).buffer_unordered(100).take(96);
+        let too_many = Err(NetError::Unreachable("too many names are being resolved".into()));
+        assert_eq!(refused.collect::<Vec<_>>().await, vec![too_many.clone(); 96]);
+        while started.load(SeqCst) < 4 {
+            tokio::task::yield_now().await;
+        }
+        assert_eq!(slow(100).await, too_many, "those whose callers have gone still count");
+
+        host.threads.blocking(|| ()).await;
+        call("fellow.invalid:1", Lane::Log, Route::Replica).await.unwrap();
+        call("known.invalid:1", Lane::Copy, Route::Server).await.unwrap();
+        call(&address.to_string(), Lane::Live, Route::Server).await.unwrap();
+        assert_eq!(started.load(SeqCst), 4);
+    });
+}
+
+#[test]
+fn slow_reads_hold_up_no_sync() {
+    let gate = Arc::new(RwLock::new(()));
+    let _shut = gate.write().unwrap();
+    run(async {
+        let threads = system_host(NetOptions::user()).threads;
+        for gate in vec![gate.clone(); 1000] {
+            threads.spawn_read(Box::new(move || drop(gate.read())));
+        }
+        threads.blocking(|| ()).await;
+    });
+}
