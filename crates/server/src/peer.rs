@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::Config;
 use crate::history::{Block, ReadError, Reader};
 use crate::machine::{Refused, Run, TenureId, Then};
+use crate::space::Reading;
 use crate::upkeep::Digests;
 
 /// The first byte of a [`PeerFrame`], which no client frame starts with.
@@ -36,6 +37,8 @@ pub enum PeerRequest {
     Fate { tenure: TenureId, attempt: u64 },
     /// By a handoff's source, before it asks for Ready: entries that must stay refused.
     Refusals { tenure: TenureId, attempt: u64, rows: Vec<Refused> },
+    /// By a handoff's source, once the target has accepted: is there room for this much more?
+    Fits { tenure: TenureId, attempt: u64, bytes: u64 },
 }
 
 #[doc(hidden)]
@@ -80,6 +83,8 @@ pub enum ReplicaRequest {
     Digests { log: u8 },
     /// Tell the homes that follow the tenure which server is about to take the group.
     Announce { tenure: TenureId, successor: Signed<Card> },
+    /// The room that replica `from` has, and a question about the answerer's.
+    Space { from: usize, reading: Reading },
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.
@@ -102,6 +107,7 @@ pub enum PeerFrame {
     Part(Part),
     Block(Block),
     Digests(Digests),
+    Space(Reading),
 }
 
 #[doc(hidden)]

@@ -17,11 +17,14 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use crate::Server;
 use crate::answer::Answer;
 use crate::authority::Load;
-use crate::machine::{Command, Known, TenureId};
+use crate::machine::{Command, Group, Known, TenureId};
 use crate::peer::Heard;
+use crate::space::{COMMAND_BYTES, Floor};
 
 /// How long a lookup waits for a hint, and how long that hint's answer then stands for others.
 const LOOKUP_WAIT: Duration = Duration::from_secs(1);
+/// How long a full server keeps a chain in memory, so that its users can go on reading.
+const UNFILED_FOR: Duration = Duration::from_secs(60);
 
 impl Server {
     pub(crate) fn known(&self, group: GroupId) -> Option<Arc<Known>> {
@@ -58,12 +61,29 @@ impl Server {
         let server = self.clone();
         self.spawn(async move {
             server.home.upstreams.follow_chain(group);
-            let command = Command::Learn((*better).clone());
-            while server.shard(group).propose(&command).await.is_err() {
+            while let Err(problem) = server.file(&better).await {
+                if problem == Problem::Full {
+                    tokio::time::sleep(UNFILED_FOR).await;
+                    break;
+                }
                 tokio::time::sleep(Duration::from_secs(1)).await;
             }
             server.home.learning.write().retain(|_, latest| !Arc::ptr_eq(latest, &better));
         });
+    }
+
+    /// A chain that may end a tenure here is filed even on a full disk.
+    pub(crate) async fn file(&self, known: &Known) -> Result<(), Problem> {
+        let (group, records) = (known.chain.group(), known.chain.records().len());
+        let (shard, tenure) = (self.shard(group), |number| TenureId { group, number });
+        let is_behind = |held: &Arc<Group>| held.charge.chain.records().len() < records;
+        let tenures = tenure(0)..=tenure(u32::MAX);
+        let may_end = shard.view().groups.range(tenures).any(|(_, held)| is_behind(held));
+        let _booking = match self.space.book(Floor::Additions, records * COMMAND_BYTES).await {
+            Err(_) if may_end => None,
+            booking => Some(booking?),
+        };
+        shard.propose(&Command::Learn(known.clone())).await.map(drop).or(Err(Problem::Unavailable))
     }
 
     pub(crate) async fn chain(&self, group: GroupId, had: u32) -> Answer<Frame> {
