@@ -53,6 +53,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         PeerRequest::Copy { tenure, .. }
         | PeerRequest::Refusals { tenure, .. }
         | PeerRequest::Settled { tenure }
+        | PeerRequest::Fits { tenure, .. }
         | PeerRequest::Fate { tenure, .. } => Some(tenure.group),
     }
 }
