@@ -26,7 +26,6 @@ mod fixture;
 #[doc(hidden)]
 pub mod fuzzing;
 mod handoff;
-mod history;
 mod home;
 mod machine;
 mod open;
@@ -42,6 +41,8 @@ mod status;
 mod status_frames;
 mod upkeep;
 mod versions;
+
+use guildhall_machine::history;
 
 pub use config::{Allow, Config};
 pub use open::OpenError;

@@ -1,28 +1,9 @@
-//! The replicated state machine of one log. Applying a command does no I/O and reads no clock,
-//! so every replica makes the same decision.
+//! Drives the replicated decisions from a log: applies commands, publishes views, saves checkpoints.
 
-mod checked;
-mod checkpoint;
-mod circles;
-mod command;
-mod diff;
-mod digest;
-mod directory;
-mod format;
-mod format1;
-mod group;
-mod hold;
-mod manifest;
-mod refusals;
-mod sequence;
-mod source;
-mod sweep;
-mod target;
 #[cfg(test)]
 mod tests;
 #[cfg(test)]
 mod upgrade_tests;
-mod view;
 
 use std::collections::VecDeque;
 use std::io;
@@ -32,23 +13,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+pub use guildhall_machine::*;
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{StreamId, Time, encode};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
-
-pub use checked::{Checked, Hashed};
-pub use checkpoint::{Saved, load, remove_unused, save, unused};
-pub use command::{Command, Outcome, Run, SourceStep, TargetStep, Then, Write, Written};
-pub use diff::diff;
-pub use digest::{Digest, period};
-pub use directory::{Accounts, Directory, Known};
-pub use format::FORMAT;
-pub use format::FORMAT as DATA_FORMAT;
-pub use group::{Attempt, Charge, Group, Halt, Incoming, Phase, TenureId};
-pub use manifest::Manifest;
-pub use refusals::{Finality, Refusals, Refused, Sender};
-pub use view::{Changes, View};
 
 use crate::shard::Holdings;
 

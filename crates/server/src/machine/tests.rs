@@ -1,4 +1,4 @@
-//! States that only a very large or a badly timed source of a handoff brings about.
+//! States that only a very large source of a handoff brings about.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -6,57 +6,18 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use guildhall_log::Machine as _;
-use guildhall_protocol::{
-    Addressed, Chain, Content, Entry, Facts, Hash, Policy, Profile, Slot, Slots, StreamId,
-    Succession, Time, encode,
-};
+use guildhall_protocol::{Facts, Hash, Slot, Slots, Succession, Time, encode};
 use guildhall_store::PackStore;
 use guildhall_testhost::{World, run};
 
 use super::*;
 use crate::fixture::*;
-use crate::history::{Archive, BLOCK_SLOTS, Stream};
+use crate::history::{Archive, BLOCK_SLOTS};
 
 const NOW: Time = 1_000_000;
 
 fn view_of(group: Group) -> View {
     View { groups: [(group.id(), Arc::new(group))].into_iter().collect(), ..View::default() }
-}
-
-/// A stream that `who` created at `time`: the group-wide one if that is the owner, or else a circle.
-fn created(chain: &Chain, who: u8, time: Time) -> (StreamId, Arc<Stream>) {
-    let (group, profile) = (chain.group(), Profile::default());
-    let content = Content::Create { name: "stream".into(), history: Policy::Full, profile };
-    let named = if who == OWNER { group.stream() } else { StreamId::ZERO };
-    let entry = Entry::sign(&key(who), group, named, [0; 16], time, content);
-    let id = if who == OWNER { named } else { entry.circle(group) };
-    let (mut stream, hashes) = (Stream::new([who; 16], group, id, 0), entry.hashes(group, id));
-    stream.commit(chain, entry, &hashes, time, None).unwrap();
-    (id, Arc::new(stream))
-}
-
-#[test]
-fn a_circle_whose_time_is_ahead_of_its_group_takes_a_removal_and_a_seal() {
-    let (chain, ahead) = (chain(), NOW + 10_000);
-    let (id, streams) = (TenureId::current(&chain), [(OWNER, NOW), (GUEST, ahead)]);
-    let streams = streams.map(|(who, time)| created(&chain, who, time));
-    let (stream, circle) = (streams[0].0, streams[1].0);
-    let charge = Charge::new(id, 0, chain, key(TENURE), Phase::Serving);
-    let mut view = view_of(Group::with_streams(Arc::new(charge), streams.into_iter().collect()));
-
-    let ban = Content::Ban { user: key(GUEST).public() };
-    let entry = Entry::sign(&key(OWNER), id.group, stream, [1; 16], NOW, ban);
-    let hashes = entry.hashes(id.group, stream);
-    let writes = vec![Write { addressed: Addressed { stream, entry }, hashes, cited: None }];
-    let mut changes = Changes::default();
-    view.apply(NOW, Command::Write { tenure: id, writes, salt: [0; 16] }, &mut changes);
-    let emptied = view.groups[&id].streams[&circle].clone();
-    assert!(emptied.state().roster.is_empty());
-
-    let (position, previous) = (emptied.size(), emptied.tip().previous());
-    let seal = Content::Seal { position, previous, server: key(SERVER).public() };
-    let sealed = view.sequencer(id, [0; 16], &mut changes).unwrap().author(circle, seal, None);
-    assert_eq!(sealed.map(|header| (header.position, header.time)), Ok((3, ahead)));
 }
 
 /// The machine of a handoff's target that has accepted the offer.

@@ -9,6 +9,7 @@ use guildhall_store::{Limits, Store};
 use parking_lot::Mutex;
 
 use crate::Config;
+use crate::history::Room;
 
 /// A volume's reserve is a quarter of it, or this if that is less.
 const RESERVE_BYTES_MAX: i64 = 512 << 20;
@@ -55,10 +56,6 @@ impl Volumes {
         volumes.tightest().map(|_| volumes)
     }
 
-    pub fn step_bytes(&self) -> usize {
-        self.step_bytes as usize
-    }
-
     /// For each log's store.
     pub fn store_limits(&self) -> Limits {
         let Limits { pack_bytes, open_files } = Limits::default();
@@ -73,26 +70,6 @@ impl Volumes {
         let volumes = self.directories.iter().map(|directory| Ok(self.measure(directory)?.0));
         let volumes = volumes.collect::<io::Result<Vec<_>>>()?.into_iter();
         Ok(volumes.min_by_key(|it| it.free_bytes - it.reserve_bytes).expect("there is a directory"))
-    }
-
-    /// Comes before `bytes` of blocks are stored. In the reserve, the blocks that earlier batches
-    /// replaced are erased first, so a purge of any size needs room for one batch only. Blocks never
-    /// take the last of the reserve, which the log needs, and an incoming copy's take none of it.
-    pub fn make_room(&self, store: &dyn Store, bytes: usize, is_copy: bool) -> io::Result<()> {
-        let (directory, bytes) = (&self.directories[self.directories.len() - 1], bytes as i64);
-        let (Volume { free_bytes, reserve_bytes }, _) = self.measure(directory)?;
-        if free_bytes - bytes >= reserve_bytes {
-            return Ok(());
-        }
-        if let Err(error) = store.erase() {
-            tracing::warn!(%error, "cannot erase replaced values to make room");
-        }
-        let (volume, ballast_bytes) = self.measure(directory)?;
-        let floor = if is_copy { reserve_bytes } else { ballast_bytes + reserve_bytes / 32 };
-        if volume.free_bytes - bytes < floor {
-            return Err(io::Error::new(ErrorKind::StorageFull, "no room for more history"));
-        }
-        Ok(())
     }
 
     /// The volume and the size of its ballast, after making or removing that as is due.
@@ -127,6 +104,32 @@ impl Volumes {
         }
         file.sync()?;
         self.disk.sync_dir(path.parent().unwrap_or(path)).map(|()| bytes as i64)
+    }
+}
+
+impl Room for Volumes {
+    fn step_bytes(&self) -> usize {
+        self.step_bytes as usize
+    }
+
+    /// In the reserve, the blocks that earlier batches
+    /// replaced are erased first, so a purge of any size needs room for one batch only. Blocks never
+    /// take the last of the reserve, which the log needs, and an incoming copy's take none of it.
+    fn make_room(&self, store: &dyn Store, bytes: usize, is_copy: bool) -> io::Result<()> {
+        let (directory, bytes) = (&self.directories[self.directories.len() - 1], bytes as i64);
+        let (Volume { free_bytes, reserve_bytes }, _) = self.measure(directory)?;
+        if free_bytes - bytes >= reserve_bytes {
+            return Ok(());
+        }
+        if let Err(error) = store.erase() {
+            tracing::warn!(%error, "cannot erase replaced values to make room");
+        }
+        let (volume, ballast_bytes) = self.measure(directory)?;
+        let floor = if is_copy { reserve_bytes } else { ballast_bytes + reserve_bytes / 32 };
+        if volume.free_bytes - bytes < floor {
+            return Err(io::Error::new(ErrorKind::StorageFull, "no room for more history"));
+        }
+        Ok(())
     }
 }
 

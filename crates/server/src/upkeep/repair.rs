@@ -33,9 +33,7 @@ pub async fn patrol(holdings: Arc<Holdings>) {
 pub async fn repair(holdings: Arc<Holdings>) {
     let archive = &holdings.archive;
     loop {
-        if archive.damaged().is_empty() {
-            archive.damage_found.notified().await;
-        }
+        archive.until_damaged().await;
         for key in archive.damaged() {
             if replace(&holdings, key).await {
                 archive.mended(key);

@@ -11,7 +11,7 @@ use imbl::OrdMap;
 use super::table::{self, rows};
 use super::{ROOT, Root, stream_table, tenure_table};
 use crate::history::{Archive, BlockWriter, Purges, Stream};
-use crate::machine::{Charge, FORMAT, Group, Refusals, TenureId, View, diff};
+use crate::{Charge, FORMAT, Group, Refusals, TenureId, View, diff};
 
 /// What a checkpoint did.
 #[derive(Default)]

@@ -10,7 +10,7 @@ use serde::Deserialize;
 
 use super::checkpoint::{Incoming, Known};
 use crate::history::Links;
-use crate::machine::{self as now, Halt, TenureId};
+use crate::{self as now, Halt, TenureId};
 
 #[derive(Deserialize)]
 pub struct Command(Kind);

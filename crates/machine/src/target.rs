@@ -51,7 +51,7 @@ impl View {
     }
 
     /// Stops counting what the checkpoint of `saved`, an earlier view, has stored of copies.
-    pub(super) fn forget_copies(&mut self, saved: &Self) {
+    pub fn forget_copies(&mut self, saved: &Self) {
         let left = |(id, bytes): (&TenureId, &usize)| {
             (*id, bytes - saved.unsaved_copies.get(id).unwrap_or(&0))
         };

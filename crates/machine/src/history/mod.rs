@@ -10,7 +10,7 @@ mod reader;
 mod retries;
 mod stream;
 
-pub use archive::{Archive, BlockWriter, ReadError};
+pub use archive::{Archive, BlockWriter, ReadError, Room};
 pub use block::{BLOCK_SLOTS, Block, stored_slot};
 pub use links::Links;
 pub use page::PAGE_BYTES_MAX;

@@ -1,19 +1,21 @@
 //! One log's stored blocks, and what is cached of them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::poll_fn;
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::task::Poll;
 
+use futures::task::AtomicWaker;
 use guildhall_protocol::tree::Node;
 use guildhall_protocol::{Hash, Slots, Span, decode, encode};
 use guildhall_store::{Batch, Key, Life, Space, Store, StoreError};
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use tokio::sync::Notify;
 
 use super::{BLOCK_SLOTS, Block, Stream};
-use crate::space::Volumes;
 
 const BLOCK_CACHE_BYTES: u64 = 32 << 20;
 const SPAN_CACHE_BYTES: u64 = 16 << 20;
@@ -52,10 +54,18 @@ impl<K> Weighter<K, Span> for BySize {
     }
 }
 
+/// The disk space that blocks go to.
+pub trait Room: Send + Sync {
+    /// The most that one batch of blocks may hold.
+    fn step_bytes(&self) -> usize;
+    /// Comes before `bytes` of blocks are stored, and fails if they must not be. Blocks.
+    fn make_room(&self, store: &dyn Store, bytes: usize, is_copy: bool) -> io::Result<()>;
+}
+
 pub struct Archive {
     pub store: Arc<dyn Store>,
     /// Asked for room before blocks are written. `None` outside a running replica.
-    pub volumes: Option<Arc<Volumes>>,
+    pub volumes: Option<Arc<dyn Room>>,
     /// By key, [`Stream::scrubbed`] and the slots needed, so that no later view finds a block from
     /// before a purge or from before it grew.
     pub(super) blocks: Cache<(Key, u64, u64), Arc<Block>, BySize>,
@@ -65,7 +75,7 @@ pub struct Archive {
     /// Held by whoever writes blocks, so that an older copy never replaces a purged one.
     writing: Mutex<()>,
     damaged: Mutex<BTreeSet<Key>>,
-    pub damage_found: Notify,
+    damage_found: AtomicWaker,
 }
 
 impl Archive {
@@ -78,7 +88,7 @@ impl Archive {
             spans: Cache::with_weighter(256, SPAN_CACHE_BYTES, BySize),
             writing: Mutex::default(),
             damaged: Mutex::default(),
-            damage_found: Notify::new(),
+            damage_found: AtomicWaker::new(),
         }
     }
 
@@ -115,8 +125,17 @@ impl Archive {
     pub fn report_damage(&self, key: Key) {
         if self.damaged.lock().insert(key) {
             tracing::warn!("a stored value is damaged, and will be replaced");
-            self.damage_found.notify_one();
+            self.damage_found.wake();
         }
+    }
+
+    /// Returns once some value is damaged. Only one task may wait.
+    pub async fn until_damaged(&self) {
+        poll_fn(|context| {
+            self.damage_found.register(context.waker());
+            if self.damaged.lock().is_empty() { Poll::Pending } else { Poll::Ready(()) }
+        })
+        .await
     }
 
     pub fn damaged(&self) -> Vec<Key> {

@@ -14,7 +14,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::damaged;
-use crate::machine::diff;
+use crate::diff;
 
 /// What a value weighs beyond its length, so that many tiny ones also lead to a new base.
 const VALUE_WEIGHT: usize = 256;

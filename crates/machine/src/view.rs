@@ -119,7 +119,7 @@ impl View {
         }
     }
 
-    pub(super) fn stream_mut(&mut self, id: TenureId, name: StreamId) -> Option<&mut Stream> {
+    pub fn stream_mut(&mut self, id: TenureId, name: StreamId) -> Option<&mut Stream> {
         self.group_mut(id)?.streams.get_mut(&name).map(Arc::make_mut)
     }
 }

@@ -20,7 +20,7 @@ impl Charge {
 }
 
 impl View {
-    pub(super) fn hold(&mut self, changes: &mut Changes) {
+    pub fn hold(&mut self, changes: &mut Changes) {
         let charges = self.groups.values().map(|group| group.charge.clone());
         for charge in charges.filter(|charge| charge.may_have_gone_on()).collect::<Vec<_>>() {
             let held = Halt::Held(Box::new(charge.phase.clone()));

@@ -13,11 +13,11 @@ use imbl::OrdMap;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
+use crate::checkpoint::{damaged, restore};
+use crate::directory::stored_chain;
 use crate::history::{self, Archive, Block};
-use crate::machine::checkpoint::{damaged, restore};
-use crate::machine::directory::stored_chain;
-use crate::machine::refusals::Refusals;
-use crate::machine::{self as now, Group, Halt, TenureId, View};
+use crate::refusals::Refusals;
+use crate::{self as now, Group, Halt, TenureId, View};
 
 const ACCOUNTS: Key = Key { space: [0; 16], index: 1 };
 

@@ -1,0 +1,47 @@
+//! Every replicated decision of a server: sequencing, the steps of a handoff, accounts and the
+//! directory. [`View::apply`] does no I/O and reads no clock, so every replica decides alike, and a
+//! clone of a view shares nothing that can change.
+//!
+//! [`history`] is a stream's blocks, with the pages and proofs that are read from them. It, [`save`]
+//! and [`load`] reach a store only through the archive that their caller passes in.
+
+#![allow(missing_docs, reason = "a part of guildhall-server, which may change in any release")]
+
+mod checked;
+mod checkpoint;
+mod circles;
+mod command;
+mod diff;
+mod digest;
+mod directory;
+#[cfg(any(test, feature = "fixture"))]
+pub mod fixture;
+mod format;
+mod format1;
+mod group;
+pub mod history;
+mod hold;
+mod manifest;
+#[cfg(feature = "planted")]
+pub mod planted;
+mod refusals;
+mod sequence;
+mod source;
+mod sweep;
+mod target;
+#[cfg(test)]
+mod tests;
+mod view;
+
+pub use checked::{Checked, Hashed};
+pub use checkpoint::{Saved, load, remove_unused, save, unused};
+pub use command::{Command, Outcome, Run, SourceStep, TargetStep, Then, Write, Written};
+pub use diff::diff;
+pub use digest::{Digest, period};
+pub use directory::{Accounts, Directory, Known};
+pub use format::FORMAT;
+pub use format::FORMAT as DATA_FORMAT;
+pub use group::{Attempt, Charge, Group, Halt, Incoming, Phase, TenureId};
+pub use manifest::Manifest;
+pub use refusals::{Finality, Refusals, Refused, Sender};
+pub use view::{Changes, View};
