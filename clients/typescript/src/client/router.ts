@@ -13,6 +13,7 @@ import type { Directory, User } from "./directory.js";
 import {
   askedWaitMs,
   causes,
+  Full,
   Incompatible,
   incompatibility,
   isDeclined,
@@ -169,8 +170,8 @@ class Exchange<T> {
         const errors = await directory.askSources(hasMoved);
         if (hasMoved() || signal.aborted) return;
         this.sourceErrors = errors;
-        const isHopeless = directory.usable ? this.direct.isHopeless : incompatibility(errors);
-        if (isHopeless && (!user.home || this.home.isHopeless)) throw this.failure();
+        const isOver = directory.usable ? this.direct.isHopeless : incompatibility(errors);
+        if (isOver && (!user.home || this.home.isHopeless)) throw this.failure();
         await sleep(Infinity, signal);
       };
       await race((signal) => [heard(signal)], Math.max(SPREAD_MS, (performance.now() - this.began) / 4), signal);
@@ -202,7 +203,7 @@ class Exchange<T> {
         if (signal.aborted || !(error instanceof Unreachable)) throw error;
         const [reasons, askedMs] = [causes(error.errors), askedWaitMs(error.errors)];
         way.errors = error.errors;
-        way.isHopeless = reasons.every((it) => isFinal(it) || it instanceof Incompatible || isDeclined(it, "Stopped"));
+        way.isHopeless = reasons.every(isHopeless);
         if (askedMs === null && !reasons.some((it) => isDeclined(it, "Unavailable"))) way.fail({ isAnswered });
         if (reasons.every(isFinal)) await sleep(Infinity, signal);
         // An outage is the same for all of a group's requests, and a full queue is not.
@@ -220,6 +221,7 @@ class Exchange<T> {
     const { home, direct, sourceErrors } = this;
     const errors = [...home.errors, ...(this.router.directory.usable ? direct.errors : sourceErrors)];
     if (causes(errors).some((cause) => isDeclined(cause, "Stopped"))) return new Stopped();
+    if (causes(errors).some((cause) => isDeclined(cause, "Full"))) return new Full();
     return incompatibility(errors) ?? new Unreachable(errors);
   }
 }
@@ -227,4 +229,8 @@ class Exchange<T> {
 /** A lie, or the authority's word that the user has another home, which is the only refusal that a way meets. */
 function isFinal(cause: unknown): boolean {
   return cause instanceof Lie || cause instanceof Refused;
+}
+
+function isHopeless(cause: unknown): boolean {
+  return isFinal(cause) || cause instanceof Incompatible || isDeclined(cause, "Stopped") || isDeclined(cause, "Full");
 }

@@ -12,7 +12,7 @@ import type { TailMode, Window } from "../wire/requests.js";
 import type { Hash, Key } from "../wire/state.js";
 import { type Cursor, cursorAfter, cursorAt, wasDelivered } from "./cursors.js";
 import type { Directory, User } from "./directory.js";
-import { Declined, Forked, Incompatible, Refused, Stopped, Withheld } from "./errors.js";
+import { Declined, Forked, Full, Incompatible, Refused, Stopped, Withheld } from "./errors.js";
 import { type GroupReader, NO_SLOTS, newest, PAGE_SLOTS } from "./reader.js";
 import type { Reply, Requester } from "./requester.js";
 import type { Router, Won } from "./router.js";
@@ -191,7 +191,7 @@ export class Follower {
 
   /** Steers the next tail away from what ended this one. Throws if no other tail would do better. */
   private blame(opened: Opened | null, cause: unknown): Event {
-    if (cause instanceof Stopped || cause instanceof Incompatible) throw cause;
+    if (cause instanceof Stopped || cause instanceof Incompatible || cause instanceof Full) throw cause;
     // `NoAccess` comes from a gap in a stream that the user has just left, and the next snapshot says so.
     if (cause instanceof Forked || (cause instanceof Refused && cause.refusal !== "NoAccess")) throw cause;
     opened?.link.avoid(opened.address);

@@ -1,16 +1,19 @@
 //! One log's stored blocks, and what is cached of them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::poll_fn;
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::task::Poll;
 
+use futures::task::AtomicWaker;
 use guildhall_protocol::tree::Node;
 use guildhall_protocol::{Hash, Slots, Span, decode, encode};
 use guildhall_store::{Batch, Key, Life, Space, Store, StoreError};
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use tokio::sync::Notify;
 
 use super::{BLOCK_SLOTS, Block, Stream};
 
@@ -51,8 +54,18 @@ impl<K> Weighter<K, Span> for BySize {
     }
 }
 
+/// The disk space that blocks go to.
+pub trait Room: Send + Sync {
+    /// The most that one batch of blocks may hold.
+    fn step_bytes(&self) -> usize;
+    /// Comes before `bytes` of blocks are stored, and fails if they must not be. Blocks.
+    fn make_room(&self, store: &dyn Store, bytes: usize, is_copy: bool) -> io::Result<()>;
+}
+
 pub struct Archive {
     pub store: Arc<dyn Store>,
+    /// Asked for room before blocks are written. `None` outside a running replica.
+    pub volumes: Option<Arc<dyn Room>>,
     /// By key, [`Stream::scrubbed`] and the slots needed, so that no later view finds a block from
     /// before a purge or from before it grew.
     pub(super) blocks: Cache<(Key, u64, u64), Arc<Block>, BySize>,
@@ -62,19 +75,20 @@ pub struct Archive {
     /// Held by whoever writes blocks, so that an older copy never replaces a purged one.
     writing: Mutex<()>,
     damaged: Mutex<BTreeSet<Key>>,
-    pub damage_found: Notify,
+    damage_found: AtomicWaker,
 }
 
 impl Archive {
     pub fn new(store: Arc<dyn Store>) -> Self {
         Self {
             store,
+            volumes: None,
             blocks: Cache::with_weighter(256, BLOCK_CACHE_BYTES, BySize),
             nodes: Cache::new(NODE_CACHE_ITEMS),
             spans: Cache::with_weighter(256, SPAN_CACHE_BYTES, BySize),
             writing: Mutex::default(),
             damaged: Mutex::default(),
-            damage_found: Notify::new(),
+            damage_found: AtomicWaker::new(),
         }
     }
 
@@ -111,8 +125,17 @@ impl Archive {
     pub fn report_damage(&self, key: Key) {
         if self.damaged.lock().insert(key) {
             tracing::warn!("a stored value is damaged, and will be replaced");
-            self.damage_found.notify_one();
+            self.damage_found.wake();
         }
+    }
+
+    /// Returns once some value is damaged. Only one task may wait.
+    pub async fn until_damaged(&self) {
+        poll_fn(|context| {
+            self.damage_found.register(context.waker());
+            if self.damaged.lock().is_empty() { Poll::Pending } else { Poll::Ready(()) }
+        })
+        .await
     }
 
     pub fn damaged(&self) -> Vec<Key> {
@@ -190,27 +213,36 @@ impl Archive {
         Ok(())
     }
 
+    /// The bytes of a stream's blocks, stored or not. Reads no file.
+    pub fn size_of(&self, stream: &Stream) -> u64 {
+        let end = stream.unsaved.get_min().map_or(stream.size() / BLOCK_SLOTS, |(index, _)| *index);
+        let stored = self.store.lengths(stream.space, 0..end).into_iter().map(u64::from);
+        stored.sum::<u64>() + (stream.unsaved_bytes() + stream.open.block().slots.0.len()) as u64
+    }
+
     /// Waits for any other writer of blocks to finish.
     pub fn writer(&self) -> BlockWriter<'_> {
         let _only = self.writing.lock();
-        BlockWriter { store: &*self.store, batch: Batch::default(), bytes: 0, _only }
+        BlockWriter { archive: self, batch: Batch::default(), bytes: 0, has_copy: false, _only }
     }
 }
 
 /// Writes blocks in bounded memory. A block is safe to store before the checkpoint that counts
 /// it, because every replica makes the same one, and a purge is committed before it is applied.
 pub struct BlockWriter<'a> {
-    store: &'a dyn Store,
+    archive: &'a Archive,
     pub batch: Batch,
     bytes: usize,
+    /// Some of the blocks belong to a copy that may yet be dropped.
+    pub has_copy: bool,
     _only: parking_lot::MutexGuard<'a, ()>,
 }
 
 impl BlockWriter<'_> {
     pub fn put(&mut self, key: Key, block: &Block) -> Result<(), StoreError> {
-        if self.bytes >= BATCH_BYTES {
-            self.bytes = 0;
-            self.store.commit(std::mem::take(&mut self.batch))?;
+        let step_bytes = self.archive.volumes.as_ref().map_or(usize::MAX, |it| it.step_bytes());
+        if self.bytes >= BATCH_BYTES.min(step_bytes) {
+            self.write()?;
         }
         self.bytes += block.slots.0.len();
         let life = if block.slots.count() == BLOCK_SLOTS { Life::Sealed } else { Life::Changing };
@@ -218,7 +250,16 @@ impl BlockWriter<'_> {
         Ok(())
     }
 
-    pub fn commit(self) -> Result<(), StoreError> {
-        self.store.commit(self.batch)
+    pub fn commit(mut self) -> Result<(), StoreError> {
+        self.write()
+    }
+
+    fn write(&mut self) -> Result<(), StoreError> {
+        let (Archive { store, volumes, .. }, bytes) =
+            (self.archive, std::mem::take(&mut self.bytes));
+        if let Some(volumes) = volumes.as_ref().filter(|_| bytes > 0) {
+            volumes.make_room(&**store, bytes, self.has_copy)?;
+        }
+        store.commit(std::mem::take(&mut self.batch))
     }
 }
