@@ -49,7 +49,11 @@ struct Cursor {
 }
 
 /// The tail is over, with this last frame, if any.
-type Over = Option<Frame>;
+type Over = Option<Bytes>;
+
+fn renew() -> Over {
+    Some(Frame::Renew.to_bytes())
+}
 
 impl Tail {
     /// The frames that follow a snapshot of `heads`, which `tenure` made for `user`.
@@ -63,7 +67,7 @@ impl Tail {
             let mut tail = tail?;
             match tail.next().await {
                 Ok(frame) => Some((frame, Some(tail))),
-                Err(last) => Some((last?.to_bytes(), None)),
+                Err(last) => Some((last?, None)),
             }
         };
         let begin = async move {
@@ -117,9 +121,11 @@ impl Tail {
             }
             match ending {
                 _ if self.cursors.is_empty() => return Err(None),
-                Some(Ending::Group(End::Moved(part))) => return Err(Some(Frame::Chain(part))),
-                Some(_) => return Err(Some(Frame::Renew)),
-                None if self.is_revoked => return Err(Some(Frame::Renew)),
+                Some(Ending::Group(End::Moved(part))) => {
+                    return Err(Some(Frame::Chain(part).to_bytes()));
+                }
+                Some(_) => return Err(renew()),
+                None if self.is_revoked => return Err(renew()),
                 None => {}
             }
             let is_down = self.subscriber.hub.is_down();
@@ -155,7 +161,7 @@ impl Tail {
         // A stream that the user has entered since needs a snapshot. No floor lies past a join, so
         // any other grant covers all that follows the head.
         if grants.iter().any(|it| self.began.get(&it.stream).is_none_or(|head| it.joined > *head)) {
-            return Err(Some(Frame::Renew));
+            return Err(renew());
         }
         let mut granted = Vec::from_iter(grants.iter().map(|grant| grant.stream));
         granted.sort_unstable();
@@ -178,7 +184,7 @@ impl Tail {
                 Next::Batch(batch) if batch.tenure() >= *self.tenures.start() => batch,
                 Next::Batch(_) | Next::Behind(_) => {
                     let source = &self.subscriber.hub.source;
-                    source.backfill(feed.stream, self.user, *position).await.ok_or(Frame::Renew)?
+                    source.backfill(feed.stream, self.user, *position).await.ok_or_else(renew)?
                 }
             };
             if self.tenures.contains(&batch.tenure()) {
@@ -193,7 +199,7 @@ impl Tail {
         match batch.removals().find(|(_, user)| *user == self.user) {
             None => Ok(batch.for_client(self.mode)),
             // The frame's head lies past the removal, so the user learns of it from a snapshot.
-            Some((position, _)) if position + 1 < batch.end => Err(Some(Frame::Renew)),
+            Some((position, _)) if position + 1 < batch.end => Err(renew()),
             Some(_) => {
                 self.subscriber.unsubscribe(self.cursors.remove(self.turn).feed.stream);
                 Ok(batch.for_client(TailMode::Full))

@@ -21,6 +21,7 @@ const TRUNKS_PER_PEER_MAX: usize = 4;
 
 type Changes = Vec<(GroupId, u32, Change)>;
 type Tenure = (GroupId, u32);
+type Found = Result<Arc<Hub>, Ending>;
 
 /// The groups that a trunk can follow.
 pub trait Groups: Send + Sync + 'static {
@@ -98,7 +99,7 @@ struct Trunk {
     waker: Arc<Waker>,
     groups: BTreeMap<Tenure, TrunkGroup>,
     /// One for each key of `waiting`. A group that is slow to find holds up no other.
-    finding: FuturesUnordered<BoxFuture<'static, (Tenure, Result<Arc<Hub>, Ending>)>>,
+    finding: FuturesUnordered<BoxFuture<'static, (Tenure, Found)>>,
     waiting: BTreeMap<Tenure, Vec<Change>>,
     refused: Vec<(Tenure, Ending)>,
     /// The group at which the last flush ran out of room. The next goes on after it.
@@ -160,7 +161,7 @@ impl Trunk {
         }
     }
 
-    fn found(&mut self, tenure: Tenure, hub: Result<Arc<Hub>, Ending>) {
+    fn found(&mut self, tenure: Tenure, hub: Found) {
         let changes = self.waiting.remove(&tenure).unwrap_or_default();
         match hub {
             Ok(hub) => {

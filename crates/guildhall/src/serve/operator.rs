@@ -92,6 +92,7 @@ fn publish(status: &Status) {
     gauge!("guildhall_unsettled_groups").set(status.unsettled.len() as f64);
     gauge!("guildhall_accounts").set(status.accounts as f64);
     gauge!("guildhall_open_tails").set(status.open_tails as f64);
+    gauge!("guildhall_open_trunks").set(status.open_trunks as f64);
     gauge!("guildhall_damaged_values").set(status.damaged_values as f64);
     gauge!("guildhall_diverged_logs").set(status.diverged_logs.len() as f64);
     let is_unconfirmed = status.logs.iter().any(|log| log.unconfirmed_time.is_some());

@@ -62,7 +62,7 @@ impl<'a> Line<'a> {
             expires: world.clock.wall(world.clock.now()) + VALID_S,
             operation,
         });
-        Request::for_ask(&key, ask, secret)
+        Request::for_ask(key, ask, secret)
     }
 
     pub async fn send_once(&self, request: &Request) -> Result<(Bytes, Frames), CallError> {

@@ -1,7 +1,7 @@
 //! The network between a run's processes: delay, partitions and slow readers.
 //!
 //! Servers reach each other through relays. The lab's clients pass the relays by, and put the
-//! same [`wire`] under their own connections.
+//! same `wire` under their own connections.
 
 mod addresses;
 mod wire;

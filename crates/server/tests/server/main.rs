@@ -21,5 +21,6 @@ mod overload;
 mod paging;
 mod privacy;
 mod recovery;
+mod slowness;
 mod timing;
 mod versions;
