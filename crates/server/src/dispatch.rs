@@ -73,7 +73,7 @@ impl Server {
         let frame = match request {
             Request::Submit(submit) => {
                 let id = TenureId { group: submit.group, number: submit.tenure };
-                return self.seat(id).reached_by(submit.entries.len()).submit(submit).await;
+                return self.seat(id).reached_by(submit.entries.len()).submit(submit, None).await;
             }
             Request::Ask(ask) => {
                 let id = TenureId { group: ask.value.group, number: ask.value.tenure };
@@ -102,6 +102,9 @@ impl Server {
             }
             PeerRequest::Copy { tenure, attempt, runs, then } => {
                 handoff::copy(&self.seat(tenure), caller, attempt, runs, then).await?
+            }
+            PeerRequest::Refusals { tenure, attempt, rows } => {
+                handoff::refusals(&self.seat(tenure), caller, attempt, rows).await?
             }
             PeerRequest::Settled { tenure } => handoff::settled(&self.seat(tenure)).await?,
             PeerRequest::Fate { tenure, attempt } => {
