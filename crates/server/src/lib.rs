@@ -10,6 +10,7 @@
 //! | `authority` | Answers for groups governed here, behind one visibility check |
 //! | `home` | Accounts, the directory, and passing requests and tails on |
 //! | `handoff` | Drives the two sides of a handoff |
+//! | `space` | The reserve of disk, and what may enter it |
 //! | `upkeep` | Retention, erasure, repair and catching up |
 //! | [`seed`] | Builds a replica's data offline |
 
@@ -25,7 +26,6 @@ mod fixture;
 #[doc(hidden)]
 pub mod fuzzing;
 mod handoff;
-mod history;
 mod home;
 mod machine;
 mod open;
@@ -36,14 +36,18 @@ pub mod planted;
 pub mod seed;
 mod server;
 mod shard;
+mod space;
 mod status;
 mod status_frames;
 mod upkeep;
 mod versions;
 
+use guildhall_machine::history;
+
 pub use config::{Allow, Config};
 pub use open::OpenError;
 pub use server::Server;
+pub use space::DiskStatus;
 pub use status::{GroupStatus, Status};
 pub use versions::{Build, Mismatches};
 

@@ -1,28 +1,9 @@
-//! The replicated state machine of one log. Applying a command does no I/O and reads no clock,
-//! so every replica makes the same decision.
+//! Drives the replicated decisions from a log: applies commands, publishes views, saves checkpoints.
 
-mod checked;
-mod checkpoint;
-mod circles;
-mod command;
-mod diff;
-mod digest;
-mod directory;
-mod format;
-mod format1;
-mod group;
-mod hold;
-mod manifest;
-mod refusals;
-mod sequence;
-mod source;
-mod sweep;
-mod target;
 #[cfg(test)]
 mod tests;
 #[cfg(test)]
 mod upgrade_tests;
-mod view;
 
 use std::collections::VecDeque;
 use std::io;
@@ -32,23 +13,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+pub use guildhall_machine::*;
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{StreamId, Time, encode};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
-
-pub use checked::{Checked, Hashed};
-pub use checkpoint::{Saved, load, remove_unused, save, unused};
-pub use command::{Command, Outcome, Run, SourceStep, TargetStep, Then, Write, Written};
-pub use diff::diff;
-pub use digest::{Digest, period};
-pub use directory::{Accounts, Directory, Known};
-pub use format::FORMAT;
-pub use format::FORMAT as DATA_FORMAT;
-pub use group::{Attempt, Charge, Group, Halt, Incoming, Phase, TenureId};
-pub use manifest::Manifest;
-pub use refusals::{Finality, Refusals, Refused, Sender};
-pub use view::{Changes, View};
 
 use crate::shard::Holdings;
 
@@ -118,6 +87,7 @@ impl guildhall_log::Machine for Machine {
     fn apply(&mut self, time: Time, command: Bytes) -> Outcome {
         self.holdings.applied.fetch_add(1, Ordering::SeqCst);
         self.bytes_since += command.len();
+        self.holdings.usage.note_applied(command.len());
         let (format, command) = Command::decode(&command).expect("a replica proposed the command");
         self.view.replays_format1 = format == 1;
         if period(time) != period(self.view.time) {
@@ -169,8 +139,11 @@ impl guildhall_log::Machine for Machine {
         self.saving = Some(result);
         (self.saved_at, self.bytes_since) = (Instant::now(), 0);
         let (holdings, threads) = (self.holdings.clone(), self.holdings.host.threads.clone());
+        let applied_bytes = holdings.usage.applied_bytes();
         let save = move || {
-            let saved = holdings.save(&view, &last, mark).map_err(io::Error::other)?;
+            let saved = holdings.save(&view, &last, mark);
+            holdings.usage.note_checkpoint(applied_bytes, saved.is_ok());
+            let saved = saved.map_err(io::Error::other)?;
             // The next checkpoint is compared with this view, which must not keep its blocks alive.
             view.forget(&saved.streams);
             let _ = done.send((view, saved));
