@@ -24,5 +24,6 @@ mod privacy;
 mod queues;
 mod recovery;
 mod refusals;
+mod slowness;
 mod timing;
 mod versions;
