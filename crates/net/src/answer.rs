@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use guildhall_host::{Response, ServerKey};
+use guildhall_host::Response;
 use h2::server::SendResponse;
 use h2::{RecvStream, SendStream};
 use http::{Request, StatusCode};
 use tokio::task::coop::consume_budget;
 use tokio::time::timeout;
 
-use crate::gate::Gate;
+use crate::gate::{Gate, Peer};
 
 /// Small chunks are joined up to this size. Larger ones are sent without a copy.
 const BATCH_BYTES: usize = 8 << 10;
@@ -26,7 +26,7 @@ struct Gone;
 
 pub(crate) async fn answer(
     gate: Arc<Gate>,
-    caller: Option<ServerKey>,
+    peer: Peer,
     request: Box<Request<RecvStream>>,
     mut respond: SendResponse<Bytes>,
 ) {
@@ -39,7 +39,7 @@ pub(crate) async fn answer(
                 chunk
             })
         });
-        gate.admit(caller, head, chunks).await
+        gate.admit(&peer, head, chunks).await
     });
     match admitted.await {
         Ok(mut admitted) => {

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::net::IpAddr;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -19,12 +19,13 @@ use http::{Request, StatusCode, Uri, header};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::connect::{Dial, Target, connect};
 use crate::drive::{Endpoint, drive};
 use crate::link::Link;
-use crate::watch::Patience;
+use crate::path::Path;
+use crate::watch::{Patience, Usage};
 use crate::{Identity, Resolver, lane_name, path};
 
 /// Live work may keep a healthy peer's history threads waiting for seconds.
@@ -39,12 +40,13 @@ pub struct NetOptions {
     pub allow_private_addresses: bool,
     /// Whether loopback may be called even if other private addresses may not.
     pub allow_loopback: bool,
-    /// The limit on resolving, connecting and the handshake together.
+    /// The limit on each of resolving, connecting and the handshake. A slow path stretches it.
     pub connect_timeout: Duration,
-    /// Open calls fail after this long without a byte from the peer, pings notwithstanding.
-    /// The history lane waits ten times as long.
+    /// Calls fail when the peer owes a sign of life and gives none for this long, pings
+    /// notwithstanding. A slow path stretches it, and the history lane waits ten times as long.
     pub dead_after: Duration,
-    /// A connection without calls closes after this long.
+    /// After this much silence a connection without calls closes, and one whose live replies have
+    /// all begun is pinged.
     pub idle_after: Duration,
     /// Past this many connections, the longest unused is closed. If all are in use, calls that
     /// need another fail, except to replicas.
@@ -105,7 +107,8 @@ impl HttpNet {
     /// otherwise on that of their first call.
     pub fn new(options: NetOptions) -> Self {
         let live = Handle::try_current().ok();
-        Self(Arc::new(Pool { options: Arc::new(options), live, connections: Mutex::default() }))
+        let (connections, paths) = Default::default();
+        Self(Arc::new(Pool { options: Arc::new(options), live, connections, paths }))
     }
 }
 
@@ -126,6 +129,8 @@ struct Pool {
     /// A live connection must not end up on the history threads because they called first.
     live: Option<Handle>,
     connections: Mutex<HashMap<Target, (Arc<Connection>, Instant)>>,
+    /// By address. They outlast connections, so that the next try is as patient as the last.
+    paths: Mutex<HashMap<Arc<str>, Path>>,
 }
 
 type Opened = Result<SendRequest<Bytes>, NetError>;
@@ -134,7 +139,25 @@ type Opened = Result<SendRequest<Bytes>, NetError>;
 struct Connection {
     opened: Shared<oneshot::Receiver<Opened>>,
     pooled: AtomicBool,
+    /// Calls whose replies have not begun.
+    awaiting: AtomicUsize,
     _task: Task,
+}
+
+/// Counts a call in [`Connection::awaiting`] until it is dropped.
+struct Awaiting(Arc<Connection>);
+
+impl Awaiting {
+    fn new(connection: &Arc<Connection>) -> Self {
+        connection.awaiting.fetch_add(1, Ordering::Relaxed);
+        Self(connection.clone())
+    }
+}
+
+impl Drop for Awaiting {
+    fn drop(&mut self) {
+        self.0.awaiting.fetch_sub(1, Ordering::Relaxed);
+    }
 }
 
 impl Pool {
@@ -150,12 +173,13 @@ impl Pool {
             allow_private,
         };
         let mut retried = false;
-        let (response, connection) = loop {
+        let (response, connection, _awaiting) = loop {
             let connection = self.connection(&target, call.route)?;
+            let awaiting = Awaiting::new(&connection);
             let opened = connection.opened.clone().await;
             let sender = opened.inspect_err(|_| self.retire(&target, &connection));
             match send(sender.map_err(broken)??, &call) {
-                Ok(response) => break (response, connection),
+                Ok(response) => break (response, connection, awaiting),
                 Err(error) if retried => return Err(broken(error)),
                 // The connection is closing and nothing was sent, so a new one is safe to try.
                 Err(_) => self.retire(&target, &connection),
@@ -200,7 +224,7 @@ impl Pool {
     ) -> Connection {
         let (sender, opened) = oneshot::channel();
         let place = Place { pool: Arc::downgrade(self), target: target.clone(), connection };
-        let mut task = run(place, route, self.options.clone(), sender).boxed();
+        let mut task = run((place, self.path(target)), route, self.options.clone(), sender).boxed();
         if let Some(dial) = &self.options.dial {
             task = dial.wrap(task);
         }
@@ -209,7 +233,16 @@ impl Pool {
             (_, Some(live)) => live.spawn(task),
             (_, None) => tokio::spawn(task),
         };
-        Connection { opened: opened.shared(), pooled: AtomicBool::new(true), _task: Task(task) }
+        let (pooled, awaiting) = (AtomicBool::new(true), AtomicUsize::new(0));
+        Connection { opened: opened.shared(), pooled, awaiting, _task: Task(task) }
+    }
+
+    fn path(&self, target: &Target) -> Path {
+        let mut paths = self.paths.lock();
+        if paths.len() / 2 > self.options.connections_max {
+            paths.retain(|_, path| !path.is_unused());
+        }
+        paths.entry(target.address.clone()).or_default().clone()
     }
 
     /// Gives a connection no more calls. A successor under the same target stays.
@@ -242,15 +275,12 @@ impl Place {
 /// A connection's whole life. It leaves the pool before its callers learn of a failure, so that
 /// their next call opens a new one.
 async fn run(
-    place: Place,
+    (place, path): (Place, Path),
     route: Route,
     options: Arc<NetOptions>,
     opened: oneshot::Sender<Opened>,
 ) {
-    let connecting = Box::pin(connect(&place.target, route == Route::Replica, &options));
-    let connecting = timeout(options.connect_timeout, connecting);
-    let result =
-        connecting.await.unwrap_or_else(|_| Err(NetError::Unreachable("timed out".into())));
+    let result = Box::pin(connect((&place.target, &path), route == Route::Replica, &options)).await;
     let (sender, mut http, link, _socket_place) = match result {
         Ok(parts) => parts,
         Err(error) => {
@@ -262,8 +292,8 @@ async fn run(
     // Lets the first request share a packet with the end of the handshake.
     tokio::task::yield_now().await;
     let factor = if place.target.lane == Lane::History { HISTORY_PATIENCE_FACTOR } else { 1 };
-    let patience =
-        Patience { dead_after: options.dead_after * factor, idle_after: options.idle_after };
+    let (dead_after, idle_after) = (options.dead_after * factor, options.idle_after);
+    let patience = Patience { dead_after, quiet_after: idle_after, idle_after, path };
     let pings = http.ping_pong();
     drive(&mut Calling { http: &mut http, place: &place }, link, pings, patience).await;
     place.leave();
@@ -279,11 +309,16 @@ impl Endpoint for Calling<'_> {
         self.http.poll_unpin(context).map(drop)
     }
 
-    fn has_calls(&self) -> bool {
-        let Some(connection) = self.place.connection.upgrade() else { return false };
+    fn usage(&self) -> Usage {
+        let Some(connection) = self.place.connection.upgrade() else { return Usage::None };
         let pooled =
             self.place.pool.strong_count() > 0 && connection.pooled.load(Ordering::Relaxed);
-        Arc::strong_count(&connection) > 1 + usize::from(pooled)
+        let is_awaiting = connection.awaiting.load(Ordering::Relaxed) > 0;
+        match self.place.target.lane {
+            _ if Arc::strong_count(&connection) <= 1 + usize::from(pooled) => Usage::None,
+            Lane::Live if !is_awaiting => Usage::Open,
+            _ => Usage::Awaiting,
+        }
     }
 }
 

@@ -13,12 +13,13 @@ use rustls::ClientConnection;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::{Duration, sleep};
+use tokio::time::{Duration, Instant, sleep, timeout};
 
 use crate::drive::{FRAME_BYTES_MAX, HEADER_BYTES_MAX, SERVER_CALLS_MAX, STREAM_ERRORS_MAX};
 use crate::link::{ByteStream, Link, Session};
 use crate::listen::socket_for;
-use crate::{Identity, NetOptions, address, lane_name};
+use crate::path::Path;
+use crate::{Identity, NetOptions, SERVER_PREFIX, address, lane_name};
 
 /// The largest that HTTP/2 allows, so that unread replies leave room for the others.
 const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
@@ -69,19 +70,34 @@ pub(crate) struct Target {
 /// A socket's place in [`NetOptions::sockets`]. Those to fellow replicas need none.
 type Place = Option<OwnedSemaphorePermit>;
 
+/// Runs a step that takes one round trip, whose limit follows from the steps before it.
+async fn step<T, E: ToString>(
+    (path, options): (&Path, &NetOptions),
+    step: impl Future<Output = Result<T, E>>,
+) -> Result<(T, Duration), NetError> {
+    let (began, done) = (Instant::now(), timeout(path.limit(options.connect_timeout), step).await);
+    Ok((done.map_err(|_| unreachable("timed out"))?.map_err(unreachable)?, began.elapsed()))
+}
+
 pub(crate) async fn connect(
-    target: &Target,
+    (target, path): (&Target, &Path),
     is_replica: bool,
     options: &NetOptions,
 ) -> Result<(SendRequest<Bytes>, Connection<Link>, Link, Place), NetError> {
-    let found = options.resolver.find(&target.address, is_replica).await.map_err(unreachable)?;
+    let (found, _) =
+        step((path, options), options.resolver.find(&target.address, is_replica)).await?;
     let candidates = address::allowed(found, target.allow_private, options.allow_loopback)?;
-    let (mut socket, place) =
-        dial_any(candidates, target.lane, is_replica, options).await.map_err(unreachable)?;
-    let name = ServerName::try_from(lane_name(target.lane)).map_err(unreachable)?;
+    let dialling = dial_any(candidates, target.lane, is_replica, options);
+    let ((mut socket, place), took) = step((path, options), dialling).await?;
+    path.sample(took);
+    let prefix = if options.identity.is_some() { SERVER_PREFIX } else { "" };
+    let name =
+        ServerName::try_from([prefix, lane_name(target.lane)].concat()).map_err(unreachable)?;
     let config = Identity::calling(options.identity.as_ref());
     let tls = ClientConnection::new(config, name).map_err(unreachable)?;
-    let session = Session::handshake(tls.into(), socket.as_mut()).await.map_err(unreachable)?;
+    let (session, took) =
+        step((path, options), Session::handshake(tls.into(), socket.as_mut())).await?;
+    path.sample(took);
     if session.peer_key() != Some(target.server) {
         return Err(NetError::WrongKey);
     }

@@ -1,7 +1,8 @@
 //! Decides which requests reach the handler, and bounds what they hold on the way.
 
+use std::collections::HashMap;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,6 +10,7 @@ use futures::{Stream, StreamExt};
 use guildhall_host::{Handler, Incoming, OpenFiles, Response, Route, ServerKey};
 use http::request::Parts;
 use http::{Method, StatusCode, header};
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
@@ -16,6 +18,9 @@ use crate::path;
 
 /// Requests this small are not counted, so a flood of large ones cannot shut out joins.
 const SMALL_REQUEST_BYTES: usize = 4 << 10;
+/// A peer's calls past this many draw on only half of the listener's, so that greedy peers leave
+/// room for modest ones.
+const MODEST_CALLS_MAX: usize = 16;
 const REPLICA_REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// What one listener allows. Fellow replicas are exempt from the shared caps on calls and bytes.
@@ -29,6 +34,11 @@ pub struct Limits {
     pub calls_max: usize,
     /// Open calls on one connection whose caller proved no key. At least 100.
     pub anonymous_calls_max: u32,
+    /// Open calls of one server key, on all its connections. Further ones get 503.
+    pub key_calls_max: usize,
+    /// Handshakes that wait for their turn: of users, of servers, and on the log's lane, each.
+    /// Further connections are closed before any cryptography.
+    pub handshakes_waiting_max: usize,
     /// Bytes of requests that are still arriving, past each one's first 4 KiB. More get 503.
     pub request_buffer_bytes_max: usize,
     /// The time for TLS and the start of HTTP.
@@ -46,6 +56,11 @@ impl Limits {
     pub(crate) fn kept_for_replicas(&self) -> usize {
         self.replica_connections.max(self.connections_max / 64)
     }
+
+    /// Replicas' share included.
+    pub(crate) fn kept_for_servers(&self) -> usize {
+        self.kept_for_replicas() + self.connections_max / 16
+    }
 }
 
 impl Default for Limits {
@@ -55,6 +70,8 @@ impl Default for Limits {
             replica_connections: 0,
             calls_max: 500_000,
             anonymous_calls_max: 256,
+            key_calls_max: 1 << 15,
+            handshakes_waiting_max: 1 << 14,
             request_buffer_bytes_max: 256 << 20,
             handshake_timeout: Duration::from_secs(10),
             request_timeout: Duration::from_secs(10),
@@ -70,13 +87,23 @@ pub(crate) struct Gate {
     own_key: Option<ServerKey>,
     handler: Arc<dyn Handler>,
     calls: Arc<Semaphore>,
+    greedy_calls: Arc<Semaphore>,
+    /// Each key's [`Peer::calls`], and the size at which the dead ones are next removed.
+    keys: Mutex<(HashMap<ServerKey, Weak<Semaphore>>, usize)>,
     request_bytes: Semaphore,
+}
+
+/// Whose calls count together: those of one key, or of one connection that proved none.
+#[derive(Clone)]
+pub(crate) struct Peer {
+    pub(crate) key: Option<ServerKey>,
+    calls: Arc<Semaphore>,
 }
 
 /// A response, and its place among the open calls.
 pub(crate) struct Admitted {
     pub(crate) response: Response,
-    _place: Option<OwnedSemaphorePermit>,
+    _places: [Option<OwnedSemaphorePermit>; 3],
 }
 
 impl Gate {
@@ -88,7 +115,29 @@ impl Gate {
         let permits = |count: usize| Semaphore::new(count.min(Semaphore::MAX_PERMITS));
         let calls = Arc::new(permits(limits.calls_max));
         let request_bytes = permits(limits.request_buffer_bytes_max);
-        Self { limits, own_key, handler, calls, request_bytes }
+        let (greedy_calls, keys) = (Arc::new(permits(limits.calls_max / 2)), Mutex::default());
+        Self { limits, own_key, handler, calls, greedy_calls, keys, request_bytes }
+    }
+
+    /// The peer at the other end of a new connection.
+    pub(crate) fn peer(&self, key: Option<ServerKey>) -> Peer {
+        let calls = Arc::new(Semaphore::new(self.limits.key_calls_max));
+        let Some(proved) = key else { return Peer { key, calls } };
+        let (keys, tidy_at) = &mut *self.keys.lock();
+        if keys.len() > *tidy_at {
+            keys.retain(|_, calls| calls.strong_count() > 0);
+            *tidy_at = 2 * keys.len() + 16;
+        }
+        let calls = keys.get(&proved).and_then(Weak::upgrade).unwrap_or(calls);
+        keys.insert(proved, Arc::downgrade(&calls));
+        Peer { key, calls }
+    }
+
+    fn places(&self, peer: &Peer) -> Result<[Option<OwnedSemaphorePermit>; 3], StatusCode> {
+        let take = |calls: &Arc<Semaphore>| calls.clone().try_acquire_owned().map_err(overloaded);
+        let open = self.limits.key_calls_max - peer.calls.available_permits();
+        let greedy = (open >= MODEST_CALLS_MAX).then(|| take(&self.greedy_calls)).transpose()?;
+        Ok([Some(take(&peer.calls)?), Some(take(&self.calls)?), greedy])
     }
 
     pub(crate) fn is_replica(&self, caller: Option<ServerKey>) -> bool {
@@ -98,23 +147,23 @@ impl Gate {
     /// Checks a request, reads its body and starts its response.
     pub(crate) async fn admit<E>(
         &self,
-        caller: Option<ServerKey>,
+        peer: &Peer,
         head: Parts,
         body: impl Stream<Item = Result<Bytes, E>>,
     ) -> Result<Admitted, StatusCode> {
+        let caller = peer.key;
         let route = self.route(caller, &head)?;
         drop(head);
         let trusted = self.is_replica(caller);
-        let (place, time_limit) = if trusted {
-            (None, REPLICA_REQUEST_TIMEOUT)
+        let (places, time_limit) = if trusted {
+            (Default::default(), REPLICA_REQUEST_TIMEOUT)
         } else {
-            let place = self.calls.clone().try_acquire_owned().map_err(overloaded)?;
-            (Some(place), self.limits.request_timeout)
+            (self.places(peer)?, self.limits.request_timeout)
         };
         let reading = timeout(time_limit, self.read(route, trusted, body));
         let body = reading.await.map_err(|_| StatusCode::REQUEST_TIMEOUT)??;
         let response = self.handler.clone().handle(Incoming { caller, route, body });
-        Ok(Admitted { response, _place: place })
+        Ok(Admitted { response, _places: places })
     }
 
     fn route(&self, caller: Option<ServerKey>, head: &Parts) -> Result<Route, StatusCode> {

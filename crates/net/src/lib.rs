@@ -12,9 +12,11 @@ mod client;
 mod connect;
 mod drive;
 mod gate;
+mod handshakes;
 mod identity;
 mod link;
 mod listen;
+mod path;
 mod resolver;
 mod server;
 mod spare;
@@ -61,6 +63,9 @@ const fn path(route: Route) -> &'static str {
         Route::Replica => "/v1/replica",
     }
 }
+
+/// What a caller who will prove a key puts before its lane's name in the TLS handshake.
+const SERVER_PREFIX: &str = "server.";
 
 /// The name sent in the TLS handshake and in each request. Servers treat any other as live.
 const fn lane_name(lane: Lane) -> &'static str {

@@ -10,12 +10,11 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
-use guildhall_host::{Lane, ServerKey};
+use guildhall_host::ServerKey;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::identity::certificate_key;
-use crate::lane_name;
 
 const READ_BYTES: usize = 64 << 10;
 const RECORD_BYTES: usize = 16 << 10;
@@ -71,14 +70,6 @@ impl Session {
     /// The key that the peer proved.
     pub(crate) fn peer_key(&self) -> Option<ServerKey> {
         certificate_key(self.tls.peer_certificates()?.first()?).ok()
-    }
-
-    /// The name that the client asked for.
-    pub(crate) fn server_name(&self) -> Option<&str> {
-        match &self.tls {
-            rustls::Connection::Server(tls) => tls.server_name(),
-            rustls::Connection::Client(_) => None,
-        }
     }
 
     /// Gives rustls more ciphertext.
@@ -184,17 +175,6 @@ impl Link {
     pub(crate) fn poll_send(&self, context: &mut Context) -> Poll<io::Result<()>> {
         let (session, socket) = &mut *self.0.lock();
         session.poll_send(socket.as_mut(), context)
-    }
-
-    /// Whether anything was written and not yet sent.
-    pub(crate) fn has_unsent(&self) -> bool {
-        let (session, _) = &*self.0.lock();
-        !session.gathered.is_empty() || session.tls.wants_write()
-    }
-
-    /// Whether this is a connection of the live lane.
-    pub(crate) fn is_live(&self) -> bool {
-        self.0.lock().0.server_name() == Some(lane_name(Lane::Live))
     }
 
     /// Whether the peer gave a sign of life since this was last asked.

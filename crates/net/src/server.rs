@@ -9,17 +9,18 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use guildhall_host::{Handler, Lane, ServerKey, Task, Threads};
-use rustls::ServerConnection;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
 use crate::answer::answer;
 use crate::drive::{self, Endpoint, drive};
-use crate::gate::{Gate, Limits};
+use crate::gate::{Gate, Limits, Peer};
+use crate::handshakes::{Claim, Handshakes, hello};
 use crate::link::{Link, Session};
 use crate::listen::{Connections, Refusals, accept_all};
-use crate::watch::Patience;
-use crate::{Identity, lane_name};
+use crate::path::Path;
+use crate::watch::{Patience, Usage};
+use crate::{Identity, SERVER_PREFIX, lane_name};
 
 /// Longer than servers keep their own idle connections, so that the caller is the one to close.
 const SERVER_IDLE_FACTOR: u32 = 10;
@@ -47,6 +48,7 @@ struct Server {
     threads: Arc<dyn Threads>,
     gate: Arc<Gate>,
     refusals: Refusals,
+    handshakes: Arc<Handshakes>,
 }
 
 /// Answers calls until the future is dropped, which closes every connection. It never returns.
@@ -61,11 +63,15 @@ pub async fn serve(
 ) {
     let gate = Arc::new(Gate::new(options.limits, Some(identity.key()), handler));
     let refusals = Refusals::new("public");
-    let server = Arc::new(Server { identity, threads: options.threads, gate, refusals });
+    let handshakes = Arc::new(Handshakes::new(options.limits.handshakes_waiting_max));
+    let server =
+        Arc::new(Server { identity, threads: options.threads, gate, refusals, handshakes });
     let run = |socket, room| {
         let server = server.clone();
         async move {
-            match Box::pin(server.accept(socket, room)).await {
+            let limit = server.gate.limits.handshake_timeout;
+            let accepted = Box::pin(timeout(limit, server.accept(socket, room))).await;
+            match accepted.unwrap_or_else(|late| Err(late.into())) {
                 Ok(connection) => connection.await,
                 Err(error) => tracing::debug!(%error, "a handshake failed"),
             }
@@ -77,21 +83,39 @@ pub async fn serve(
 
 impl Server {
     /// Shakes hands, and returns the rest of the connection's life.
-    async fn accept(
-        &self,
-        mut socket: TcpStream,
-        room: usize,
-    ) -> io::Result<BoxFuture<'static, ()>> {
-        let gate = self.gate.clone();
-        let tls = ServerConnection::new(self.identity.serving()).map_err(io::Error::other)?;
-        let handshake = Session::handshake(tls.into(), &mut socket);
-        let session = timeout(gate.limits.handshake_timeout, handshake).await??;
-        let caller = session.peer_key();
-        if room < gate.limits.kept_for_replicas() && !gate.is_replica(caller) {
+    async fn accept(&self, socket: TcpStream, room: usize) -> io::Result<BoxFuture<'static, ()>> {
+        let (gate, (hello, socket)) = (self.gate.clone(), hello(socket).await?);
+        let (claim, is_history) = read_name(hello.client_hello().server_name().unwrap_or_default());
+        let check_room = |kept| {
+            if room >= kept {
+                return Ok(());
+            }
             self.refusals.note(gate.limits.connections_max);
-            return Err(io::Error::other("too many connections"));
+            Err(io::Error::other("too many connections"))
+        };
+        if claim == Claim::User {
+            check_room(gate.limits.kept_for_servers())?;
         }
-        if session.server_name() != Some(lane_name(Lane::History)) {
+        let config = self.identity.serving();
+        let answer = move |socket| (hello.into_connection(config), socket);
+        let (tls, mut socket) = self.handshakes.run(claim, socket, answer).await?;
+        let tls = match tls {
+            Ok(tls) => tls,
+            Err((error, mut alert)) => {
+                // The alert tells the peer why, if the socket has room.
+                let _ = alert.write_all(&mut socket.into_std()?);
+                return Err(io::Error::other(error));
+            }
+        };
+        let session = Session::handshake(tls.into(), &mut socket).await?;
+        let caller = session.peer_key();
+        if claim != Claim::User && caller.is_none() {
+            return Err(io::Error::other("a caller who sent a server's name proved no key"));
+        }
+        if !gate.is_replica(caller) {
+            check_room(gate.limits.kept_for_replicas())?;
+        }
+        if !is_history {
             return Ok(Box::pin(converse(gate, caller, Link::new(session, Box::new(socket)))));
         }
         // The socket moves too, or live threads would still handle its readiness.
@@ -105,17 +129,28 @@ impl Server {
     }
 }
 
+/// What the server name of a handshake claims, and whether it asks for the history lane.
+fn read_name(name: &str) -> (Claim, bool) {
+    let (claim, lane) = match name.strip_prefix(SERVER_PREFIX) {
+        Some(lane) if lane == lane_name(Lane::Log) => (Claim::Log, lane),
+        Some(lane) if lane.ends_with(".invalid") => (Claim::Server, lane),
+        _ => (Claim::User, name),
+    };
+    (claim, lane == lane_name(Lane::History))
+}
+
 async fn converse(gate: Arc<Gate>, caller: Option<ServerKey>, link: Link) {
     let limits = gate.limits;
     let mut answering = {
         let start = settings(caller, &limits).handshake(link.clone());
         let Ok(Ok(http)) = Box::pin(timeout(limits.handshake_timeout, start)).await else { return };
-        let is_shared = caller.is_some() && link.is_live();
-        Box::new(Answering { http, gate, caller, is_shared, calls: FuturesUnordered::new() })
+        Box::new(Answering { http, peer: gate.peer(caller), gate, calls: FuturesUnordered::new() })
     };
     let factor = if caller.is_some() { SERVER_IDLE_FACTOR } else { 1 };
     let silence = limits.silence_timeout;
-    let patience = Patience { dead_after: silence, idle_after: silence * factor };
+    let (half, idle_after) = (silence / 2, silence * factor);
+    let patience =
+        Patience { dead_after: half, quiet_after: half, idle_after, path: Path::default() };
     let pings = answering.http.ping_pong();
     drive(&mut *answering, link, pings, patience).await;
 }
@@ -144,8 +179,7 @@ fn settings(caller: Option<ServerKey>, limits: &Limits) -> h2::server::Builder {
 struct Answering {
     http: h2::server::Connection<Link, Bytes>,
     gate: Arc<Gate>,
-    caller: Option<ServerKey>,
-    is_shared: bool,
+    peer: Peer,
     /// A user's few calls run inside the connection's task, so their frames cross no threads.
     /// A server's many calls get a task each, and use every core.
     calls: FuturesUnordered<BoxFuture<'static, ()>>,
@@ -158,8 +192,8 @@ impl Endpoint for Answering {
             let mut started = false;
             while let Poll::Ready(next) = self.http.poll_accept(context) {
                 let Some(Ok((request, respond))) = next else { return Poll::Ready(()) };
-                let call = answer(self.gate.clone(), self.caller, Box::new(request), respond);
-                if self.caller.is_some() {
+                let call = answer(self.gate.clone(), self.peer.clone(), Box::new(request), respond);
+                if self.peer.key.is_some() {
                     tokio::spawn(call);
                 } else {
                     self.calls.push(Box::pin(call));
@@ -172,11 +206,7 @@ impl Endpoint for Answering {
         }
     }
 
-    fn has_calls(&self) -> bool {
-        self.http.has_streams()
-    }
-
-    fn is_shared(&self) -> bool {
-        self.is_shared
+    fn usage(&self) -> Usage {
+        if self.http.has_streams() { Usage::Open } else { Usage::None }
     }
 }

@@ -129,7 +129,7 @@ impl Drop for SystemThreads {
     }
 }
 
-fn start(builder: &mut Builder, name: &str) -> Runtime {
+pub(crate) fn start(builder: &mut Builder, name: &str) -> Runtime {
     builder.thread_name(name).build().expect("the system has no room for another thread pool")
 }
 
@@ -155,14 +155,18 @@ fn become_idle() {
 
 fn lower_priority() {
     IS_LOW_PRIORITY.set(true);
+    // The lowest priority would starve a reader, and whoever waits for a lock that it holds.
+    lower_priority_by(10);
+}
+
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+pub(crate) fn lower_priority_by(niceness: i32) {
     // Elsewhere, niceness belongs to the whole process.
     #[cfg(target_os = "linux")]
     {
         use rustix::process::{getpid, getpriority_process, setpriority_process};
-        // The lowest priority would starve a reader, and whoever waits for a lock that it holds.
-        const NICENESS: i32 = 10;
         let lowered = getpriority_process(Some(getpid()))
-            .and_then(|live| setpriority_process(Some(rustix::thread::gettid()), live + NICENESS));
+            .and_then(|live| setpriority_process(Some(rustix::thread::gettid()), live + niceness));
         if let Err(error) = lowered {
             tracing::warn!(%error, "cannot lower a thread's priority");
         }

@@ -1,55 +1,63 @@
 //! Tells when a connection is dead or idle.
 
-use std::mem;
 use std::pin::Pin;
-use std::task::{Context, Poll, Waker, ready};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use h2::{Ping, PingPong};
 use tokio::time::{Instant, Sleep, sleep};
 
+use crate::path::Path;
+
 /// Silence is counted in checks, not by the clock, so a pause of this process blames no peer.
 const SILENT_CHECKS_MAX: u32 = 6;
 
+/// What a connection is being used for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Usage {
+    None,
+    /// Calls are open that may be quiet for long, as tails and trunks are.
+    Open,
+    /// Something is expected of the peer.
+    Awaiting,
+}
+
 /// How long a connection may go without a sign of life from its peer.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Patience {
-    /// While calls are open, despite a ping.
+    /// While something is expected, despite a ping. The path stretches it.
     pub(crate) dead_after: Duration,
+    /// While calls are merely open. Then a pong is expected.
+    pub(crate) quiet_after: Duration,
     /// While none is.
     pub(crate) idle_after: Duration,
+    pub(crate) path: Path,
 }
 
 pub(crate) struct Watch {
     patience: Patience,
     pings: Option<PingPong>,
-    ping_is_out: bool,
+    pinged_at: Option<Instant>,
     silent_checks: u32,
-    /// Most connections are idle, so such a one is not checked until it is used or due to end.
-    is_idle: bool,
-    /// A call ended the idleness. It counts at the next check even if it is given up by then.
-    was_called: bool,
+    /// Most connections expect nothing, so such a one is not checked until its usage rises above
+    /// this, its peer speaks, or its patience ends.
+    resting: Option<Usage>,
+    /// The rest ended unheard. The next check counts that, even if the call has been given up.
+    is_owed: bool,
     timer: Pin<Box<Sleep>>,
 }
 
 impl Patience {
-    fn period(self) -> Duration {
-        self.dead_after / SILENT_CHECKS_MAX
+    fn period(&self) -> Duration {
+        self.path.limit(self.dead_after) / SILENT_CHECKS_MAX
     }
 }
 
 impl Watch {
     pub(crate) fn new(pings: Option<PingPong>, patience: Patience) -> Self {
         let timer = Box::pin(sleep(patience.period()));
-        Self {
-            patience,
-            pings,
-            ping_is_out: false,
-            silent_checks: 0,
-            is_idle: false,
-            was_called: false,
-            timer,
-        }
+        let (pinged_at, silent_checks, resting, is_owed) = Default::default();
+        Self { patience, pings, pinged_at, silent_checks, resting, is_owed, timer }
     }
 
     /// Ready when the connection should end. Must be polled whenever the connection has worked.
@@ -58,33 +66,42 @@ impl Watch {
         &mut self,
         context: &mut Context,
         take_activity: impl Fn() -> bool,
-        has_calls: impl Fn() -> bool,
+        usage: impl Fn() -> Usage,
     ) -> Poll<()> {
-        if self.is_idle {
+        self.take_pong(context);
+        if let Some(resting) = self.resting {
             let was_active = take_activity();
             if was_active {
                 self.silent_checks = 0;
             }
-            if was_active || has_calls() {
-                (self.is_idle, self.was_called) = (false, !was_active);
+            if was_active || usage() > resting {
+                (self.resting, self.is_owed) = (None, !was_active);
                 self.timer.as_mut().reset(Instant::now() + self.patience.period());
             }
         }
         loop {
             ready!(self.timer.as_mut().poll(context));
-            if self.is_idle {
-                return Poll::Ready(());
+            match self.resting.take() {
+                Some(Usage::None) => return Poll::Ready(()),
+                rested => self.is_owed |= rested.is_some(),
             }
             let mut wait = self.patience.period();
             // Any byte counts as life, so a pong that is queued behind data raises no alarm.
-            match (take_activity(), mem::take(&mut self.was_called) || has_calls()) {
+            let usage = match usage() {
+                _ if std::mem::take(&mut self.is_owed) => Usage::Awaiting,
+                Usage::Open if self.silent_checks > 0 => Usage::Awaiting,
+                usage => usage,
+            };
+            match (take_activity(), usage) {
                 (true, _) => self.silent_checks = 0,
-                (false, true) => {
+                (false, Usage::Awaiting) => {
                     self.silent_checks += 1;
                     self.ping();
                 }
-                (false, false) => {
-                    (self.is_idle, wait) = (true, self.patience.idle_after.saturating_sub(wait));
+                (false, usage) => {
+                    let Patience { quiet_after, idle_after, .. } = self.patience;
+                    let rest = if usage == Usage::Open { quiet_after } else { idle_after };
+                    (self.resting, wait) = (Some(usage), rest.saturating_sub(wait));
                 }
             }
             if self.silent_checks >= SILENT_CHECKS_MAX {
@@ -94,12 +111,18 @@ impl Watch {
         }
     }
 
-    /// The pong needs no wake-up: the link sees its bytes.
     fn ping(&mut self) {
-        let Some(pings) = &mut self.pings else { return };
-        if !self.ping_is_out || pings.poll_pong(&mut Context::from_waker(Waker::noop())).is_ready()
+        if let (Some(pings), None) = (&mut self.pings, self.pinged_at) {
+            self.pinged_at = pings.send_ping(Ping::opaque()).is_ok().then(Instant::now);
+        }
+    }
+
+    fn take_pong(&mut self, context: &mut Context) {
+        if let (Some(pings), Some(sent)) = (&mut self.pings, self.pinged_at)
+            && pings.poll_pong(context).is_ready()
         {
-            self.ping_is_out = pings.send_ping(Ping::opaque()).is_ok();
+            self.patience.path.sample(sent.elapsed());
+            self.pinged_at = None;
         }
     }
 }
@@ -113,15 +136,17 @@ mod tests {
 
     use super::*;
 
-    const PATIENCE: Patience =
-        Patience { dead_after: Duration::from_secs(3), idle_after: Duration::from_secs(600) };
+    fn watch() -> Watch {
+        let [dead_after, quiet_after, idle_after] = [3, 60, 600].map(Duration::from_secs);
+        Watch::new(None, Patience { dead_after, quiet_after, idle_after, path: Path::default() })
+    }
 
     /// Watches a silent peer. Returns how often the connection was woken.
-    async fn until_end(watch: &mut Watch, has_calls: bool) -> u32 {
+    async fn until_end(watch: &mut Watch, usage: Usage) -> u32 {
         let polls = Cell::new(0);
         let poll = |context: &mut Context| {
             polls.set(polls.get() + 1);
-            watch.poll_end(context, || false, || has_calls)
+            watch.poll_end(context, || false, || usage)
         };
         poll_fn(poll).await;
         polls.get() - 1
@@ -130,40 +155,61 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn an_idle_connection_is_woken_twice_in_its_life() {
         let began = Instant::now();
-        assert_eq!(until_end(&mut Watch::new(None, PATIENCE), false).await, 2);
+        assert_eq!(until_end(&mut watch(), Usage::None).await, 2);
         assert_eq!(began.elapsed().as_secs(), 600);
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_call_on_an_idle_connection_finds_a_dead_peer_as_soon() {
-        let mut watch = Watch::new(None, PATIENCE);
-        assert!(timeout(Duration::from_secs(100), until_end(&mut watch, false)).await.is_err());
+        let mut watch = watch();
+        assert!(
+            timeout(Duration::from_secs(100), until_end(&mut watch, Usage::None)).await.is_err()
+        );
         let began = Instant::now();
-        until_end(&mut watch, true).await;
+        until_end(&mut watch, Usage::Awaiting).await;
         assert_eq!(began.elapsed().as_secs(), 3);
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_quiet_call_costs_no_check_for_a_minute_and_then_finds_a_dead_peer() {
+        let (watch, began) = (&mut watch(), Instant::now());
+        assert!(timeout(Duration::from_secs(59), until_end(watch, Usage::Open)).await.is_err());
+        assert_eq!(watch.silent_checks, 0);
+        until_end(watch, Usage::Open).await;
+        assert_eq!(began.elapsed().as_secs(), 62);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_path_is_given_longer() {
+        let (watch, began) = (&mut watch(), Instant::now());
+        (0..200).for_each(|_| watch.patience.path.sample(Duration::from_millis(2950)));
+        until_end(watch, Usage::Awaiting).await;
+        assert_eq!(began.elapsed().as_secs(), 10);
+    }
+
     /// Polls for `span`, while calls are open or not. Says whether the connection was ended.
-    async fn ends(watch: &mut Watch, active: &Cell<bool>, has_calls: bool, span_ms: u64) -> bool {
-        let poll = |context: &mut Context| watch.poll_end(context, || active.take(), || has_calls);
+    async fn ends(watch: &mut Watch, active: &Cell<bool>, usage: Usage, span_ms: u64) -> bool {
+        let poll = |context: &mut Context| watch.poll_end(context, || active.take(), || usage);
         timeout(Duration::from_millis(span_ms), poll_fn(poll)).await.is_ok()
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_pong_on_an_idle_connection_clears_the_peer() {
-        let (watch, active) = (&mut Watch::new(None, PATIENCE), Cell::new(false));
-        assert!(!ends(watch, &active, true, 2600).await);
-        assert!(!ends(watch, &active, false, 1000).await);
+        let (watch, active) = (&mut watch(), Cell::new(false));
+        assert!(!ends(watch, &active, Usage::Awaiting, 2600).await);
+        assert!(!ends(watch, &active, Usage::None, 1000).await);
         active.set(true);
-        assert!(!ends(watch, &active, false, 60_000).await);
-        assert!(!ends(watch, &active, true, 2600).await);
+        assert!(!ends(watch, &active, Usage::None, 60_000).await);
+        assert!(!ends(watch, &active, Usage::Awaiting, 2600).await);
     }
 
     #[tokio::test(start_paused = true)]
     async fn calls_that_are_soon_given_up_still_find_a_dead_peer() {
-        let (watch, active) = (&mut Watch::new(None, PATIENCE), Cell::new(false));
+        let (watch, active) = (&mut watch(), Cell::new(false));
         for _ in 0..20 {
-            if ends(watch, &active, false, 1900).await || ends(watch, &active, true, 250).await {
+            if ends(watch, &active, Usage::None, 1900).await
+                || ends(watch, &active, Usage::Awaiting, 250).await
+            {
                 return;
             }
         }

@@ -19,10 +19,12 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::StartHandshake;
+use tokio_rustls::server::TlsStream;
 
 use crate::drive::HEADER_BYTES_MAX;
-use crate::gate::{Admitted, Gate, Limits};
+use crate::gate::{Admitted, Gate, Limits, Peer};
+use crate::handshakes::{Claim, Handshakes, hello};
 use crate::link::ByteStream;
 use crate::listen::{Connections, Refusals, accept_all};
 use crate::path;
@@ -75,7 +77,7 @@ pub enum WebError {
 
 /// A certificate chain that browsers trust, with its key.
 #[derive(Clone)]
-pub struct WebCertificate(TlsAcceptor);
+pub struct WebCertificate(Arc<ServerConfig>);
 
 impl WebCertificate {
     /// Reads a chain, the server's own certificate first, and its private key.
@@ -92,7 +94,7 @@ impl WebCertificate {
             .with_no_client_auth()
             .with_single_cert(certificates, key)?;
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-        Ok(Self(Arc::new(config).into()))
+        Ok(Self(Arc::new(config)))
     }
 }
 
@@ -107,9 +109,10 @@ pub fn serve_web(
         return Err(WebError::NeedsCertificate);
     }
     let limits = options.limits;
-    let connections_max = limits.connections_max.saturating_sub(limits.kept_for_replicas());
+    let connections_max = limits.connections_max.saturating_sub(limits.kept_for_servers());
     let (limit, refusals) = ((options.connections.clone(), connections_max), Refusals::new("web"));
-    let site = Arc::new(Site { gate: Gate::new(options.limits, None, handler), options });
+    let handshakes = Arc::new(Handshakes::new(limits.handshakes_waiting_max));
+    let site = Arc::new(Site { gate: Gate::new(limits, None, handler), options, handshakes });
     let run = move |socket, _| site.clone().converse(socket);
     Ok(async move { match accept_all(listener, limit, &refusals, run).await {} })
 }
@@ -117,6 +120,7 @@ pub fn serve_web(
 struct Site {
     options: WebOptions,
     gate: Gate,
+    handshakes: Arc<Handshakes>,
 }
 
 type Body = StreamBody<BoxStream<'static, io::Result<Frame<Bytes>>>>;
@@ -125,11 +129,21 @@ type Body = StreamBody<BoxStream<'static, io::Result<Frame<Bytes>>>>;
 type Hangup = watch::Sender<()>;
 
 impl Site {
+    async fn secure(
+        &self,
+        socket: TcpStream,
+        tls: &WebCertificate,
+    ) -> io::Result<TlsStream<TcpStream>> {
+        let ((hello, socket), config) = (hello(socket).await?, tls.0.clone());
+        let answer = move |socket| StartHandshake::from_parts(hello, socket).into_stream(config);
+        self.handshakes.run(Claim::User, socket, answer).await?.await
+    }
+
     async fn converse(self: Arc<Self>, socket: TcpStream) {
         let limits = self.options.limits;
         let socket: Box<dyn ByteStream> = match &self.options.certificate {
             None => Box::new(socket),
-            Some(tls) => match timeout(limits.handshake_timeout, tls.0.accept(socket)).await {
+            Some(tls) => match timeout(limits.handshake_timeout, self.secure(socket, tls)).await {
                 Ok(Ok(socket)) => Box::new(socket),
                 _ => return,
             },
@@ -145,9 +159,10 @@ impl Site {
             .max_header_list_size(2 * HEADER_BYTES_MAX);
         let (hangup, mut hung_up) = watch::channel(());
         let (started, mut starts) = watch::channel(());
+        let peer = self.gate.peer(None);
         let service = hyper::service::service_fn(|request| {
             started.send_replace(());
-            self.clone().respond(request, hangup.clone())
+            self.clone().respond(peer.clone(), request, hangup.clone())
         });
         let idle = async {
             sleep(limits.handshake_timeout).await;
@@ -165,6 +180,7 @@ impl Site {
 
     async fn respond(
         self: Arc<Self>,
+        peer: Peer,
         request: Request<Incoming>,
         hangup: Hangup,
     ) -> http::Result<http::Response<Body>> {
@@ -200,7 +216,7 @@ impl Site {
                 .header(header::ACCESS_CONTROL_MAX_AGE, "86400")
                 .body(whole(Bytes::new()));
         }
-        match self.gate.admit(None, head, body.into_data_stream()).await {
+        match self.gate.admit(&peer, head, body.into_data_stream()).await {
             Err(status) => response.status(status).body(whole(Bytes::new())),
             Ok(admitted) => {
                 let (sender, mut pieces) = mpsc::channel(1);

@@ -133,7 +133,7 @@ async fn a_quiet_peer_is_kept_and_a_frozen_one_is_noticed_at_both_ends() {
     let dead_after = Duration::from_millis(600);
     let limits = Limits { silence_timeout: dead_after, ..Limits::default() };
     let (server, tap) = (Server::start(limits), Tap::default());
-    let net = tap.net(NetOptions { dead_after, ..peer([2; 32]) });
+    let net = tap.net(NetOptions { dead_after, idle_after: dead_after, ..peer([2; 32]) });
     let mut reply = hold(&net, &server).await;
     sleep(dead_after * 3).await;
     assert_eq!(reply.next().now_or_never(), None);
@@ -142,6 +142,32 @@ async fn a_quiet_peer_is_kept_and_a_frozen_one_is_noticed_at_both_ends() {
     until(|| server.script.open_responses() == 0).await;
     tap.0.frozen.send_replace(false);
     assert!(fetch(&net, server.call("thawed")).await.is_ok());
+}
+
+#[tokio::test]
+async fn a_quiet_reply_is_not_pinged_and_the_next_call_finds_its_peer_dead() {
+    let dead_after = Duration::from_millis(600);
+    let (server, tap) = (Server::start(Limits::default()), Tap::default());
+    let net = tap.net(NetOptions { dead_after, ..peer([2; 32]) });
+    let mut reply = hold(&net, &server).await;
+    sleep(dead_after).await;
+    let flights = tap.0.flights.load(SeqCst);
+    sleep(dead_after * 2).await;
+    assert_eq!(tap.0.flights.load(SeqCst), flights);
+    tap.0.frozen.send_replace(true);
+    assert!(matches!(fetch(&net, server.call("anyone")).await, Err(NetError::Broken(_))));
+    assert!(matches!(soon(reply.next()).await, Some(Err(NetError::Broken(_)))));
+}
+
+#[tokio::test]
+async fn a_user_is_sent_each_answer_at_once() {
+    let (server, tap) = (Server::start(Limits::default()), Tap::default());
+    let net = tap.net(NetOptions::user());
+    let (mut reply, mut bytes) = (soon(net.call(server.call("trickle"))).await.unwrap(), 0);
+    while bytes < TRICKLE_BYTES {
+        bytes += soon(reply.next()).await.unwrap().unwrap().len();
+    }
+    assert!(tap.0.answers.load(SeqCst) > TRICKLE_BYTES / 4);
 }
 
 #[tokio::test]

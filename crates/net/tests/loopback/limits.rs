@@ -193,6 +193,30 @@ async fn calls_past_the_cap_are_refused_except_from_replicas() {
 }
 
 #[tokio::test]
+async fn one_key_has_one_limit_on_all_its_connections() {
+    let server = Server::start(Limits { key_calls_max: 3, ..Limits::default() });
+    let nets = [2, 2, 2, 3].map(|seed| HttpNet::new(peer([seed; 32])));
+    let mut replies = futures::future::join_all([0, 0, 1].map(|at| hold(&nets[at], &server))).await;
+    assert_refused(fetch(&nets[2], server.call("more")).await, "503");
+    assert!(fetch(&nets[3], server.call("another key")).await.is_ok());
+    replies.pop();
+    soon(async { while fetch(&nets[2], server.call("room")).await.is_err() {} }).await;
+}
+
+#[tokio::test]
+async fn greedy_peers_leave_half_of_the_calls_to_modest_ones() {
+    let server = Server::start(Limits { calls_max: 200, ..Limits::default() });
+    let (greedy, mut replies) = (HttpNet::new(peer([2; 32])), Vec::new());
+    while let Ok(reply) = soon(greedy.call(server.call("hold"))).await {
+        replies.push(reply);
+    }
+    assert_eq!(replies.len(), 16 + 100);
+    let modest = user();
+    let _replies = futures::future::join_all((0..16).map(|_| hold(&modest, &server))).await;
+    assert_refused(fetch(&modest, server.call("more")).await, "503");
+}
+
+#[tokio::test]
 async fn a_users_further_calls_wait_for_a_place() {
     let server = Server::start(Limits { anonymous_calls_max: 100, ..Limits::default() });
     let net = user();
@@ -205,13 +229,17 @@ async fn a_users_further_calls_wait_for_a_place() {
 }
 
 #[tokio::test]
-async fn the_last_connections_are_kept_for_replicas() {
+async fn the_last_connections_are_kept_for_servers_and_then_replicas() {
     let server = Server::start(Limits { connections_max: 64, ..Limits::default() });
     let mut replies = Vec::new();
-    for _ in 0..63 {
+    for _ in 0..59 {
         replies.push(hold(&user(), &server).await);
     }
     assert!(fetch(&user(), server.call("one more")).await.is_err());
+    for home in 2..6 {
+        replies.push(hold(&HttpNet::new(peer([home; 32])), &server).await);
+    }
+    assert!(fetch(&HttpNet::new(peer([6; 32])), server.call("one more")).await.is_err());
     let replica = HttpNet::new(peer(SEED));
     let _reply = hold(&replica, &server).await;
     assert_eq!(fetch(&replica, server.call("caller")).await.unwrap(), Identity::new(&SEED).key());

@@ -4,6 +4,5 @@ mod calls;
 mod failures;
 mod fixture;
 mod limits;
-mod pace;
 mod threads;
 mod web;

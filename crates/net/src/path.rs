@@ -1,0 +1,51 @@
+//! What is known of the way to one peer, and the time limits that follow from it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use guildhall_flow::Rtt;
+use parking_lot::Mutex;
+
+/// A limit allows for this many of the estimator's timeouts, so a packet may be lost three times.
+const TIMEOUTS: u32 = 4;
+/// A peer cannot stretch a limit past this by answering ever more slowly.
+const STRETCHED_MAX: Duration = Duration::from_secs(60);
+
+/// Shared by the connections to one address. It is fed by handshakes and pings.
+#[derive(Clone, Default)]
+pub(crate) struct Path(Arc<Mutex<Rtt>>);
+
+impl Path {
+    pub fn sample(&self, took: Duration) {
+        self.0.lock().sample(took);
+    }
+
+    /// How long to wait for one round trip: at least `floor`.
+    pub fn limit(&self, floor: Duration) -> Duration {
+        let rtt = *self.0.lock();
+        if rtt.is_unknown() {
+            floor
+        } else {
+            (rtt.timeout() * TIMEOUTS).min(STRETCHED_MAX).max(floor)
+        }
+    }
+
+    pub fn is_unused(&self) -> bool {
+        Arc::strong_count(&self.0) == 1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limits_stretch_on_a_slow_path_only() {
+        let limit_s = |ms| {
+            let path = Path::default();
+            (0..200).for_each(|_| path.sample(Duration::from_millis(ms)));
+            path.limit(Duration::from_secs(3)).as_secs()
+        };
+        assert_eq!([0, 80, 2950, 100_000].map(limit_s), [3, 3, 12, 60]);
+    }
+}
