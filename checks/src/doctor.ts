@@ -82,11 +82,11 @@ export const DOCTORS: Record<RuleName, Doctor> = {
       slots: [],
     });
   },
-  idleTailsBeat(facts) {
-    const { start } = some(only(facts, "calm")[0]);
+  idleTailsSaySo(facts) {
+    const calm = some(only(facts, "calm")[0]);
     drop(
       facts,
-      only(facts, "pulse").filter(({ end }) => start < end && end < start + 6000),
+      only(facts, "pulse").filter(({ end }) => calm.start < end && end < calm.end),
     );
   },
   tailsWakeAtOnce(facts) {
@@ -122,7 +122,7 @@ export const DOCTORS: Record<RuleName, Doctor> = {
     some(only(facts, "crowded").find(({ gaveUp }) => gaveUp)).commits = 1;
   },
   thoseWhoWaitGetInOnce(facts) {
-    some(only(facts, "crowded").find(({ gaveUp, answers }) => !gaveUp && answers.includes("Busy"))).commits = 2;
+    some(only(facts, "crowded").find(({ gaveUp, answers }) => !gaveUp && answers.length > 0)).commits = 2;
   },
   fullSnapshotsListEveryCircle(facts) {
     some(only(facts, "fullSnapshot")[0]).listed.pop();
@@ -142,11 +142,11 @@ export const DOCTORS: Record<RuleName, Doctor> = {
   aRollingRestartFailsNoJoin(facts) {
     mistrial(facts, "a join", "Unavailable");
   },
-  crowdedIsSaidOnlyOfALateAuthority(facts) {
-    mistrial(facts, "a quick authority", "Busy");
+  waitingIsNotSilence(facts) {
+    mistrial(facts, "a paused authority", "silence, an answer");
   },
-  crowdedShowsNoCircle(facts) {
-    mistrial(facts, "a hidden circle's id and an absent one", "Done and UnknownGroup");
+  statusesShowNoCircle(facts) {
+    mistrial(facts, "a hidden circle's id and an absent one", "Waiting and UnknownGroup");
   },
   restoredGroupsStop(facts) {
     mistrial(facts, "a read of the group");

@@ -19,9 +19,9 @@ import { restartAll, startServer } from "./cluster.js";
 import { backUp, rollBack } from "./faults.js";
 import { Founder, QuickKey } from "./founder.js";
 import { type FrameHead, FrameHeads } from "./frames.js";
-import { inquiries } from "./inquiries.js";
 import { must, run } from "./program.js";
 import { type Fact, recorder } from "./record.js";
+import { statuses } from "./statuses.js";
 import { message } from "./user.js";
 
 const CROWD = 1600;
@@ -50,23 +50,20 @@ function through(address = "", hear = (_: FrameHead) => {}, inner = new PinnedTr
   };
 }
 
-/** Joins pile up on one replica while it has no quorum. Every third person leaves at their first `Busy`. */
+/** Joins pile up on one replica while it has no quorum. */
 async function crowd(): Promise<void> {
   const founder = await found("crowd");
   const connections = Array.from({ length: CROWD / USERS_PER_CONNECTION }, () => new PinnedTransport());
   const people = Array.from({ length: CROWD }, (_, at) => {
-    const [key, leaving, answers] = [new QuickKey(), new AbortController(), [] as string[]];
-    const hear = ({ problem }: FrameHead) => {
-      if (problem) answers.push(problem);
-      if (at % 3 === 0 && answers.join() === "Busy") leaving.abort();
-    };
+    const [key, answers] = [new QuickKey(), [] as string[]];
+    const hear = ({ problem, status }: FrameHead) => answers.push(...[problem ?? status ?? []].flat());
     const group = founder.seenBy(key, through(addresses[0], hear, connections[at % connections.length]));
-    return { key, answers, group, signal: leaving.signal };
+    return { key, answers, group };
   });
   for (const { group } of people) await group.locate();
   for (const replica of replicas.slice(1)) replica.signal("SIGSTOP");
-  const joins = people.map(({ group, signal }) =>
-    group.join(parseLink(founder.link), { screen: 1, mode: "Heads", signal }).then(
+  const joins = people.map(({ group }) =>
+    group.join(parseLink(founder.link), { screen: 1, mode: "Heads" }).then(
       (session) => session.close() ?? true,
       () => false,
     ),
@@ -77,9 +74,9 @@ async function crowd(): Promise<void> {
   for (const replica of replicas.slice(1)) replica.signal("SIGCONT");
   const joined = await Promise.all(joins);
   const history = await must("--profile", founder.profile, "history", founder.id);
-  people.forEach(({ key, answers, signal }, at) => {
+  people.forEach(({ key, answers }, at) => {
     const commits = history.split(key.public).length - 1;
-    note({ kind: "crowded", answers, gaveUp: signal.aborted, joined: joined[at] ?? false, commits });
+    note({ kind: "crowded", answers, gaveUp: false, joined: joined[at] ?? false, commits });
   });
 }
 
@@ -116,6 +113,9 @@ async function manyCircles(): Promise<void> {
 
 /** A member whose snapshot is large asks for it again and again, and reads none. */
 async function hoard(founder: Founder, key: SecretKey): Promise<void> {
+  const [door, invite] = [founder.signCircle(), new SecretKey()];
+  const terms = { expires: Math.floor(Date.now() / 1000) + 600, uses: null };
+  await founder.commit([door, founder.sign({ kind: "Invite", key: invite.public, terms }, door.stream)]);
   const [inner, calls] = [through(addresses[2]), [] as Call[]];
   const call = (request: Call) => {
     calls.push(request);
@@ -125,7 +125,7 @@ async function hoard(founder: Founder, key: SecretKey): Promise<void> {
   const [leaving, heads] = [new AbortController(), [] as FrameHead[]];
   while (heads.length < UNREAD_SNAPSHOTS) {
     // Each has a connection of its own, so that none waits for another's window.
-    const reply = through(addresses[2], (head) => heads.push(head)).call({
+    const reply = through(addresses[2], (head) => head.status || heads.push(head)).call({
       ...(calls.at(-1) as Call),
       signal: leaving.signal,
     });
@@ -136,8 +136,18 @@ async function hoard(founder: Founder, key: SecretKey): Promise<void> {
   const seenBy = (reader: SecretKey) => founder.seenBy(reader, through(addresses[2]));
   await trial("hoard", "another reader's large snapshot", seenBy(founder.key).snapshot());
   await trial("hoard", "the same reader's page", seenBy(key).read(founder.id, { kind: "From", start: 0n, count: 1 }));
+
+  // The member also asks to join a circle, and leaves at the first `Busy`.
+  const [turnedAway, answers] = [new AbortController(), [] as string[]];
+  const hear = ({ problem }: FrameHead) => problem && answers.push(problem) && problem === "Busy" && turnedAway.abort();
+  const link = { ...parseLink(founder.link), invites: [[door.stream, invite.exportSeed()] as const] };
+  const joining = founder.seenBy(key, through(addresses[2], hear)).join(link, { signal: turnedAway.signal });
+  const joined = (await outcomeOf(joining.then((session) => session.close()))) === "served";
   leaving.abort();
   await trial("hoard", "the same reader, after hanging up", seenBy(key).snapshot());
+  const { page } = await seenBy(founder.key).read(door.stream, { kind: "From", start: 0n, count: 10 });
+  const commits = page.filter(({ entry }) => entry?.author === key.public).length;
+  note({ kind: "crowded", answers, gaveUp: turnedAway.signal.aborted, joined, commits });
 }
 
 function outcomeOf(request: Promise<unknown>): Promise<string> {
@@ -311,7 +321,7 @@ async function restore(): Promise<void> {
 
 // One at a time, because verifying a full snapshot holds this thread for longer than a door is waited for.
 await doors();
-await inquiries(root, note);
+await statuses(root, note);
 await manyCircles();
 await Promise.all([badEntries(), heir()]);
 await crowd();

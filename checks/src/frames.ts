@@ -1,18 +1,20 @@
 // The start of each frame in a response's raw bytes, read by the protocol's tables.
 
-const TAIL = 4;
+const SNAPSHOT = 2;
 const PROBLEM = 7;
+const STATUS = 8;
+const STATUSES = ["Waiting", "Idle", "UpstreamDown"];
 const PROBLEMS = "Busy Unavailable UnknownGroup NotRegistered HandleTaken NotAllowed BadRequest Stopped Full".split(
   " ",
 );
-/** After the length and the variant: the group, the tenure, the time, no request, and a count of one. */
-const TAIL_STREAM_AT = 4 + 1 + 32 + 4 + 4 + 1 + 1;
-const KEPT_BYTES = TAIL_STREAM_AT + 32;
+/** The length, the variant, and the variant inside it. */
+const KEPT_BYTES = 4 + 1 + 1;
 
 export interface FrameHead {
   bytes: number;
   problem: string | undefined;
-  tailOf: string | undefined;
+  status: string | undefined;
+  isSnapshot: boolean;
 }
 
 export class FrameHeads {
@@ -33,7 +35,8 @@ export class FrameHeads {
       heads.push({
         bytes,
         problem: rest[4] === PROBLEM ? PROBLEMS[rest.readUInt8(5)] : undefined,
-        tailOf: rest[4] === TAIL ? rest.toString("hex", TAIL_STREAM_AT, KEPT_BYTES) : undefined,
+        status: rest[4] === STATUS ? STATUSES[rest.readUInt8(5)] : undefined,
+        isSnapshot: rest[4] === SNAPSHOT,
       });
       this.toSkip = 4 + bytes;
     }

@@ -24,8 +24,9 @@ export interface Orders {
 
 const RETENTION_S = 8;
 /** Long enough for retention to run its course, and for every tail to find its way back. */
-const SETTLE_MS = 18_000;
-const CALM_MS = 9000;
+const SETTLE_MS = 42_000;
+/** Longer than an idle tail may be silent. */
+const CALM_MS = 33_000;
 
 async function found({ profile, first }: Orders, note: Note) {
   const command = async (...words: string[]) => JSON.parse(await must("--json", "--profile", profile, ...words));

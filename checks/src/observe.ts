@@ -74,6 +74,7 @@ export function tapped(user: string, circles: readonly string[], note: Note, rep
       const start = now();
       const unseen = new Set(circles);
       const frames = new FrameHeads();
+      let isTail = false;
       let window = Buffer.alloc(0);
       for await (const chunk of inner.call(call)) {
         // A mark or an id may straddle two chunks.
@@ -82,9 +83,10 @@ export function tapped(user: string, circles: readonly string[], note: Note, rep
         const found = [...unseen].filter((circle) => window.includes(circle, 0, "hex") && unseen.delete(circle));
         if (marks.length + found.length > 0)
           note({ kind: "wire", user, start, end: now(), lane: call.lane, marks, circles: found });
-        for (const { problem, tailOf } of frames.take(chunk)) {
+        for (const { problem, status, isSnapshot } of frames.take(chunk)) {
           if (problem) note({ kind: "problem", user, problem });
-          if (tailOf) note({ kind: "pulse", user, stream: tailOf, end: now() });
+          if (isTail) note({ kind: "pulse", user, status: status ?? null, end: now() });
+          isTail ||= isSnapshot;
         }
         yield chunk;
       }

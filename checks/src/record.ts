@@ -84,7 +84,7 @@ interface EdgeKinds {
   /** What each of one reader's requests for a snapshot of `bytes` got, while none of them was read. */
   hoard: { bytes: number; answers: string[] };
   trial: {
-    story: "restore" | "door" | "entry" | "heir" | "hoard" | "restart" | "inquiry" | "secret";
+    story: "restore" | "door" | "entry" | "heir" | "hoard" | "restart" | "status" | "secret";
     setting: string;
     outcome: string;
   };
@@ -102,8 +102,8 @@ interface Kinds extends LargeKinds, EdgeKinds {
   screen: { values: StreamValues; count: number; positions: number[] };
   /** A head that an owner's tail reached in a mode that skips, and the positions that came with it. */
   skim: Place & { mode: string; stream: string; end: number; positions: number[] };
-  /** A tail frame arrived. */
-  pulse: { user: string; stream: string; end: number };
+  /** A frame of a tail arrived. */
+  pulse: { user: string; status: string | null; end: number };
   /** A response's unsigned advice. */
   problem: { user: string; problem: string };
   /** The servers had long been well, and nobody wrote. A few last messages follow. */

@@ -62,21 +62,18 @@ export const EDGE_RULES = {
     "a join": ["served"],
     "a replica that says it serves": ["served"],
   }),
-  crowdedIsSaidOnlyOfALateAuthority: outcomes("inquiry", {
-    "a quick authority": ["Done"],
-    "the authority itself": ["Done"],
-    "a late answer": ["Busy"],
-    "3 s after a late answer": ["Busy"],
-    "6 s after a late answer": ["Done"],
-    "a dead authority": ["Done"],
-    "an unknown group": ["UnknownGroup"],
-    "no id": ["BadRequest"],
-    "a short id": ["BadRequest"],
+  waitingIsNotSilence: outcomes("status", {
+    "a quick authority": ["an answer", "Waiting, an answer"],
+    "a paused authority": ["Waiting, UpstreamDown, an answer", "Waiting, UpstreamDown, Waiting, an answer"],
+    "a dead authority": ["UpstreamDown", "Waiting, UpstreamDown"],
+    "an unknown group": ["UnknownGroup", "Waiting, UnknownGroup"],
+    "no request": ["BadRequest"],
+    "a short request": ["BadRequest"],
     "a byte too many": ["BadRequest"],
   }),
-  crowdedShowsNoCircle: outcomes("secret", {
-    "a hidden circle's id and an absent one": ["the same UnknownGroup"],
-    "a group with a busy hidden circle and one with none": ["the same Done", "the same Busy"],
+  statusesShowNoCircle: outcomes("secret", {
+    "a hidden circle's id and an absent one": ["the same"],
+    "a group with a busy hidden circle and one with none": ["the same"],
   }),
   restoredGroupsStop: outcomes("restore", {
     // The older history is a lie until the server has taken in the proof.

@@ -4,9 +4,10 @@ import { isDeepStrictEqual as equal } from "node:util";
 import type { Model, Rule } from "./model.js";
 import { only, type StreamValues } from "./record.js";
 
-/** What a busy machine may add. It is less than a heartbeat's interval, so a lost wake or beat still shows. */
+/** What a busy machine may add. A lost wake or status still shows. */
 const SLACK_MS = 1500;
-const HEARTBEAT_MS = 3000;
+/** How soon a tail's next frame is promised. */
+const AFTER_MS = { status: 30_000, other: 1000 };
 const NEVER_SKIPPED = ["Message", "Retract", "Purge", "Expire"];
 
 /** The readers who were still following at the end, once for each stream that they were in. */
@@ -84,15 +85,21 @@ export const TAIL_RULES = {
       }
     }
   },
-  idleTailsBeat(model, expect) {
+  idleTailsSaySo(model, expect) {
     const pulses = only(model.facts, "pulse");
-    for (const { user, stream, calm } of lastReaders(model).filter(({ tapped }) => tapped)) {
-      const times = pulses.filter((it) => it.user === user && it.stream === stream).map(({ end }) => end);
-      let last = calm.start;
-      for (const time of [...times.filter((time) => calm.start < time && time < calm.end), calm.end]) {
-        expect(time - last <= HEARTBEAT_MS + SLACK_MS, { user, stream, last, time });
-        last = time;
-      }
+    for (const { user, calm } of lastReaders(model).filter(({ tapped }) => tapped)) {
+      const own = pulses.filter((it) => it.user === user && it.end < calm.end);
+      const since = own.slice(
+        Math.max(
+          own.findLastIndex(({ end }) => end <= calm.start),
+          0,
+        ),
+      );
+      expect(since.at(-1)?.status === "Idle", { user, since });
+      since.forEach((pulse, at) => {
+        const next = since[at + 1]?.end ?? calm.end;
+        expect(next - pulse.end <= AFTER_MS[pulse.status ? "status" : "other"] + SLACK_MS, { pulse, next });
+      });
     }
   },
   tailsWakeAtOnce(model, expect) {

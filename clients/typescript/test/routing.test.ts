@@ -6,6 +6,7 @@ import { backoffMs } from "../src/client/timing.js";
 import {
   Client,
   Declined,
+  Full,
   Incompatible,
   Lie,
   type Options,
@@ -167,6 +168,11 @@ test("liars are not asked twice, and nobody waits for them", async (context) => 
   const error = await settled(group.snapshot());
   assert.ok(error instanceof Unreachable && error.errors.every(({ cause }) => cause instanceof Lie));
   assert.deepEqual([addresses(), Date.now()], [["h1", "a1"], 0]);
+});
+
+test("a full server is named as that, at once", async (context) => {
+  const { group, settled } = await scene(context, () => ({ kind: "Problem", value: { kind: "Full" } }), { home });
+  assert.deepEqual([await settled(group.snapshot()), Date.now()], [new Full(), 0]);
 });
 
 test("a registration waits for a busy home, up to the time limit", async (context) => {
