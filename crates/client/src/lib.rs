@@ -39,6 +39,7 @@ mod govern;
 mod group;
 mod heads;
 mod history;
+mod invite;
 mod link;
 mod listing;
 mod offers;

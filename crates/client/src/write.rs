@@ -1,14 +1,13 @@
 //! Signing entries and getting their receipts.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use guildhall_protocol::limits::{ENTRIES_MAX, HINTS_MAX};
+use guildhall_protocol::limits::ENTRIES_MAX;
 use guildhall_protocol::verify::{Receipt, VerifiedVerdicts, Verifier};
 use guildhall_protocol::{
-    Addressed, Content, Entry, Frame, Hint, InviteLink, InviteTerms, Policy, Positions, Profile,
-    PublicKey, Refusal, Relayed, Request, Role, SecretKey, Setting, StreamId, Submit, Time, Window,
+    Addressed, Content, Entry, Frame, Policy, Positions, Profile, PublicKey, Refusal, Relayed,
+    Request, Role, Setting, StreamId, Submit, Time, Window,
 };
 
 use crate::ask::{LIFETIME_S, unexpected};
@@ -156,43 +155,6 @@ impl Group {
         let entry = self.sign(StreamId::ZERO, content).await?.entry;
         let stream = entry.circle(self.id());
         self.commit(Addressed { stream, entry }).await.map(|_| stream)
-    }
-
-    /// Publishes an invite to each of `streams`, and returns one link that holds them all.
-    pub async fn invite(
-        &self,
-        streams: &[StreamId],
-        valid_for: Duration,
-        uses: Option<u32>,
-    ) -> Result<InviteLink, Error> {
-        let valid_s = valid_for.as_secs().try_into().unwrap_or(Time::MAX);
-        let terms = InviteTerms { expires: self.time().await?.saturating_add(valid_s), uses };
-        // A key for each stream, so that the group-wide stream shows no trace of a circle's.
-        let secret = |&stream| (stream, SecretKey::from_seed(self.client().random().bytes()));
-        let mut invites: Vec<_> = streams.iter().map(secret).collect();
-        invites.sort_by_key(|(stream, _)| *stream != self.id().stream());
-        let mut entries = Vec::new();
-        for (stream, key) in &invites {
-            entries.push(self.sign(*stream, Content::Invite { key: key.public(), terms }).await?);
-        }
-        let (verdicts, entries) = self.submit_keeping(entries).await?;
-        for (entry, result) in entries.iter().zip(verdicts.results()) {
-            result.map_err(|refusal| refused(entry, refusal))?;
-        }
-        Ok(self.link(invites))
-    }
-
-    /// A link with the present tenure, and as hints the authority and the user's home.
-    pub fn link(&self, invites: Vec<(StreamId, SecretKey)>) -> InviteLink {
-        let directory = &self.knowledge().directory;
-        let current = directory.chain.as_ref().map(|chain| *chain.current());
-        let governs = |hint: &&Hint| current.is_none_or(|tenure| tenure.server == hint.server);
-        let known = directory.sources().filter(governs).chain(&self.client().options().home);
-        let mut hints: Vec<Hint> = known.cloned().collect();
-        hints.dedup_by_key(|hint| hint.server);
-        hints.truncate(HINTS_MAX);
-        let tenure = current.map_or(directory.least_tenure, |tenure| tenure.number);
-        InviteLink { group: self.id(), tenure, hints, invites }
     }
 
     /// Withdraws the invite whose public half is `key`.

@@ -152,8 +152,12 @@ impl Connection {
 
     fn open(&self, candidate: usize) {
         let (trunk, began) = (self.random(), Instant::now());
-        let call =
-            self.ways[candidate].call(&*self.upstream.net, Class::Control, &Up::Open { trunk });
+        let (way, upstreams) = (&self.ways[candidate], &self.upstreams);
+        let (card, seen) = match way.is_direct() {
+            true => (upstreams.directory.own_card().map(Box::new), upstreams.seen(&self.upstream)),
+            false => (None, Vec::new()),
+        };
+        let call = way.call(&*self.upstream.net, Class::Control, &Up::Open { trunk, card, seen });
         let accepted = async move {
             let (first, frames) =
                 timeout(CALL_LIMIT, call).await.ok().and_then(Result::ok).ok_or(None)?;

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use guildhall_protocol::{ChainPart, GroupId, PublicKey, StreamId, Tip};
 use guildhall_tail::{Access, Batch, Hub, Source, Wakes};
-use guildhall_trunk::{Change, Class, Down, End, Ending, Section, Up};
+use guildhall_trunk::{Change, Class, Down, End, Ending, Section, Seen, Up};
+use parking_lot::Mutex;
 
 use crate::Upstreams;
 
@@ -52,15 +53,16 @@ impl Drop for Relay {
 /// Passes on what the hub's own tenure has sent.
 pub(crate) fn take_section(
     upstreams: &Arc<Upstreams>,
-    hub: &Hub,
+    (hub, seen): (&Hub, &Mutex<Seen>),
     Section { group, tenure, grants, batches, successor, end }: Section,
     wakes: &mut Wakes,
 ) {
     for (user, grants) in grants {
         hub.grant(user, Some(Access { tenure, grants }), wakes);
     }
-    let is_linked =
-        batches.into_iter().all(|batch| take_batch(hub, (group, tenure), batch, wakes).is_some());
+    let is_linked = batches
+        .into_iter()
+        .all(|batch| take_batch((hub, seen), (group, tenure), batch, wakes).is_some());
     if let Some(card) = successor.filter(|card| upstreams.warm(group, card)) {
         hub.announce(&card);
     }
@@ -77,7 +79,7 @@ pub(crate) fn take_section(
 
 /// `None` if the batch is not the continuation of what the feed has had.
 fn take_batch(
-    hub: &Hub,
+    (hub, seen): (&Hub, &Mutex<Seen>),
     (group, tenure): (GroupId, u32),
     sent: guildhall_trunk::Batch,
     wakes: &mut Wakes,
@@ -95,7 +97,9 @@ fn take_batch(
     }
     // It may have been sent for an earlier feed of this stream. An opening will follow it.
     if let Some(tip) = tip.as_mut().filter(|tip| tip.size() == sent.start) {
-        feed.push(Batch::linked(tip, tenure, sent)?, wakes);
+        let batch = Batch::linked(tip, tenure, sent)?;
+        seen.lock().note(batch.statement());
+        feed.push(batch, wakes);
     }
     Some(())
 }

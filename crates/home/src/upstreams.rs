@@ -5,9 +5,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use guildhall_host::{Host, Net, Random};
-use guildhall_protocol::{Card, ChainPart, GroupId, PublicKey, Signed};
+use guildhall_protocol::{Card, ChainPart, GroupId, PublicKey, Signed, Statement};
 use guildhall_tail::{Fanout, Hub, Hubs, Wakes};
-use guildhall_trunk::{Change, End, Ending, Section};
+use guildhall_trunk::{Change, End, Ending, Section, Seen};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
@@ -28,6 +28,8 @@ pub trait Directory: Send + Sync + 'static {
     fn chain_after(&self, group: GroupId, tenure: Option<u32>) -> Option<ChainPart>;
     /// Verifies `part`, and keeps what is new in it.
     fn learn(&self, group: GroupId, part: &ChainPart);
+    /// This server's own card.
+    fn own_card(&self) -> Option<Signed<Card>>;
     /// Whether `answer` says that `server` speaks another version. If so the operator is told.
     fn is_incompatible(&self, server: PublicKey, answer: &[u8]) -> bool;
 }
@@ -66,6 +68,8 @@ pub(crate) struct Route {
     pub tenure: u32,
     /// When the tenure last named a successor.
     announced: Option<Instant>,
+    /// Locked last.
+    pub seen: Arc<Mutex<Seen>>,
 }
 
 impl Upstreams {
@@ -151,7 +155,8 @@ impl Upstreams {
         let Some((tenure, upstream)) = self.of_group(group) else {
             return hub.end(Ending::Group(End::Renew));
         };
-        let route = Route { hub: Arc::downgrade(hub), upstream, tenure, announced: None };
+        let (announced, seen) = Default::default();
+        let route = Route { hub: Arc::downgrade(hub), upstream, tenure, announced, seen };
         {
             let mut routes = self.routes.lock();
             match routes.get(&group) {
@@ -202,6 +207,12 @@ impl Upstreams {
         own.map(|(group, route)| (*group, route.clone())).collect()
     }
 
+    /// The newest heads that have come from `upstream`, for the groups that still cross it.
+    pub(crate) fn seen(&self, upstream: &Arc<Upstream>) -> Vec<Signed<Statement>> {
+        let routes = self.routes_by(upstream);
+        Seen::newest(routes.iter().map(|(_, route)| route.seen.lock().clone()))
+    }
+
     /// Tells a new trunk all that crosses it. `card` is what its other end showed.
     pub(crate) fn connected(&self, upstream: &Arc<Upstream>, card: &Signed<Card>) {
         let ours = upstream.card();
@@ -235,10 +246,10 @@ impl Upstreams {
             let is_heard = |route: &Route| {
                 route.tenure == section.tenure && Arc::ptr_eq(&route.upstream, upstream)
             };
-            if let Some(hub) =
-                self.route(section.group).filter(is_heard).and_then(|it| it.hub.upgrade())
+            if let Some(route) = self.route(section.group).filter(is_heard)
+                && let Some(hub) = route.hub.upgrade()
             {
-                take_section(self, &hub, section, &mut wakes);
+                take_section(self, (&hub, &route.seen), section, &mut wakes);
             }
         }
         self.fanout.wake(wakes);

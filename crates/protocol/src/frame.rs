@@ -6,9 +6,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{encode_into, tagged};
-use crate::limits::{ENTRIES_MAX, OFFERS_MAX, SNAPSHOT_STREAMS_MAX, TAIL_STEPS_MAX};
+use crate::limits::{
+    ENTRIES_MAX, LINK_HOMES_MAX, OFFERS_MAX, SNAPSHOT_STREAMS_MAX, TAIL_STEPS_MAX,
+};
 use crate::{
-    ChainPart, CommitId, GroupId, Hash, Header, Invite, MapProof, Member, Opening, PublicKey,
+    ChainPart, CommitId, GroupId, Hash, Header, Hint, Invite, MapProof, Member, Opening, PublicKey,
     Refusal, Roots, Settings, Signed, Slot, Slots, StreamId, Tag, Time, bounded, hash,
 };
 
@@ -218,6 +220,8 @@ pub enum Verdict {
     Pages(Hash),
     /// The answer to [`crate::Operation::Offers`]. A full list may be followed by more.
     Offers(#[serde(deserialize_with = "bounded::list::<OFFERS_MAX, _, _>")] Vec<Offer>),
+    /// The answer to [`crate::Operation::Homes`], those with the most members first.
+    Homes(#[serde(deserialize_with = "bounded::list::<LINK_HOMES_MAX, _, _>")] Vec<Hint>),
 }
 
 /// A place in a circle, which the member can accept or decline.

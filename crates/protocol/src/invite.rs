@@ -17,7 +17,7 @@ const CHECK_BYTES: usize = 4;
 const LINK_BYTES_MAX: usize = 64 << 10;
 
 /// Where a server was once said to be. In text: `KEY@host:port,host:port`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Hint {
     /// The key that TLS is pinned to.
     pub server: PublicKey,

@@ -30,6 +30,8 @@ pub const ADDRESSES_MAX: usize = 8;
 pub const ADDRESS_BYTES_MAX: usize = 255;
 /// Hints in an invite or a lookup.
 pub const HINTS_MAX: usize = 8;
+/// Members' homes that an authority names for a link.
+pub const LINK_HOMES_MAX: usize = 3;
 /// Entries in one request.
 pub const ENTRIES_MAX: usize = 256;
 /// A member in this many circles cannot enter another. One that they were the last to leave counts

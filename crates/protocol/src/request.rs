@@ -127,6 +127,8 @@ pub enum Operation {
     Heads,
     /// The user's offers from the circles whose ids come after `after`. Served in the history lane.
     Offers { after: StreamId },
+    /// A few members' homes that have the chain, for a link's hints.
+    Homes,
 }
 
 /// See [`Operation::Open`].

@@ -61,7 +61,7 @@ impl Seat {
     ) -> Answer {
         match ask.value.operation {
             Operation::Open(_) => self.open(ask, home).await,
-            Operation::Heads => Box::pin(self.heads(ask, home)).await,
+            Operation::Heads | Operation::Homes => Box::pin(self.summary(ask, home)).await,
             Operation::HandOff { .. } => Box::pin(handoff::order(self, ask, home)).await,
             _ => self.server.clone().host.threads.history(self.read(ask, home, held)).await,
         }
@@ -102,6 +102,9 @@ impl Server {
             }
             PeerRequest::Copy { tenure, attempt, runs, then } => {
                 handoff::copy(&self.seat(tenure), caller, attempt, runs, then).await?
+            }
+            PeerRequest::Cards { tenure, attempt, cards } => {
+                handoff::cards(&self.seat(tenure), caller, attempt, cards).await?
             }
             PeerRequest::Settled { tenure } => handoff::settled(&self.seat(tenure)).await?,
             PeerRequest::Fate { tenure, attempt } => {

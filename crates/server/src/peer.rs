@@ -1,5 +1,6 @@
 //! What servers say to each other, and replicas to their fellows.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -34,6 +35,8 @@ pub enum PeerRequest {
     Settled { tenure: TenureId },
     /// By a handoff's target: what became of the attempt to begin this tenure?
     Fate { tenure: TenureId, attempt: u64 },
+    /// By a handoff's source: where the homes in the roster can be called.
+    Cards { tenure: TenureId, attempt: u64, cards: Vec<Arc<Signed<Card>>> },
 }
 
 #[doc(hidden)]

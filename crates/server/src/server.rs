@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
-use crate::authority::{Admission, Signatures, watch_quorum};
+use crate::authority::{Admission, Signatures, TrunkCards, watch_quorum};
 use crate::home::Home;
 use crate::open::open_shard;
 use crate::shard::Shard;
@@ -35,6 +35,7 @@ pub struct Server {
     pub(crate) fanout: Arc<Fanout>,
     /// Those that homes have opened to this replica as an authority.
     pub(crate) trunks: Trunks,
+    pub(crate) trunk_cards: TrunkCards,
     card: Mutex<Signed<Card>>,
     /// Shared tasks run here even when a history thread starts them.
     live: Handle,
@@ -85,6 +86,7 @@ impl Server {
             draining: AtomicBool::new(false),
             fanout,
             trunks: Trunks::default(),
+            trunk_cards: TrunkCards::default(),
             card: Mutex::new(card),
             live,
             stop,
@@ -98,6 +100,7 @@ impl Server {
         server.spawn(async move { sweeper.home.cache.sweep().await });
         for shard in &server.shards {
             server.spawn(handoff::supervise(server.clone(), shard.clone()));
+            server.spawn(handoff::tell_homes(server.clone(), shard.clone()));
             server.spawn(watch_quorum(shard.clone()));
             upkeep::start(&server, shard);
         }

@@ -11,7 +11,7 @@ use guildhall_protocol::Time;
 use guildhall_store::{Space, StoreError};
 use guildhall_tail::{Fanout, Hubs};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Config;
@@ -40,6 +40,8 @@ pub struct Holdings {
     views: watch::Sender<Arc<View>>,
     /// Changes whenever a tenure changes phase.
     pub phases: watch::Sender<()>,
+    /// While this replica leads: takes the tenures that may have homes to tell of their chain.
+    pub untold: Mutex<Option<mpsc::UnboundedSender<TenureId>>>,
     /// The open tails of groups that are governed here.
     pub hubs: Hubs<TenureId>,
     pub fanout: Arc<Fanout>,
@@ -83,6 +85,7 @@ impl Holdings {
             archive,
             views: watch::Sender::new(Arc::new(view)),
             phases: watch::Sender::new(()),
+            untold: Mutex::default(),
             hubs: Hubs::default(),
             fanout,
             applied: AtomicU64::new(0),
@@ -121,6 +124,9 @@ impl Holdings {
         });
         if changes.reset || !changes.phases.is_empty() {
             self.phases.send_replace(());
+        }
+        for id in changes.homes {
+            self.untold.lock().take_if(|leader| leader.send(id).is_err());
         }
     }
 

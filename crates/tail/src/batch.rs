@@ -107,6 +107,11 @@ impl Batch {
         tip
     }
 
+    /// Its signed head.
+    pub fn statement(&self) -> &Signed<Statement> {
+        &self.statement
+    }
+
     pub(crate) fn tenure(&self) -> u32 {
         self.statement.value.tenure
     }

@@ -5,10 +5,12 @@
 //!
 //! - [`Up`] and [`Down`] are what the two ends say.
 //! - [`Failover`] is the home's end: which replica has the trunk, and when to doubt it.
+//! - [`Seen`] is what the home shows when it reconnects, so that lost commits are found out.
 //! - [`Subscriptions`] is the authority's end: which streams a home may be sent, and from where.
 
 mod failover;
 mod message;
+mod seen;
 mod subscriptions;
 
 pub use failover::{Action, Failover};
@@ -16,4 +18,5 @@ pub use message::{
     Batch, CHANGES_MAX, Change, Class, Down, End, Ending, FLUSH_BYTES, FRAME_BYTES_MAX, Grant,
     REPLICA_TAG, Section, Up, ViaReplica,
 };
+pub use seen::{SEEN_MAX, Seen};
 pub use subscriptions::{Cursor, Subscriptions};

@@ -23,8 +23,9 @@ pub const FRAME_BYTES_MAX: usize = 2 << 20;
 #[allow(missing_docs)]
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Up {
-    /// Opens a trunk. The response is its [`Down`]s, and the trunk ends with it.
-    Open { trunk: u64 },
+    /// Opens a trunk. The response is its [`Down`]s, and the trunk ends with it. An authority
+    /// is sent the home's `card`, and the newest heads that the home has [seen](crate::Seen) it sign.
+    Open { trunk: u64, card: Option<Box<Signed<Card>>>, seen: Vec<Signed<Statement>> },
     /// Changes to what the home follows, each for a group and tenure. The home has one such
     /// request under way at a time, so they apply in order.
     Change { trunk: u64, changes: Vec<(GroupId, u32, Change)> },

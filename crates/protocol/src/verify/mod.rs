@@ -2,6 +2,7 @@
 //! that the checks were passed.
 
 mod commits;
+mod homes;
 mod lie;
 mod listing;
 mod offers;

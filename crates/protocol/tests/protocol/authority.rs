@@ -317,6 +317,7 @@ impl Authority {
                 let offers = self.streams.iter().filter_map(offer).collect();
                 return Frame::Verdicts(sign(vec![], vec![Verdict::Offers(offers)]));
             }
+            Operation::Homes => return Frame::Verdicts(sign(vec![], vec![Verdict::Homes(vec![])])),
             Operation::HandOff { .. } | Operation::Heads => {
                 let verdict = Verdict::Handoff(HandoffOutcome::Declined);
                 return Frame::Verdicts(sign(vec![], vec![verdict]));

@@ -1,15 +1,18 @@
 //! How a server comes to govern a new group, and how it finds that it should not govern one.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use guildhall_protocol::verify::check_statement;
 use guildhall_protocol::{
     Chain, ChainPart, Charter, Frame, Genesis, GroupId, Problem, SecretKey, Signed, Statement,
     Tagged,
 };
+use guildhall_trunk::SEEN_MAX;
 
 use super::Load;
+use super::signatures::BATCH_CLAIMS;
 use crate::Server;
 use crate::answer::{Answer, bad_request};
 use crate::history::{ReadError, Reader};
@@ -69,30 +72,67 @@ impl Server {
             Known::from_part(Some(&ours), group, &part).and_then(|shown| ours.improved_by(&shown))
         {
             shard.propose(&Command::Learn(better)).await?;
+            self.home.upstreams.follow_chain(group);
         }
         if let Some(statement) =
             statement.as_ref().and_then(|signed| check_statement(&ours.chain, signed).ok())
         {
-            let id = TenureId { group, number: statement.tenure };
-            if self.lacks(id, statement.clone()).await? {
-                tracing::error!(%group, "stopping the group: this server has lost commits that it signed");
-                shard.propose(&Command::Halt { tenure: id, halt: Halt::LostCommits }).await?;
-            }
+            self.stop_if_lacking(statement, false).await?;
         }
         Ok(Frame::Done)
     }
 
-    /// Whether the tenure governs here without a commit that `shown` vouches for. The view must be
-    /// confirmed.
-    async fn lacks(self: &Arc<Self>, id: TenureId, shown: Statement) -> Result<bool, ReadError> {
-        let Some(cut) = self.seat(id).glance().filter(|cut| cut.group.charge.governs()) else {
-            return Ok(false);
-        };
+    /// Takes the heads that a home saw before it reconnected, as [`Self::witness`] does.
+    pub(super) async fn check_seen(
+        self: &Arc<Self>,
+        mut seen: Vec<Signed<Statement>>,
+    ) -> Answer<()> {
+        if seen.len() > SEEN_MAX || seen.iter().any(|signed| signed.value.commits().count() > 1) {
+            return Err(bad_request("too many heads"));
+        }
+        let _ticket = self.admission.admit(vec![Load::Errands])?;
+        // A log that is still being replayed may not have come to the group yet.
+        let unheld = seen.iter().filter(|it| self.seat(tenure_of(&it.value)).glance().is_none());
+        let logs = BTreeSet::from_iter(unheld.map(|it| self.config.log_of(it.value.group)));
+        try_join_all(logs.into_iter().map(|log| self.shards[log].log.confirm())).await?;
+        let mut claims = Vec::new();
+        seen.retain(|signed| {
+            let cut = self.seat(tenure_of(&signed.value)).glance();
+            let cut = cut.filter(|cut| cut.group.charge.governs());
+            cut.map(|cut| claims.push(signed.claim(cut.group.charge.key.public()))).is_some()
+        });
+        let checks = claims.chunks(BATCH_CLAIMS);
+        let checks = checks.map(|claims| self.signatures.check(GroupId::ZERO, claims.to_vec()));
+        for (signed, is_own) in seen.iter().zip(join_all(checks).await.into_iter().flatten()) {
+            // Only a head that seems to be missing costs a round with the quorum.
+            if is_own && self.lacks(&signed.value, true).await? {
+                self.shard(signed.value.group).log.confirm().await?;
+                self.stop_if_lacking(&signed.value, true).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// `shown` must be verified, and the view confirmed.
+    async fn stop_if_lacking(self: &Arc<Self>, shown: &Statement, is_live: bool) -> Answer<()> {
+        if self.lacks(shown, is_live).await? {
+            let (group, tenure) = (shown.group, tenure_of(shown));
+            tracing::error!(%group, "stopping the group: this server has lost commits that it signed");
+            self.shard(group).propose(&Command::Halt { tenure, halt: Halt::LostCommits }).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether, by the local view, the tenure governs without a commit that `shown` vouches for.
+    /// Unless live requests wait for the answer, it gives way to all other work.
+    async fn lacks(self: &Arc<Self>, shown: &Statement, is_live: bool) -> Result<bool, ReadError> {
+        let cut = self.seat(tenure_of(shown)).glance();
+        let Some(cut) = cut.filter(|cut| cut.group.charge.governs()) else { return Ok(false) };
         let heads = Vec::from_iter(
-            shown.commits().filter(|head| !cut.group.may_have_erased(head, &shown, cut.time)),
+            shown.commits().filter(|head| !cut.group.may_have_erased(head, shown, cut.time)),
         );
         let lacks_any = move |archive: &_, reach| {
-            for head in heads {
+            for head in &heads {
                 let stream = cut
                     .group
                     .streams
@@ -105,6 +145,14 @@ impl Server {
             }
             Ok(false)
         };
-        self.shard(id.group).holdings.read_at_leisure(lacks_any).await
+        let holdings = &self.shard(shown.group).holdings;
+        match is_live {
+            true => holdings.read(lacks_any).await,
+            false => holdings.read_at_leisure(lacks_any).await,
+        }
     }
+}
+
+fn tenure_of(statement: &Statement) -> TenureId {
+    TenureId { group: statement.group, number: statement.tenure }
 }

@@ -5,6 +5,7 @@
 
 mod access;
 mod admission;
+mod cards;
 mod founding;
 mod line;
 mod publish;
@@ -16,6 +17,7 @@ mod trunks;
 
 pub use access::{Cut, Grant};
 pub use admission::{Admission, COPY_PIECES_MAX, Load};
+pub use cards::TrunkCards;
 pub use publish::wake_tails;
 pub use seat::Seat;
 pub use signatures::Signatures;

@@ -10,7 +10,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 /// A batch stops growing at this size: about 2 ms of work, and little is gained beyond it.
-const BATCH_CLAIMS: usize = 128;
+pub(super) const BATCH_CLAIMS: usize = 128;
 
 /// With this many requests in a window, batches are formed only once in each [`BEAT`]. Their
 /// entries then reach the log together, and share its messages, its fsyncs and one new view.

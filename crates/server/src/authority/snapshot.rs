@@ -109,14 +109,18 @@ impl Seat {
         Ok(snapshot.chain(Tail::frames(move || self.hub(), reader, heads, mode)).boxed())
     }
 
-    /// A spot check: the heads of the user's streams, and nothing else.
-    pub async fn heads(self, ask: Signed<Ask>, relay: Option<PublicKey>) -> Answer {
+    /// One small statement: the heads of the user's streams for a spot check, or a link's homes.
+    pub async fn summary(self, ask: Signed<Ask>, relay: Option<PublicKey>) -> Answer {
         let (user, cut) = (ask.value.user, self.current().await?);
         let _ticket = self.server.admission.admit(vec![Load::Replica])?;
         let claim = ask.claim(user);
         let authentic = self.server.signatures.holds(self.id.group, claim).await;
         self.check_ask(&cut, &ask, claim.digest, authentic).await?;
         cut.check_relay(user, relay).map_err(|refusal| cut.refuse(claim.digest, refusal))?;
+        if ask.value.operation == Operation::Homes {
+            cut.group.member(&user).ok_or_else(|| cut.refuse(claim.digest, Refusal::NoAccess))?;
+            return Err(cut.verdict(claim.digest, Verdict::Homes(cut.group.homes.for_link())));
+        }
         let heads = cut.grants(user).iter().map(Grant::head).collect();
         Ok(one(Frame::Verdicts(cut.sign(Some(claim.digest), heads, Vec::new())).to_bytes()))
     }

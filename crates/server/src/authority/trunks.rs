@@ -6,7 +6,9 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, select_ok};
 use futures::{FutureExt, StreamExt};
 use guildhall_protocol::limits::STATUS_PERIOD;
-use guildhall_protocol::{Frame, GroupId, Positions, Problem, PublicKey, Request};
+use guildhall_protocol::{
+    Card, Frame, GroupId, Operation, Positions, Problem, PublicKey, Request, Signed,
+};
 use guildhall_tail::{Groups, Hub};
 use guildhall_trunk::{Down, End, Ending, Up};
 
@@ -15,13 +17,18 @@ use crate::answer::{Answer, bad_request, one};
 use crate::machine::TenureId;
 use crate::shard::Shard;
 
-struct Governed(Arc<Server>);
+/// The server, and the card that the trunk opened with.
+struct Governed(Arc<Server>, Option<Arc<Signed<Card>>>);
 
 impl Groups for Governed {
     fn hub(&self, group: GroupId, number: u32) -> BoxFuture<'static, Result<Arc<Hub>, Ending>> {
         let seat = self.0.seat(TenureId { group, number });
+        let home = self.1.as_ref().map(|card| card.value.hint.server);
         Box::pin(async move {
-            let Err(early) = seat.current().await else { return Ok(seat.hub()) };
+            let Err(early) = seat.current().await else {
+                home.inspect(|home| seat.keep_card_of(*home));
+                return Ok(seat.hub());
+            };
             // A group that this replica could not confirm may be fine at the next. One that is
             // stuck at all of them must not keep the whole trunk moving.
             let is_unconfirmed = Frame::problem(&early.0) == Some(Problem::Unavailable)
@@ -38,9 +45,12 @@ impl Groups for Governed {
 impl Server {
     pub(crate) async fn answer_home(self: Arc<Self>, home: PublicKey, up: Up) -> Answer {
         let down = match up {
-            Up::Open { trunk } => {
+            Up::Open { trunk, card, seen } => {
+                // Before any wait, so that it is there for a request that rides with the opening.
+                let card = card.map(|card| self.take_card(home, *card)).transpose()?;
                 self.confirm_any().await?;
-                let (groups, fanout) = (Governed(self.clone()), self.fanout.clone());
+                self.check_seen(seen).await?;
+                let (groups, fanout) = (Governed(self.clone(), card), self.fanout.clone());
                 let flushes = self.trunks.open((home, trunk), Some(home), groups, fanout);
                 let accepted = one(Down::Accepted(self.card()).to_bytes());
                 return Ok(accepted.chain(flushes.map(|down| down.to_bytes())).boxed());
@@ -73,19 +83,25 @@ impl Server {
         request: Bytes,
         held: Vec<Positions>,
     ) -> Answer {
-        match Request::from_bytes(&request)? {
+        let seat = |group| self.seat(TenureId { group, number });
+        let (group, is_group_wide, answer) = match Request::from_bytes(&request)? {
             Request::Submit(submit) => {
-                self.seat(TenureId { group: submit.group, number })
-                    .reached_by(submit.entries.len())
-                    .submit(submit)
-                    .await
+                let (group, entries) = (submit.group, &submit.entries);
+                let is_group_wide = entries.iter().any(|entry| entry.stream == group.stream());
+                (group, is_group_wide, seat(group).reached_by(entries.len()).submit(submit).await)
             }
             Request::Ask(ask) if ask.value.via == Some(home) && ask.value.tenure <= number => {
-                let seat = self.seat(TenureId { group: ask.value.group, number });
-                seat.reached_by(1).answer(ask, Some(home), held).await
+                let (group, is_open) =
+                    (ask.value.group, matches!(ask.value.operation, Operation::Open(_)));
+                (group, is_open, seat(group).reached_by(1).answer(ask, Some(home), held).await)
             }
-            _ => Err(bad_request("not a request that this home may pass on")),
+            _ => return Err(bad_request("not a request that this home may pass on")),
+        };
+        // Every member can ask which homes have cards, so no request for a circle may bring one.
+        if is_group_wide {
+            seat(group).keep_card_of(home);
         }
+        answer
     }
 
     /// Shows that this replica is in touch with a quorum. One log that is stuck says nothing of that.

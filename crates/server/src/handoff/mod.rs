@@ -4,6 +4,7 @@ mod copy;
 mod order;
 mod source;
 mod target;
+mod tell;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +12,8 @@ use std::sync::Arc;
 use guildhall_host::Task;
 
 pub use order::{fate, order};
-pub use target::{copy, offer, settled};
+pub use target::{cards, copy, offer, settled};
+pub use tell::tell_homes;
 
 use crate::Server;
 use crate::shard::Shard;

@@ -24,7 +24,7 @@ const OFFER_WAIT: Duration = Duration::from_secs(10);
 const COPY_WAIT: Duration = Duration::from_secs(30);
 const FREEZE_WAIT: Duration = Duration::from_secs(3);
 /// One call's limit, after which the target is asked again what it has.
-const CALL_WAIT: Duration = Duration::from_secs(10);
+pub(super) const CALL_WAIT: Duration = Duration::from_secs(10);
 /// Requests wait in the target's log as well as on the wire, and are answered in bursts. This many
 /// keep a long link full meanwhile, and fit in one connection's window.
 const CHUNKS_IN_FLIGHT: usize = 28;
@@ -39,6 +39,9 @@ const PASSES_MAX: u32 = 100;
 /// Homes are told of the target this long before the freeze: time for two handshakes across an
 /// ocean. It is fixed, so it says nothing of how long the copy took.
 const NOTICE: Duration = Duration::from_millis(250);
+
+/// Cards in one request, which is then at most about 700 KiB.
+pub(super) const CARDS_AT_ONCE: usize = 256;
 
 enum Failure {
     /// Worth another try.
@@ -150,7 +153,11 @@ impl Driver {
             Phase::Released { activated: true, .. } => {
                 let request = PeerRequest::Settled { tenure: self.seat.id.next() };
                 match self.call(request).await? {
-                    PeerFrame::Yes => self.propose(SourceStep::Erase).await,
+                    PeerFrame::Yes => {
+                        // Again, for the homes that came during the last pass.
+                        self.send_cards(&group).await?;
+                        self.propose(SourceStep::Erase).await
+                    }
                     _ => Err(Failure::Again),
                 }
             }
@@ -222,17 +229,30 @@ impl Driver {
             return Err(Failure::Final(HandoffOutcome::Stalled));
         }
         let deadline = *self.deadline.lock();
-        let sent = self.send(group, Then::Wait).await;
+        let sent = self.send(group.clone(), Then::Wait).await;
         self.passes += u32::from(sent.is_ok() || *self.deadline.lock() != deadline);
         let (_, bytes) = sent?;
         let has_levelled = bytes >= self.last_pass_bytes / 4 * 3 && bytes <= LAG_BYTES_MAX;
         self.last_pass_bytes = bytes;
         let is_level = bytes <= LAG_BYTES || has_levelled;
         if is_level && !std::mem::replace(&mut self.is_announced, true) {
+            self.send_cards(&group).await.inspect_err(|_| self.is_announced = false)?;
             self.announce().await;
         } else if is_level {
             self.allow(FREEZE_WAIT);
             self.propose(SourceStep::Freeze).await?;
+        }
+        Ok(())
+    }
+
+    /// Sends the cards of the roster's homes, this server's included. The target keeps those that
+    /// its own copy of the roster names.
+    async fn send_cards(&self, group: &Group) -> Result<(), Failure> {
+        let own = Some(Arc::new(self.seat.server.card())).filter(|it| group.homes.wants(&it.value));
+        let cards = group.homes.cards().map(|home| home.card.clone()).chain(own);
+        let (tenure, attempt) = (self.seat.id.next(), self.number);
+        for cards in Vec::from_iter(cards).chunks(CARDS_AT_ONCE) {
+            self.call(PeerRequest::Cards { tenure, attempt, cards: cards.to_vec() }).await?;
         }
         Ok(())
     }

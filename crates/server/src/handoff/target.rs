@@ -7,18 +7,19 @@ use std::time::Duration;
 use guildhall_client::Link;
 use guildhall_host::{Lane, Route};
 use guildhall_protocol::{
-    Chain, ChainError, Frame, Hint, Order, Problem, PublicKey, Record, SecretKey, Signed,
+    Card, Chain, ChainError, Frame, Hint, Order, Problem, PublicKey, Record, SecretKey, Signed,
     Succession,
 };
 use tokio::time::{Instant, sleep, timeout};
 
 use super::copy::weight;
+use super::source::CARDS_AT_ONCE;
 use crate::Server;
 use crate::answer::{Answer, bad_request};
 use crate::authority::{Load, Seat};
 use crate::machine::{
-    Checked, Command, Group, Hashed, Incoming, Known, Outcome, Run, TargetStep, TenureId, Then,
-    View,
+    Checked, Command, Group, Hashed, HomeStep, Incoming, Known, Outcome, Run, TargetStep, TenureId,
+    Then, View,
 };
 use crate::peer::{Heard, Part, PeerFrame, PeerRequest, ReplicaRequest, all_replicas_say};
 
@@ -180,6 +181,35 @@ pub async fn copy(
         }
         _ => PeerFrame::No,
     })
+}
+
+/// Keeps the cards of the roster's homes. `No` alike for a tenure that is not here and for a caller
+/// who is not its source.
+pub async fn cards(
+    seat: &Seat,
+    caller: PublicKey,
+    attempt: u64,
+    mut cards: Vec<Arc<Signed<Card>>>,
+) -> Answer<PeerFrame> {
+    let _ticket = seat.server.admission.admit(vec![Load::Errands])?;
+    if cards.len() > CARDS_AT_ONCE {
+        return Err(bad_request("too many cards"));
+    }
+    let (shard, id) = (seat.shard(), seat.id);
+    let is_from_caller = |group: &Arc<Group>| {
+        let before = id.number.checked_sub(1).and_then(|before| group.charge.chain.tenure(before));
+        group.charge.arrival == attempt && before.is_some_and(|before| before.server == caller)
+    };
+    let group = shard.confirmed_view().await?.groups.get(&id).cloned().filter(is_from_caller);
+    // A former authority learns nothing new, so the answer is the same whichever are wanted.
+    let Some(group) = group else { return Ok(PeerFrame::No) };
+    let verify = move || {
+        cards.retain(|card| card.is_valid() && group.homes.wants(&card.value));
+        cards
+    };
+    let step = HomeStep::Keep(seat.server.host.threads.bulk(verify).await);
+    shard.propose(&Command::Homes { tenure: id, step }).await?;
+    Ok(PeerFrame::Yes)
 }
 
 /// Whether the tenure has been activated on all three replicas.

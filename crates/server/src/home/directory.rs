@@ -178,6 +178,10 @@ impl guildhall_home::Directory for Filed {
         self.0.upgrade().inspect(|server| server.learn(group, part));
     }
 
+    fn own_card(&self) -> Option<Signed<Card>> {
+        Some(self.0.upgrade()?.card())
+    }
+
     fn is_incompatible(&self, other: PublicKey, answer: &[u8]) -> bool {
         self.0.upgrade().is_some_and(|server| server.versions.check_answer(other, answer).is_err())
     }

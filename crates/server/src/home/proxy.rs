@@ -160,7 +160,9 @@ impl Server {
                 });
                 Ok(one(answer).chain(futures::stream::iter(tail).flatten()).boxed() as Response)
             }
-            Operation::Heads => pass(Class::Live(user), request, Vec::new()).await.map(one),
+            Operation::Heads | Operation::Homes => {
+                pass(Class::Live(user), request, Vec::new()).await.map(one)
+            }
             Operation::HandOff { .. } => pass(Class::Control, request, Vec::new()).await.map(one),
             Operation::List { .. } | Operation::Offers { .. } => {
                 pass(Class::History(user), request, Vec::new()).await.map(one)

@@ -28,7 +28,7 @@ impl Server {
         let (ViaReplica { authority, class, up }, trunks) = (via, &self.home.sibling_trunks);
         let (upstream, key) = (self.home.upstreams.to(&authority), authority.value.hint.server);
         let done = match up {
-            Up::Open { trunk } => {
+            Up::Open { trunk, .. } => {
                 let flushes =
                     trunks.open((key, trunk), None, Relayed(self.clone()), self.fanout.clone());
                 let accepted = stream::iter([Down::Accepted(upstream.card())]);

@@ -3,7 +3,7 @@
 //! | Table | Header | Rows |
 //! |---|---|---|
 //! | Root | The format, the log's mark and the time | Tenures, the directory, offers, accounts |
-//! | Tenure | The charge, with the key | Its streams |
+//! | Tenure | The charge, with the key | Its streams, and its homes' cards |
 //! | Stream | The head, the settings and the open block | Roster, bans, invites, purged ranges |
 
 mod save;
@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::save::{Saved, save};
 use self::table::{Rows, fold};
+use super::homes::HomeCard;
 use super::{Charge, FORMAT, Group, Known, TenureId, View, format1};
 use crate::history::{Archive, SavedStream, Stream};
 
@@ -39,6 +40,7 @@ type RootChanges = (
     Rows<GroupId, (u32, u64)>,
     Rows<String, PublicKey>,
 );
+type TenureChanges = (Rows<StreamId, ()>, Rows<PublicKey, HomeCard>);
 /// The roster, the bans, the invites, and the ends of purged ranges.
 type StreamChanges =
     (Rows<PublicKey, Member>, Rows<PublicKey, u64>, Rows<PublicKey, Invite>, Rows<u64, u64>);
@@ -132,11 +134,12 @@ fn load_group(
     arrival: u64,
     time: Time,
 ) -> Result<Group, StoreError> {
-    let (charge, streams): (Arc<Charge>, Vec<Rows<StreamId, ()>>) =
+    let (charge, changes): (Arc<Charge>, Vec<TenureChanges>) =
         table::load(&*archive.store, tenure_table(id, arrival))?;
+    let (streams, cards): (Vec<_>, Vec<_>) = changes.into_iter().collect();
     let stream = |(id, ())| Ok((id, Arc::new(load_stream(archive, &charge, id, time)?)));
     let streams = fold(streams).map(stream).collect::<Result<_, StoreError>>()?;
-    Ok(Group::with_streams(charge, streams))
+    Ok(Group::with_streams(charge, streams).with_cards(fold(cards).collect()))
 }
 
 /// The head's state root vouches for the rows that the table adds up to.

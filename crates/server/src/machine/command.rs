@@ -6,7 +6,7 @@ use guildhall_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Checked, Halt, Incoming, Known, TenureId};
+use super::{Checked, Halt, HomeStep, Incoming, Known, TenureId};
 
 /// Signatures, chains and links in a command were checked by the replica that proposed it. Any
 /// command may be applied twice. A `salt` seeds the entries that the tenure key signs.
@@ -53,6 +53,11 @@ pub enum Command {
     Sweep {
         tenure: TenureId,
         circles: Vec<StreamId>,
+    },
+    /// Changes what is kept of the homes in the group's roster.
+    Homes {
+        tenure: TenureId,
+        step: HomeStep,
     },
 }
 

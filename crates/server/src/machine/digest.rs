@@ -43,12 +43,14 @@ impl Digest {
     /// Becomes the digest of `new`. Returns how many rows it hashed.
     pub fn move_to(&mut self, new: Arc<View>) -> usize {
         let (old, mut rows) = (std::mem::replace(&mut self.view, new.clone()), Vec::new());
-        let no_streams = OrdMap::new();
+        let (no_streams, no_cards) = (OrdMap::new(), OrdMap::new());
         for (id, old, new) in diff(&old.groups, &new.groups) {
             for charge in old.into_iter().chain(new).map(|group| &group.charge) {
                 let progress = (charge.arrival, charge.attempt, charge.chain.records().len());
                 rows.push(row("tenure", id, (progress, charge.key.public(), &charge.phase)));
             }
+            let cards = [old, new].map(|group| group.map_or(&no_cards, |it| &it.homes.cards));
+            changed(&mut rows, cards[0], cards[1], |home, card| row("home", (id, home), card));
             let [old, new] = [old, new]
                 .map(|group: Option<&Arc<Group>>| group.map_or(&no_streams, |it| &it.streams));
             changed(&mut rows, old, new, |name, it| row("stream", (id, name), it.tip().previous()));

@@ -11,6 +11,7 @@ use imbl::{HashSet, OrdMap};
 use serde::{Deserialize, Serialize};
 
 use super::circles::Circles;
+use super::homes::{Cards, Homes};
 use super::refusals::Refusals;
 use crate::history::Stream;
 
@@ -159,6 +160,7 @@ pub struct Group {
     pub charge: Arc<Charge>,
     pub streams: OrdMap<StreamId, Arc<Stream>>,
     pub circles: Circles,
+    pub homes: Homes,
     /// Those who are in a circle of an incoming copy and not in its group, as some are while one
     /// stream is ahead of another. Kept as the copy comes, so that the pause needs no search.
     outsiders: HashSet<PublicKey>,
@@ -177,11 +179,19 @@ impl Group {
         let circles = Circles::new(circles.map(|(id, stream)| (*id, stream.state())));
         let outsiders = HashSet::new();
         let sealed = streams.values().filter(|it| it.tip().tenure() == charge.id.number).count();
-        let mut group = Self { charge, streams, circles, outsiders, sealed };
+        let roster = streams.get(&charge.id.group.stream()).map(|stream| &stream.state().roster);
+        let homes = roster.map(Homes::new).unwrap_or_default();
+        let mut group = Self { charge, streams, circles, homes, outsiders, sealed };
         if group.charge.incoming().is_some() {
             group.circles.clone().users().for_each(|user| group.note_standing(*user));
         }
         group
+    }
+
+    /// The group with the cards that were stored beside these streams.
+    pub(super) fn with_cards(mut self, cards: Cards) -> Self {
+        self.homes.cards = cards;
+        self
     }
 
     pub fn id(&self) -> TenureId {

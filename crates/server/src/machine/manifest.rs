@@ -6,6 +6,7 @@ use guildhall_protocol::{GroupId, Head, Owed, Time};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+use super::homes::Cards;
 use super::{Accounts, Charge, Directory, Group, View};
 use crate::history::Stream;
 
@@ -13,7 +14,7 @@ use crate::history::Stream;
 #[derive(Serialize, Deserialize)]
 pub struct Outline {
     pub time: Time,
-    pub groups: Vec<(Arc<Charge>, Vec<Head>)>,
+    pub groups: Vec<(Arc<Charge>, Vec<Head>, Cards)>,
     pub directory: Directory,
     pub offers: OrdMap<GroupId, (u32, u64)>,
 }
@@ -24,6 +25,7 @@ impl Outline {
             (
                 group.charge.clone(),
                 group.streams.values().map(|stream| stream.head().head()).collect(),
+                group.homes.cards.clone(),
             )
         };
         let groups = view.groups.values().map(group).collect();
@@ -38,9 +40,9 @@ impl Outline {
     /// The view, given its accounts and each of its streams in order.
     pub fn filled(self, accounts: Arc<Accounts>, streams: Vec<Stream>) -> View {
         let mut streams = streams.into_iter().map(Arc::new);
-        let group = |(charge, heads): (Arc<Charge>, Vec<Head>)| {
+        let group = |(charge, heads, cards): (Arc<Charge>, Vec<Head>, Cards)| {
             let streams = heads.iter().map(|head| head.stream).zip(&mut streams).collect();
-            (charge.id, Arc::new(Group::with_streams(charge, streams)))
+            (charge.id, Arc::new(Group::with_streams(charge, streams).with_cards(cards)))
         };
         let groups = self.groups.into_iter().map(group).collect();
         View {
@@ -55,7 +57,9 @@ impl Outline {
 
     /// Each stream's tenure and head, in order.
     pub fn streams(&self) -> impl Iterator<Item = (&Arc<Charge>, &Head)> {
-        self.groups.iter().flat_map(|(charge, heads)| heads.iter().map(move |head| (charge, head)))
+        self.groups
+            .iter()
+            .flat_map(|(charge, heads, _)| heads.iter().map(move |head| (charge, head)))
     }
 }
 

@@ -12,6 +12,7 @@ mod format;
 mod format1;
 mod group;
 mod hold;
+mod homes;
 mod manifest;
 mod refusals;
 mod sequence;
@@ -46,6 +47,7 @@ pub use directory::{Accounts, Directory, Known};
 pub use format::FORMAT;
 pub use format::FORMAT as DATA_FORMAT;
 pub use group::{Attempt, Charge, Group, Halt, Incoming, Phase, TenureId};
+pub use homes::HomeStep;
 pub use manifest::Manifest;
 pub use view::{Changes, View};
 

@@ -251,6 +251,11 @@ impl Sequencer<'_> {
         let Write { addressed: Addressed { stream: id, entry }, hashes, cited } = write;
         let (charge, change) = (&self.group.charge, RosterChange::of(&entry));
         let admitted = entry.admits().filter(|user| self.newcomer != Some(*user));
+        let is_profile = matches!(entry.content, Content::SetProfile(_));
+        let mover = entry.admits().or(entry.removes()).or(is_profile.then_some(entry.author));
+        let mover = mover.filter(|_| id == charge.id.group.stream());
+        let home_of_mover = |group: &Group| group.member(&mover?)?.profile.home;
+        let former_home = home_of_mover(self.group);
         let commit =
             |stream: &mut Stream| stream.commit(&charge.chain, entry, &hashes, self.time, cited);
         let header = match self.group.streams.get_mut(&id) {
@@ -264,7 +269,8 @@ impl Sequencer<'_> {
                 header
             }
         };
-        let tenure = self.group.id();
+        let (tenure, home) = (self.group.id(), home_of_mover(self.group));
+        self.group.homes.moved(former_home, home);
         self.changes.streams.insert((tenure, id));
         *self.erasures += u64::from(header.class == Class::Purge);
         if let Some(change) = change {

@@ -199,6 +199,7 @@ impl View {
             ),
             Then::Activate(_) => {
                 self.set_phase(id, Phase::Serving, changes);
+                changes.homes.insert(id);
                 // A fork that was filed during the copy must not speak for a tenure served here.
                 let is_fork = |filed: &Arc<Known>| {
                     filed
@@ -244,6 +245,7 @@ impl Group {
             Arc::new(Stream::new(charge.space(run.stream), charge.id.group, run.stream, run.born))
         };
         let stream = Arc::make_mut(self.streams.entry(run.stream).or_insert_with(new));
+        let old_roster = stream.tip().is_group_wide().then(|| stream.state().roster.clone());
         let was_open = stream.tip().tenure() != charge.id.number;
         let (mut roster, mut tenure, mut seals_fit) = (Vec::new(), stream.tip().tenure(), true);
         stream
@@ -257,6 +259,9 @@ impl Group {
             .map_err(|error| Fault::Import(error.into()))?;
         *erasures += u64::from(stream.has_purges());
         self.sealed += usize::from(was_open && stream.tip().tenure() == charge.id.number);
+        if let Some(old) = old_roster {
+            self.homes.follow(&old, &stream.state().roster);
+        }
         for change in &roster {
             self.index(run.stream, *change);
             self.note_standing(change.user);

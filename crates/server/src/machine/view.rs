@@ -39,6 +39,8 @@ pub struct Changes {
     pub readers: Vec<(TenureId, PublicKey)>,
     /// Tenures that changed phase or went away.
     pub phases: BTreeSet<TenureId>,
+    /// Tenures that have begun, or have taken a home's card.
+    pub homes: BTreeSet<TenureId>,
     /// The whole view was replaced, so changes were missed.
     pub reset: bool,
 }
@@ -56,6 +58,7 @@ impl View {
                 self.expire(tenure, stream, (before, cited), salt, changes)
             }
             Command::Sweep { tenure, circles } => self.sweep(tenure, &circles),
+            Command::Homes { tenure, step } => self.home_step(tenure, step, changes),
             Command::Found { known, key } => self.found(known, key),
             Command::Tick => Some(Outcome::Done),
             Command::Learn(known) => Some(self.learn(known, changes)),

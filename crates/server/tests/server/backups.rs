@@ -138,6 +138,36 @@ fn shown_a_head_that_it_signed_and_lost_it_stops_for_good() {
 }
 
 #[test]
+fn a_home_that_reconnects_shows_it_what_it_lost_before_it_answers_that_home() {
+    for is_in_circle in [false, true] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (home, site) = (scene.home("home").await, &scene.first);
+            let (reader, writer) = (scene.resident(&home).await, scene.resident(&home).await);
+            scene.join(&reader).await;
+            scene.join(&writer).await;
+            let circle = scene.circle(&[&reader]).await;
+            let mut session = scene.join(&reader).await;
+            reach(&mut session, scene.stream, scene.say("kept").await).await;
+            // A restart that loses nothing stops nothing.
+            site.restore(&site.back_up()).await;
+            writer.group.send_text(scene.stream, "kept too").await.unwrap();
+
+            site.settle().await;
+            let (backup, stream) =
+                (site.back_up(), if is_in_circle { circle } else { scene.stream });
+            reach(&mut session, stream, scene.repeat(stream, "lost", 1).await).await;
+            site.crash_all();
+            // The writer has seen nothing that was lost, and the reader does nothing.
+            let write = writer.group.send_text(scene.stream, "a fork");
+            let (written, ()) = tokio::join!(write, site.restore(&backup));
+            let Err(Error::OutcomeUnknown { cause, .. }) = written else { panic!("{written:?}") };
+            assert_eq!(*cause, Error::Stopped { server: site.key() });
+        });
+    }
+}
+
+#[test]
 fn members_of_a_stopped_group_are_told_so_and_a_later_backup_brings_it_back() {
     run(async {
         let scene = Scene::new(Policy::Full).await;

@@ -21,5 +21,6 @@ mod overload;
 mod paging;
 mod privacy;
 mod recovery;
+mod retiring;
 mod timing;
 mod versions;

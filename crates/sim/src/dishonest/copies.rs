@@ -51,6 +51,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
     match request {
         PeerRequest::Offer { order, .. } => Some(order.value.group),
         PeerRequest::Copy { tenure, .. }
+        | PeerRequest::Cards { tenure, .. }
         | PeerRequest::Settled { tenure }
         | PeerRequest::Fate { tenure, .. } => Some(tenure.group),
     }

@@ -27,7 +27,7 @@ pub fn prying(dice: &Dice, memory: &Memory, (group, tenure): (GroupId, u32)) -> 
     let readers = memory.readers.iter().filter(|((of, ..), _)| *of == group);
     let readers = Vec::from_iter(readers.map(|((_, stream, user), at)| (*stream, *user, *at)));
     let trunk = dice.within(0..u64::MAX);
-    let mut ups = vec![Up::Open { trunk }];
+    let mut ups = vec![Up::Open { trunk, card: None, seen: Vec::new() }];
     for _ in (0..6).filter(|_| !readers.is_empty()) {
         let ((stream, member, at), (_, anyone, _)) = (dice.pick(&readers), dice.pick(&readers));
         let user = dice.pick(&[member, member, anyone]);

@@ -89,23 +89,26 @@ impl Saver<'_> {
     }
 
     fn group(&mut self, old: Option<&Arc<Group>>, new: &Group) -> Result<(), StoreError> {
-        let empty = OrdMap::new();
-        let streams = |old: Option<_>| diff(old.unwrap_or(&empty), &new.streams);
-        let old_streams = old.map(|old| &old.streams);
-        let mut is_changed = old.is_none_or(|old| !Arc::ptr_eq(&old.charge, &new.charge));
-        for (_, old, stream) in streams(old_streams) {
+        let (no_streams, no_cards) = (OrdMap::new(), OrdMap::new());
+        let old_streams = old.map_or(&no_streams, |old| &old.streams);
+        let mut is_changed = old.is_none_or(|old| {
+            !Arc::ptr_eq(&old.charge, &new.charge) || !old.homes.cards.ptr_eq(&new.homes.cards)
+        });
+        for (_, old, stream) in diff(old_streams, &new.streams) {
             is_changed |= old.is_none() || stream.is_none();
             if let Some(stream) = stream {
                 self.stream(new.id(), old, stream)?;
             }
         }
         if is_changed {
-            let changes = |old| {
-                let listed = streams(old).filter(|(_, old, new)| old.is_some() != new.is_some());
-                encode(&Vec::from_iter(listed.map(|(id, _, new)| (id, new.map(drop)))))
+            let changes = |old: Option<&Arc<Group>>| {
+                let listed = diff(old.map_or(&no_streams, |old| &old.streams), &new.streams)
+                    .filter(|(_, old, new)| old.is_some() != new.is_some());
+                let cards = rows(old.map_or(&no_cards, |old| &old.homes.cards), &new.homes.cards);
+                encode(&(Vec::from_iter(listed.map(|(id, _, new)| (id, new.map(drop)))), cards))
             };
             let space = tenure_table(new.id(), new.charge.arrival);
-            table::save(self.output(), space, &new.charge, old_streams, changes);
+            table::save(self.output(), space, &new.charge, old, changes);
         }
         Ok(())
     }

@@ -129,8 +129,14 @@ impl Wire {
         trunk: u64,
         changes: impl IntoIterator<Item = Change>,
     ) -> Reply {
-        let mut reply =
-            self.send(at, Route::Trunk, encode_versioned(&Up::Open { trunk })).await.unwrap();
+        let mut reply = self
+            .send(
+                at,
+                Route::Trunk,
+                encode_versioned(&Up::Open { trunk, card: None, seen: Vec::new() }),
+            )
+            .await
+            .unwrap();
         let first = reply.next().await.unwrap().unwrap();
         assert!(matches!(Down::from_prefixed(&first), Some(Down::Accepted(_))));
         self.change(at, trunk, changes).await;

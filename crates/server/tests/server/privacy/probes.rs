@@ -171,6 +171,7 @@ impl Twin {
             })),
             Request::Witness { group, chain: chain.part(0, None), statement: Some(statement) },
             wire.ask(&key, Operation::Offers { after: StreamId::ZERO }),
+            wire.ask(&key, Operation::Homes),
             wire.ask(&key, Operation::HandOff { order: stale, target: at.0.hint() }),
         ];
         for (index, request) in requests.iter().enumerate() {

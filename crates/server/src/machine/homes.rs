@@ -1,0 +1,166 @@
+//! The homes that a group's roster names, and where they can be called. Only the group-wide stream
+//! counts, so nothing here depends on a circle.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use guildhall_protocol::limits::LINK_HOMES_MAX;
+use guildhall_protocol::{Card, Hint, Member, MerkleMap, PublicKey, Signed};
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use super::{Changes, Outcome, TenureId, View};
+
+/// Cards kept for one group. Further homes find it only through their users' hints.
+const CARDS_MAX: usize = 4096;
+
+/// A home's verified card.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HomeCard {
+    pub card: Arc<Signed<Card>>,
+    /// This tenure has called the home at these addresses, and the home has filed its chain.
+    pub is_told: bool,
+}
+
+pub type Cards = OrdMap<PublicKey, HomeCard>;
+
+/// See [`super::Command::Homes`].
+#[derive(Debug, Serialize, Deserialize)]
+pub enum HomeStep {
+    /// Keeps those of these cards that the group [wants](Homes::wants).
+    Keep(Vec<Arc<Signed<Card>>>),
+    /// The home answered at `hint`. One that does not know the group loses its card.
+    Called { hint: Hint, has_chain: bool },
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Homes {
+    /// How many members name each home, never zero. It follows from the roster, and is never stored.
+    members: OrdMap<PublicKey, u64>,
+    /// Only of homes in `members`.
+    pub(super) cards: Cards,
+}
+
+fn home_of(member: Option<&Member>) -> Option<PublicKey> {
+    member?.profile.home
+}
+
+impl Homes {
+    pub(super) fn new(roster: &MerkleMap<Member>) -> Self {
+        let mut homes = Self::default();
+        roster.iter().for_each(|(_, member)| homes.moved(None, member.profile.home));
+        homes
+    }
+
+    /// Follows one member, who may have come, gone or named another home.
+    pub(super) fn moved(&mut self, from: Option<PublicKey>, to: Option<PublicKey>) {
+        if from == to {
+            return;
+        }
+        if let Some(to) = to {
+            *self.members.entry(to).or_default() += 1;
+        }
+        match from.and_then(|from| Some((from, *self.members.get(&from)?))) {
+            Some((from, 1)) => drop((self.members.remove(&from), self.cards.remove(&from))),
+            Some((from, count)) => drop(self.members.insert(from, count - 1)),
+            None => {}
+        }
+    }
+
+    /// Follows any number of commits. Arrivals go first, so a home keeps its card if it keeps a member.
+    pub(super) fn follow(&mut self, old: &MerkleMap<Member>, new: &MerkleMap<Member>) {
+        let rows = new.changes_from(old);
+        rows.iter().for_each(|(_, member)| self.moved(None, home_of(*member)));
+        rows.iter().for_each(|(user, _)| self.moved(home_of(old.get(user)), None));
+    }
+
+    pub fn card(&self, home: &PublicKey) -> Option<&HomeCard> {
+        self.cards.get(home)
+    }
+
+    pub fn cards(&self) -> impl Iterator<Item = &HomeCard> {
+        self.cards.values()
+    }
+
+    /// Whether `card` is the first of a home in the roster, or a later one with other addresses.
+    pub fn wants(&self, card: &Card) -> bool {
+        match self.cards.get(&card.hint.server).map(|kept| &kept.card.value) {
+            Some(kept) => kept.serial < card.serial && kept.hint != card.hint,
+            None => self.cards.len() < CARDS_MAX && self.members.contains_key(&card.hint.server),
+        }
+    }
+
+    /// The homes with the most members, among those that have been told.
+    pub fn for_link(&self) -> Vec<Hint> {
+        let told = self.cards().filter(|home| home.is_told);
+        let mut hints = Vec::from_iter(told.map(|home| &home.card.value.hint));
+        hints.sort_by_cached_key(|hint| Reverse(self.members.get(&hint.server)));
+        hints.into_iter().take(LINK_HOMES_MAX).cloned().collect()
+    }
+}
+
+impl View {
+    pub(super) fn home_step(
+        &mut self,
+        id: TenureId,
+        step: HomeStep,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        let homes = &mut self.group_mut(id)?.homes;
+        match step {
+            HomeStep::Keep(cards) => {
+                for card in cards {
+                    if homes.wants(&card.value) {
+                        homes
+                            .cards
+                            .insert(card.value.hint.server, HomeCard { card, is_told: false });
+                        changes.homes.insert(id);
+                    }
+                }
+            }
+            HomeStep::Called { hint, has_chain } => {
+                homes.card(&hint.server).filter(|home| home.card.value.hint == hint)?;
+                match has_chain {
+                    true => homes.cards.get_mut(&hint.server)?.is_told = true,
+                    false => drop(homes.cards.remove(&hint.server)),
+                }
+            }
+        }
+        Some(Outcome::Done)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use guildhall_protocol::SecretKey;
+
+    use super::*;
+
+    fn card(number: usize, address: &str, serial: u64) -> HomeCard {
+        let server = PublicKey(std::array::from_fn(|at| number.to_le_bytes()[at % 2]));
+        let hint = Hint { server, addresses: vec![address.into()] };
+        let card = Card { hint, serial, name: String::new(), web: None };
+        HomeCard { card: Arc::new(SecretKey::from_seed([1; 32]).sign(card)), is_told: true }
+    }
+
+    #[test]
+    fn cards_are_kept_for_a_bounded_number_of_the_rosters_homes() {
+        let (mut homes, kept) = (Homes::default(), card(0, "old:1", 5));
+        let key = |number| card(number, "old:1", 5).card.value.hint.server;
+        let wants = |homes: &Homes, number, address, serial| {
+            homes.wants(&card(number, address, serial).card.value)
+        };
+        assert!(!wants(&homes, CARDS_MAX, "old:1", 5));
+        homes.moved(None, Some(key(CARDS_MAX)));
+        for home in (0..CARDS_MAX).map(key) {
+            assert!(wants(&homes, CARDS_MAX, "old:1", 5));
+            homes.moved(None, Some(home));
+            homes.cards.insert(home, kept.clone());
+        }
+        assert!(!wants(&homes, CARDS_MAX, "old:1", 5));
+        let later = [("old:1", 6), ("new:1", 4), ("new:1", 6)];
+        assert_eq!(later.map(|(at, serial)| wants(&homes, 0, at, serial)), [false, false, true]);
+        homes.moved(Some(key(0)), Some(key(1)));
+        assert!(homes.card(&key(0)).is_none() && wants(&homes, CARDS_MAX, "old:1", 5));
+    }
+}

@@ -1,0 +1,174 @@
+//! A group is handed away, and its old server is switched off five seconds later.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use futures::{StreamExt, stream};
+use guildhall_client::{Options, View};
+use guildhall_host::{Handler, Incoming, Response, Route};
+use guildhall_protocol::{
+    Content, Frame, InviteLink, Policy, Problem, Profile, PublicKey, SecretKey,
+};
+use guildhall_server::Config;
+
+use crate::harness::*;
+
+/// A server that can answer nothing, and counts its calls.
+#[derive(Default)]
+struct Unwell(AtomicU32);
+
+impl Handler for Unwell {
+    fn handle(self: Arc<Self>, _: Incoming) -> Response {
+        self.0.fetch_add(1, Ordering::Relaxed);
+        stream::iter([Frame::Problem(Problem::Unavailable).to_bytes()]).boxed()
+    }
+}
+
+/// Someone who joins through `home` and goes away.
+async fn visitor(scene: &Scene, home: &Site) -> User {
+    let user = scene.resident(home).await;
+    scene.join(&user).await;
+    user
+}
+
+async fn retire(scene: &Scene, old: &Site, name: &str) -> Site {
+    let new = scene.hand_off(name).await;
+    sleep(seconds(5)).await;
+    old.crash_all();
+    new
+}
+
+async fn new_link(scene: &Scene) -> InviteLink {
+    sleep(seconds(1)).await;
+    scene.owner.invite(&[scene.stream], HOUR, None).await.unwrap()
+}
+
+fn servers(link: &InviteLink) -> Vec<PublicKey> {
+    link.hints.iter().map(|hint| hint.server).collect()
+}
+
+async fn tenure_found_by(user: &User) -> u32 {
+    user.group.snapshot().await.unwrap().statement().value.tenure
+}
+
+#[test]
+fn members_who_were_away_find_it_through_their_homes() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let homes = [scene.home("small").await, scene.site("large").await];
+        let members = [visitor(&scene, &homes[0]).await, visitor(&scene, &homes[1]).await];
+        // Their trunks close, and the cards are in a checkpoint. One replica gets them by a refill.
+        scene.owner.retract(scene.stream, scene.say("aside").await).await.unwrap();
+        sleep(seconds(60)).await;
+        scene.first.crash_all();
+        scene.first.node(2).disk().wipe();
+        scene.first.start_all().await;
+        sleep(seconds(30)).await;
+        assert!(scene.first.statuses().iter().all(|status| status.diverged_logs.is_empty()));
+
+        // The second server never hears from these homes, and still passes their cards on.
+        let second = retire(&scene, &scene.first, "second").await;
+        let _third = retire(&scene, &second, "third").await;
+        for member in &members {
+            assert_eq!(tenure_found_by(member).await, 2);
+        }
+    });
+}
+
+#[test]
+fn a_newcomer_with_an_old_link_finds_it_through_the_homes_that_the_link_names() {
+    run(async {
+        let mut scene = Scene::new(Policy::Full).await;
+        let (home, other) = (scene.home("home").await, scene.home("other").await);
+        visitor(&scene, &home).await;
+        scene.link = new_link(&scene).await;
+        sleep(seconds(60)).await;
+        let _second = retire(&scene, &scene.first, "second").await;
+        for newcomer in [scene.user(), scene.resident(&other).await] {
+            let session = newcomer.group.join(&scene.link, &View::default()).await.unwrap();
+            assert_eq!(session.snapshot().statement().value.tenure, 1);
+        }
+    });
+}
+
+#[test]
+fn a_home_that_was_down_is_told_when_it_returns_and_costs_few_calls_until_then() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        let member = visitor(&scene, &home).await;
+        sleep(seconds(1)).await;
+        home.crash_all();
+        let second = retire(&scene, &scene.first, "second").await;
+        second.crash_all();
+        second.start_all().await;
+
+        let unwell = Arc::new(Unwell::default());
+        home.node(0).start(Some(home.key().0));
+        home.node(0).serve(unwell.clone());
+        sleep(seconds(120)).await;
+        let calls = unwell.0.load(Ordering::Relaxed);
+        assert!((1..=20).contains(&calls), "{calls} calls");
+        home.node(0).power_loss();
+        home.start_all().await;
+        sleep(seconds(300)).await;
+        assert_eq!(tenure_found_by(&member).await, 1);
+    });
+}
+
+#[test]
+fn a_home_that_has_moved_is_told_at_its_new_address() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        let member = visitor(&scene, &home).await;
+        sleep(seconds(2)).await;
+        home.crash_all();
+        let moved = Config { key: key_of("home"), ..config("moved", 1) };
+        let moved = scene.site_with(moved).await;
+        moved.restore(&home.back_up()).await;
+        // Its trunk is opened for another group.
+        let stranger = scene.resident(&moved).await;
+        stranger.group.client().found(&scene.first.hint(), "Other", Policy::Full).await.unwrap();
+        sleep(seconds(60)).await;
+
+        let _second = retire(&scene, &scene.first, "second").await;
+        let options = Options { home: Some(moved.hint()), ..Options::default() };
+        assert_eq!(tenure_found_by(&scene.device(&member.key, options)).await, 1);
+    });
+}
+
+#[test]
+fn a_link_names_the_three_largest_homes_in_the_roster_that_the_authority_could_call() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let mut homes = Vec::new();
+        for (name, count) in [("a", 1), ("b", 4), ("c", 2), ("d", 3)] {
+            let (home, mut members) = (scene.home(name).await, Vec::new());
+            for _ in 0..count {
+                members.push(visitor(&scene, &home).await);
+            }
+            homes.push((home, members));
+        }
+        // The largest gives an address at which it cannot be called.
+        let hidden = Config { addresses: vec!["nowhere:0".into()], ..config("hidden", 1) };
+        let hidden = scene.site_with(hidden).await;
+        let home = Some(config("hidden", 1).hint());
+        for seed in 0..5 {
+            let options = Options { home: home.clone(), ..Options::default() };
+            let user = scene.device(&SecretKey::from_seed([seed; 32]), options);
+            user.group.client().register(&seed.to_string()).await.unwrap();
+            scene.join(&user).await;
+        }
+        let [a, b, c, d] = [0, 1, 2, 3].map(|index| homes[index].0.key());
+        assert_eq!(servers(&new_link(&scene).await), [scene.first.key(), b, d, c]);
+
+        let (leaver, mover) = (&homes[2].1[0], &homes[2].1[1]);
+        scene.owner.kick(scene.stream, leaver.id).await.unwrap();
+        let profile = Profile { name: "moved".into(), home: Some(hidden.key()) };
+        mover.group.write(scene.stream, Content::SetProfile(profile)).await.unwrap();
+        assert_eq!(servers(&new_link(&scene).await), [scene.first.key(), b, d, a]);
+        let second = scene.hand_off("second").await;
+        assert_eq!(servers(&new_link(&scene).await), [second.key(), b, d, a]);
+    });
+}
