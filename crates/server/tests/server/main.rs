@@ -21,6 +21,7 @@ mod overload;
 mod paging;
 mod privacy;
 mod recovery;
+mod refusals;
 mod retiring;
 mod timing;
 mod versions;

@@ -7,9 +7,12 @@ use futures::{StreamExt, stream};
 use guildhall_client::{Options, View};
 use guildhall_host::{Handler, Incoming, Response, Route};
 use guildhall_protocol::{
-    Content, Frame, InviteLink, Policy, Problem, Profile, PublicKey, SecretKey,
+    Card, Content, Frame, InviteLink, Policy, Problem, Profile, PublicKey, SecretKey,
+    encode_versioned,
 };
 use guildhall_server::Config;
+use guildhall_server::peers::{PeerFrame, PeerRequest, TenureId};
+use guildhall_trunk::Up;
 
 use crate::harness::*;
 
@@ -170,5 +173,40 @@ fn a_link_names_the_three_largest_homes_in_the_roster_that_the_authority_could_c
         assert_eq!(servers(&new_link(&scene).await), [scene.first.key(), b, d, a]);
         let second = scene.hand_off("second").await;
         assert_eq!(servers(&new_link(&scene).await), [second.key(), b, d, a]);
+    });
+}
+
+#[test]
+fn a_card_is_taken_only_from_its_own_server_or_the_source_and_only_for_the_roster() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, outsider) = (scene.home("home").await, scene.home("outsider").await);
+        visitor(&scene, &home).await;
+        // The outsider's user is refused, but their home has come to know the group.
+        assert!(scene.resident(&outsider).await.group.snapshot().await.is_err());
+        let second = scene.hand_off("second").await;
+        let card = |signer: &str, hint| {
+            key_of(signer).sign(Card { hint, serial: u64::MAX, name: "card".into(), web: None })
+        };
+        let elsewhere = Config { key: key_of("home"), ..config("elsewhere", 1) }.hint();
+
+        let wire = scene.wire(Some(outsider.key()));
+        for card in [card("home", elsewhere.clone()), card("home", outsider.hint())] {
+            let open = Up::Open { trunk: 1, card: Some(Box::new(card)), seen: Vec::new() };
+            let answer = wire.raw((&second, 0), Route::Trunk, encode_versioned(&open)).await;
+            assert!(matches!(Frame::problem(&answer), Some(Problem::BadRequest(_))));
+        }
+        let tenure = TenureId { group: scene.owner.id(), number: 1 };
+        for (caller, card, expected) in [
+            (outsider.key(), card("home", elsewhere.clone()), PeerFrame::No),
+            (scene.first.key(), card("first", elsewhere), PeerFrame::Yes),
+            (scene.first.key(), card("outsider", outsider.hint()), PeerFrame::Yes),
+        ] {
+            let request = PeerRequest::Cards { tenure, attempt: 1, cards: vec![Arc::new(card)] };
+            let wire = scene.wire(Some(caller));
+            let answer = wire.raw((&second, 0), Route::Server, request.to_bytes()).await;
+            assert_eq!(answer, expected.to_bytes());
+        }
+        assert_eq!(new_link(&scene).await.hints, [second.hint(), home.hint()]);
     });
 }

@@ -11,7 +11,7 @@ use imbl::OrdMap;
 use super::table::{self, rows};
 use super::{ROOT, Root, stream_table, tenure_table};
 use crate::history::{Archive, BlockWriter, Purges, Stream};
-use crate::machine::{FORMAT, Group, TenureId, View, diff};
+use crate::machine::{Charge, FORMAT, Group, Refusals, TenureId, View, diff};
 
 /// What a checkpoint did.
 #[derive(Default)]
@@ -89,26 +89,20 @@ impl Saver<'_> {
     }
 
     fn group(&mut self, old: Option<&Arc<Group>>, new: &Group) -> Result<(), StoreError> {
-        let (no_streams, no_cards) = (OrdMap::new(), OrdMap::new());
-        let old_streams = old.map_or(&no_streams, |old| &old.streams);
+        let empty = OrdMap::new();
         let mut is_changed = old.is_none_or(|old| {
             !Arc::ptr_eq(&old.charge, &new.charge) || !old.homes.cards.ptr_eq(&new.homes.cards)
         });
-        for (_, old, stream) in diff(old_streams, &new.streams) {
+        for (_, old, stream) in diff(old.map_or(&empty, |old| &old.streams), &new.streams) {
             is_changed |= old.is_none() || stream.is_none();
             if let Some(stream) = stream {
                 self.stream(new.id(), old, stream)?;
             }
         }
         if is_changed {
-            let changes = |old: Option<&Arc<Group>>| {
-                let listed = diff(old.map_or(&no_streams, |old| &old.streams), &new.streams)
-                    .filter(|(_, old, new)| old.is_some() != new.is_some());
-                let cards = rows(old.map_or(&no_cards, |old| &old.homes.cards), &new.homes.cards);
-                encode(&(Vec::from_iter(listed.map(|(id, _, new)| (id, new.map(drop)))), cards))
-            };
             let space = tenure_table(new.id(), new.charge.arrival);
-            table::save(self.output(), space, &new.charge, old, changes);
+            let header = Charge { refusals: Refusals::default(), ..(*new.charge).clone() };
+            table::save(self.output(), space, &header, old, |old| tenure_changes(old, new));
         }
         Ok(())
     }
@@ -150,6 +144,19 @@ fn stream_changes(old: Option<&Arc<Stream>>, new: &Stream) -> Vec<u8> {
         new.state().bans.changes_from(&state.bans),
         new.state().invites.changes_from(&state.invites),
         Vec::from_iter(purged),
+    ))
+}
+
+/// Encodes a `TenureChanges`.
+fn tenure_changes(old: Option<&Arc<Group>>, new: &Group) -> Vec<u8> {
+    let empty = (OrdMap::new(), Refusals::default());
+    let (streams, refusals) =
+        old.map_or((&empty.0, &empty.1), |old| (&old.streams, &old.charge.refusals));
+    let listed = diff(streams, &new.streams).filter(|(_, old, new)| old.is_some() != new.is_some());
+    encode(&(
+        Vec::from_iter(listed.map(|(id, _, new)| (id, new.map(drop)))),
+        rows(refusals.rows(), new.charge.refusals.rows()),
+        rows(old.map_or(&OrdMap::new(), |old| &old.homes.cards), &new.homes.cards),
     ))
 }
 
