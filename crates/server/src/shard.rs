@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::Config;
 use crate::history::{Archive, Reach, ReadError, Stream};
 use crate::machine::{self, Changes, Command, Machine, Outcome, Saved, TenureId, View};
+use crate::space::Usage;
 use crate::upkeep::Comparison;
 
 const PAGE_BEAT: Duration = Duration::from_millis(10);
@@ -66,6 +67,7 @@ pub struct Holdings {
     /// Told when a checkpoint has been saved.
     pub tidy_now: Notify,
     pub comparison: Comparison,
+    pub usage: Usage,
     next_page_beat: Mutex<Instant>,
 }
 
@@ -102,6 +104,7 @@ impl Holdings {
             erase_now: Notify::new(),
             tidy_now: Notify::new(),
             comparison: Comparison::default(),
+            usage: Usage::default(),
             next_page_beat: Mutex::new(Instant::now()),
         }
     }
@@ -205,7 +208,7 @@ impl Holdings {
         match read(&self.archive, Reach::Memory) {
             Err(ReadError::NotInMemory) => {
                 let holdings = self.clone();
-                self.host.threads.blocking(move || read(&holdings.archive, Reach::Disk)).await
+                self.host.threads.read(move || read(&holdings.archive, Reach::Disk)).await
             }
             result => result,
         }

@@ -10,6 +10,7 @@ use super::{Load, Seat};
 use crate::Server;
 use crate::answer::{Answer, bad_request};
 use crate::machine::{Command, HomeStep, TenureId};
+use crate::space::Floor;
 
 /// The cards of the homes that have a trunk open at this replica.
 #[derive(Default)]
@@ -70,6 +71,9 @@ impl Seat {
     }
 
     async fn propose_card(&self, card: Arc<Signed<Card>>) {
+        if !self.server.space.has_room(Floor::Additions) {
+            return;
+        }
         let command = Command::Homes { tenure: self.id, step: HomeStep::Keep(vec![card]) };
         if let Err(error) = self.shard().propose(&command).await {
             tracing::debug!(group = %self.id.group, %error, "cannot keep a home's card");

@@ -18,6 +18,7 @@ use crate::answer::{Answer, bad_request};
 use crate::history::{ReadError, Reader};
 use crate::machine::{Command, Halt, Known, Outcome, TenureId};
 use crate::shard::Shard;
+use crate::space::{COMMAND_BYTES, Floor};
 
 impl Server {
     pub(crate) async fn found(&self, charter: Signed<Charter>) -> Answer<Frame> {
@@ -38,6 +39,7 @@ impl Server {
         };
         let mut founded = self.founded_by(charter.clone()).await?;
         if founded.is_none() {
+            let _booking = self.space.book(Floor::Additions, COMMAND_BYTES).await?;
             let known = Known { chain, card: None };
             founded = match self.shards[log]
                 .propose(&Command::Found { known: known.clone(), key })
@@ -71,7 +73,7 @@ impl Server {
         if let Some(better) =
             Known::from_part(Some(&ours), group, &part).and_then(|shown| ours.improved_by(&shown))
         {
-            shard.propose(&Command::Learn(better)).await?;
+            self.file(&better).await?;
             self.home.upstreams.follow_chain(group);
         }
         if let Some(statement) =

@@ -88,7 +88,11 @@ impl Server {
             Request::Submit(submit) => {
                 let (group, entries) = (submit.group, &submit.entries);
                 let is_group_wide = entries.iter().any(|entry| entry.stream == group.stream());
-                (group, is_group_wide, seat(group).reached_by(entries.len()).submit(submit).await)
+                (
+                    group,
+                    is_group_wide,
+                    seat(group).reached_by(entries.len()).submit(submit, Some(home)).await,
+                )
             }
             Request::Ask(ask) if ask.value.via == Some(home) && ask.value.tenure <= number => {
                 let (group, is_open) =

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use guildhall_host::Task;
 
 pub use order::{fate, order};
-pub use target::{cards, copy, offer, refusals, settled};
+pub use target::{cards, copy, fits, offer, refusals, settled};
 pub use tell::tell_homes;
 
 use crate::Server;

@@ -54,6 +54,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         | PeerRequest::Refusals { tenure, .. }
         | PeerRequest::Cards { tenure, .. }
         | PeerRequest::Settled { tenure }
+        | PeerRequest::Fits { tenure, .. }
         | PeerRequest::Fate { tenure, .. } => Some(tenure.group),
     }
 }

@@ -74,6 +74,11 @@ impl Homes {
         rows.iter().for_each(|(user, _)| self.moved(home_of(old.get(user)), None));
     }
 
+    /// How many members name `home`.
+    pub fn members_at(&self, home: &PublicKey) -> u64 {
+        self.members.get(home).copied().unwrap_or(0)
+    }
+
     pub fn card(&self, home: &PublicKey) -> Option<&HomeCard> {
         self.cards.get(home)
     }
@@ -94,7 +99,7 @@ impl Homes {
     pub fn for_link(&self) -> Vec<Hint> {
         let told = self.cards().filter(|home| home.is_told);
         let mut hints = Vec::from_iter(told.map(|home| &home.card.value.hint));
-        hints.sort_by_cached_key(|hint| Reverse(self.members.get(&hint.server)));
+        hints.sort_by_cached_key(|hint| Reverse(self.members_at(&hint.server)));
         hints.into_iter().take(LINK_HOMES_MAX).cloned().collect()
     }
 }
