@@ -25,5 +25,6 @@ mod queues;
 mod recovery;
 mod refusals;
 mod retiring;
+mod slowness;
 mod timing;
 mod versions;
