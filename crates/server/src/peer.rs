@@ -1,5 +1,6 @@
 //! What servers say to each other, and replicas to their fellows.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -39,6 +40,8 @@ pub enum PeerRequest {
     Refusals { tenure: TenureId, attempt: u64, rows: Vec<Refused> },
     /// By a handoff's source, once the target has accepted: is there room for this much more?
     Fits { tenure: TenureId, attempt: u64, bytes: u64 },
+    /// By a handoff's source: where the homes in the roster can be called.
+    Cards { tenure: TenureId, attempt: u64, cards: Vec<Arc<Signed<Card>>> },
 }
 
 #[doc(hidden)]
