@@ -73,18 +73,20 @@ export class Hall {
     if (session.snapshot.refusals.some((refusal) => refusal && refusal !== "AlreadyMember")) {
       byId("notice").replaceChildren("Part of this invite is no longer good.");
     }
-    const stopOffers = new Offers(this.group, this.people).watch();
+    const offers = new Offers(this.group, this.people);
+    byId("notice").after(offers.root);
     // A connection that died while the device slept or changed networks would take half a minute to fall silent.
     addEventListener("online", session.reconnect);
     document.addEventListener("visibilitychange", () => document.hidden || session.reconnect());
     for await (const event of session) {
       this.handle(event);
+      offers.handle(event);
       this.draw();
       this.save();
       await nextTask();
     }
     this.composer.close();
-    stopOffers();
+    offers.root.remove();
     this.checks.set("tail", "waiting", "Ended");
     byId("notice").replaceChildren("You are no longer a member of this group.");
   }

@@ -1,18 +1,17 @@
 // The places in circles that the user has been offered, each with its two answers.
 
-import type { Group, Offer } from "guildhall";
+import type { Event, Group, Offer } from "guildhall";
 import { button, byId, count, element, quoted } from "./dom.js";
 import type { People } from "./people.js";
 import { showProblem } from "./problems.js";
 
-/** No tail carries offers, so the page asks this often while it is in view. */
-const ASK_EVERY_MS = 30_000;
 const SHOWN_MAX = 20;
 
 export class Offers {
-  private readonly root = element("ul", "");
+  readonly root = element("ul", "");
   private drawn = "";
   private asked = 0;
+  private mayHaveAny = false;
 
   constructor(
     private readonly group: Group,
@@ -22,30 +21,25 @@ export class Offers {
     this.root.ariaLabel = "Offers";
   }
 
-  /** Shows the offers until the returned function is called. */
-  watch(): () => void {
-    const refresh = () => void (document.hidden || this.refresh());
-    const timer = setInterval(refresh, ASK_EVERY_MS);
-    document.addEventListener("visibilitychange", refresh);
-    byId("notice").after(this.root);
-    refresh();
-    return () => {
-      clearInterval(timer);
-      document.removeEventListener("visibilitychange", refresh);
-      this.root.remove();
-    };
+  /** A new tail announces offers only if there are any. */
+  handle({ kind }: Event): void {
+    const mayBeStale = kind === "Snapshot" || kind === "Reachable";
+    if (kind === "Offers" || (mayBeStale && this.mayHaveAny)) void this.refresh();
   }
 
   private async refresh(): Promise<void> {
+    this.mayHaveAny = true;
     const [offers, turn] = [[] as Offer[], ++this.asked];
     try {
       for await (const offer of this.group.offers()) offers.push(offer);
     } catch {
-      // The tail reports an outage, and the next turn asks again.
+      // The tail reports an outage, and its end asks again.
       return;
     }
+    if (turn !== this.asked) return;
+    this.mayHaveAny = offers.length > 0;
     // Redrawing would take the buttons away from under a click.
-    if (turn !== this.asked || JSON.stringify(offers) === this.drawn) return;
+    if (JSON.stringify(offers) === this.drawn) return;
     this.drawn = JSON.stringify(offers);
     const newest = offers.sort((a, b) => b.expires - a.expires).slice(0, SHOWN_MAX);
     const rest = offers.length - newest.length;

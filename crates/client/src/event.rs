@@ -34,6 +34,8 @@ pub enum Event {
     Handoff(Tenure),
     /// The user's home has lost the authority, or found it again. The tail stays open meanwhile.
     Reachable(bool),
+    /// The user's [offers](crate::Group::offers) have changed, or they had some at the last snapshot.
+    Offers,
 }
 
 /// See [`Event::Commits`].

@@ -182,6 +182,7 @@ impl Session {
                 match news {
                     Ok(News::Advanced(head, commits)) => self.advanced(head, commits),
                     Ok(News::Chain) => self.announce_tenures(),
+                    Ok(News::Offers) => self.events.push_back(Event::Offers.into()),
                     Ok(News::Status(status)) => self.set_reachable(status != Status::UpstreamDown),
                     Err(end) => self.ended(end)?,
                 }

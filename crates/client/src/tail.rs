@@ -48,6 +48,7 @@ pub(crate) enum News {
     Advanced(Head, Vec<Commit>),
     Chain,
     Status(Status),
+    Offers,
 }
 
 /// Why a tail is over.
@@ -106,6 +107,7 @@ impl Tail {
                     self.expect_within(IDLE_STATUS_PERIOD);
                     return Ok(News::Status(status));
                 }
+                Some(Frame::Offers) => return Ok(News::Offers),
                 Some(Frame::Renew) => return Err(End::Renew),
                 Some(Frame::Problem(problem)) => return Err(End::Fault(problem.into())),
                 Some(_) => return Err(Lie::Shape.into()),

@@ -54,11 +54,12 @@ impl Drop for Relay {
 pub(crate) fn take_section(
     upstreams: &Arc<Upstreams>,
     (hub, seen): (&Hub, &Mutex<Seen>),
-    Section { group, tenure, grants, batches, successor, end }: Section,
+    Section { group, tenure, grants, offers, batches, successor, end }: Section,
     wakes: &mut Wakes,
 ) {
     for (user, grants) in grants {
-        hub.grant(user, Some(Access { tenure, grants }), wakes);
+        let offers = offers.get(&user).copied();
+        hub.grant(user, Some(Access { tenure, grants, offers }), wakes);
     }
     let is_linked = batches
         .into_iter()

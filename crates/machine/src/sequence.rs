@@ -275,6 +275,13 @@ impl Sequencer<'_> {
         let mover = entry.admits().or(entry.removes()).or(is_profile.then_some(entry.author));
         let mover = mover.filter(|_| id == charge.id.group.stream());
         let home_of_mover = |group: &Group| group.member(&mover?)?.profile.home;
+        // Only a live offer counts, or what a hidden circle does about a user would reach their home.
+        let time = self.time;
+        let offer = |group: &Group| {
+            let invite = group.streams.get(&id)?.state().live_invite(&change?.user, time)?;
+            invite.is_offer().then_some(*invite)
+        };
+        let former_offer = offer(self.group);
         let former_home = home_of_mover(self.group);
         let commit =
             |stream: &mut Stream| stream.commit(&charge.chain, entry, &hashes, self.time, cited);
@@ -296,7 +303,8 @@ impl Sequencer<'_> {
         if let Some(change) = change {
             self.group.index(id, change);
         }
-        if let Some(user) = admitted {
+        let offered = change.filter(|_| offer(self.group) != former_offer).map(|it| it.user);
+        if let Some(user) = admitted.or(offered) {
             self.changes.readers.push((tenure, user));
         }
         Ok(header)

@@ -35,7 +35,7 @@ pub struct View {
 #[derive(Debug, Default)]
 pub struct Changes {
     pub streams: BTreeSet<(TenureId, StreamId)>,
-    /// Members who have entered a stream, or may have named another home.
+    /// Members who have entered a stream, may have named another home, or have other offers.
     pub readers: Vec<(TenureId, PublicKey)>,
     /// Tenures that changed phase or went away.
     pub phases: BTreeSet<TenureId>,

@@ -51,6 +51,8 @@ pub enum Frame {
     Problem(Problem),
     /// Goes before a slow answer, and fills the silences of a tail.
     Status(Status),
+    /// In a tail, unsigned: the reader's offers are not what this tail last showed them to be.
+    Offers,
 }
 
 impl Frame {

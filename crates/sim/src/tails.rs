@@ -78,7 +78,7 @@ impl App {
             };
             match stage.vet(&self.handle, next) {
                 // These may come between a reconnect and its snapshot.
-                Ok(Some(event @ (Event::Handoff(_) | Event::Reachable(_)))) => {
+                Ok(Some(event @ (Event::Handoff(_) | Event::Reachable(_) | Event::Offers))) => {
                     self.take(event, &session, mode, began)
                 }
                 Ok(Some(event)) => {
@@ -134,6 +134,7 @@ impl App {
                 self.delivered.remove(&stream);
             }
             Event::StreamAdded(_) => record.count("session: added to a stream"),
+            Event::Offers => record.count("session: told of offers"),
             Event::Reachable(true) => {}
             Event::Reachable(false) => record.count("session: held through an outage"),
             Event::Handoff(_) => record.count("session: crossed a handoff"),

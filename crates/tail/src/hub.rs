@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use futures::future::BoxFuture;
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
-use guildhall_protocol::{Card, ChainPart, PublicKey, Signed, StreamId};
+use guildhall_protocol::{Card, ChainPart, Hash, PublicKey, Signed, StreamId};
 use guildhall_trunk::{Change, Ending, Grant};
 use parking_lot::Mutex;
 
@@ -23,6 +23,8 @@ pub struct Access {
     pub tenure: u32,
     /// One for each of the user's streams.
     pub grants: Vec<Grant>,
+    /// A digest of the user's offers, if they have any.
+    pub offers: Option<Hash>,
 }
 
 /// Where a hub's batches come from. An authority is asked for them, and a home is told what its

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use guildhall_protocol::limits::{IDLE_STATUS_PERIOD, STATUS_PERIOD};
-use guildhall_protocol::{Frame, Head, PublicKey, Status, StreamId, TailMode};
+use guildhall_protocol::{Frame, Hash, Head, PublicKey, Status, StreamId, TailMode};
 use guildhall_trunk::{End, Ending};
 use tokio::time::{Instant, Sleep, sleep};
 
@@ -36,6 +36,8 @@ pub struct Tail {
     tenures: RangeInclusive<u32>,
     /// One of the streams is no longer granted, and its feed may never show the removal.
     is_revoked: bool,
+    /// The digest of the offers that are granted, and whether it has changed unannounced.
+    offers: (Option<Hash>, bool),
     /// What the user was last told.
     is_down: bool,
     /// When a status is due, unless another frame goes first. The timer is never later.
@@ -96,6 +98,7 @@ impl Tail {
             turn: 0,
             tenures: tenure..=tenure,
             is_revoked: false,
+            offers: (None, false),
             is_down: false,
             status_due: timer.deadline(),
             timer,
@@ -115,6 +118,9 @@ impl Tail {
                 && let Some(chain) = self.take_access(access)?
             {
                 return Ok(self.sending(chain.to_bytes(), STATUS_PERIOD));
+            }
+            if std::mem::take(&mut self.offers.1) {
+                return Ok(self.sending(Frame::Offers.to_bytes(), STATUS_PERIOD));
             }
             if let Some(frame) = self.next_batch().await? {
                 return Ok(self.sending(frame, STATUS_PERIOD));
@@ -153,7 +159,10 @@ impl Tail {
     }
 
     /// Returns the news of a later tenure, if it grants all that the user is reading.
-    fn take_access(&mut self, Access { tenure, grants }: Access) -> Result<Option<Frame>, Over> {
+    fn take_access(
+        &mut self,
+        Access { tenure, grants, offers }: Access,
+    ) -> Result<Option<Frame>, Over> {
         let (first, last) = (*self.tenures.start(), *self.tenures.end());
         if tenure < last {
             return Ok(None);
@@ -163,6 +172,7 @@ impl Tail {
         if grants.iter().any(|it| self.began.get(&it.stream).is_none_or(|head| it.joined > *head)) {
             return Err(renew());
         }
+        self.offers = (offers, self.offers.1 || offers != self.offers.0);
         let mut granted = Vec::from_iter(grants.iter().map(|grant| grant.stream));
         granted.sort_unstable();
         self.is_revoked =

@@ -51,7 +51,7 @@ impl TrunkGroup {
             Change::AddReader(user) => self.subscriber.add_reader(user),
             Change::RemoveReader(user) => {
                 self.subscriber.remove_reader(user);
-                self.set_access(user, &Access { tenure: 0, grants: Vec::new() });
+                self.set_access(user, &Access { tenure: 0, grants: Vec::new(), offers: None });
             }
             Change::Follow { stream, from } => self.follow(stream, from),
             Change::Unfollow(stream) => {
@@ -145,6 +145,10 @@ impl TrunkGroup {
                 self.subscriber.remove_reader(user);
             }
             *room = room.saturating_sub(ITEM_BYTES * (1 + access.grants.len()));
+            match access.offers {
+                Some(offers) => section.offers.insert(user, offers),
+                None => section.offers.remove(&user),
+            };
             section.grants.push((user, access.grants));
         }
         false

@@ -1,9 +1,11 @@
 //! What the two ends of a trunk say. Each [`Up`] is a call of its own on one connection, so no
 //! answer waits for another, or for a flush.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use guildhall_protocol::{
-    Card, ChainPart, Frame, GroupId, Opening, Positions, PublicKey, Signature, Signed, Slots,
+    Card, ChainPart, Frame, GroupId, Hash, Opening, Positions, PublicKey, Signature, Signed, Slots,
     Statement, StreamId, StreamSnapshot, decode_message,
 };
 use serde::{Deserialize, Serialize};
@@ -120,6 +122,8 @@ pub struct Section {
     pub tenure: u32,
     /// Everything that each of these readers may read now.
     pub grants: Vec<(PublicKey, Vec<Grant>)>,
+    /// For those of them who have offers, a digest that changes with the offers.
+    pub offers: BTreeMap<PublicKey, Hash>,
     /// Commits, in order within each stream.
     pub batches: Vec<Batch>,
     /// The server that the group is about to be handed to.
@@ -131,7 +135,8 @@ pub struct Section {
 impl Section {
     /// A section that says nothing yet.
     pub fn new(group: GroupId, tenure: u32) -> Self {
-        Self { group, tenure, grants: Vec::new(), batches: Vec::new(), successor: None, end: None }
+        let (grants, offers, batches) = Default::default();
+        Self { group, tenure, grants, offers, batches, successor: None, end: None }
     }
 
     /// Whether it still says nothing.

@@ -45,6 +45,8 @@ export type Event =
   | { readonly kind: "Handoff"; readonly chain: Chain }
   /** The home has lost touch with the authority, or is in touch again. The tail stays open meanwhile. */
   | { readonly kind: "Reachable"; readonly isReachable: boolean }
+  /** The user's `offers()` have changed, or they had some at the last snapshot. */
+  | { readonly kind: "Offers" }
   /** The tail broke, or could not be opened. It is being tried again. */
   | { readonly kind: "Reconnecting"; readonly cause: unknown };
 
@@ -306,8 +308,9 @@ export class Follower {
       if (frame.kind === "Problem") throw new Declined(frame.value);
       if (frame.kind === "Chain") directory.learn(frame.value);
       if (frame.kind === "Status") yield* this.setReachable(frame.value !== "UpstreamDown");
+      if (frame.kind === "Offers") yield { kind: "Offers" };
       yield* this.announce();
-      if (frame.kind === "Chain" || frame.kind === "Status") continue;
+      if (frame.kind === "Chain" || frame.kind === "Status" || frame.kind === "Offers") continue;
       // Such a frame may lie beyond a seal, and a direct tail would end at the seals anyway.
       if (!opened.isViaHome && frame.kind === "Tail" && frame.statement.value.tenure < chain.current.number) return;
 

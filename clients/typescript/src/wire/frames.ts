@@ -107,6 +107,7 @@ export const Frame = variants({
   Done: {},
   Problem: { value: Problem },
   Status: { value: Status },
+  Offers: {},
 });
 export type Frame = Infer<typeof Frame>;
 

@@ -60,6 +60,10 @@ impl Screen {
                 });
                 Ok(())
             }
+            Event::Offers => {
+                output.note("there is news of your offers; see the command `offers`");
+                Ok(())
+            }
             Event::Commits { stream, .. }
             | Event::StreamAdded(stream)
             | Event::StreamRemoved(stream)

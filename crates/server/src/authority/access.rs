@@ -5,7 +5,7 @@ use std::sync::Arc;
 use guildhall_protocol::limits::{OFFERS_MAX, SNAPSHOT_STREAMS_MAX};
 use guildhall_protocol::{
     Addressed, Content, Frame, Hash, Head, HeadProof, Invite, Listing, MapName, Offer, PublicKey,
-    Refusal, Settings, Signed, Statement, StreamId, StreamSnapshot, Time, Verdict, Want,
+    Refusal, Settings, Signed, Statement, StreamId, StreamSnapshot, Tag, Time, Verdict, Want, hash,
 };
 
 use crate::answer::Early;
@@ -64,6 +64,14 @@ impl Cut {
             Some(Offer { circle, name: state.settings.name.clone(), maker: origin?.maker, expires })
         };
         self.group.circles.offering(user, after).filter_map(offer).take(OFFERS_MAX).collect()
+    }
+
+    /// Stands for the first page of the offers, if there are any. A circle's name is left out: a
+    /// change to it is no news for someone outside.
+    pub fn offers_digest(&self, user: PublicKey) -> Option<Hash> {
+        let offers = self.offers(user, StreamId::ZERO);
+        let terms = Vec::from_iter(offers.iter().map(|it| (it.circle, it.maker, it.expires)));
+        (!terms.is_empty()).then(|| hash(Tag::Server, &("offers", terms)))
     }
 
     /// Whether this is a join to the group that names a live invite. Signatures are not checked.

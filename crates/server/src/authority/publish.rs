@@ -157,6 +157,8 @@ impl Source for Seat {
     fn access(&self, user: PublicKey, home: Option<PublicKey>) -> Option<Access> {
         let cut = self.signing()?;
         let grants = cut.check_relay(user, home).map(|()| cut.grants(user)).unwrap_or_default();
-        Some(Access { tenure: self.id.number, grants: grants.iter().map(Grant::terms).collect() })
+        let offers = if grants.is_empty() { None } else { cut.offers_digest(user) };
+        let grants = grants.iter().map(Grant::terms).collect();
+        Some(Access { tenure: self.id.number, grants, offers })
     }
 }

@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use guildhall_client::{Event, Options, Session, View};
 use guildhall_host::Route;
-use guildhall_protocol::{Operation, Policy, Refusal, StreamId, TailMode};
+use guildhall_protocol::{Content, Operation, Policy, Refusal, StreamId, TailMode};
 
 use guildhall_trunk::{Change, Down};
 
@@ -324,4 +324,36 @@ fn light_tails_cost_a_fraction_of_a_full_one_in_a_rush() {
         println!("bytes for a full, a messages and a heads tail: {received:?}");
         assert!(received[1] * 10 < received[0] && received[2] < received[1]);
     });
+}
+
+#[test]
+fn a_tail_announces_its_readers_offers_and_nothing_else_of_the_circle() {
+    async fn announced(session: &mut Session) -> usize {
+        let mut count = 0;
+        while let Ok(event) = timeout(seconds(3), session.next()).await {
+            assert!(matches!(event, Ok(Some(Event::Offers))), "{event:?}");
+            count += 1;
+        }
+        count
+    }
+    for replicas in [0, 1, 3] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let home = scene.site_with(config("home", replicas.max(1))).await;
+            let user = if replicas == 0 { scene.user() } else { scene.resident(&home).await };
+            let (other, circle) = (scene.member().await, scene.circle(&[]).await);
+            let mut session = scene.join(&user).await;
+            scene.owner.add(circle, other.id).await.unwrap();
+            scene.owner.ban(circle, user.id).await.unwrap();
+            scene.owner.write(circle, Content::Unban { user: user.id }).await.unwrap();
+            assert_eq!(announced(&mut session).await, 0);
+
+            scene.owner.add(circle, user.id).await.unwrap();
+            assert_eq!(announced(&mut session).await, 1);
+            assert_eq!(announced(&mut scene.join(&user).await).await, 1);
+            assert_eq!(announced(&mut session).await, 0);
+            scene.owner.revoke(circle, user.id).await.unwrap();
+            assert_eq!(announced(&mut session).await, 1);
+        });
+    }
 }

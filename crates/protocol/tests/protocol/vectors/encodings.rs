@@ -78,7 +78,14 @@ fn frames() -> Vec<Frame> {
     ];
     let answered = answered.map(|name| of_case(name).frames.last().unwrap().clone());
     let statuses = [Status::Waiting, Status::Idle, Status::UpstreamDown].map(Frame::Status);
-    [&answered[..], &[Frame::Renew, Frame::Done], &problems.map(Frame::Problem), &statuses].concat()
+    [
+        &answered[..],
+        &[Frame::Renew, Frame::Done],
+        &problems.map(Frame::Problem),
+        &statuses,
+        &[Frame::Offers],
+    ]
+    .concat()
 }
 
 fn contents(group: &Authority) -> Vec<Content> {
