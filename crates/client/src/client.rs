@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use guildhall_flow::backoff;
 use guildhall_host::{Clock, Host, Lane, Net, Random, Route};
+use guildhall_link::decode_frame;
 use guildhall_protocol::verify::{AuthorCheck, CheckAll, Lie};
 use guildhall_protocol::{
     Chain, Charter, Content, Frame, GroupId, Hint, InviteLink, Policy, Problem, Profile, PublicKey,
@@ -13,7 +14,6 @@ use guildhall_protocol::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::link::decode_frame;
 use crate::{Error, Fault, Group, GroupState, Incident, Link, Session, View};
 
 /// Links that a client remembers the health of.

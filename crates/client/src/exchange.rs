@@ -10,13 +10,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use guildhall_host::{Lane, Route};
+use guildhall_link::Pulse;
 use guildhall_protocol::limits::STATUS_PERIOD;
 use guildhall_protocol::verify::{Lie, Verifier};
 use guildhall_protocol::{Frame, Problem, Signed, Statement};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::link::Pulse;
 use crate::progress::{Progress, Way};
 use crate::question::{Connection, Manner, Question, Setback};
 use crate::search::{Search, first_frame};

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use guildhall_host::Frames;
+use guildhall_link::Pulse;
 use guildhall_protocol::verify::{Lie, Verifier};
 use guildhall_protocol::{Frame, PublicKey, Signed, Statement};
 
-use crate::link::Pulse;
 use crate::{Error, Fault, Group, Link};
 
 /// How a question travels.

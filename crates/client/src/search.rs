@@ -8,12 +8,12 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use guildhall_host::{Frames, Lane, Route};
+use guildhall_link::decode_frame;
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{ChainPart, Frame, Request};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::link::decode_frame;
 use crate::progress::{Progress, Way};
 use crate::{CallError, Fault, Group, Link};
 

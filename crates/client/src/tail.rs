@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use guildhall_host::{Lane, NetError};
+use guildhall_link::decode_frame;
 use guildhall_protocol::limits::{IDLE_STATUS_PERIOD, STATUS_PERIOD};
 use guildhall_protocol::verify::{
     Commit, Follower, Lie, SignedFrame, VerifiedSnapshot, VerifiedStream, Verifier,
@@ -16,7 +17,6 @@ use guildhall_protocol::{Frame, Head, Status, StreamId, TailMode};
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::heads::SignedHead;
-use crate::link::decode_frame;
 use crate::question::Connection;
 use crate::{CallError, Error, Fault, Group};
 

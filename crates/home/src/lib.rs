@@ -1,18 +1,26 @@
-//! A server as its users' home: an untrusted directory, proxy and relay.
+//! A server as its users' home: an untrusted directory, proxy and relay. It reaches an authority
+//! only over a trunk, or as a [`LocalAuthority`].
 //!
 //! | Module | Job |
 //! |---|---|
+//! | `home` | What it keeps in memory |
+//! | `accounts`, `caller` | Who its users are, and which of them is calling |
+//! | `lookup` | Finds a group's chain |
+//! | `proxy`, `cache` | Carries a request to the authority, and keeps the pages that come back |
 //! | `upstreams` | The authorities that this replica has a trunk to, and which groups cross each |
 //! | `upstream` | One authority: the window of requests, and where they go |
-//! | `connection` | Keeps that authority's trunk open |
 //! | `way` | The candidates for a trunk, and a call to one of them |
-//! | `relay` | Fills a group's hub from its trunk |
+//! | `siblings` | Shares the trunks with the server's other replicas |
 
-mod connection;
-mod relay;
+mod accounts;
+mod cache;
+mod caller;
+mod home;
+mod lookup;
+mod proxy;
+mod siblings;
 mod upstream;
 mod upstreams;
 mod way;
 
-pub use upstream::Upstream;
-pub use upstreams::{Directory, Replicas, Upstreams};
+pub use home::{Home, LocalAuthority};

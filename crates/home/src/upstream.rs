@@ -9,12 +9,12 @@ use futures::stream::{self, BoxStream, StreamExt};
 use guildhall_flow::Turns;
 use guildhall_host::Net;
 use guildhall_protocol::{Card, Frame, GroupId, Problem, PublicKey, Signed};
+use guildhall_replica::Config;
 use guildhall_trunk::{Change, Class, Failover, Up};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
-use crate::Replicas;
 use crate::way::Way;
 
 /// Requests under way on one trunk: 6,000 a second over a path of 80 ms.
@@ -78,7 +78,7 @@ impl Drop for Pending<'_> {
 }
 
 impl Upstream {
-    pub(crate) fn new(net: Arc<dyn Net>, own: &Replicas, card: Signed<Card>) -> Self {
+    pub(crate) fn new(net: Arc<dyn Net>, own: &Config, card: Signed<Card>) -> Self {
         let (ways, used): (Arc<[Way]>, _) = (Way::all(own, &card).into(), Instant::now());
         let failover = Failover::new(ways.len(), used.into_std());
         Self {
@@ -97,7 +97,7 @@ impl Upstream {
     }
 
     /// Takes a verified card of the authority, if it is newer.
-    pub(crate) fn offer_card(&self, own: &Replicas, card: &Signed<Card>) {
+    pub(crate) fn offer_card(&self, own: &Config, card: &Signed<Card>) {
         let mut state = self.state.lock();
         if card.value.serial > state.card.value.serial {
             if card.value.hint != state.card.value.hint {

@@ -6,9 +6,8 @@ use bytes::Bytes;
 use guildhall_host::{Call, Frames, Lane, Net, NetError, Route, ServerKey};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{Card, Signed, encode_versioned};
+use guildhall_replica::Config;
 use guildhall_trunk::{Class, REPLICA_TAG, Up, ViaReplica};
-
-use crate::Replicas;
 
 /// One candidate for a trunk.
 #[derive(Clone, Debug)]
@@ -31,16 +30,16 @@ impl Way {
     /// A home's replicas are ranked for each authority. Each goes through those ranked before it
     /// if it can, so that one of them has the trunk and none goes in a circle. Homes spread over
     /// the authority's replicas by their keys.
-    pub fn all(own: &Replicas, authority: &Signed<Card>) -> Vec<Self> {
+    pub fn all(own: &Config, authority: &Signed<Card>) -> Vec<Self> {
         let (hint, beyond) = (&authority.value.hint, Some(Arc::new(authority.clone())));
-        let spread = usize::from(own.server.0[0] ^ hint.server.0[1]);
-        let ranked = rotated(&own.addresses, spread).take_while(|(index, _)| *index != own.index);
+        let spread = usize::from(own.key.public().0[0] ^ hint.server.0[1]);
+        let ranked = rotated(&own.replicas, spread).take_while(|(index, _)| *index != own.replica);
         let through = ranked.map(|(_, address)| Self {
-            server: own.server.0,
+            server: own.key.public().0,
             address: address.as_str().into(),
             beyond: beyond.clone(),
         });
-        let spread = usize::from(own.server.0[2] ^ hint.server.0[3]);
+        let spread = usize::from(own.key.public().0[2] ^ hint.server.0[3]);
         let direct = rotated(&hint.addresses, spread).map(|(_, address)| Self {
             server: hint.server.0,
             address: address.as_str().into(),

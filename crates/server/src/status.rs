@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use guildhall_machine::{Group, Halt, Phase};
 use guildhall_protocol::{GroupId, PublicKey};
 use serde::{Deserialize, Serialize};
 
-use crate::machine::{Group, Halt, Phase};
 use crate::{Build, DiskStatus, Mismatches, Server};
 
 /// One replica, now.
@@ -99,35 +99,36 @@ impl GroupStatus {
 impl Server {
     /// The replica's status.
     pub fn status(&self) -> Status {
-        let logs: Vec<_> = self.shards.iter().map(|shard| shard.status()).collect();
-        let views: Vec<_> = self.shards.iter().map(|shard| shard.view()).collect();
+        let logs: Vec<_> = self.replica.shards.iter().map(|shard| shard.status()).collect();
+        let views: Vec<_> = self.replica.shards.iter().map(|shard| shard.view()).collect();
         let groups = || views.iter().flat_map(|view| view.groups.values());
         let is_healthy = |log: &guildhall_log::Status| {
             log.available && !matches!(log.phase, guildhall_log::Phase::DiskTrouble { .. })
         };
         Status {
-            server: self.config.key.public(),
+            server: self.replica.config.key.public(),
             build: Build::current(),
-            replica: self.config.replica,
+            replica: self.replica.config.replica,
             serving: logs.iter().all(is_healthy) && !self.draining.load(Ordering::Relaxed),
             logs,
-            disk: self.space.status(),
+            disk: self.replica.space.status(),
             groups: groups().filter(|group| group.charge.governs()).count(),
             accounts: views[0].accounts.len(),
-            open_tails: self.fanout.open_tails(),
-            open_trunks: self.trunks.count(),
+            open_tails: self.replica.fanout.open_tails(),
+            open_trunks: self.authority.trunks.count(),
             damaged_values: self
+                .replica
                 .shards
                 .iter()
                 .map(|shard| shard.holdings.archive.damaged().len())
                 .sum(),
             diverged_logs: (0..)
-                .zip(&self.shards)
+                .zip(&self.replica.shards)
                 .filter(|(_, shard)| shard.holdings.comparison.has_diverged.load(Ordering::Relaxed))
                 .map(|(log, _)| log)
                 .collect(),
-            limits_fired: self.admission.fired(),
-            version_mismatches: self.versions.mismatches(),
+            limits_fired: self.replica.admission.fired(),
+            version_mismatches: self.replica.versions.mismatches(),
             unsettled: groups().filter_map(GroupStatus::of).collect(),
         }
     }

@@ -6,10 +6,10 @@ use futures::{FutureExt, StreamExt, stream};
 use guildhall_host::Response;
 use guildhall_protocol::limits::{FIRST_STATUS, STATUS_PERIOD};
 use guildhall_protocol::{Frame, GroupId, Problem, Status};
+use guildhall_replica::{Answer, one};
 use tokio::time::sleep;
 
 use crate::Server;
-use crate::answer::{Answer, one};
 
 impl Server {
     /// The response that `answer` resolves to, with status frames until it does.
@@ -43,12 +43,12 @@ impl Server {
     /// "Wait" is said only by a replica that no other could do better than: one whose trunk is up,
     /// or that is in touch with its quorum.
     async fn request_status(&self, group: GroupId) -> Result<Status, Problem> {
-        let authority = self.known(group).map(|known| known.chain.current().server);
-        let is_down = match authority.filter(|server| *server != self.config.key.public()) {
-            Some(server) if !self.home.upstreams.is_down(server) => return Ok(Status::Waiting),
+        let authority = self.replica.known(group).map(|known| known.chain.current().server);
+        let is_down = match authority.filter(|server| *server != self.replica.config.key.public()) {
+            Some(server) if !self.home.is_down(server) => return Ok(Status::Waiting),
             elsewhere => elsewhere.is_some(),
         };
-        self.shard(group).log.confirm().await.or(Err(Problem::Unavailable))?;
+        self.replica.shard(group).log.confirm().await.or(Err(Problem::Unavailable))?;
         Ok(if is_down { Status::UpstreamDown } else { Status::Waiting })
     }
 }

@@ -12,6 +12,7 @@ mod failover;
 mod message;
 mod seen;
 mod subscriptions;
+mod thin;
 
 pub use failover::{Action, Failover};
 pub use message::{
@@ -20,3 +21,4 @@ pub use message::{
 };
 pub use seen::{SEEN_MAX, Seen};
 pub use subscriptions::{Cursor, Subscriptions};
+pub use thin::thin;

@@ -1,0 +1,204 @@
+//! The one visibility check.
+
+use std::sync::Arc;
+
+use guildhall_machine::Group;
+use guildhall_machine::history::{Archive, Reach, ReadError, Reader, Stream};
+use guildhall_protocol::limits::{OFFERS_MAX, SNAPSHOT_STREAMS_MAX};
+use guildhall_protocol::{
+    Addressed, Content, Frame, Hash, Head, HeadProof, Invite, Listing, MapName, Offer, PublicKey,
+    Refusal, Settings, Signed, Statement, StreamId, StreamSnapshot, Time, Verdict, Want,
+};
+use guildhall_replica::Early;
+
+/// One group at one moment, permissions included.
+#[derive(Clone)]
+pub struct Cut {
+    pub group: Arc<Group>,
+    pub time: Time,
+}
+
+/// A member's right to read one stream of a cut, from their floor on.
+#[derive(Clone)]
+pub struct Grant {
+    stream: Arc<Stream>,
+    user: PublicKey,
+    floor: u64,
+    joined: (Time, u64),
+}
+
+impl Cut {
+    /// `None` alike for a stream that is absent and for one that `user` is not in.
+    pub fn grant(&self, user: PublicKey, stream: StreamId) -> Option<Grant> {
+        // The user's own list comes first, so that the time taken says nothing of the stream.
+        let is_group_wide = stream == self.group.id().group.stream();
+        if !is_group_wide && self.group.circles_of(&user).binary_search(&stream).is_err() {
+            return None;
+        }
+        let stream = self.group.streams.get(&stream)?;
+        let member = stream.state().roster.get(&user)?;
+        Some(Grant {
+            stream: stream.clone(),
+            user,
+            floor: member.floor,
+            joined: (member.joined_at, member.joined),
+        })
+    }
+
+    /// The streams that `user` may see: the group-wide one, and then their circles in the order in
+    /// which they entered them. Only format 1 let a member be in more than a snapshot lists.
+    pub fn grants(&self, user: PublicKey) -> Vec<Grant> {
+        let grant = |stream: &StreamId| self.grant(user, *stream);
+        let mut circles = Vec::from_iter(self.group.circles_of(&user).iter().filter_map(grant));
+        circles.sort_by_key(|grant| grant.joined.0);
+        let streams = grant(&self.group.id().group.stream()).into_iter().chain(circles);
+        streams.take(SNAPSHOT_STREAMS_MAX).collect()
+    }
+
+    /// A page of the offers that `user` can accept. It is all that they see of those circles.
+    pub fn offers(&self, user: PublicKey, after: StreamId) -> Vec<Offer> {
+        let offer = |circle| {
+            let state = self.group.streams.get(&circle)?.state();
+            let &Invite { expires, origin, .. } = state.live_invite(&user, self.time)?;
+            Some(Offer { circle, name: state.settings.name.clone(), maker: origin?.maker, expires })
+        };
+        self.group.circles.offering(user, after).filter_map(offer).take(OFFERS_MAX).collect()
+    }
+
+    /// Whether this is a join to the group that names a live invite. Signatures are not checked.
+    pub fn is_invited(&self, Addressed { stream, entry }: &Addressed) -> bool {
+        let Content::Join { invite, .. } = &entry.content else { return false };
+        *stream == self.group.id().group.stream()
+            && self
+                .group
+                .group_wide()
+                .is_some_and(|held| held.state().live_invite(invite, self.time).is_some())
+    }
+
+    /// Whether the server `relay`, if there is one, may be sent what `user` may see.
+    pub fn check_relay(&self, user: PublicKey, relay: Option<PublicKey>) -> Result<(), Refusal> {
+        let foreign = relay.is_some()
+            && self.group.member(&user).is_some_and(|member| member.profile.home != relay);
+        if foreign { Err(Refusal::WrongHome) } else { Ok(()) }
+    }
+
+    pub fn sign(
+        &self,
+        request: Option<Hash>,
+        heads: Vec<Head>,
+        verdicts: Vec<Verdict>,
+    ) -> Signed<Statement> {
+        let (id, key) = (self.group.id(), &self.group.charge.key);
+        key.sign(Statement {
+            group: id.group,
+            tenure: id.number,
+            time: self.time,
+            request,
+            heads,
+            verdicts,
+        })
+    }
+
+    /// The signed end of a request that gets nothing else.
+    pub fn verdict(&self, request: Hash, verdict: Verdict) -> Early {
+        Frame::Verdicts(self.sign(Some(request), Vec::new(), vec![verdict])).into()
+    }
+
+    pub fn refuse(&self, request: Hash, refusal: Refusal) -> Early {
+        self.verdict(request, Verdict::Refused(refusal))
+    }
+}
+
+impl Grant {
+    pub fn stream(&self) -> StreamId {
+        self.stream.tip().stream()
+    }
+
+    /// The grant as a home is told it.
+    pub fn terms(&self) -> guildhall_trunk::Grant {
+        guildhall_trunk::Grant { stream: self.stream(), floor: self.floor, joined: self.joined.1 }
+    }
+
+    pub fn head(&self) -> Head {
+        Head {
+            stream: self.stream(),
+            position: self.stream.size() - 1,
+            id: self.stream.tip().previous(),
+        }
+    }
+
+    /// The least that the stream adds to a snapshot.
+    pub fn state_bytes_min(&self) -> usize {
+        /// Its head, the user's row, and the roots in its header or page.
+        const FIXED_BYTES: usize = 256;
+        let Settings { name, topic, keys, .. } = &*self.stream.state().settings;
+        let keys = keys.iter().map(|(name, value)| name.len() + value.len() + 3);
+        FIXED_BYTES + name.len() + topic.len() + keys.sum::<usize>()
+    }
+
+    /// The stream, to a reader who starts at `position`, if that is readable or just past the head.
+    pub fn starting_at(&self, position: u64) -> Option<Arc<Stream>> {
+        (self.floor..=self.stream.size()).contains(&position).then(|| self.stream.clone())
+    }
+
+    /// The stream's part of a snapshot, with a page of at most about `page_bytes`.
+    pub fn snapshot(
+        &self,
+        archive: &Archive,
+        reach: Reach,
+        want: Option<&Want>,
+        is_open: bool,
+        page_bytes: usize,
+    ) -> Result<StreamSnapshot, ReadError> {
+        let (stream, state) = (&self.stream, self.stream.state());
+        let reader = Reader::new(stream, archive, reach);
+        let known = want
+            .and_then(|want| want.known)
+            .filter(|known| (self.floor..stream.size()).contains(known));
+        let page = want.map(|want| reader.page(want.window, self.floor, page_bytes));
+        let page = page.transpose()?.flatten();
+        let end = page.as_ref().map(|page| page.span.opening.position + page.span.slots.count());
+        let (header, roots) = (*stream.head(), *stream.tip().roots());
+        let peaks = (!is_open || end != Some(stream.size())).then(|| reader.head_peaks());
+        let with_seal = is_open && Want::needs_seal(want, stream.tip().is_group_wide());
+        Ok(StreamSnapshot {
+            head: peaks.transpose()?.map(|peaks| HeadProof { header, peaks, roots }),
+            settings: state.settings.clone(),
+            membership: state.roster.prove(&self.user),
+            seal: state
+                .settings
+                .seal
+                .filter(|_| with_seal)
+                .map(|seal| reader.landmark(seal))
+                .transpose()?,
+            known: known.map(|known| reader.inclusion(known)).transpose()?,
+            page,
+        })
+    }
+
+    pub fn listing(
+        &self,
+        statement: Signed<Statement>,
+        map: MapName,
+        from: Hash,
+        rows: u32,
+    ) -> Frame {
+        let state = self.stream.state();
+        let (rows, through) = match map {
+            MapName::Roster => wrap(state.roster.prove_from(from, rows), Listing::Roster),
+            MapName::Bans => wrap(state.bans.prove_from(from, rows), Listing::Bans),
+            MapName::Invites => wrap(state.invites.prove_from(from, rows), Listing::Invites),
+        };
+        Frame::Listing {
+            statement,
+            header: *self.stream.head(),
+            roots: *self.stream.tip().roots(),
+            through,
+            rows,
+        }
+    }
+}
+
+fn wrap<P>((proof, through): (P, Hash), listing: fn(P) -> Listing) -> (Listing, Hash) {
+    (listing(proof), through)
+}

@@ -1,0 +1,52 @@
+//! What an authority keeps in memory, beside its replica's logs.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::{Arc, Weak};
+
+use guildhall_flow::Turns;
+use guildhall_machine::TenureId;
+use guildhall_protocol::{Card, GroupId, PublicKey, Signed};
+use guildhall_replica::{Load, Replica};
+use guildhall_tail::Trunks;
+use parking_lot::Mutex;
+
+/// One replica, as the authority of the groups that its server governs.
+pub struct Authority {
+    pub(crate) replica: Arc<Replica>,
+    pub(crate) queues: Queues,
+    /// Those that homes have opened to this replica.
+    pub trunks: Trunks,
+    pub(crate) trunk_cards: TrunkCards,
+}
+
+impl Authority {
+    /// It does nothing of its own accord until [`Self::start`].
+    pub fn new(replica: Arc<Replica>) -> Arc<Self> {
+        let (queues, trunks, trunk_cards) = Default::default();
+        Arc::new(Self { replica, queues, trunks, trunk_cards })
+    }
+}
+
+/// Whose turn a request takes. Keys cost nothing, so only a home with members has turns of its own.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Source {
+    Home(PublicKey),
+    Joiners,
+    Others,
+}
+
+#[derive(Default)]
+pub struct Queues {
+    /// Those in use, and at most as many more.
+    pub windows: Mutex<(HashMap<(GroupId, Load), Turns<Source>>, usize)>,
+    /// Members by home, of groups at which requests have waited lately. Empty while it is taken.
+    pub censuses: Mutex<BTreeMap<GroupId, HashMap<PublicKey, u64>>>,
+}
+
+/// The cards of the homes that have a trunk open at this replica.
+#[derive(Default)]
+pub struct TrunkCards {
+    pub open: Mutex<BTreeMap<PublicKey, Weak<Signed<Card>>>>,
+    /// Those on their way into a log, so that a crowd from one home proposes its card once.
+    pub proposed: Mutex<BTreeSet<(TenureId, PublicKey)>>,
+}

@@ -1,0 +1,83 @@
+//! The calls that an authority takes, other than on trunks, and how it starts and stops.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use guildhall_machine::TenureId;
+use guildhall_protocol::{Ask, Operation, Positions, PublicKey, Signed, Submit};
+use guildhall_replica::peer::PeerRequest;
+use guildhall_replica::{Answer, Shard, bad_request};
+
+use crate::trunks::watch_quorum;
+use crate::{Authority, Seat, handoff};
+
+impl Authority {
+    /// Starts the work that no request asks for, for the groups of one log.
+    pub fn start(self: &Arc<Self>, shard: &Shard) {
+        self.replica.spawn(handoff::supervise(self.clone(), shard.clone()));
+        self.replica.spawn(handoff::tell_homes(self.clone(), shard.clone()));
+        self.replica.spawn(watch_quorum(shard.clone()));
+    }
+
+    /// Commits entries that came on no trunk.
+    pub async fn submit(self: Arc<Self>, id: TenureId, submit: Submit) -> Answer {
+        self.seat(id).reached_by(submit.entries.len()).submit(submit, None).await
+    }
+
+    /// Answers a user who has called without a home.
+    pub async fn ask_direct(self: Arc<Self>, ask: Signed<Ask>) -> Answer {
+        let id = TenureId { group: ask.value.group, number: ask.value.tenure };
+        self.seat(id).redirect()?;
+        if ask.value.via.is_some() {
+            return Err(bad_request("an ask that names a home is taken only from it"));
+        }
+        self.ask(id, ask).await
+    }
+
+    /// Answers an ask that came on no trunk. If it names a home, that must be this server.
+    pub async fn ask(self: Arc<Self>, id: TenureId, ask: Signed<Ask>) -> Answer {
+        self.seat(id).reached_by(1).answer(ask, None, Vec::new()).await
+    }
+
+    /// Answers the other side of a handoff.
+    pub async fn answer_peer(self: Arc<Self>, caller: PublicKey, body: Bytes) -> Answer {
+        let frame = match PeerRequest::from_bytes(&body)? {
+            PeerRequest::Offer { attempt, records, order, source } => {
+                handoff::offer(&self, caller, attempt, (records, order, source)).await?
+            }
+            PeerRequest::Copy { tenure, attempt, runs, then } => {
+                handoff::copy(&self.seat(tenure), caller, attempt, runs, then).await?
+            }
+            PeerRequest::Refusals { tenure, attempt, rows } => {
+                handoff::refusals(&self.seat(tenure), caller, attempt, rows).await?
+            }
+            PeerRequest::Fits { tenure, attempt, bytes } => {
+                handoff::fits(&self.seat(tenure), caller, attempt, bytes).await?
+            }
+            PeerRequest::Cards { tenure, attempt, cards } => {
+                handoff::cards(&self.seat(tenure), caller, attempt, cards).await?
+            }
+            PeerRequest::Settled { tenure } => handoff::settled(&self.seat(tenure)).await?,
+            PeerRequest::Fate { tenure, attempt } => {
+                handoff::fate(&self, caller, tenure, attempt).await?
+            }
+        };
+        Err(frame.into())
+    }
+}
+
+impl Seat {
+    pub(crate) async fn answer(
+        self,
+        ask: Signed<Ask>,
+        home: Option<PublicKey>,
+        held: Vec<Positions>,
+    ) -> Answer {
+        match ask.value.operation {
+            Operation::Open(_) => self.open(ask, home).await,
+            Operation::Heads | Operation::Homes => Box::pin(self.summary(ask, home)).await,
+            Operation::HandOff { .. } => Box::pin(handoff::order(self, ask, home)).await,
+            _ => self.replica().clone().host.threads.history(self.read(ask, home, held)).await,
+        }
+    }
+}

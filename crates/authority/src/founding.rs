@@ -1,0 +1,166 @@
+//! How a server comes to govern a new group, and how it finds that it should not govern one.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::future::{join_all, try_join_all};
+use guildhall_machine::history::{ReadError, Reader};
+use guildhall_machine::{Command, Halt, Known, Outcome, TenureId};
+use guildhall_protocol::verify::check_statement;
+use guildhall_protocol::{
+    Chain, ChainPart, Charter, Frame, Genesis, GroupId, Problem, SecretKey, Signed, Statement,
+    Tagged,
+};
+use guildhall_replica::{Answer, BATCH_CLAIMS, COMMAND_BYTES, Floor, Load, Shard, bad_request};
+use guildhall_trunk::SEEN_MAX;
+
+use crate::Authority;
+
+impl Authority {
+    /// Founds a group, or finds the one that `charter` has founded.
+    pub async fn found(&self, charter: Signed<Charter>) -> Answer<Frame> {
+        if !self.replica.config.can_govern()
+            || !self.replica.config.groups.admits(&charter.value.owner)
+        {
+            return Err(Problem::NotAllowed.into());
+        }
+        let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
+        // Copies of one request must meet in one log, which takes only the first.
+        let log = self.replica.config.log_of(GroupId(charter.value.digest().0));
+        let (key, chain) = loop {
+            let key = SecretKey::from_seed(self.replica.host.random.bytes());
+            let chain = Chain::found(Genesis::sign(
+                charter.clone(),
+                key.public(),
+                &self.replica.config.key,
+            ));
+            let chain = chain.map_err(|error| bad_request(&error.to_string()))?;
+            if self.replica.config.log_of(chain.group()) == log {
+                break (key, Arc::new(chain));
+            }
+        };
+        let mut founded = self.founded_by(charter.clone()).await?;
+        if founded.is_none() {
+            let _booking = self.replica.space.book(Floor::Additions, COMMAND_BYTES).await?;
+            let known = Known { chain, card: None };
+            founded = match self.replica.shards[log]
+                .propose(&Command::Found { known: known.clone(), key })
+                .await?
+            {
+                Outcome::Done => Some(Arc::new(known)),
+                _ => self.founded_by(charter).await?,
+            };
+        }
+        Ok(Frame::Chain(self.replica.chain_part(&*founded.ok_or(Problem::Unavailable)?, 0)))
+    }
+
+    /// The group that `charter` has founded. A genesis is public, so anyone can send it again.
+    async fn founded_by(&self, charter: Signed<Charter>) -> Answer<Option<Arc<Known>>> {
+        let views = try_join_all(self.replica.shards.iter().map(Shard::confirmed_view)).await?;
+        Ok(views.iter().find_map(|view| view.directory.founded_by(&charter.value)).cloned())
+    }
+
+    /// Takes what a reader has seen of this group. Only the authority's own signatures count, and
+    /// the answer is the same whatever they show.
+    pub async fn witness(
+        self: &Arc<Self>,
+        group: GroupId,
+        part: ChainPart,
+        statement: Option<Signed<Statement>>,
+    ) -> Answer<Frame> {
+        let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
+        let shard = self.replica.shard(group);
+        shard.log.confirm().await?;
+        let ours = self.replica.known(group).ok_or(Problem::UnknownGroup)?;
+        if let Some(better) =
+            Known::from_part(Some(&ours), group, &part).and_then(|shown| ours.improved_by(&shown))
+        {
+            self.replica.file(&better).await?;
+            self.replica.announce_chain(group);
+        }
+        if let Some(statement) =
+            statement.as_ref().and_then(|signed| check_statement(&ours.chain, signed).ok())
+        {
+            self.stop_if_lacking(statement, false).await?;
+        }
+        Ok(Frame::Done)
+    }
+
+    /// Takes the heads that a home saw before it reconnected, as [`Self::witness`] does.
+    pub(crate) async fn check_seen(
+        self: &Arc<Self>,
+        mut seen: Vec<Signed<Statement>>,
+    ) -> Answer<()> {
+        if seen.len() > SEEN_MAX || seen.iter().any(|signed| signed.value.commits().count() > 1) {
+            return Err(bad_request("too many heads"));
+        }
+        let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
+        // A log that is still being replayed may not have come to the group yet.
+        let unheld = seen.iter().filter(|it| self.seat(tenure_of(&it.value)).glance().is_none());
+        let logs = BTreeSet::from_iter(unheld.map(|it| self.replica.config.log_of(it.value.group)));
+        try_join_all(logs.into_iter().map(|log| self.replica.shards[log].log.confirm())).await?;
+        let mut claims = Vec::new();
+        seen.retain(|signed| {
+            let cut = self.seat(tenure_of(&signed.value)).glance();
+            let cut = cut.filter(|cut| cut.group.charge.governs());
+            cut.map(|cut| claims.push(signed.claim(cut.group.charge.key.public()))).is_some()
+        });
+        let checks = claims.chunks(BATCH_CLAIMS);
+        let checks =
+            checks.map(|claims| self.replica.signatures.check(GroupId::ZERO, claims.to_vec()));
+        for (signed, is_own) in seen.iter().zip(join_all(checks).await.into_iter().flatten()) {
+            // Only a head that seems to be missing costs a round with the quorum.
+            if is_own && self.lacks(&signed.value, true).await? {
+                self.replica.shard(signed.value.group).log.confirm().await?;
+                self.stop_if_lacking(&signed.value, true).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// `shown` must be verified, and the view confirmed.
+    async fn stop_if_lacking(self: &Arc<Self>, shown: &Statement, is_live: bool) -> Answer<()> {
+        if self.lacks(shown, is_live).await? {
+            let (group, tenure) = (shown.group, tenure_of(shown));
+            tracing::error!(%group, "stopping the group: this server has lost commits that it signed");
+            self.replica
+                .shard(group)
+                .propose(&Command::Halt { tenure, halt: Halt::LostCommits })
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Whether, by the local view, the tenure governs without a commit that `shown` vouches for.
+    /// Unless live requests wait for the answer, it gives way to all other work.
+    async fn lacks(self: &Arc<Self>, shown: &Statement, is_live: bool) -> Result<bool, ReadError> {
+        let cut = self.seat(tenure_of(shown)).glance();
+        let Some(cut) = cut.filter(|cut| cut.group.charge.governs()) else { return Ok(false) };
+        let heads = Vec::from_iter(
+            shown.commits().filter(|head| !cut.group.may_have_erased(head, shown, cut.time)),
+        );
+        let lacks_any = move |archive: &_, reach| {
+            for head in &heads {
+                let stream = cut
+                    .group
+                    .streams
+                    .get(&head.stream)
+                    .filter(|stream| head.position < stream.size());
+                let id = stream.map(|stream| Reader::new(stream, archive, reach).id(head.position));
+                if id.transpose()? != Some(head.id) {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        };
+        let holdings = &self.replica.shard(shown.group).holdings;
+        match is_live {
+            true => holdings.read(lacks_any).await,
+            false => holdings.read_at_leisure(lacks_any).await,
+        }
+    }
+}
+
+fn tenure_of(statement: &Statement) -> TenureId {
+    TenureId { group: statement.group, number: statement.tenure }
+}

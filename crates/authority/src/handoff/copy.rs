@@ -1,0 +1,79 @@
+//! Cuts what the target lacks into requests.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use guildhall_machine::history::{Archive, Reach, ReadError, Reader};
+use guildhall_machine::{Group, Phase};
+use guildhall_protocol::StreamId;
+use guildhall_replica::peer::{Part, part};
+
+/// The slots in one request. The target applies them in one step, while other groups wait.
+pub const CHUNK_BYTES: usize = 512 << 10;
+/// What a run costs beside its slots.
+const RUN_BYTES: usize = 64;
+const OPENING_BYTES: usize = 2 << 10;
+/// A run waits at the target until the one before it is applied. This many streams take turns,
+/// which keeps the target busy, and bounds what its other groups' writes can find ahead of them.
+const STREAMS_AT_ONCE: usize = 8;
+
+/// Roughly the bytes that `parts` take on the wire.
+pub fn weight(parts: &[Part]) -> usize {
+    let opening = |opening: &Option<_>| opening.as_ref().map_or(0, |_| OPENING_BYTES);
+    parts.iter().map(|part| part.0.slots.0.len() + RUN_BYTES + opening(&part.1)).sum()
+}
+
+/// How much of each stream the target has been sent.
+pub type Sizes = BTreeMap<StreamId, u64>;
+
+/// A pass over one view of a group, up to its heads.
+#[derive(Clone)]
+pub struct Pass {
+    group: Arc<Group>,
+    /// Streams with more to send, by how many slots that is. The longest goes first, so that it
+    /// is not left to finish alone.
+    left: BTreeSet<(u64, StreamId)>,
+    /// Those that the last few requests broke off, and so would have to wait for.
+    resting: VecDeque<Option<(u64, StreamId)>>,
+}
+
+impl Pass {
+    pub fn new(group: Arc<Group>, sizes: &Sizes) -> Self {
+        // A target that was ready holds all but the seals, whatever it says now.
+        let most = if matches!(group.charge.phase, Phase::Released { .. }) { 1 } else { u64::MAX };
+        let left = group.streams.iter().map(|(id, stream)| {
+            (stream.size().saturating_sub(sizes.get(id).copied().unwrap_or(0)).min(most), *id)
+        });
+        let left = left.filter(|(count, _)| *count > 0).collect();
+        Self { group, left, resting: VecDeque::new() }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.left.is_empty() && self.resting.iter().all(Option::is_none)
+    }
+
+    /// The next request's runs, each of another stream, and the pass after them.
+    pub fn next(&self, archive: &Archive, reach: Reach) -> Result<(Vec<Part>, Self), ReadError> {
+        let (mut rest, mut parts, mut bytes) = (self.clone(), Vec::new(), 0);
+        while (rest.resting.len() >= STREAMS_AT_ONCE || rest.left.is_empty())
+            && let Some(rested) = rest.resting.pop_front()
+        {
+            rest.left.extend(rested);
+        }
+        let mut unfinished = None;
+        while bytes < CHUNK_BYTES
+            && unfinished.is_none()
+            && let Some((count, id)) = rest.left.pop_last()
+        {
+            let stream = &self.group.streams[&id];
+            let reader = Reader::new(stream, archive, reach);
+            let positions = stream.size() - count..stream.size();
+            let part = part(&reader, id, positions, CHUNK_BYTES - bytes)?;
+            bytes += weight(std::slice::from_ref(&part));
+            unfinished = Some((count - part.0.slots.count(), id)).filter(|(count, _)| *count > 0);
+            parts.push(part);
+        }
+        rest.resting.push_back(unfinished);
+        Ok((parts, rest))
+    }
+}

@@ -1,0 +1,50 @@
+//! Carries out a handoff. The decisions are the machine's; this moves the bytes and keeps time.
+
+mod copy;
+mod order;
+mod source;
+mod target;
+mod tell;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use guildhall_host::Task;
+use guildhall_replica::Shard;
+
+use crate::Authority;
+pub use order::{fate, order};
+pub use target::{cards, copy, fits, offer, refusals, settled};
+pub use tell::tell_homes;
+
+/// On the leader, keeps one task running for each handoff that the log is part of.
+pub async fn supervise(authority: Arc<Authority>, shard: Shard) {
+    let (mut leads, mut phases) = (shard.log.leads(), shard.holdings.phases.subscribe());
+    let mut tasks = BTreeMap::new();
+    loop {
+        let mut running = std::mem::take(&mut tasks);
+        let leading = *leads.borrow_and_update();
+        for charge in shard.view().groups.values().map(|group| &group.charge).filter(|_| leading) {
+            let seat = || authority.seat(charge.id);
+            let key = (charge.id, charge.arrival, charge.attempt);
+            let task = match (running.remove(&key), charge.outgoing(), charge.incoming()) {
+                (_, None, None) => continue,
+                (Some(task), ..) => task,
+                (_, Some(attempt), _) => {
+                    Task::spawn(source::drive(seat(), charge.attempt, attempt.clone()))
+                }
+                (.., Some(incoming)) => {
+                    Task::spawn(target::await_fate(seat(), charge.arrival, incoming.source.clone()))
+                }
+            };
+            tasks.insert(key, task);
+        }
+        drop(running);
+        tokio::select! {
+            biased;
+            Ok(()) = phases.changed() => {}
+            Ok(()) = leads.changed() => {}
+            else => return,
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! What the outgoing server answers: the owner's order, and the target's question.
+
+use std::sync::Arc;
+
+use guildhall_machine::{Command, Outcome, Phase, SourceStep, TenureId};
+use guildhall_protocol::{
+    Ask, Claim, HandoffOutcome, Operation, PublicKey, Refusal, Signed, Verdict,
+};
+use guildhall_replica::peer::PeerFrame;
+use guildhall_replica::{Answer, Load, bad_request};
+
+use crate::{Authority, Seat};
+
+/// What the steps of one attempt and its notice take of the reserve.
+const ATTEMPT_BYTES: usize = 4 << 10;
+
+/// Begins an attempt, or finds the same one under way, and answers when it has ended.
+pub async fn order(seat: Seat, ask: Signed<Ask>, relay: Option<PublicKey>) -> Answer {
+    let Operation::HandOff { order, target } = &ask.value.operation else {
+        return Err(bad_request("not an order"));
+    };
+    let (user, cut) = (ask.value.user, seat.current().await?);
+    let _ticket = seat.replica().admission.admit(vec![Load::Errands])?;
+    let claim = ask.claim(user);
+    seat.check_ask(&cut, &ask, claim.digest, Claim::all_hold(&[claim, order.claim(user)])).await?;
+    let refuse = |refusal| cut.refuse(claim.digest, refusal);
+    cut.check_relay(user, relay).map_err(refuse)?;
+    cut.group.member(&user).ok_or_else(|| refuse(Refusal::NoAccess))?;
+
+    let mut phases = seat.shard().holdings.phases.subscribe();
+    let mut cut = cut.clone();
+    let attempt = loop {
+        let charge = &cut.group.charge;
+        match charge.outgoing() {
+            _ if charge.chain.owner() != user => return Err(refuse(Refusal::NotAllowed)),
+            // A late copy of a request must not begin again what the owner was told had failed.
+            _ if charge.requested_by == Some(claim.digest) => break charge.attempt,
+            Some(attempt) if attempt.order == *order => break charge.attempt,
+            Some(_) => return Err(refuse(Refusal::HandoffUnderWay)),
+            None => {}
+        }
+        seat.replica().space.admit_member(&cut.group, user, ATTEMPT_BYTES)?;
+        let (attempt, step) = (
+            charge.attempt + 1,
+            SourceStep::Begin {
+                order: order.clone(),
+                target: target.clone(),
+                request: claim.digest,
+            },
+        );
+        match seat.shard().propose(&Command::Source { tenure: seat.id, attempt, step }).await? {
+            Outcome::Done => break attempt,
+            Outcome::Refused(refusal) => return Err(refuse(refusal)),
+            _ => cut = seat.current().await?,
+        }
+    };
+    while let Some(cut) = seat.glance() {
+        let charge = &cut.group.charge;
+        match charge.phase {
+            Phase::Released { activated: true, .. } | Phase::Halted(_) => break,
+            Phase::Released { .. } => {}
+            _ if charge.attempt == attempt && charge.outgoing().is_some() => {}
+            _ => {
+                let outcome = charge.aborted.unwrap_or(HandoffOutcome::Stalled);
+                return Err(cut.verdict(claim.digest, Verdict::Handoff(outcome)));
+            }
+        }
+        drop(cut);
+        // A replica that is cut off hears of no change, and must let the owner ask another.
+        if tokio::time::timeout(std::time::Duration::from_secs(1), phases.changed()).await.is_err()
+        {
+            seat.shard().log.confirm().await?;
+        }
+    }
+    seat.current().await?;
+    Err(guildhall_protocol::Problem::Unavailable.into())
+}
+
+/// `No` once the attempt to begin `id` has been aborted, and the chain once that tenure has begun.
+pub async fn fate(
+    authority: &Arc<Authority>,
+    caller: PublicKey,
+    id: TenureId,
+    attempt: u64,
+) -> Answer<PeerFrame> {
+    let outgoing = TenureId { number: id.number.saturating_sub(1), ..id };
+    let cut = authority.seat(outgoing).current().await?;
+    let charge = &cut.group.charge;
+    // Anyone but the present target gets the same answer, so nobody can watch for a handoff.
+    let is_live = charge.attempt == attempt
+        && charge.outgoing().is_some_and(|now| now.target.server == caller);
+    Ok(if is_live { PeerFrame::Yes } else { PeerFrame::No })
+}

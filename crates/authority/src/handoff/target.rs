@@ -1,0 +1,335 @@
+//! What the incoming server answers, and how it learns that a copy is no longer wanted.
+
+use std::error::Error;
+use std::sync::Arc;
+use std::time::Duration;
+
+use guildhall_host::{Lane, Route};
+use guildhall_link::Link;
+use guildhall_machine::{
+    Checked, Command, Group, Hashed, HomeStep, Incoming, Known, Outcome, Refused, Run, TargetStep,
+    TenureId, Then, View,
+};
+use guildhall_protocol::{
+    Card, Chain, ChainError, Frame, Hint, Order, Problem, PublicKey, Record, SecretKey, Signed,
+    Succession,
+};
+use guildhall_replica::peer::{
+    Heard, Part, PeerFrame, PeerRequest, ReplicaRequest, all_replicas_say,
+};
+use guildhall_replica::{Answer, Booking, COMMAND_BYTES, Floor, Load, Ticket, bad_request};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::copy::weight;
+use super::source::CARDS_AT_ONCE;
+use crate::{Authority, Seat};
+
+/// How long a request waits for the ones before it, or for the disk to keep up.
+const TURN_WAIT: Duration = Duration::from_secs(5);
+/// A request this small is checked at once, and so waits for no other copy: about a millisecond.
+const INLINE_BYTES: usize = 16 << 10;
+/// What the source of a ready copy may put in the reserve, for each stream.
+const SEAL_ALLOWANCE_BYTES: i64 = 8 << 10;
+const FATE_PAUSE: Duration = Duration::from_secs(1);
+/// A copy that is not ready is dropped when its source has been silent for this long.
+const ABANDONED: Duration = Duration::from_secs(600);
+
+/// The copy that `attempt` made, if it still waits to be activated and `source` sent it.
+fn incoming(
+    view: &View,
+    id: TenureId,
+    attempt: u64,
+    source: PublicKey,
+) -> Option<(&Arc<Group>, &Incoming)> {
+    let group = view.groups.get(&id).filter(|group| group.charge.arrival == attempt)?;
+    Some((group, group.charge.incoming().filter(|incoming| incoming.source.server == source)?))
+}
+
+pub async fn offer(
+    authority: &Arc<Authority>,
+    caller: PublicKey,
+    attempt: u64,
+    (records, order, source): (Vec<Record>, Signed<Order>, Hint),
+) -> Answer<PeerFrame> {
+    let _ticket = authority.replica.admission.admit(vec![Load::Errands])?;
+    let (config, id) = (
+        &authority.replica.config,
+        TenureId { group: order.value.group, number: order.value.tenure },
+    );
+    let shard = authority.replica.shard(id.group);
+    let held = |view: &View| {
+        let accepted =
+            incoming(view, id, attempt, caller).map(|(group, incoming)| PeerFrame::Accepted {
+                succession: incoming.succession.clone(),
+                card: authority.replica.card(),
+                sizes: group.streams.iter().map(|(id, stream)| (*id, stream.size())).collect(),
+            });
+        accepted.or(view.has_activated(id).then_some(PeerFrame::Yes))
+    };
+    if let Some(answer) = held(&*shard.confirmed_view().await?) {
+        return Ok(answer);
+    }
+    // Any server can ask, so the signatures, of which there may be thousands, are checked last.
+    let unverified = |error: ChainError| bad_request(&error.to_string());
+    let claimed = Chain::restore(id.group, &records).map_err(unverified)?;
+    let is_ordered =
+        order.value == claimed.order(config.key.public()) && order.claim(claimed.owner()).holds();
+    if !is_ordered
+        || [claimed.current().server, source.server] != [caller; 2]
+        || !source.within_limits()
+    {
+        return Err(bad_request("the offer is not the authority's, on its owner's order"));
+    }
+    // Renewing a tenure key brings no new group in, and must work on a closed server too.
+    let is_renewal = caller == config.key.public();
+    let is_admitted = config.handoffs.admits(&claimed.owner()) || config.handoffs.admits(&caller);
+    if !config.can_govern() || !(is_renewal || is_admitted) {
+        return Err(Problem::NotAllowed.into());
+    }
+    let _booking =
+        authority.replica.space.book(Floor::Copies, records.len() * COMMAND_BYTES).await?;
+    let chain =
+        authority.replica.host.threads.bulk(move || Chain::verify(id.group, &records)).await;
+    let chain = chain.map_err(unverified)?;
+    let key = SecretKey::from_seed(authority.replica.host.random.bytes());
+    let succession = config.key.sign(Succession { order, key: key.public() });
+    let known = Known { chain: Arc::new(chain), card: None };
+    let step =
+        TargetStep::Accept { known, key, incoming: Incoming { source, succession, ready: None } };
+    shard.propose(&Command::Target { tenure: id, attempt, step }).await?;
+    Ok(held(&shard.view()).unwrap_or(PeerFrame::No))
+}
+
+/// `Full` if `bytes` more of the caller's copy would not fit. They are counted again as they come.
+pub async fn fits(seat: &Seat, caller: PublicKey, attempt: u64, bytes: u64) -> Answer<PeerFrame> {
+    let _ticket = seat.replica().admission.admit(vec![Load::Errands])?;
+    if incoming(&*seat.shard().confirmed_view().await?, seat.id, attempt, caller).is_none() {
+        return Ok(PeerFrame::No);
+    }
+    let space = &seat.replica().space;
+    if space.fits(bytes) { Ok(PeerFrame::Yes) } else { Err(space.refuse().into()) }
+}
+
+/// A ready copy may have been released, so its seals are taken even into the reserve, a few times.
+async fn book<'a>(
+    seat: &'a Seat,
+    copy: &Group,
+    source: PublicKey,
+    bytes: usize,
+) -> Result<Option<Booking<'a>>, Problem> {
+    let space = &seat.replica().space;
+    if copy.is_unfinished_copy() {
+        return space.book(Floor::Copies, bytes).await.map(Some);
+    }
+    let allowance = SEAL_ALLOWANCE_BYTES * (copy.streams.len() as i64 + 16);
+    space.admit((seat.id.group, source), bytes + COMMAND_BYTES, allowance).map(|()| None)
+}
+
+/// The copy, once it reaches the start of every run and its replica has room for more.
+async fn await_turn(
+    seat: &Seat,
+    source: PublicKey,
+    attempt: u64,
+    runs: &[Hashed],
+) -> Answer<Option<Arc<Group>>> {
+    let mut views = seat.shard().holdings.views();
+    let is_turn = |view: &View, group: &Group| {
+        let reaches = |run: &Run| {
+            run.start <= group.streams.get(&run.stream).map_or(0, |stream| stream.size())
+        };
+        runs.iter().map(Hashed::run).all(reaches) && !view.awaits_checkpoint(seat.id)
+    };
+    let copy =
+        |view: &View| incoming(view, seat.id, attempt, source).map(|(group, _)| group.clone());
+    let turn = views.wait_for(|view| copy(view).is_none_or(|group| is_turn(view, &group)));
+    let view = timeout(TURN_WAIT, turn).await;
+    let view = view.ok().and_then(Result::ok).ok_or(Problem::Unavailable)?;
+    Ok(copy(&view))
+}
+
+/// Checks and hashes `parts`, while earlier requests are still on their way to the log.
+async fn verify(seat: &Seat, parts: Vec<Part>) -> Result<Vec<Hashed>, impl Error + use<>> {
+    let (group, time_limit) = (seat.id.group, seat.shard().log.time_limit());
+    let is_small = weight(&parts) <= INLINE_BYTES;
+    let verify = move |part| Hashed::verified(group, part, time_limit);
+    let all = move || parts.into_iter().map(verify).collect::<Result<_, _>>();
+    if is_small { all() } else { seat.replica().host.threads.bulk(all).await }
+}
+
+/// What `runs` add to `group`.
+async fn beyond(seat: &Seat, group: Arc<Group>, runs: Vec<Hashed>) -> Answer<Vec<Checked>> {
+    let read = move |archive: &_, reach| {
+        let beyond = |hashed: &Hashed| {
+            let held = group.streams.get(&hashed.run().stream);
+            hashed.beyond(held.map(Arc::as_ref), archive, reach)
+        };
+        runs.iter().map(beyond).collect()
+    };
+    Ok(seat.shard().holdings.read(read).await?)
+}
+
+/// `No` if the attempt is over, or its copy does not verify.
+pub async fn copy(
+    seat: &Seat,
+    caller: PublicKey,
+    attempt: u64,
+    parts: Vec<Part>,
+    then: Then,
+) -> Answer<PeerFrame> {
+    let (shard, id) = (seat.shard(), seat.id);
+    let _ticket = admit_piece(seat, caller, attempt).await?;
+    let propose = async |step| shard.propose(&Command::Target { tenure: id, attempt, step }).await;
+    let bytes = weight(&parts);
+    let runs = match verify(seat, parts).await {
+        Ok(runs) => runs,
+        Err(flaw) => {
+            tracing::warn!(group = %id.group, %flaw, "a handoff's copy does not verify");
+            propose(TargetStep::Discard { even_ready: false }).await?;
+            return Ok(PeerFrame::No);
+        }
+    };
+    let mut outcome = Outcome::NotNow;
+    if let Some(group) = await_turn(seat, caller, attempt, &runs).await? {
+        let _booking = book(seat, &group, caller, bytes).await?;
+        let runs = beyond(seat, group, runs).await?;
+        outcome = propose(TargetStep::Import { runs, then: then.clone() }).await?;
+    }
+    let view = shard.view();
+    Ok(match (then, incoming(&view, id, attempt, caller)) {
+        (_, None) if view.has_activated(id) => PeerFrame::Yes,
+        (Then::Wait, Some(_)) if matches!(outcome, Outcome::Done) => PeerFrame::Yes,
+        (Then::Ready(heads), Some((group, incoming))) if incoming.ready == Some(heads) => {
+            PeerFrame::Ready { heads, signature: group.charge.key.sign_digest(&heads) }
+        }
+        // Another request for the same slots got in first. The source will ask what is held.
+        (_, Some(_)) if matches!(outcome, Outcome::NotNow) => {
+            return Err(Problem::Unavailable.into());
+        }
+        (_, None) => return gone(seat),
+        _ => PeerFrame::No,
+    })
+}
+
+/// The answer about a copy that is not here. It may have been dropped for lack of room.
+fn gone(seat: &Seat) -> Answer<PeerFrame> {
+    match seat.replica().space.has_room(Floor::Copies) {
+        true => Ok(PeerFrame::No),
+        false => Err(seat.replica().space.refuse().into()),
+    }
+}
+
+/// Keeps the cards of the roster's homes. `No` alike for a tenure that is not here, a caller who is
+/// not its source, and a full disk.
+pub async fn cards(
+    seat: &Seat,
+    caller: PublicKey,
+    attempt: u64,
+    mut cards: Vec<Arc<Signed<Card>>>,
+) -> Answer<PeerFrame> {
+    let _ticket = seat.replica().admission.admit(vec![Load::Errands])?;
+    if cards.len() > CARDS_AT_ONCE {
+        return Err(bad_request("too many cards"));
+    }
+    let (shard, id) = (seat.shard(), seat.id);
+    let is_from_caller = |group: &Arc<Group>| {
+        let before = id.number.checked_sub(1).and_then(|before| group.charge.chain.tenure(before));
+        group.charge.arrival == attempt && before.is_some_and(|before| before.server == caller)
+    };
+    let group = shard.confirmed_view().await?.groups.get(&id).cloned().filter(is_from_caller);
+    let Some(group) = group.filter(|_| seat.replica().space.has_room(Floor::Additions)) else {
+        return Ok(PeerFrame::No);
+    };
+    let verify = move || {
+        cards.retain(|card| card.is_valid() && group.homes.wants(&card.value));
+        cards
+    };
+    // Also with none left, so that a former authority learns nothing of the roster.
+    let step = HomeStep::Keep(seat.replica().host.threads.bulk(verify).await);
+    shard.propose(&Command::Homes { tenure: id, step }).await?;
+    Ok(PeerFrame::Yes)
+}
+
+/// Whether the tenure has been activated on all three replicas.
+pub async fn settled(seat: &Seat) -> Answer<PeerFrame> {
+    let (authority, request) = (&seat.authority, ReplicaRequest::Holds { tenure: seat.id });
+    let _ticket = authority.replica.admission.admit(vec![Load::Errands])?;
+    let settled = seat.shard().view().has_activated(seat.id)
+        && all_replicas_say(&authority.replica.host, &authority.replica.config, &request).await;
+    Ok(if settled { PeerFrame::Yes } else { PeerFrame::No })
+}
+
+/// Keeps asking the source about an attempt, and drops the copy and its key once it is dead.
+pub async fn await_fate(seat: Seat, attempt: u64, source: Hint) {
+    let (authority, id) = (&seat.authority, seat.id);
+    let link = Link::new(
+        &source,
+        authority.replica.host.net.clone(),
+        authority.replica.host.random.clone(),
+    );
+    let mut heard = Instant::now();
+    loop {
+        sleep(FATE_PAUSE).await;
+        let request = PeerRequest::Fate { tenure: id, attempt }.to_bytes();
+        let answer = timeout(TURN_WAIT, link.call(Route::Server, Lane::Live, request)).await;
+        let Some(charge) = seat.glance().map(|cut| cut.group.charge.clone()) else { return };
+        let (mut is_dead, mut shown) = (false, None);
+        match answer.ok().and_then(Result::ok).and_then(|(frame, _)| Heard::from_prefixed(&frame)) {
+            Some(Heard::Peer(PeerFrame::Yes)) => heard = Instant::now(),
+            Some(Heard::Peer(PeerFrame::No)) => is_dead = true,
+            Some(Heard::Client(Frame::Chain(part))) => {
+                // The part continues the copy's chain, which is not in the directory.
+                let ours = Known { chain: charge.chain.clone(), card: None };
+                let verify = move || Known::from_part(Some(&ours), id.group, &part);
+                if let Some(known) = authority.replica.host.threads.bulk(verify).await {
+                    authority.replica.learn(id.group, &known.chain.part(0, known.card));
+                    shown = Some(known.chain);
+                }
+            }
+            _ => {}
+        }
+        // Anyone can file a chain, and one that forks from the copy's says nothing of this attempt.
+        let filed = authority.replica.known(id.group).map(|known| known.chain.clone());
+        let chains = shown.into_iter().chain(filed);
+        let named = chains
+            .filter(|chain| chain.records().starts_with(charge.chain.records()))
+            .find_map(|chain| Some(chain.tenure(id.number)?.key));
+        let even_ready = named.map_or(is_dead, |named| named != charge.key.public());
+        let is_in_the_way = !authority.replica.space.has_room(Floor::Additions)
+            && charge.incoming().is_some_and(|copy| copy.ready.is_none());
+        if even_ready || is_in_the_way || heard.elapsed() > ABANDONED {
+            let step = TargetStep::Discard { even_ready };
+            let _ = seat.shard().propose(&Command::Target { tenure: id, attempt, step }).await;
+            heard = Instant::now();
+        }
+    }
+}
+
+/// Takes entries that the source has refused.
+pub async fn refusals(
+    seat: &Seat,
+    caller: PublicKey,
+    attempt: u64,
+    rows: Vec<Refused>,
+) -> Answer<PeerFrame> {
+    let _ticket = admit_piece(seat, caller, attempt).await?;
+    let _booking = seat.replica().space.book(Floor::Copies, size_of_val(&rows[..])).await?;
+    let command = Command::Target { tenure: seat.id, attempt, step: TargetStep::Refusals(rows) };
+    let is_taken = matches!(seat.shard().propose(&command).await?, Outcome::Done);
+    Ok(if is_taken { PeerFrame::Yes } else { PeerFrame::No })
+}
+
+/// Ends the request unless `caller` is sending this attempt's copy: with `Yes` if that is over.
+async fn admit_piece(seat: &Seat, caller: PublicKey, attempt: u64) -> Answer<Ticket> {
+    let (shard, id, admission) = (seat.shard(), seat.id, &seat.replica().admission);
+    let is_expected = || incoming(&shard.view(), id, attempt, caller).is_some();
+    if !is_expected() {
+        // Any server can get this far, and must not use up the source's share.
+        let _ticket = admission.admit(vec![Load::Errands])?;
+        shard.log.confirm().await?;
+    }
+    if !is_expected() {
+        let has_activated = shard.view().has_activated(id);
+        return Err(if has_activated { PeerFrame::Yes } else { gone(seat)? }.into());
+    }
+    admission.admit(vec![Load::Copy(id.group.stream()), Load::Copies(caller)])
+}

@@ -1,0 +1,129 @@
+//! A tenure calls each home whose card it holds, until that home has filed its chain. So a group
+//! can be found through any of them once its former server is gone.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use guildhall_flow::backoff;
+use guildhall_host::{Lane, Route, Task};
+use guildhall_link::Link;
+use guildhall_machine::{Command, HomeStep, TenureId};
+use guildhall_protocol::{Frame, Hint, Problem, Request};
+use guildhall_replica::Shard;
+use guildhall_replica::peer::Heard;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{sleep, timeout};
+
+use super::source::CALL_WAIT;
+use crate::{Authority, Seat};
+
+/// Homes that one log calls at once, and groups that one home is told of at once.
+const HOMES_AT_ONCE: usize = 64;
+const GROUPS_AT_ONCE: usize = 16;
+/// The longest wait between two calls to a home that does not answer.
+const BACKOFF_MAX: Duration = Duration::from_secs(300);
+
+/// Runs on the log's leader. What is owed is in the log, so a new leader starts again from there.
+pub async fn tell_homes(authority: Arc<Authority>, shard: Shard) {
+    let mut leads = shard.log.leads();
+    loop {
+        let is_leading = *leads.borrow_and_update();
+        let _task = is_leading.then(|| Task::spawn(lead(authority.clone(), shard.clone())));
+        if leads.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+async fn lead(authority: Arc<Authority>, shard: Shard) {
+    let (stir, mut stirred) = mpsc::unbounded_channel();
+    *shard.holdings.untold.lock() = Some(stir);
+    let mut tenures = Vec::from_iter(shard.view().groups.keys().copied());
+    let permits = Semaphore::new(HOMES_AT_ONCE);
+    // One queue and one backoff for each home, however many groups owe it a call. Each queue has
+    // one round in `rounds`.
+    let mut queues: BTreeMap<Hint, BTreeSet<TenureId>> = BTreeMap::new();
+    let mut rounds = FuturesUnordered::new();
+    let round = async |hint: Hint, tenures: Vec<TenureId>, failures: u32| {
+        if failures > 0 {
+            sleep(backoff(failures, BACKOFF_MAX, authority.replica.host.random.below(u64::MAX)))
+                .await;
+        }
+        let _permit = permits.acquire().await;
+        let link = Link::new(
+            &hint,
+            authority.replica.host.net.clone(),
+            authority.replica.host.random.clone(),
+        );
+        let calls = tenures.iter().map(|id| tell(authority.seat(*id), &hint, &link));
+        let results = tenures.iter().zip(join_all(calls).await);
+        let done = Vec::from_iter(results.filter_map(|(id, done)| done.map(|()| *id)));
+        let failures = if done.len() == tenures.len() { 0 } else { failures.saturating_add(1) };
+        (hint, done, failures)
+    };
+    loop {
+        tenures.sort_unstable();
+        tenures.dedup();
+        let groups = tenures.drain(..).filter_map(|id| shard.view().groups.get(&id).cloned());
+        for group in groups.filter(|group| group.charge.governs()) {
+            for home in group.homes.cards().filter(|home| !home.is_told) {
+                let hint = &home.card.value.hint;
+                if !queues.contains_key(hint) {
+                    rounds.push(round(hint.clone(), vec![group.id()], 0));
+                }
+                queues.entry(hint.clone()).or_default().insert(group.id());
+            }
+        }
+        let (hint, done, failures) = tokio::select! {
+            biased;
+            1.. = stirred.recv_many(&mut tenures, usize::MAX) => continue,
+            Some(ended) = rounds.next() => ended,
+            else => return,
+        };
+        let mut queue = queues.remove(&hint).unwrap_or_default();
+        // A home can lose its card and get it back during a round.
+        for id in done.into_iter().filter(|id| !is_owed(&authority.seat(*id), &hint)) {
+            queue.remove(&id);
+        }
+        if !queue.is_empty() {
+            // A home that fails is probed with one group, and not always the same.
+            let count = if failures > 0 { 1 } else { GROUPS_AT_ONCE };
+            let next = queue.iter().skip(failures as usize % queue.len()).take(count);
+            rounds.push(round(hint.clone(), next.copied().collect(), failures));
+            queues.insert(hint, queue);
+        }
+    }
+}
+
+fn is_owed(seat: &Seat, hint: &Hint) -> bool {
+    seat.glance().is_some_and(|cut| {
+        let home = cut.group.homes.card(&hint.server);
+        cut.group.charge.governs()
+            && home.is_some_and(|home| !home.is_told && home.card.value.hint == *hint)
+    })
+}
+
+/// `None` if the call must be made again. It goes by the clients' route, on which the network
+/// refuses private addresses as it does for any hint.
+async fn tell(seat: Seat, hint: &Hint, link: &Link) -> Option<()> {
+    let (authority, group) = (&seat.authority, seat.id.group);
+    if !is_owed(&seat, hint) {
+        return Some(());
+    }
+    let chain = seat.glance()?.group.charge.chain.part(0, Some(authority.replica.card()));
+    let request = Request::Witness { group, chain, statement: None }.to_bytes();
+    let call = link.call(Route::Client, Lane::Live, request);
+    let (frame, _) = timeout(CALL_WAIT, call).await.ok()?.ok()?;
+    authority.replica.versions.check_answer(hint.server, &frame).ok()?;
+    let has_chain = match Heard::from_prefixed(&frame)? {
+        Heard::Client(Frame::Done) => true,
+        Heard::Client(Frame::Problem(Problem::UnknownGroup)) => false,
+        _ => return None,
+    };
+    let step = HomeStep::Called { hint: hint.clone(), has_chain };
+    seat.shard().propose(&Command::Homes { tenure: seat.id, step }).await.ok().map(drop)
+}

@@ -1,0 +1,25 @@
+//! Answers for the groups that this server governs.
+//!
+//! A `Seat` turns a request into a current `Cut`, a cut gives a member a `Grant` for each
+//! stream that they may see, and history is read only through a grant.
+
+mod access;
+mod authority;
+mod cards;
+mod dispatch;
+mod founding;
+mod handoff;
+#[cfg(feature = "planted")]
+mod planted;
+mod publish;
+mod queues;
+mod seat;
+mod snapshot;
+mod submit;
+mod trunks;
+#[cfg(test)]
+mod upgrade_tests;
+
+use access::{Cut, Grant};
+pub use authority::Authority;
+use seat::Seat;

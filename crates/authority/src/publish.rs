@@ -1,0 +1,142 @@
+//! Turns what the log commits into signed batches for tails and trunks.
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use guildhall_machine::Phase;
+use guildhall_machine::history::{PAGE_BYTES_MAX, ReadError, Reader, Stream, stored_slot};
+use guildhall_protocol::limits::PAGE_SLOTS_MAX;
+use guildhall_protocol::{Head, PublicKey, Slot, Statement, StreamId, Tip};
+use guildhall_tail::{
+    Access, BACKFILL_SLOTS_MAX, BATCH_BYTES_MAX, Batch, Feed, Hub, Source, Wakes,
+};
+use guildhall_trunk::{End, Ending};
+
+use crate::{Cut, Grant, Seat};
+
+/// The batch that starts at `tip`, of at most about `bytes_max`.
+///
+/// A withheld slot's proof is its purge, so the batch ends only where no purge is owed: at the
+/// first removal there, or else as late as it can. `None` if there is no such place.
+fn build(
+    cut: &Cut,
+    (stream, reader): (&Stream, &Reader<'_>),
+    tip: &Tip,
+    bytes_max: usize,
+) -> Result<Option<Arc<Batch>>, ReadError> {
+    let from = tip.size();
+    let slots =
+        reader.slots(from..stream.size().min(from + u64::from(PAGE_SLOTS_MAX)), bytes_max)?;
+    let (mut owed, mut last) = (None, None);
+    for (position, slot) in (from..).zip(slots.encoded()) {
+        owed = owed.max(Slot::purge_of(slot)).filter(|purge| *purge > position);
+        if owed.is_none() {
+            last = Some((position, slot));
+            if Batch::removed_by(slot).is_some() {
+                break;
+            }
+        }
+    }
+    let Some((position, slot)) = last else { return Ok(None) };
+    let head = Head { stream: tip.stream(), position, id: reader.id(position)? };
+    let (id, time) = (cut.group.id(), stored_slot(slot).time());
+    let statement = cut.group.charge.key.sign(Statement::of_tail(id.group, id.number, time, head));
+    Ok(Some(Batch::new(tip.clone(), slots.slice(0, position + 1 - from), statement)))
+}
+
+impl Seat {
+    pub fn hub(&self) -> Arc<Hub> {
+        let holdings = &self.shard().holdings;
+        holdings.hubs.get_or_make(self.id, || Hub::new(self.clone(), holdings.fanout.clone()))
+    }
+
+    /// One batch from `from`, if `user` may have it.
+    pub(crate) async fn batch_for(
+        &self,
+        cut: &Cut,
+        (stream, user): (StreamId, PublicKey),
+        from: u64,
+    ) -> Option<Arc<Batch>> {
+        self.batch(cut, cut.grant(user, stream)?.starting_at(from)?, from, None).await
+    }
+
+    /// See [`build`]. Also `None` if `from` is not before the head, or is too far behind it.
+    /// A `tip` at `from` saves finding that.
+    async fn batch(
+        &self,
+        cut: &Cut,
+        stream: Arc<Stream>,
+        from: u64,
+        tip: Option<Tip>,
+    ) -> Option<Arc<Batch>> {
+        if !(1..=BACKFILL_SLOTS_MAX).contains(&stream.size().saturating_sub(from)) {
+            return None;
+        }
+        let (cut, tip) = (cut.clone(), tip.filter(|tip| tip.size() == from));
+        let read = move |archive: &_, reach| {
+            let (reader, end) = (Reader::new(&stream, archive, reach), stream.tip());
+            let tip = match &tip {
+                Some(tip) => tip,
+                None => &Tip::open(end.group(), end.stream(), &reader.opening(from)?)
+                    .or(Err(ReadError::Unreadable))?,
+            };
+            match build(&cut, (&stream, &reader), tip, BATCH_BYTES_MAX)? {
+                None => build(&cut, (&stream, &reader), tip, PAGE_BYTES_MAX),
+                batch => Ok(batch),
+            }
+        };
+        self.shard().holdings.read(read).await.ok()?
+    }
+
+    /// The local view, while its tenure may sign what it holds: until it is erased, unless it stopped.
+    fn signing(&self) -> Option<Cut> {
+        self.glance().filter(|cut| {
+            let charge = &cut.group.charge;
+            charge.governs() || matches!(charge.phase, Phase::Released { .. })
+        })
+    }
+}
+
+impl Source for Seat {
+    fn backfill(
+        &self,
+        stream: StreamId,
+        user: PublicKey,
+        from: u64,
+    ) -> BoxFuture<'static, Option<Arc<Batch>>> {
+        let seat = self.clone();
+        Box::pin(async move { seat.batch_for(&seat.signing()?, (stream, user), from).await })
+    }
+
+    fn size(&self, stream: StreamId) -> Option<u64> {
+        Some(
+            self.glance().and_then(|cut| Some(cut.group.streams.get(&stream)?.size())).unwrap_or(0),
+        )
+    }
+
+    fn fill<'a>(&'a self, feed: &'a Arc<Feed>, wakes: &'a mut Wakes) -> BoxFuture<'a, ()> {
+        Box::pin(async move {
+            let Some(cut) = self.signing() else { return };
+            let Some(stream) = cut.group.streams.get(&feed.stream) else { return };
+            let mut tip = feed.tip.lock().replace(stream.tip().clone());
+            while feed.end() < stream.size() {
+                match self.batch(&cut, stream.clone(), feed.end(), tip.take()).await {
+                    Some(batch) => feed.push(batch, wakes),
+                    None => feed.skip_to(stream.size(), wakes),
+                }
+            }
+        })
+    }
+
+    fn ending(&self) -> Option<Ending> {
+        let governs = self.glance().is_some_and(|cut| cut.group.charge.governs());
+        let end = || self.replica().chain_after(self.id).map_or(End::Renew, End::Moved);
+        (!governs).then(|| Ending::Group(end()))
+    }
+
+    fn access(&self, user: PublicKey, home: Option<PublicKey>) -> Option<Access> {
+        let cut = self.signing()?;
+        let grants = cut.check_relay(user, home).map(|()| cut.grants(user)).unwrap_or_default();
+        Some(Access { tenure: self.id.number, grants: grants.iter().map(Grant::terms).collect() })
+    }
+}

@@ -1,0 +1,145 @@
+//! Who goes next, when more is asked of a group than a replica can do at once.
+//!
+//! The order depends on the request and the group-wide stream alone, never on a circle.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use guildhall_flow::{Flow, Room, Turn, Turns};
+use guildhall_protocol::{Addressed, Ask, GroupId, PublicKey, Signed};
+use guildhall_replica::{Answer, Load};
+
+use crate::authority::{Queues, Source};
+use crate::{Cut, Seat};
+
+/// Joins, snapshots and spot checks hold a place until they are answered.
+const OPENS: Room =
+    Room { places: 512, waiting_max: 1 << 15, waiting_per_key_max: 1 << 14, in_order_max: 2048 };
+/// Entries hold one each only while their signatures are checked. If they kept it until they were
+/// committed, a circle's writers would hold up those who must not know of it.
+const CHECKS: Room = Room { places: 2048, ..OPENS };
+
+/// Each share's number and weight. What one leaves unused goes to the others.
+const MEMBERS_BY_HOME: (u8, u32) = (0, 4);
+const JOINS_BY_HOME: (u8, u32) = (1, 4);
+const DIRECT: (u8, u32) = (2, 3);
+const STRANGERS: (u8, u32) = (3, 1);
+
+/// A home weighs as if it also had one in this many of all members, so a small one waits for at
+/// most about so many requests of the others.
+const WEIGHT_FLOOR_DIVISOR: u64 = 256;
+/// How long a count of members by home is used.
+const CENSUS_AGE: Duration = Duration::from_secs(10);
+
+impl Queues {
+    fn window(&self, key: (GroupId, Load), room: Room) -> Turns<Source> {
+        let (windows, tidy_at) = &mut *self.windows.lock();
+        if windows.len() > *tidy_at {
+            windows.retain(|_, window| !window.is_unused());
+            *tidy_at = 2 * windows.len() + 16;
+        }
+        windows.entry(key).or_insert_with(|| Turns::with_room(room)).clone()
+    }
+}
+
+impl Seat {
+    /// Waits until `ask`, which carries `joins`, may be worked on. `home` passed it on.
+    pub(crate) async fn turn_to_open(
+        &self,
+        (ask, joins): (&Signed<Ask>, &[Addressed]),
+        home: Option<PublicKey>,
+    ) -> Answer<Turn<Source>> {
+        let user = ask.value.user;
+        let flow = |cut: &Cut| {
+            // Only links and members show a live invite's key.
+            let is_invited = joins.iter().any(|join| cut.is_invited(join));
+            match home {
+                Some(home) => self.flow_of_home(cut, home, user, is_invited),
+                None if is_invited => unweighted(DIRECT, Source::Joiners),
+                // By a member's name alone, the wait would tell anyone who is in the group.
+                None if ask.claim(user).holds() && cut.group.member(&user).is_some() => {
+                    unweighted(DIRECT, Source::Others)
+                }
+                None => unweighted(STRANGERS, Source::Others),
+            }
+        };
+        self.turn((Load::Opens, OPENS), flow, 1).await
+    }
+
+    /// Waits until the signatures of `entries` may be checked.
+    pub(crate) async fn turn_to_check(
+        &self,
+        entries: &[Addressed],
+        home: Option<PublicKey>,
+    ) -> Answer<Turn<Source>> {
+        let flow = |cut: &Cut| match (home, entries.first()) {
+            (Some(home), Some(first)) => {
+                self.flow_of_home(cut, home, first.entry.author, cut.is_invited(first))
+            }
+            _ => unweighted(DIRECT, Source::Others),
+        };
+        self.turn((Load::Checks, CHECKS), flow, entries.len().max(1) as u32).await
+    }
+
+    async fn turn(
+        &self,
+        (load, room): (Load, Room),
+        flow: impl FnOnce(&Cut) -> Flow<Source>,
+        cost: u32,
+    ) -> Answer<Turn<Source>> {
+        // A waiter keeps no cut, which would hold on to all that has changed since.
+        let cut = self.recent().await?;
+        let window = self.authority.queues.window((self.id.group, load), room);
+        let turn = window.take_in(move || flow(&cut), cost).await;
+        turn.ok_or_else(|| self.replica().admission.refuse(load))
+    }
+
+    fn flow_of_home(
+        &self,
+        cut: &Cut,
+        home: PublicKey,
+        user: PublicKey,
+        is_invited: bool,
+    ) -> Flow<Source> {
+        let is_own = cut.group.member(&user).is_some_and(|it| it.profile.home == Some(home));
+        let members = self.members_at(cut, home).max(is_own.into());
+        let all = cut.group.group_wide().map_or(0, |stream| stream.state().roster.len());
+        let weight = u32::try_from(members + all / WEIGHT_FLOOR_DIVISOR).unwrap_or(u32::MAX);
+        match (members, is_invited) {
+            (0, false) => unweighted(STRANGERS, Source::Others),
+            (0, true) => Flow { share: JOINS_BY_HOME, key: Source::Joiners, weight },
+            (_, true) => Flow { share: JOINS_BY_HOME, key: Source::Home(home), weight },
+            (_, false) => Flow { share: MEMBERS_BY_HOME, key: Source::Home(home), weight },
+        }
+    }
+
+    /// How many members lately named `home`. Zero until the roster has been counted, which takes
+    /// too long for a live thread.
+    fn members_at(&self, cut: &Cut, home: PublicKey) -> u64 {
+        let (group, mut censuses) = (self.id.group, self.authority.queues.censuses.lock());
+        let census = censuses.entry(group).or_insert_with(|| {
+            let (authority, stream) =
+                (Arc::clone(&self.authority), cut.group.group_wide().cloned());
+            self.replica().spawn(async move {
+                let count = move || {
+                    let members = stream.iter().flat_map(|stream| stream.state().roster.iter());
+                    let (homes, mut census) =
+                        (members.filter_map(|(_, member)| member.profile.home), HashMap::new());
+                    homes.for_each(|home| *census.entry(home).or_default() += 1);
+                    census
+                };
+                let census = authority.replica.host.threads.bulk(count).await;
+                authority.queues.censuses.lock().insert(group, census);
+                tokio::time::sleep(CENSUS_AGE).await;
+                authority.queues.censuses.lock().remove(&group);
+            });
+            HashMap::new()
+        });
+        census.get(&home).copied().unwrap_or(0)
+    }
+}
+
+fn unweighted(share: (u8, u32), key: Source) -> Flow<Source> {
+    Flow { share, key, weight: 1 }
+}

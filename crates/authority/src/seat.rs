@@ -1,0 +1,165 @@
+//! Gets a request as far as a cut that is current, or ends it with a redirect.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use guildhall_machine::{Charge, Command, Outcome, Phase, TenureId, Write, Written};
+use guildhall_protocol::{Ask, Content, Frame, Hash, Problem, Refusal, Signed};
+use guildhall_replica::{Answer, Replica, Shard};
+
+use crate::{Authority, Cut};
+
+/// How long a request waits for a frozen group, or for one that is about to be activated.
+const PHASE_WAIT: Duration = Duration::from_secs(5);
+
+/// A tenure that this server may hold.
+#[derive(Clone)]
+pub struct Seat {
+    pub authority: Arc<Authority>,
+    pub id: TenureId,
+}
+
+impl Authority {
+    pub(crate) fn seat(self: &Arc<Self>, id: TenureId) -> Seat {
+        Seat { authority: self.clone(), id }
+    }
+}
+
+impl Seat {
+    /// Counts requests of users or homes that have reached it. Each entry of a write is one.
+    pub fn reached_by(self, requests: usize) -> Self {
+        metrics::counter!("guildhall_authority_requests_total").increment(requests as u64);
+        self
+    }
+
+    pub fn replica(&self) -> &Arc<Replica> {
+        &self.authority.replica
+    }
+
+    /// Ends the request with the missing part of the chain, if the tenure is known to be over.
+    pub fn redirect(&self) -> Answer<()> {
+        #[cfg(feature = "planted")]
+        if self
+            .glance()
+            .is_some_and(|cut| guildhall_machine::planted::serves_released(&cut.group.charge))
+        {
+            return Ok(());
+        }
+        self.replica().chain_after(self.id).map_or(Ok(()), |part| Err(Frame::Chain(part).into()))
+    }
+
+    pub fn shard(&self) -> &Shard {
+        self.replica().shard(self.id.group)
+    }
+
+    /// The tenure as this replica last saw it, in any phase. It may be out of date.
+    pub fn glance(&self) -> Option<Cut> {
+        let shard = self.shard();
+        let group = shard.view().groups.get(&self.id)?.clone();
+        Some(Cut { time: group.time(shard.log.now()), group })
+    }
+
+    /// The local view once it is `fit`. `None` if this replica does not hold the tenure.
+    async fn glance_when(&self, fit: fn(&Charge) -> bool) -> Answer<Option<Cut>> {
+        let mut waiting = None;
+        loop {
+            // A copy that is not ready must look like none, or anyone could time it.
+            let is_copying =
+                |cut: &Cut| cut.group.charge.incoming().is_some_and(|copy| copy.ready.is_none());
+            let cut = self.glance().filter(|cut| !is_copying(cut));
+            self.redirect()?;
+            match cut {
+                Some(cut) if matches!(cut.group.charge.phase, Phase::Halted(_)) => {
+                    return Err(Problem::Stopped.into());
+                }
+                Some(cut) if !fit(&cut.group.charge) => {}
+                cut => return Ok(cut),
+            }
+            // Subscribing is followed by one more look, so that no change slips between them.
+            let Some((phases, until)) = &mut waiting else {
+                let until = tokio::time::Instant::now() + PHASE_WAIT;
+                waiting = Some((self.shard().holdings.phases.subscribe(), until));
+                continue;
+            };
+            let _ = tokio::time::timeout_at(*until, phases.changed())
+                .await
+                .or(Err(Problem::Unavailable))?;
+        }
+    }
+
+    /// A cut with everything that was committed before the call, from a tenure that has not ended.
+    pub async fn current(&self) -> Answer<Cut> {
+        self.redirect()?;
+        self.shard().log.confirm().await?;
+        self.cut().await
+    }
+
+    /// As [`Self::current`], for a caller who has just heard from a quorum.
+    async fn cut(&self) -> Answer<Cut> {
+        Ok(self.glance_when(Charge::governs).await?.ok_or(Problem::UnknownGroup)?)
+    }
+
+    /// The local view, or a current one if this replica does not hold the tenure yet.
+    pub async fn recent(&self) -> Answer<Cut> {
+        match self.glance_when(Charge::governs).await? {
+            Some(cut) => Ok(cut),
+            None => self.current().await,
+        }
+    }
+
+    /// Commits `writes`. The cut that follows is current, because the command is new to the log
+    /// even if its entries are not.
+    pub async fn write(&self, writes: Vec<Write>) -> Answer<(Cut, Vec<Written>)> {
+        if writes.is_empty() {
+            return Ok((self.current().await?, Vec::new()));
+        }
+        self.check_invites(&writes).await?;
+        let salt = self.replica().host.random.bytes();
+        let command = Command::Write { tenure: self.id, writes, salt }.encode();
+        loop {
+            self.glance_when(Charge::takes_writes).await?.ok_or(Problem::UnknownGroup)?;
+            if let Outcome::Written(written) = self.shard().log.propose(command.clone()).await? {
+                return Ok((self.cut().await?, written));
+            }
+        }
+    }
+
+    /// While the clocks claim a later time than is believed, nobody can say whether an invite that
+    /// ends between the two has expired. So its use is put off, neither admitted nor refused.
+    async fn check_invites(&self, writes: &[Write]) -> Answer<()> {
+        let Some(claimed) = self.shard().log.unconfirmed_time() else { return Ok(()) };
+        let cut = self.current().await?;
+        let expiry = |Write { addressed, .. }: &Write| {
+            let key = match &addressed.entry.content {
+                Content::Join { invite, .. } => invite,
+                Content::Accept => &addressed.entry.author,
+                _ => return None,
+            };
+            let state = cut.group.streams.get(&addressed.stream)?.state();
+            Some(state.live_invite(key, cut.time)?.expires)
+        };
+        match writes.iter().filter_map(expiry).any(|expires| expires < claimed) {
+            true => Err(Problem::Unavailable.into()),
+            false => Ok(()),
+        }
+    }
+
+    /// Ends the request with a signed refusal unless it is unexpired and `authentic`.
+    pub async fn check_ask(
+        &self,
+        cut: &Cut,
+        ask: &Signed<Ask>,
+        digest: Hash,
+        authentic: bool,
+    ) -> Answer<()> {
+        let check = |cut: &Cut| match authentic {
+            true => ask.value.check_expiry(cut.time),
+            false => Err(Refusal::BadSignature),
+        };
+        if check(cut).is_ok() {
+            return Ok(());
+        }
+        let cut = self.current().await?;
+        check(&cut).map_err(|refusal| cut.refuse(digest, refusal))
+    }
+}

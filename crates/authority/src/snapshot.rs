@@ -1,0 +1,174 @@
+//! Opens, reads and listings: everything that is answered from one cut.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use guildhall_machine::Written;
+use guildhall_machine::history::{Archive, PAGE_BYTES_MAX, Reach, ReadError};
+use guildhall_protocol::limits::{LISTING_ROWS_MAX, SNAPSHOT_PAGES_WEIGHT};
+use guildhall_protocol::{
+    Ask, Frame, Operation, Page, Positions, Problem, PublicKey, Refusal, Signed, Statement,
+    StreamId, StreamSnapshot, Verdict, Want, Window,
+};
+use guildhall_replica::{Answer, Load, SNAPSHOT_PART_BYTES, bad_request, one};
+use guildhall_tail::Tail;
+use guildhall_trunk::{Down, thin};
+
+use crate::Seat;
+use crate::access::Grant;
+
+/// From this many pages in progress, which is more than one reader may have, they wait for a beat.
+const CROWD_PAGES: usize = 24;
+
+fn parts(
+    grants: &[Grant],
+    wants: &BTreeMap<StreamId, Want>,
+    archive: &Archive,
+    reach: Reach,
+) -> Result<Vec<StreamSnapshot>, ReadError> {
+    let mut left = SNAPSHOT_PAGES_WEIGHT;
+    let part = |grant: &Grant| {
+        // With no room left, the stream still gets its proof of descent.
+        let window = |want: &Want| if left > 0 { want.window } else { Window::NONE };
+        let want = wants.get(&grant.stream()).map(|want| Want { window: window(want), ..*want });
+        let part = grant.snapshot(archive, reach, want.as_ref(), true, left.min(PAGE_BYTES_MAX))?;
+        left = left.saturating_sub(part.page.as_ref().map_or(0, Page::weight));
+        Ok(part)
+    };
+    grants.iter().map(part).collect()
+}
+
+/// The answer to a read, without what the home that asked already holds.
+fn read_frame(statement: Signed<Statement>, mut part: StreamSnapshot, held: &[Positions]) -> Bytes {
+    let page = part.page.as_mut().filter(|_| !held.is_empty());
+    match page.map(|page| thin(&mut page.span, held)) {
+        Some(gaps) => Down::Thin { statement, part: Box::new(part), gaps }.to_bytes(),
+        None => Frame::Snapshot { statement, streams: vec![part] }.to_bytes(),
+    }
+}
+
+impl Seat {
+    /// Join, snapshot and tail. `relay` is the home that passed it on, which carries the tail itself.
+    pub async fn open(self, ask: Signed<Ask>, relay: Option<PublicKey>) -> Answer {
+        let Operation::Open(open) = &ask.value.operation else {
+            return Err(bad_request("not an open"));
+        };
+        let (user, admission) = (ask.value.user, &self.replica().admission);
+        let _turn = self.turn_to_open((&ask, &open.joins), relay).await?;
+        let _ticket = admission.admit(vec![Load::Replica])?;
+        let recent = self.recent().await?;
+        let claim = ask.claim(user);
+        let (joins, authentic) = self.check_signatures(open.joins.clone(), Some(claim)).await;
+        self.check_ask(&recent, &ask, claim.digest, authentic).await?;
+
+        let (cut, written) = self.commit(&recent, joins).await?;
+        cut.check_relay(user, relay).map_err(|refusal| cut.refuse(claim.digest, refusal))?;
+
+        let grants = cut.grants(user);
+        #[cfg(feature = "planted")]
+        let grants = crate::planted::tear(&self, user, grants).await?;
+
+        // `Busy` says that nothing was done.
+        let has_joined = written.iter().any(|written| matches!(written, Written::New(_)));
+        let no_room = |busy| if has_joined { Problem::Unavailable.into() } else { busy };
+        // One that is sure to be large is not even built while there is no room for it.
+        if grants.iter().map(Grant::state_bytes_min).sum::<usize>() >= SNAPSHOT_PART_BYTES {
+            admission.check(&Load::of_snapshots(user)).map_err(no_room)?;
+        }
+
+        let heads: Vec<_> = grants.iter().map(Grant::head).collect();
+        let wants = open.wants.iter().map(|want| (want.stream, *want)).collect();
+        let streams = self
+            .shard()
+            .holdings
+            .read(move |archive, reach| parts(&grants, &wants, archive, reach))
+            .await?;
+        let verdict = |written| match written {
+            Written::Refused(refusal) => Verdict::Refused(refusal),
+            _ => Verdict::Joined,
+        };
+        let verdicts = written.into_iter().map(verdict).chain(Verdict::on_pages(&streams));
+        let statement = cut.sign(Some(claim.digest), heads.clone(), verdicts.collect());
+        let frame = Frame::Snapshot { statement, streams }.to_bytes();
+        let snapshot = one(admission.hold_snapshot(user, frame).map_err(no_room)?);
+        metrics::counter!("guildhall_snapshots_total").increment(1);
+        let Some(mode) = open.tail.filter(|_| relay.is_none()) else { return Ok(snapshot) };
+        let reader = (user, self.id.number);
+        Ok(snapshot.chain(Tail::frames(move || self.hub(), reader, heads, mode)).boxed())
+    }
+
+    /// One small statement: the heads of the user's streams for a spot check, or a link's homes.
+    pub async fn summary(self, ask: Signed<Ask>, relay: Option<PublicKey>) -> Answer {
+        let _turn = self.turn_to_open((&ask, &[]), relay).await?;
+        let _ticket = self.replica().admission.admit(vec![Load::Replica])?;
+        let (user, cut) = (ask.value.user, self.current().await?);
+        let claim = ask.claim(user);
+        let authentic = self.replica().signatures.holds(self.id.group, claim).await;
+        self.check_ask(&cut, &ask, claim.digest, authentic).await?;
+        cut.check_relay(user, relay).map_err(|refusal| cut.refuse(claim.digest, refusal))?;
+        if ask.value.operation == Operation::Homes {
+            cut.group.member(&user).ok_or_else(|| cut.refuse(claim.digest, Refusal::NoAccess))?;
+            return Err(cut.verdict(claim.digest, Verdict::Homes(cut.group.homes.for_link())));
+        }
+        let heads = cut.grants(user).iter().map(Grant::head).collect();
+        Ok(one(Frame::Verdicts(cut.sign(Some(claim.digest), heads, Vec::new())).to_bytes()))
+    }
+
+    /// A page or a listing. Runs on the history lane's threads, and may block there.
+    pub async fn read(
+        self,
+        ask: Signed<Ask>,
+        relay: Option<PublicKey>,
+        held: Vec<Positions>,
+    ) -> Answer {
+        let (user, admission) = (ask.value.user, &self.replica().admission);
+        let recent = self.recent().await?;
+        let _queued = admission.admit(vec![Load::History])?;
+        let claim = ask.claim(user);
+        self.check_ask(&recent, &ask, claim.digest, claim.holds()).await?;
+        let share = admission.admit(vec![Load::Pages(user)])?;
+
+        if admission.in_flight(Load::History) >= CROWD_PAGES {
+            self.shard().holdings.page_beat().await;
+        }
+        let cut = self.current().await?;
+        let grant = |stream| {
+            let grant = cut.check_relay(user, relay);
+            let grant = grant.and_then(|()| cut.grant(user, stream).ok_or(Refusal::NoAccess));
+            grant.map_err(|refusal| cut.refuse(claim.digest, refusal))
+        };
+        let sign = |grant: &Grant, pages| {
+            cut.sign(Some(claim.digest), vec![grant.head()], Vec::from_iter::<Option<_>>(pages))
+        };
+        let frame = match ask.value.operation {
+            Operation::Read(want) => {
+                let (grant, archive) = (grant(want.stream)?, &self.shard().holdings.archive);
+                let part =
+                    grant.snapshot(archive, Reach::Bulk, Some(&want), false, PAGE_BYTES_MAX)?;
+                read_frame(
+                    sign(&grant, Verdict::on_pages(std::slice::from_ref(&part))),
+                    part,
+                    &held,
+                )
+            }
+            Operation::List { stream, map, from, rows } => {
+                let (grant, rows) = (grant(stream)?, rows.clamp(1, LISTING_ROWS_MAX));
+                grant.listing(sign(&grant, None), map, from, rows).to_bytes()
+            }
+            Operation::Offers { after } => {
+                grant(self.id.group.stream())?;
+                let offers = vec![Verdict::Offers(cut.offers(user, after))];
+                Frame::Verdicts(cut.sign(Some(claim.digest), Vec::new(), offers)).to_bytes()
+            }
+            _ => return Err(bad_request("not a read")),
+        };
+        metrics::counter!("guildhall_pages_total").increment(1);
+        // The share is held until the response is gone, so a reader who stalls uses up only their own.
+        Ok(one(frame)
+            .inspect(move |_| {
+                let _held = &share;
+            })
+            .boxed())
+    }
+}

@@ -1,0 +1,203 @@
+//! Takes entries from a request to the log, and their outcomes back.
+
+use guildhall_machine::history::{ReadError, Reader};
+use guildhall_machine::{Finality, Sender, Write, Written};
+use guildhall_protocol::{
+    Addressed, Claim, Content, Frame, PublicKey, Refusal, StreamId, Submit, Tagged, Verdict,
+};
+use guildhall_replica::{Answer, Load, one};
+
+use crate::{Cut, Seat};
+
+/// A removal from the group also commits in each of the member's circles, so one command carries
+/// only this many. Going by their real number of circles would show it.
+const REMOVALS_MAX: usize = 4;
+
+/// Entries with their hashes, and whether each one's signatures hold.
+pub struct CheckedWrites(Vec<(Write, bool)>);
+
+impl Seat {
+    /// `home` is the one that passed it on.
+    pub async fn submit(self, submit: Submit, home: Option<PublicKey>) -> Answer {
+        let turn = self.turn_to_check(&submit.entries, home).await?;
+        let (cut, admission) = (self.recent().await?, &self.replica().admission);
+        self.check_room(&cut, submit.entries.iter())?;
+        let _ticket = admission.admit(vec![Load::Replica; submit.entries.len()])?;
+        let digest = submit.digest();
+        let streams: Vec<StreamId> =
+            submit.entries.iter().map(|addressed| addressed.stream).collect();
+        let (checked, _) = self.check_signatures(submit.entries, None).await;
+        drop(turn);
+        // Entries count against their streams only from here, so forgeries that wait fill none.
+        self.check_room(&cut, checked.0.iter().map(|(write, _)| &write.addressed))?;
+        let _counted = admission.force(streams.iter().copied().map(Load::Entries).collect());
+        let (cut, written) = self.commit(&cut, checked).await?;
+        let group = cut.group.clone();
+        let verdicts = self.shard().holdings.read(move |archive, reach| {
+            let verdict = |(written, stream): (&Written, &StreamId)| match *written {
+                Written::New(header) => Ok(Verdict::Committed(header)),
+                Written::Refused(refusal) => Ok(Verdict::Refused(refusal)),
+                Written::Earlier(position) => {
+                    let stream = group.streams.get(stream).ok_or(ReadError::Stale)?;
+                    Reader::new(stream, archive, reach).header(position).map(Verdict::Committed)
+                }
+            };
+            written.iter().zip(&streams).map(verdict).collect()
+        });
+        Ok(one(Frame::Verdicts(cut.sign(Some(digest), Vec::new(), verdicts.await?)).to_bytes()))
+    }
+
+    /// A stream that is at its limit refuses only its own members, on their own fresh signature.
+    /// Anyone else could learn from the refusal that it exists and is busy.
+    fn check_room<'a>(
+        &self,
+        cut: &Cut,
+        entries: impl Iterator<Item = &'a Addressed>,
+    ) -> Answer<()> {
+        let entries = Vec::from_iter(entries);
+        let (admission, group) = (&self.replica().admission, self.id.group);
+        let loads: Vec<Load> =
+            entries.iter().map(|addressed| Load::Entries(addressed.stream)).collect();
+        let may_know = |&index: &usize| {
+            let Addressed { stream, entry } = entries[index];
+            *stream == group.stream()
+                || entry.check_form(cut.time).is_ok() && cut.grant(entry.author, *stream).is_some()
+        };
+        if let Some(index) = admission.full(&loads).into_iter().find(may_know) {
+            let Addressed { stream, entry } = entries[index];
+            let hashes = entry.hashes(group, *stream);
+            // A former member may hold entries that are committed and still fresh.
+            let is_new =
+                || cut.group.streams[stream].position_of(&hashes.entry, entry.deadline).is_none();
+            if *stream == group.stream() || is_new() && entry.author_claim(&hashes).holds() {
+                return Err(admission.refuse(loads[index]));
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks `entries`, and the request's own signature in the same batch.
+    pub async fn check_signatures(
+        &self,
+        entries: Vec<Addressed>,
+        request: Option<Claim>,
+    ) -> (CheckedWrites, bool) {
+        let group = self.id.group;
+        let mut claims: Vec<Claim> = request.into_iter().collect();
+        let hash = |addressed: Addressed| {
+            let hashes = addressed.entry.hashes(group, addressed.stream);
+            let first = claims.len();
+            claims.extend(addressed.entry.claims(group, addressed.stream, &hashes));
+            (Write { addressed, hashes, cited: None }, first..claims.len())
+        };
+        let writes: Vec<_> = entries.into_iter().map(hash).collect();
+        let holds = self.replica().signatures.check(group, claims).await;
+        let writes =
+            writes.into_iter().map(|(write, own)| (write, holds[own].iter().all(|&holds| holds)));
+        (CheckedWrites(writes.collect()), request.is_none() || holds[0])
+    }
+
+    /// The outcome of each entry, and a current cut that shows them all.
+    pub async fn commit(
+        &self,
+        recent: &Cut,
+        CheckedWrites(checked): CheckedWrites,
+    ) -> Answer<(Cut, Vec<Written>)> {
+        let unheard = |cut: &Cut| {
+            let outcome = |(write, authentic): &(Write, bool)| {
+                prejudge(cut, write, *authentic).or_else(|| judge_stranger(cut, write))
+            };
+            checked.iter().map(outcome).collect::<Option<Vec<_>>>()
+        };
+        // Keys cost nothing, so a request from strangers alone must not cost a write to disk.
+        if unheard(recent).is_some()
+            && checked.iter().any(|(write, _)| judge_stranger(recent, write).is_some())
+        {
+            let cut = self.current().await?;
+            if let Some(outcomes) = unheard(&cut) {
+                return Ok((cut, outcomes));
+            }
+        }
+        let (mut known, mut writes) = (Vec::new(), Vec::new());
+        for (write, authentic) in checked {
+            let outcome = prejudge(recent, &write, authentic);
+            writes.extend(outcome.is_none().then_some(write));
+            known.push(outcome);
+        }
+        let _booking = self.replica().space.book_writes(&recent.group, &writes).await?;
+        self.cite(&mut writes).await?;
+        let mut written = Vec::with_capacity(writes.len());
+        let cut = loop {
+            let rest = writes.split_off(command_end(self.id.group.stream(), &writes));
+            let (cut, some) = self.write(std::mem::replace(&mut writes, rest)).await?;
+            written.extend(some);
+            if writes.is_empty() {
+                break cut;
+            }
+        };
+        let mut written = written.into_iter();
+        Ok((cut, known.into_iter().filter_map(|known| known.or_else(|| written.next())).collect()))
+    }
+
+    /// Reads the slots that retractions cite, if their authors are in those streams.
+    async fn cite(&self, writes: &mut [Write]) -> Answer<()> {
+        let mut current = None;
+        for write in writes {
+            let Addressed { stream, entry } = &write.addressed;
+            let Content::Retract { position, .. } = entry.content else { continue };
+            let cut = match &current {
+                Some(cut) => cut,
+                None => current.insert(self.current().await?),
+            };
+            if cut.grant(entry.author, *stream).is_some() {
+                let stream = cut.group.streams[stream].clone();
+                let facts =
+                    move |archive: &_, reach| Reader::new(&stream, archive, reach).facts(position);
+                write.cited = self.shard().holdings.read(facts).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// How many of `writes` go in the next command.
+fn command_end(group_wide: StreamId, writes: &[Write]) -> usize {
+    let removes = |&at: &usize| {
+        let Addressed { stream, entry } = &writes[at].addressed;
+        *stream == group_wide && entry.removes().is_some()
+    };
+    (0..writes.len()).filter(removes).nth(REMOVALS_MAX).unwrap_or(writes.len())
+}
+
+/// The outcome of an entry that need not enter the log, where its text would outlast a purge.
+fn prejudge(cut: &Cut, write: &Write, authentic: bool) -> Option<Written> {
+    let Addressed { stream, entry } = &write.addressed;
+    if !authentic {
+        return Some(Written::Refused(Refusal::BadSignature));
+    }
+    let earlier = cut
+        .group
+        .streams
+        .get(stream)
+        .and_then(|stream| stream.position_of(&write.hashes.entry, entry.deadline));
+    let refusal =
+        entry.check_form(cut.time).err().filter(|refusal| *refusal != Refusal::DeadlineTooFar);
+    // Whether an expired entry is still remembered depends on how busy its stream has been since.
+    refusal.map(Written::Refused).or(earlier.map(Written::Earlier))
+}
+
+/// The refusal that the log would give an author who is outside the group and has no way in.
+fn judge_stranger(cut: &Cut, write: &Write) -> Option<Written> {
+    let form = write.addressed.entry.check_form(cut.time);
+    if cut.group.member(&write.addressed.entry.author).is_some() {
+        return None;
+    }
+    let refusal = match Sender::of(cut.group.id().group, &write.addressed).finality(&cut.group) {
+        Finality::Kept(..) => return None,
+        Finality::Inherent => form.err().unwrap_or(Refusal::InviteInvalid),
+        Finality::None => {
+            form.err().filter(|&it| it != Refusal::DeadlineTooFar).unwrap_or(Refusal::NotMember)
+        }
+    };
+    Some(Written::Refused(refusal))
+}

@@ -1,0 +1,126 @@
+//! What a home may ask on its trunk. It reads as its members do, and sees no more.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, select_ok};
+use futures::{FutureExt, StreamExt};
+use guildhall_machine::TenureId;
+use guildhall_protocol::limits::STATUS_PERIOD;
+use guildhall_protocol::{
+    Card, Frame, GroupId, Operation, Positions, Problem, PublicKey, Request, Signed,
+};
+use guildhall_replica::{Answer, Shard, bad_request, one};
+use guildhall_tail::{Groups, Hub};
+use guildhall_trunk::{Down, End, Ending, Up};
+
+use crate::Authority;
+
+/// The server, and the card that the trunk opened with.
+struct Governed(Arc<Authority>, Option<Arc<Signed<Card>>>);
+
+impl Groups for Governed {
+    fn hub(&self, group: GroupId, number: u32) -> BoxFuture<'static, Result<Arc<Hub>, Ending>> {
+        let seat = self.0.seat(TenureId { group, number });
+        let home = self.1.as_ref().map(|card| card.value.hint.server);
+        Box::pin(async move {
+            let Err(early) = seat.current().await else {
+                home.inspect(|home| seat.keep_card_of(*home));
+                return Ok(seat.hub());
+            };
+            // A group that this replica could not confirm may be fine at the next. One that is
+            // stuck at all of them must not keep the whole trunk moving.
+            let is_unconfirmed = Frame::problem(&early.0) == Some(Problem::Unavailable)
+                && seat.authority.confirm_any().await.is_err();
+            Err(match seat.replica().chain_after(seat.id) {
+                Some(part) => Ending::Group(End::Moved(part)),
+                None if is_unconfirmed => Ending::Replica,
+                None => Ending::Group(End::Renew),
+            })
+        })
+    }
+}
+
+impl Authority {
+    /// Answers what `home` sends on its trunk.
+    pub async fn answer_home(self: Arc<Self>, home: PublicKey, up: Up) -> Answer {
+        let down = match up {
+            Up::Open { trunk, card, seen } => {
+                // Before any wait, so that it is there for a request that rides with the opening.
+                let card = card.map(|card| self.take_card(home, *card)).transpose()?;
+                self.confirm_any().await?;
+                self.check_seen(seen).await?;
+                let (groups, fanout) = (Governed(self.clone(), card), self.replica.fanout.clone());
+                let flushes = self.trunks.open((home, trunk), Some(home), groups, fanout);
+                let accepted = one(Down::Accepted(self.replica.card()).to_bytes());
+                return Ok(accepted.chain(flushes.map(|down| down.to_bytes())).boxed());
+            }
+            Up::Change { trunk, changes } => {
+                let is_taken = self.trunks.change((home, trunk), changes).await;
+                is_taken.then_some(Down::Done).ok_or(Problem::Unavailable)?
+            }
+            Up::Ping => self.confirm_any().await.map(|()| Down::Done)?,
+            Up::Pass { tenure, request, held } => {
+                return self.answer_passed(home, tenure, request, held).await;
+            }
+            Up::Backfill { group, tenure, stream, user, from } => {
+                let seat = self.seat(TenureId { group, number: tenure }).reached_by(1);
+                let _turn = self.replica.admission.admit(vec![guildhall_replica::Load::Replica])?;
+                let cut = seat.current().await?;
+                cut.check_relay(user, Some(home)).or(Err(Frame::Renew))?;
+                let batch = seat.batch_for(&cut, (stream, user), from).await;
+                Down::Batch(batch.ok_or(Frame::Renew)?.for_trunk(true))
+            }
+        };
+        Ok(one(down.to_bytes()))
+    }
+
+    /// A user's request names the least tenure that may answer it, and its home the one that does.
+    async fn answer_passed(
+        self: Arc<Self>,
+        home: PublicKey,
+        number: u32,
+        request: Bytes,
+        held: Vec<Positions>,
+    ) -> Answer {
+        let seat = |group| self.seat(TenureId { group, number });
+        let (group, is_group_wide, answer) = match Request::from_bytes(&request)? {
+            Request::Submit(submit) => {
+                let (group, entries) = (submit.group, &submit.entries);
+                let is_group_wide = entries.iter().any(|entry| entry.stream == group.stream());
+                (
+                    group,
+                    is_group_wide,
+                    seat(group).reached_by(entries.len()).submit(submit, Some(home)).await,
+                )
+            }
+            Request::Ask(ask) if ask.value.via == Some(home) && ask.value.tenure <= number => {
+                let (group, is_open) =
+                    (ask.value.group, matches!(ask.value.operation, Operation::Open(_)));
+                (group, is_open, seat(group).reached_by(1).answer(ask, Some(home), held).await)
+            }
+            _ => return Err(bad_request("not a request that this home may pass on")),
+        };
+        // Every member can ask which homes have cards, so no request for a circle may bring one.
+        if is_group_wide {
+            seat(group).keep_card_of(home);
+        }
+        answer
+    }
+
+    /// Shows that this replica is in touch with a quorum. One log that is stuck says nothing of that.
+    async fn confirm_any(&self) -> Answer<()> {
+        select_ok(self.replica.shards.iter().map(|shard| shard.log.confirm().boxed())).await?;
+        Ok(())
+    }
+}
+
+/// Sends a log's readers to another replica whenever this one can no longer tell that it is current.
+pub async fn watch_quorum(shard: Shard) {
+    loop {
+        tokio::time::sleep(STATUS_PERIOD).await;
+        if !shard.holdings.hubs.is_idle() && shard.log.confirm().await.is_err() {
+            shard.holdings.hubs.end_all();
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! Registration, and the check that a home serves only its own users.
+
+use guildhall_machine::{Command, Outcome};
+use guildhall_protocol::{Frame, GroupId, Problem, PublicKey, Registration, Signed};
+use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
+
+use crate::Home;
+
+impl Home {
+    /// Gives a user an account, if the operator lets them have one.
+    pub async fn register(&self, registration: Signed<Registration>) -> Answer<Frame> {
+        let claim = registration.claim(registration.value.user);
+        let Registration { user, home, handle } = registration.value;
+        if !self.replica.config.registrations.admits(&user) {
+            return Err(Problem::NotAllowed.into());
+        }
+        if handle.is_empty()
+            || handle.chars().any(|letter| letter.is_whitespace() || letter.is_control())
+        {
+            return Err(bad_request(
+                "a handle is 1 to 64 bytes, with no spaces or control characters",
+            ));
+        }
+        let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
+        if home != self.replica.config.key.public()
+            || !self.replica.signatures.holds(GroupId::ZERO, claim).await
+        {
+            return Err(bad_request("the registration is not signed for this server"));
+        }
+        let _booking = self.replica.space.book(Floor::Additions, COMMAND_BYTES).await?;
+        match self.replica.shards[0].propose(&Command::Register { user, handle }).await? {
+            Outcome::Done => Ok(Frame::Done),
+            _ => Err(Problem::HandleTaken.into()),
+        }
+    }
+
+    /// Ends the request unless all of `users` are registered here.
+    pub(crate) async fn check_registered(
+        &self,
+        users: impl Iterator<Item = PublicKey> + Clone,
+    ) -> Answer<()> {
+        let shard = &self.replica.shards[0];
+        let all_in =
+            |view: &guildhall_machine::View| users.clone().all(|user| view.accounts.has(&user));
+        let registered = all_in(&shard.view()) || all_in(&*shard.confirmed_view().await?);
+        Ok(registered.then_some(()).ok_or(Problem::NotRegistered)?)
+    }
+}

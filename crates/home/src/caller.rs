@@ -1,0 +1,75 @@
+//! Who is calling. A home reads, follows, caches and files for a user only on behalf of a [`Caller`].
+//!
+//! The authority's check of a signature is no substitute: it may be a former one that lies, and it
+//! has seen every ask that the user sent through this home.
+
+use guildhall_protocol::{Ask, Claim, GroupId, Lookup, PublicKey, Secret, Signed};
+use guildhall_replica::{Answer, Load, bad_request};
+
+use crate::Home;
+
+/// A user of this home, who is known to have made the present call.
+#[derive(Clone, Copy)]
+pub struct Caller(PublicKey);
+
+impl Caller {
+    pub fn user(self) -> PublicKey {
+        self.0
+    }
+}
+
+/// An ask that names this home, and came with the secret that only its signer could give.
+#[derive(Clone)]
+pub struct OwnAsk(Signed<Ask>);
+
+impl OwnAsk {
+    pub fn new(ask: Signed<Ask>, secret: &Secret, home: PublicKey) -> Answer<Self> {
+        if ask.value.via != Some(home) {
+            return Err(bad_request("the request names another home"));
+        }
+        #[cfg(feature = "planted")]
+        if guildhall_machine::planted::has(guildhall_machine::planted::Fault::HomeSkipsSecret) {
+            return Ok(Self(ask));
+        }
+        if ask.value.nonce != Ask::nonce_of(secret) {
+            return Err(bad_request("the request's nonce is not the hash of its secret"));
+        }
+        Ok(Self(ask))
+    }
+
+    /// All of it that may leave the home.
+    pub fn as_ask(&self) -> &Signed<Ask> {
+        &self.0
+    }
+
+    pub fn into_ask(self) -> Signed<Ask> {
+        self.0
+    }
+}
+
+impl Home {
+    pub(crate) async fn caller_of_ask(&self, OwnAsk(ask): &OwnAsk) -> Answer<Caller> {
+        #[cfg(feature = "planted")]
+        if guildhall_machine::planted::has(guildhall_machine::planted::Fault::HomeSkipsSignature) {
+            return Ok(Caller(ask.value.user));
+        }
+        self.caller(ask.value.group, ask.claim(ask.value.user)).await
+    }
+
+    /// A lookup needs no secret, because no other server ever sees it.
+    pub(crate) async fn caller_of_lookup(&self, lookup: &Signed<Lookup>) -> Answer<Caller> {
+        if lookup.value.home != self.replica.config.key.public() {
+            return Err(bad_request("the lookup names another home"));
+        }
+        self.caller(lookup.value.group, lookup.claim(lookup.value.user)).await
+    }
+
+    async fn caller(&self, group: GroupId, claim: Claim) -> Answer<Caller> {
+        let (user, _ticket) = (claim.key, self.replica.admission.admit(vec![Load::Replica])?);
+        self.check_registered([user].into_iter()).await?;
+        match self.replica.signatures.holds(group, claim).await {
+            true => Ok(Caller(user)),
+            false => Err(bad_request("the request is not signed by its user")),
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! What a home keeps in memory, beside its replica's logs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::channel::oneshot;
+use futures::future::{BoxFuture, Shared};
+use guildhall_machine::TenureId;
+use guildhall_protocol::{Ask, Hash, PublicKey, Signed, Submit};
+use guildhall_replica::{Answer, Replica};
+use guildhall_tail::Trunks;
+use parking_lot::Mutex;
+
+use crate::cache::Cache;
+use crate::upstreams::Upstreams;
+
+/// The authority in the home's own process, to which it needs no trunk.
+pub trait LocalAuthority: Send + Sync + 'static {
+    /// Has the tenure `id` answer an ask that names this home.
+    fn ask(&self, id: TenureId, ask: Signed<Ask>) -> BoxFuture<'static, Answer>;
+    /// Has the tenure `id` commit entries.
+    fn submit(&self, id: TenureId, submit: Submit) -> BoxFuture<'static, Answer>;
+}
+
+/// Ends when a hint has answered, or has had its time.
+pub(crate) type Asking = Shared<oneshot::Receiver<()>>;
+
+/// One replica, as the home of its server's users.
+pub struct Home {
+    pub(crate) replica: Arc<Replica>,
+    pub(crate) local: Box<dyn LocalAuthority>,
+    /// Hints that are being asked for a chain, or just were, by the hash of the question.
+    pub(crate) asking: Mutex<BTreeMap<Hash, Asking>>,
+    pub(crate) cache: Cache,
+    pub(crate) upstreams: Arc<Upstreams>,
+    /// Those that the server's other replicas have opened to this one.
+    pub(crate) sibling_trunks: Trunks,
+}
+
+impl Home {
+    /// Opens no trunk yet. Its tasks end with the replica.
+    pub fn start(replica: Arc<Replica>, local: impl LocalAuthority) -> Arc<Self> {
+        let (upstreams, local) = (Upstreams::new(replica.clone()), Box::new(local));
+        let (asking, cache, sibling_trunks) = Default::default();
+        let home = Arc::new(Self { replica, local, asking, cache, upstreams, sibling_trunks });
+        let sweeper = home.clone();
+        home.replica.spawn(async move { sweeper.cache.sweep().await });
+        home
+    }
+
+    /// Whether the trunk to `authority` is known to be down.
+    pub fn is_down(&self, authority: PublicKey) -> bool {
+        self.upstreams.is_down(authority)
+    }
+
+    /// Sends every reader, and the replicas that share a trunk, to another replica.
+    pub fn close_all(&self) {
+        self.sibling_trunks.close_all();
+        self.upstreams.end_all();
+    }
+}

@@ -1,0 +1,118 @@
+//! Gives out the chains that this server knows, and asks a user's hints for those that it lacks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use guildhall_host::{Lane, Route};
+use guildhall_link::Link;
+use guildhall_machine::Known;
+use guildhall_protocol::{Frame, GroupId, Hint, Lookup, Problem, Request, Signed, Tag, hash};
+use guildhall_replica::peer::Heard;
+use guildhall_replica::{Answer, Load};
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use crate::Home;
+use crate::home::Asking;
+
+/// How long a lookup waits for a hint, and how long that hint's answer then stands for others.
+const LOOKUP_WAIT: Duration = Duration::from_secs(1);
+impl Home {
+    /// The records of `group` after the first `had`, for anyone who knows its id.
+    pub async fn chain(&self, group: GroupId, had: u32) -> Answer<Frame> {
+        // A replica that lags may not have the group yet, or the records that the caller has.
+        let is_enough = |known: Arc<Known>| known.chain.records().len() >= had as usize;
+        if had > 0 || self.replica.known(group).is_none() {
+            let confirmed = self.replica.shard(group).log.confirm().await;
+            if !self.replica.known(group).is_some_and(is_enough) {
+                confirmed?;
+            }
+        }
+        Ok(Frame::Chain(
+            self.replica.chain_part(&*self.replica.known(group).ok_or(Problem::UnknownGroup)?, had),
+        ))
+    }
+
+    /// What is known of `group`, if it has reached the tenure `least` and its server can be called.
+    pub(crate) fn leading_somewhere(&self, group: GroupId, least: u32) -> Option<Arc<Known>> {
+        self.replica.known(group).filter(|known| {
+            let authority = known.chain.current();
+            authority.number >= least
+                && (known.card.is_some() || authority.server == self.replica.config.key.public())
+        })
+    }
+
+    /// The same, for which the lookup's hints are asked if need be.
+    pub(crate) async fn find(
+        self: &Arc<Self>,
+        lookup: &Signed<Lookup>,
+        least: u32,
+    ) -> Answer<Option<Arc<Known>>> {
+        let Lookup { group, ref hints, .. } = lookup.value;
+        let found = || self.leading_somewhere(group, least);
+        // Another replica may have filed it a moment ago.
+        if found().is_some()
+            || self.replica.shard(group).log.confirm().await.is_ok() && found().is_some()
+        {
+            // The chain is public, so only a lookup that makes this server call out is checked.
+            return Ok(found());
+        }
+        let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
+        self.caller_of_lookup(lookup).await?;
+        let stored = self.replica.known(group).and_then(|known| known.hint().cloned());
+        // An authority that is down is already being probed, by its trunk.
+        let is_probed =
+            |hint: &Hint| Some(hint) == stored.as_ref() && self.upstreams.is_down(hint.server);
+        let hints = hints.iter().chain(&stored).filter(|hint| !is_probed(hint));
+        let mut answers =
+            FuturesUnordered::from_iter(hints.map(|hint| self.ask_chain(hint, group, least)));
+        while found().is_none() && answers.next().await.is_some() {}
+        Ok(found())
+    }
+
+    /// The chain that a user of this home asks for, which may take a call to their hints.
+    pub async fn lookup(self: &Arc<Self>, lookup: Signed<Lookup>) -> Answer<Frame> {
+        let Lookup { group, known: had, tenure, .. } = lookup.value;
+        if let Some(found) = self.find(&lookup, tenure).await?
+            && self.upstreams.is_down(found.chain.current().server)
+        {
+            self.find(&lookup, found.tenure().number + 1).await?;
+        }
+        Ok(Frame::Chain(
+            self.replica.chain_part(&*self.replica.known(group).ok_or(Problem::UnknownGroup)?, had),
+        ))
+    }
+
+    /// Learns what `hint` has of the chain. A crowd that asks the same thing shares one call.
+    fn ask_chain(self: &Arc<Self>, hint: &Hint, group: GroupId, least: u32) -> Asking {
+        let question = hash(Tag::Server, &("lookup", hint, group, least));
+        let mut asking = self.asking.lock();
+        let ask = || {
+            let link =
+                Link::new(hint, self.replica.host.net.clone(), self.replica.host.random.clone());
+            let ((done, answered), home) = (oneshot::channel(), self.clone());
+            let known =
+                self.replica.known(group).map_or(0, |known| known.chain.records().len() as u32);
+            self.replica.spawn(async move {
+                let until = Instant::now() + LOOKUP_WAIT;
+                let call = link.call(
+                    Route::Client,
+                    Lane::Live,
+                    Request::Chain { group, known }.to_bytes(),
+                );
+                if let Ok(Ok((frame, _))) = timeout_at(until, call).await
+                    && let Some(Heard::Client(Frame::Chain(part))) = Heard::from_prefixed(&frame)
+                {
+                    home.replica.learn(group, &part);
+                }
+                drop(done);
+                sleep_until(until).await;
+                home.asking.lock().remove(&question);
+            });
+            answered.shared()
+        };
+        asking.entry(question).or_insert_with(ask).clone()
+    }
+}

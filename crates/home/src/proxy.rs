@@ -1,0 +1,211 @@
+//! Carries a user's request to their group's authority, wherever that is or goes, and the answer back.
+
+use std::future::pending;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use guildhall_host::Response;
+use guildhall_machine::{Known, TenureId};
+use guildhall_protocol::limits::STATUS_PERIOD;
+use guildhall_protocol::{
+    Ask, Frame, Lookup, Operation, Positions, Problem, PublicKey, Relayed, Request, Signed, Submit,
+    Want, decode_message,
+};
+use guildhall_replica::{Answer, Early, one};
+use guildhall_tail::Tail;
+use guildhall_trunk::{Class, Down, Up};
+
+use crate::caller::OwnAsk;
+use crate::upstream::Upstream;
+use crate::{Home, cache};
+
+/// A request that is known to be for this home.
+#[derive(Clone)]
+enum Carried {
+    Ask(OwnAsk),
+    Submit(Submit),
+}
+
+impl Carried {
+    /// The end of its tenure is the answer to an order, which is carried no further.
+    fn is_order(&self) -> bool {
+        matches!(self, Self::Ask(ask) if matches!(ask.as_ask().value.operation, Operation::HandOff { .. }))
+    }
+}
+
+impl Home {
+    /// The answer, after what the user lacks of the chain that it was made under.
+    pub async fn carry(self: Arc<Self>, lookup: Signed<Lookup>, request: Relayed) -> Answer {
+        let request = match request {
+            Relayed::Submit(submit) => Carried::Submit(submit),
+            Relayed::Ask { ask, secret } => {
+                Carried::Ask(OwnAsk::new(ask, &secret, self.replica.config.key.public())?)
+            }
+        };
+        let Lookup { group, known: had, tenure: mut least, .. } = lookup.value;
+        let (mut user, mut failure) = (None, Early::from(Problem::UnknownGroup));
+        // Each round asks a later tenure than the last, so the chain's length bounds them.
+        loop {
+            let Some(known) = Box::pin(self.find(&lookup, least)).await? else {
+                return Err(failure);
+            };
+            let id = known.tenure();
+            let answer = if known.chain.current().server == self.replica.config.key.public() {
+                match request.clone() {
+                    Carried::Ask(ask) => self.local.ask(id, ask.into_ask()).await,
+                    Carried::Submit(submit) => self.local.submit(id, submit).await,
+                }
+            } else {
+                let user = match user {
+                    Some(user) => user,
+                    None => *user.insert(self.user_of(&request).await?),
+                };
+                let upstream =
+                    self.upstreams.to(known.card.as_ref().ok_or(Problem::UnknownGroup)?);
+                tokio::select! {
+                    biased;
+                    answer = self.forward(&known, &upstream, user, &request) => answer,
+                    () = self.until_moved(&lookup, id, &upstream) => Err(Problem::UnknownGroup.into()),
+                }
+            };
+            let answer = match answer {
+                Err(early) if is_elsewhere(&early.0) && !request.is_order() => {
+                    if let Ok(Frame::Chain(part)) = decode_message(&early.0[4..]) {
+                        self.replica.learn(group, &part);
+                    }
+                    (least, failure) = (id.number + 1, early);
+                    continue;
+                }
+                answer => answer.unwrap_or_else(|early| one(early.0)),
+            };
+            let is_news = known.chain.records().len() > had as usize;
+            let chain =
+                is_news.then(|| Frame::Chain(self.replica.chain_part(&known, had)).to_bytes());
+            return Ok(futures::stream::iter(chain).chain(answer).boxed());
+        }
+    }
+
+    /// Whose turn the request takes, if it comes from users of this home.
+    async fn user_of(&self, request: &Carried) -> Answer<PublicKey> {
+        match request {
+            Carried::Ask(ask) => Ok(self.caller_of_ask(ask).await?.user()),
+            Carried::Submit(Submit { entries, .. }) => {
+                let mut authors = entries.iter().map(|addressed| addressed.entry.author);
+                self.check_registered(authors.clone()).await?;
+                Ok(authors.next().ok_or(Problem::NotRegistered)?)
+            }
+        }
+    }
+
+    /// Returns once the authority is down and the group has turned out to have a later one.
+    async fn until_moved(
+        self: &Arc<Self>,
+        lookup: &Signed<Lookup>,
+        id: TenureId,
+        upstream: &Upstream,
+    ) {
+        upstream.until_down().await;
+        let mut found = Box::pin(self.find(lookup, id.number + 1)).await;
+        while let Ok(None) = found {
+            tokio::time::sleep(STATUS_PERIOD).await;
+            found = Ok(self.leading_somewhere(id.group, id.number + 1));
+        }
+        if found.is_err() {
+            pending().await
+        }
+    }
+
+    async fn forward(
+        self: &Arc<Self>,
+        known: &Arc<Known>,
+        upstream: &Upstream,
+        user: PublicKey,
+        request: &Carried,
+    ) -> Answer {
+        let pass = async |class, request: Request, held: Vec<Positions>| {
+            let up = Up::Pass { tenure: known.tenure().number, request: request.to_bytes(), held };
+            let answer = upstream.call(class, &up).await?;
+            let version = self.replica.versions.check_answer(known.chain.current().server, &answer);
+            if version.is_err() || is_elsewhere(&answer) { Err(Early(answer)) } else { Ok(answer) }
+        };
+        let signed = match request {
+            Carried::Ask(ask) => ask.as_ask(),
+            Carried::Submit(submit) => {
+                return pass(Class::Live(user), Request::Submit(submit.clone()), Vec::new())
+                    .await
+                    .map(one);
+            }
+        };
+        let (ask, request) = (&signed.value, Request::Ask(signed.clone()));
+        match &ask.operation {
+            Operation::Open(open) => {
+                let answer = pass(Class::Live(user), request, Vec::new()).await?;
+                // Not `Busy`, which would say that nothing was done.
+                let answer = self
+                    .replica
+                    .admission
+                    .hold_snapshot(user, answer)
+                    .or(Err(Problem::Unavailable))?;
+                let (id, upstreams) = (known.tenure(), self.upstreams.clone());
+                // The snapshot is this tenure's grant of each stream, from its head on.
+                let tail = open.tail.and_then(|mode| {
+                    let heads = Frame::snapshot_heads(&answer)?;
+                    Some(Tail::frames(
+                        move || upstreams.hub(id.group),
+                        (user, id.number),
+                        heads,
+                        mode,
+                    ))
+                });
+                Ok(one(answer).chain(futures::stream::iter(tail).flatten()).boxed() as Response)
+            }
+            Operation::Heads | Operation::Homes => {
+                pass(Class::Live(user), request, Vec::new()).await.map(one)
+            }
+            Operation::HandOff { .. } => pass(Class::Control, request, Vec::new()).await.map(one),
+            Operation::List { .. } | Operation::Offers { .. } => {
+                pass(Class::History(user), request, Vec::new()).await.map(one)
+            }
+            Operation::Read(want) => {
+                let pieces = self.cache.pieces_for(known.tenure(), want);
+                let held = pieces.iter().map(|piece| piece.positions()).collect();
+                let answer = pass(Class::History(user), request, held).await?;
+                let keep =
+                    self.clone().keep_page(known.clone(), (ask.clone(), *want), answer, pieces);
+                self.replica.host.threads.history(keep).await.map(one)
+            }
+        }
+    }
+
+    /// Fills in what the authority left out of a page because the cache has it, and keeps the rest.
+    async fn keep_page(
+        self: Arc<Self>,
+        known: Arc<Known>,
+        (ask, want): (Ask, Want),
+        answer: Bytes,
+        pieces: Vec<Arc<cache::Piece>>,
+    ) -> Answer<Bytes> {
+        let (statement, streams, answer) = match Down::from_prefixed(&answer) {
+            Some(Down::Thin { statement, mut part, gaps }) => {
+                let page = part.page.as_mut().ok_or(Problem::Unavailable)?;
+                cache::fill(&mut page.span, &gaps, &pieces).ok_or(Problem::Unavailable)?;
+                let hits = gaps.iter().map(|gap| gap.end - gap.start).sum();
+                metrics::counter!("guildhall_cached_slots_served_total").increment(hits);
+                (statement, vec![*part], None)
+            }
+            _ => match decode_message(&answer[4..]) {
+                Ok(Frame::Snapshot { statement, streams }) => (statement, streams, Some(answer)),
+                _ => return Ok(answer),
+            },
+        };
+        self.cache.keep(&known.chain, (&ask, want.stream), &statement, &streams);
+        Ok(answer.unwrap_or_else(|| Frame::Snapshot { statement, streams }.to_bytes()))
+    }
+}
+
+/// Whether an answer says that the tenure which was asked does not serve the group.
+fn is_elsewhere(answer: &[u8]) -> bool {
+    Frame::is_chain(answer)
+        || matches!(Frame::problem(answer), Some(Problem::UnknownGroup | Problem::Stopped))
+}

@@ -1,0 +1,61 @@
+//! Passes this replica's trunks on to the other replicas of its server, so that a stream crosses
+//! to a home once.
+
+use std::future::ready;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use futures::{StreamExt, stream};
+use guildhall_protocol::{GroupId, Problem};
+use guildhall_replica::{Answer, one};
+use guildhall_tail::{Groups, Hub};
+use guildhall_trunk::{Change, Down, End, Ending, Up, ViaReplica};
+
+use crate::Home;
+
+struct Relayed(Arc<Home>);
+
+impl Groups for Relayed {
+    fn hub(&self, group: GroupId, tenure: u32) -> BoxFuture<'static, Result<Arc<Hub>, Ending>> {
+        let is_known =
+            self.0.replica.known(group).is_some_and(|known| known.tenure().number >= tenure);
+        let hub = is_known.then(|| self.0.upstreams.hub(group));
+        Box::pin(ready(hub.ok_or(Ending::Group(End::Renew))))
+    }
+}
+
+impl Home {
+    /// Answers another replica of this home, which shares a trunk.
+    pub async fn answer_sibling(self: Arc<Self>, via: ViaReplica) -> Answer {
+        let (ViaReplica { authority, class, up }, trunks) = (via, &self.sibling_trunks);
+        let (upstream, key) = (self.upstreams.to(&authority), authority.value.hint.server);
+        let done = match up {
+            Up::Open { trunk, .. } => {
+                let flushes = trunks.open(
+                    (key, trunk),
+                    None,
+                    Relayed(self.clone()),
+                    self.replica.fanout.clone(),
+                );
+                let accepted = stream::iter([Down::Accepted(upstream.card())]);
+                let reachable = upstream.downs().map(|is_down| Some(Down::Reachable(!is_down)));
+                let flushes = flushes.map(Some).chain(stream::iter([None]));
+                let downs = stream::select(reachable, flushes).scan((), |(), down| ready(down));
+                return Ok(accepted.chain(downs).map(|down| down.to_bytes()).boxed());
+            }
+            Up::Change { trunk, mut changes } => {
+                changes.retain(|(group, _, change)| {
+                    let Change::Chain(part) = change else { return true };
+                    self.replica.learn(*group, part);
+                    false
+                });
+                trunks.change((key, trunk), changes).await
+            }
+            Up::Ping => true,
+            Up::Pass { .. } | Up::Backfill { .. } => {
+                return Ok(one(upstream.call(class, &up).await?));
+            }
+        };
+        Ok(one(done.then_some(Down::Done).ok_or(Problem::Unavailable)?.to_bytes()))
+    }
+}

@@ -1,0 +1,166 @@
+//! How a link chooses among replicas that are dead, silent, slow or unavailable.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use guildhall_host::{Handler, Incoming, Lane, Response, Route};
+use guildhall_link::{CallError, Link};
+use guildhall_protocol::{Frame, Hint, Problem, PublicKey};
+use guildhall_testhost::{World, run};
+use tokio::time::{Instant, sleep};
+
+const KEY: [u8; 32] = [7; 32];
+const ADDRESSES: [&str; 3] = ["a:1", "b:1", "c:1"];
+
+/// Answers after a delay, and is unavailable for a while at first.
+struct Replica {
+    delay_ms: AtomicU64,
+    available_at: Instant,
+}
+
+impl Handler for Replica {
+    fn handle(self: Arc<Self>, _: Incoming) -> Response {
+        let answer = async move {
+            sleep(Duration::from_millis(self.delay_ms.load(Ordering::Relaxed))).await;
+            match Instant::now() < self.available_at {
+                true => Frame::Problem(Problem::Unavailable).to_bytes(),
+                false => Frame::Done.to_bytes(),
+            }
+        };
+        stream::once(answer).boxed()
+    }
+}
+
+fn server(seed: u64, delay_ms: u64, unavailable_ms: u64) -> (World, Link, Arc<Replica>) {
+    let world = World::new(seed);
+    let available_at = Instant::now() + Duration::from_millis(unavailable_ms);
+    let replica = Arc::new(Replica { delay_ms: delay_ms.into(), available_at });
+    for address in ADDRESSES {
+        world.node(address).start(Some(KEY));
+        world.node(address).serve(replica.clone());
+    }
+    let host = world.node("user:1").start(None);
+    let hint = Hint { server: PublicKey(KEY), addresses: ADDRESSES.map(String::from).into() };
+    let link = Link::new(&hint, host.net, host.random.clone());
+    (world, link, replica)
+}
+
+/// The milliseconds until an answer.
+async fn call(link: &Link) -> Result<u128, CallError> {
+    let began = Instant::now();
+    let (frame, _) = link.call(Route::Client, Lane::Live, Bytes::new()).await?;
+    assert_eq!(frame, Frame::Done.to_bytes());
+    Ok(began.elapsed().as_millis())
+}
+
+#[test]
+fn links_spread_over_replicas_and_each_stays_with_one() {
+    run(async {
+        let mut chosen = [0; 3];
+        for seed in 0..60 {
+            let (_world, link, _) = server(seed, 1, 0);
+            let first = link.replica();
+            for _ in 0..3 {
+                call(&link).await.unwrap();
+            }
+            assert_eq!((link.replica(), link.sent()), (first, 3));
+            chosen[first] += 1;
+        }
+        assert!(chosen.iter().all(|&count| count >= 10), "{chosen:?}");
+    });
+}
+
+#[test]
+fn a_dead_replica_costs_no_wait_and_is_not_asked_again() {
+    run(async {
+        let (world, link, _) = server(1, 0, 0);
+        world.node(ADDRESSES[link.replica()]).kill();
+        assert!(call(&link).await.unwrap() <= 2);
+        call(&link).await.unwrap();
+        assert_eq!(link.sent(), 3);
+    });
+}
+
+#[test]
+fn a_paused_replica_costs_one_wait() {
+    run(async {
+        let (world, link, _) = server(1, 0, 0);
+        call(&link).await.unwrap();
+        world.node(ADDRESSES[link.replica()]).pause();
+        assert!((250..260).contains(&call(&link).await.unwrap()));
+        assert!(call(&link).await.unwrap() <= 2);
+    });
+}
+
+#[test]
+fn an_election_behind_a_paused_replica_is_waited_out() {
+    run(async {
+        let (world, link, _) = server(1, 0, 500);
+        world.node(ADDRESSES[link.replica()]).pause();
+        let waited_ms = call(&link).await.unwrap();
+        assert!((500..580).contains(&waited_ms), "{waited_ms}");
+    });
+}
+
+#[test]
+fn three_round_trips_of_a_long_link_are_not_hedged() {
+    run(async {
+        let (_world, link, _) = server(1, 3 * 80 + 30, 0);
+        call(&link).await.unwrap();
+        assert_eq!(link.sent(), 1);
+    });
+}
+
+#[test]
+fn a_replica_that_slows_down_under_load_is_not_sent_copies() {
+    run(async {
+        let (_world, link, replica) = server(1, 5, 0);
+        let calls = (0..2000).map(|index| {
+            let (link, replica) = (&link, &replica);
+            async move {
+                sleep(Duration::from_millis(2 * index)).await;
+                replica.delay_ms.store(5 + index * 3 / 4, Ordering::Relaxed);
+                call(link).await.unwrap()
+            }
+        });
+        assert!(join_all(calls).await.into_iter().max() >= Some(1500));
+        assert_eq!(link.sent(), 2000);
+    });
+}
+
+#[test]
+fn a_server_that_is_slow_from_the_start_is_soon_sent_no_copies() {
+    run(async {
+        let (_world, link, _) = server(1, 3000, 0);
+        call(&link).await.unwrap();
+        let first = link.sent();
+        for _ in 0..10 {
+            call(&link).await.unwrap();
+        }
+        assert!(link.sent() - first <= 11, "{}", link.sent() - first);
+    });
+}
+
+#[test]
+fn a_call_fails_once_every_replica_has() {
+    run(async {
+        let (world, link, _) = server(1, 0, 10_000);
+        world.node(ADDRESSES[0]).kill();
+        assert_eq!(call(&link).await, Err(CallError::Unavailable));
+        ADDRESSES.iter().for_each(|address| world.node(address).kill());
+        assert!(call(&link).await.unwrap_err().is_unsent());
+        assert_eq!(link.sent(), 6);
+    });
+}
+
+#[test]
+fn only_a_problem_is_taken_for_one() {
+    let busy = Problem::Busy { retry_after_ms: 9 };
+    assert_eq!(Frame::problem(&Frame::Problem(busy.clone()).to_bytes()), Some(busy));
+    assert_eq!(Frame::problem(&Frame::Done.to_bytes()), None);
+    assert_eq!(Frame::problem(&[1, 0]), None);
+}

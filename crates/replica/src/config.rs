@@ -1,0 +1,95 @@
+//! What an operator decides.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use guildhall_protocol::{GroupId, Hint, PublicKey, SecretKey};
+
+/// Who may do something that costs this server resources.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Allow {
+    /// No one.
+    #[default]
+    Nobody,
+    /// The holders of these keys.
+    Keys(BTreeSet<PublicKey>),
+    /// Everyone.
+    Anyone,
+}
+
+impl Allow {
+    /// Whether `key` is one of them.
+    pub fn admits(&self, key: &PublicKey) -> bool {
+        match self {
+            Self::Nobody => false,
+            Self::Keys(keys) => keys.contains(key),
+            Self::Anyone => true,
+        }
+    }
+}
+
+/// One replica's settings.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The server's key, the same on all its replicas.
+    pub key: SecretKey,
+    /// A label for the server's card.
+    pub name: String,
+    /// Where clients and other servers call the replicas.
+    pub addresses: Vec<String>,
+    /// A URL for browsers.
+    pub web: Option<String>,
+    /// This replica's index in `replicas`.
+    pub replica: usize,
+    /// Where the replicas call each other: one address for a home alone, or three.
+    pub replicas: Vec<String>,
+    /// Logs and current state.
+    pub directory: PathBuf,
+    /// Sealed history. By default it is kept in `directory`.
+    pub sealed_directory: Option<PathBuf>,
+    /// How many logs the groups are spread over. Fixed once there is data.
+    pub logs: u8,
+    /// Users who may register.
+    pub registrations: Allow,
+    /// Owners who may found groups.
+    pub groups: Allow,
+    /// Owners, or outgoing servers, who may hand groups in.
+    pub handoffs: Allow,
+}
+
+impl Config {
+    /// The default for [`Config::logs`]: one leader on each replica.
+    pub const LOGS_DEFAULT: u8 = 3;
+    /// The most logs that a server can run.
+    pub const LOGS_MAX: u8 = 16;
+
+    /// The server's key and public addresses.
+    pub fn hint(&self) -> Hint {
+        Hint { server: self.key.public(), addresses: self.addresses.clone() }
+    }
+
+    /// Only three replicas can keep a commit through the loss of one.
+    pub fn can_govern(&self) -> bool {
+        self.replicas.len() == 3
+    }
+
+    pub(crate) fn peers(&self) -> impl Iterator<Item = usize> + use<> {
+        let own = self.replica;
+        (0..self.replicas.len()).filter(move |&replica| replica != own)
+    }
+
+    /// The number of the log that `group` goes through.
+    pub fn log_of(&self, group: GroupId) -> usize {
+        usize::from(group.0[0] % self.logs)
+    }
+
+    pub(crate) fn log_directory(&self, log: u8) -> PathBuf {
+        self.directory.join(format!("log-{log}-of-{}", self.logs))
+    }
+
+    /// The directories of a log's store: current, then sealed.
+    pub(crate) fn store_directories(&self, log: u8) -> [PathBuf; 2] {
+        [&self.directory, self.sealed_directory.as_ref().unwrap_or(&self.directory)]
+            .map(|root| root.join(format!("store-{log}")))
+    }
+}

@@ -1,0 +1,110 @@
+use std::iter::repeat_n;
+
+use guildhall_machine::Command;
+use guildhall_machine::history::{Reach, Reader};
+use guildhall_protocol::Content;
+use guildhall_protocol::limits::{
+    CIRCLES_MAX, DEADLINE_S_MAX, ENTRIES_MAX, MESSAGE_BYTES_MAX, PURGE_RANGES_MAX,
+};
+
+use super::rig::*;
+use super::{KIB, MIB};
+
+#[test]
+fn the_largest_messages_are_written_and_read_in_bounded_memory() {
+    let mut rig = Rig::new();
+    let stream = rig.group_wide();
+    let cost = rig.measure("120 MiB in requests of 1 MiB", |rig| {
+        (0..128)
+            .for_each(|_| rig.write(stream, repeat_n((owner(), message(MESSAGE_BYTES_MAX)), 16)));
+        rig.checkpoint();
+    });
+    assert!(cost.peak < 128 * MIB && cost.kept < MIB as i64);
+
+    let cost = rig.measure("a page of them", |rig| {
+        let held = rig.stream(stream);
+        let reader = Reader::new(&held, &rig.holdings.archive, Reach::Bulk);
+        assert_eq!(reader.slots(64..2000, MIB as usize).unwrap().count(), 17);
+    });
+    assert!(cost.peak < 12 * MIB);
+}
+
+#[test]
+fn a_request_full_of_the_largest_purges_is_one_bounded_step() {
+    const RANGES: u64 = (ENTRIES_MAX * PURGE_RANGES_MAX) as u64;
+    let mut rig = Rig::new();
+    let stream = rig.group_wide();
+    rig.write(stream, repeat_n((owner(), message(1)), 4 * PURGE_RANGES_MAX));
+    let ranges = (0..RANGES).map(|number| number % 256 * 4 + number / 256 % 3);
+    let ranges = Vec::from_iter(ranges.map(|start| start..start + 1));
+    let purges = ranges.chunks(PURGE_RANGES_MAX).map(|it| Content::Purge { ranges: it.to_vec() });
+    let cost = rig.measure("256 purges", |rig| rig.write(stream, purges.map(|it| (owner(), it))));
+    assert!(cost.peak < 8 * MIB && cost.work < 32 * MIB);
+}
+
+#[test]
+fn a_kick_from_the_most_circles_is_one_bounded_step() {
+    let mut rig = Rig::new();
+    rig.admit(1..2);
+    (0..CIRCLES_MAX).for_each(|_| _ = rig.circle(user(1)));
+    rig.checkpoint();
+    let kick = (owner(), Content::Kick { user: user(1) });
+    let cost = rig.measure("the kick", |rig| rig.write(rig.group_wide(), [kick]));
+    assert!(cost.peak < 8 * KIB * CIRCLES_MAX as u64 && cost.work < 24 * MIB);
+}
+
+#[test]
+fn circles_that_are_left_just_short_of_a_full_block_hold_little_memory() {
+    let mut rig = Rig::new();
+    let circles = Vec::from_iter((0..16).map(|_| rig.circle(owner())));
+    let cost = rig.measure("16 circles of 3.6 MiB", |rig| {
+        for circle in &circles {
+            rig.write(*circle, repeat_n((owner(), message(MESSAGE_BYTES_MAX)), 60));
+        }
+        rig.checkpoint();
+    });
+    assert!(cost.kept < 512 * KIB as i64);
+    let cost = rig.measure("a small message in each", |rig| {
+        circles.iter().for_each(|circle| rig.write(*circle, [(owner(), message(1))]));
+        rig.checkpoint();
+    });
+    assert!(cost.written < 64 * KIB);
+}
+
+#[test]
+fn an_idle_stream_does_not_keep_its_retry_index() {
+    let mut rig = Rig::new();
+    let (busy, other) = (rig.circle(owner()), rig.group_wide());
+    let cost = rig.measure("50,000 messages, a quarter of an hour later", |rig| {
+        rig.write(busy, repeat_n((owner(), message(1)), 50_000));
+        rig.checkpoint();
+        rig.now += 900;
+        rig.write(other, [(owner(), message(1))]);
+        rig.checkpoint();
+    });
+    assert!(cost.kept < 256 * KIB as i64);
+}
+
+#[test]
+fn circles_that_were_made_and_left_leave_nothing_in_memory_or_in_the_store() {
+    let mut rig = Rig::new();
+    let round = |rig: &mut Rig| {
+        for _ in 0..CIRCLES_MAX {
+            let circle = rig.circle(owner());
+            rig.write(circle, [(owner(), Content::Leave)]);
+        }
+        rig.checkpoint();
+        rig.now += DEADLINE_S_MAX + 1;
+        for circles in rig.view().groups[&rig.id].spent_circles(rig.now) {
+            rig.apply(&Command::Sweep { tenure: rig.id, circles });
+        }
+        rig.checkpoint();
+    };
+    (0..2).for_each(|_| round(&mut rig));
+    let cost = rig.measure("8,192 more circles", |rig| (0..8).for_each(|_| round(rig)));
+    assert!(cost.peak < 16 * MIB && cost.kept < 64 * KIB as i64);
+    // The root, the tenure and the group-wide stream.
+    assert_eq!(rig.holdings.archive.store.spaces().len(), 3);
+    rig.restart();
+    assert_eq!(rig.view().groups[&rig.id].streams.len(), 1);
+}

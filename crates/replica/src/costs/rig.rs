@@ -1,0 +1,246 @@
+//! One machine, driven as its log would drive it. Signatures are not checked here, so none is made.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use guildhall_host::SystemDisk;
+use guildhall_log::Machine as _;
+use guildhall_machine::history::{Archive, Reach, Reader, Stream};
+use guildhall_machine::{Command, Known, Outcome, TenureId, View, Write, Written};
+use guildhall_protocol::limits::ENTRIES_MAX;
+use guildhall_protocol::{
+    Addressed, Chain, Charter, Content, Entry, Genesis, InviteTerms, Policy, Positions, Profile,
+    PublicKey, RECORD_VERSION, Signature, Slot, StreamId, Time,
+};
+use guildhall_store::PackStore;
+use guildhall_testhost::World;
+use tempfile::TempDir;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::driver::Machine;
+use crate::fixture::*;
+use crate::holdings::Holdings;
+
+pub struct Rig {
+    pub machine: Machine,
+    pub holdings: Arc<Holdings>,
+    /// The group that is written to.
+    pub id: TenureId,
+    pub now: Time,
+    template: Entry,
+    salts: u128,
+    directory: TempDir,
+    runtime: Runtime,
+    /// The size of each file that the store has ever had.
+    files: BTreeMap<String, u64>,
+}
+
+/// What some work took, in bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Cost {
+    /// The most memory that it held at once.
+    pub peak: u64,
+    /// What it still held at its end, or freed.
+    pub kept: i64,
+    /// All that it allocated, which includes all that it read or copied.
+    pub work: u64,
+    /// The store's new packs.
+    pub written: u64,
+}
+
+pub fn user(number: u32) -> PublicKey {
+    PublicKey(std::array::from_fn(|index| number.to_le_bytes()[index % 4]))
+}
+
+pub fn owner() -> PublicKey {
+    key(OWNER).public()
+}
+
+pub fn message(bytes: usize) -> Content {
+    Content::Message { content_type: String::new(), body: vec![b'x'; bytes].into() }
+}
+
+pub fn purge(range: Positions) -> Content {
+    Content::Purge { ranges: Vec::from([range]) }
+}
+
+fn open(directory: &TempDir, runtime: &Runtime) -> (Machine, Arc<Holdings>) {
+    let _inside = runtime.enter();
+    let store = PackStore::open(Arc::new(SystemDisk), directory.path(), directory.path()).unwrap();
+    let archive = Archive::new(Arc::new(store));
+    let (view, mark) = guildhall_machine::load(&archive).unwrap();
+    let host = World::new(1).node("rig:0").start(None);
+    let holdings = Arc::new(Holdings::new(
+        host,
+        Arc::new(config()),
+        Arc::new(guildhall_tail::Fanout::new(1)),
+        archive,
+        view,
+    ));
+    holdings.erase().unwrap();
+    (Machine::new(holdings.clone(), mark), holdings)
+}
+
+impl Rig {
+    pub fn new() -> Self {
+        let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
+        let (runtime, directory) = (runtime.unwrap(), TempDir::new().unwrap());
+        let ((machine, holdings), id) = (open(&directory, &runtime), TenureId::current(&chain()));
+        let template =
+            Entry::sign(&key(OWNER), id.group, StreamId::ZERO, [0; 16], 0, Content::Leave);
+        let (now, salts, files) = (1_000_000, 0, BTreeMap::new());
+        let mut rig =
+            Self { machine, holdings, id, now, template, salts, directory, runtime, files };
+        rig.found();
+        rig
+    }
+
+    pub fn view(&self) -> Arc<View> {
+        self.holdings.view()
+    }
+
+    pub fn group_wide(&self) -> StreamId {
+        self.id.group.stream()
+    }
+
+    pub fn stream(&self, id: StreamId) -> Arc<Stream> {
+        self.view().groups[&self.id].streams[&id].clone()
+    }
+
+    pub fn slot(&self, id: StreamId, position: u64) -> Slot {
+        Reader::new(&self.stream(id), &self.holdings.archive, Reach::Bulk).slot(position).unwrap()
+    }
+
+    fn salt(&mut self) -> [u8; 16] {
+        self.salts += 1;
+        self.salts.to_le_bytes()
+    }
+
+    /// Applies a command, and saves a checkpoint if that makes one due. No time passes.
+    pub fn apply(&mut self, command: &Command) -> Outcome {
+        let outcome = self.machine.apply(self.now, command.encode());
+        self.machine.publish();
+        self.holdings.comparison.sample.lock().take();
+        if self.runtime.block_on(async { self.machine.wants_checkpoint() }) {
+            self.checkpoint();
+        }
+        outcome
+    }
+
+    /// Founds another group, with an invite for everyone, and turns to it.
+    pub fn found(&mut self) {
+        let (owner, server, salt) = (owner(), key(SERVER).public(), self.salt());
+        let charter = key(OWNER).sign(Charter { version: RECORD_VERSION, owner, server, salt });
+        let genesis = Genesis::sign(charter, key(TENURE).public(), &key(SERVER));
+        let known = Known { chain: Arc::new(Chain::found(genesis).unwrap()), card: None };
+        self.id = known.tenure();
+        assert!(matches!(self.apply(&Command::Found { known, key: key(TENURE) }), Outcome::Done));
+        let terms = InviteTerms { expires: Time::MAX, uses: None };
+        self.write(
+            self.group_wide(),
+            [create(), Content::Invite { key: user(0), terms }].map(|it| (owner, it)),
+        );
+    }
+
+    fn entry(&mut self, author: PublicKey, content: Content) -> Entry {
+        Entry { author, salt: self.salt(), deadline: self.now, content, ..self.template.clone() }
+    }
+
+    /// Commits entries in requests of the largest count.
+    pub fn write(&mut self, id: StreamId, entries: impl IntoIterator<Item = (PublicKey, Content)>) {
+        let mut entries = entries.into_iter().peekable();
+        while entries.peek().is_some() {
+            let batch = entries.by_ref().take(ENTRIES_MAX);
+            let batch = batch.map(|(author, content)| (id, self.entry(author, content))).collect();
+            self.commit(batch);
+        }
+    }
+
+    /// Sends entries that must all be refused.
+    pub fn refuse(&mut self, author: PublicKey, content: &Content, count: usize) {
+        let entries = (0..count).map(|_| (self.group_wide(), self.entry(author, content.clone())));
+        let entries = entries.collect();
+        assert!(self.send(entries).iter().all(|it| matches!(it, Written::Refused(_))));
+    }
+
+    fn commit(&mut self, entries: Vec<(StreamId, Entry)>) {
+        let all = self.send(entries);
+        assert!(all.iter().all(|it| matches!(it, Written::New(_))), "{all:?}");
+    }
+
+    fn send(&mut self, entries: Vec<(StreamId, Entry)>) -> Vec<Written> {
+        let write = |(stream, entry): (StreamId, Entry)| Write {
+            hashes: entry.hashes(self.id.group, stream),
+            cited: entry.content.cites().map(|position| self.slot(stream, position).facts()),
+            addressed: Addressed { stream, entry },
+        };
+        let writes = entries.into_iter().map(write).collect();
+        match self.apply(&Command::Write { tenure: self.id, writes, salt: [0; 16] }) {
+            Outcome::Written(all) => all,
+            outcome => panic!("{outcome:?}"),
+        }
+    }
+
+    pub fn admit(&mut self, users: impl Iterator<Item = u32>) {
+        let (invite, proof) = (user(0), Signature::ZERO);
+        let join = Content::Join { invite, proof, profile: Profile::default() };
+        self.write(self.group_wide(), users.map(|number| (user(number), join.clone())));
+    }
+
+    pub fn circle(&mut self, author: PublicKey) -> StreamId {
+        let entry = self.entry(author, create());
+        let id = entry.circle(self.id.group);
+        self.commit(vec![(id, entry)]);
+        id
+    }
+
+    pub fn retract(&mut self, id: StreamId, position: u64) {
+        let entry = self.slot(id, position).entry().unwrap().clone();
+        self.write(
+            id,
+            [(entry.author, Content::Retract { position, salt_hash: entry.salt_hash() })],
+        );
+    }
+
+    /// Saves a checkpoint, and does the rewriting that follows it.
+    pub fn checkpoint(&mut self) {
+        let saved = self.runtime.block_on(async { self.machine.checkpoint(Vec::new()).await });
+        saved.unwrap();
+        self.machine.checkpoint_saved();
+        self.note_files();
+        self.holdings.erase().unwrap();
+        self.note_files();
+        self.holdings.archive.store.tidy().unwrap();
+        self.note_files();
+    }
+
+    fn note_files(&mut self) {
+        for file in std::fs::read_dir(self.directory.path()).unwrap().map(Result::unwrap) {
+            let name = file.file_name().into_string().unwrap();
+            self.files.entry(name).or_insert_with(|| file.metadata().unwrap().len());
+        }
+    }
+
+    /// Starts again from the last checkpoint.
+    pub fn restart(&mut self) {
+        (self.machine, self.holdings) = open(&self.directory, &self.runtime);
+        self.note_files();
+    }
+
+    pub fn measure(&mut self, name: &str, work: impl FnOnce(&mut Self)) -> Cost {
+        let before: u64 = self.files.values().sum();
+        let counts = allocation_counter::measure(|| work(self));
+        let cost = Cost {
+            peak: counts.bytes_max,
+            kept: counts.bytes_current,
+            work: counts.bytes_total,
+            written: self.files.values().sum::<u64>() - before,
+        };
+        println!("{name}: {cost:?}");
+        cost
+    }
+}
+
+fn create() -> Content {
+    Content::Create { name: String::new(), history: Policy::Full, profile: Profile::default() }
+}

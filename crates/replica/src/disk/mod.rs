@@ -1,0 +1,9 @@
+//! What is measured of the disk, and of the data on its way there.
+
+mod reading;
+mod usage;
+mod volumes;
+
+pub use reading::{Floor, Peer, Reading};
+pub use usage::Usage;
+pub use volumes::Volumes;

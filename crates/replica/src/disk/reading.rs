@@ -1,0 +1,80 @@
+//! How much room one replica has, and what follows from three such readings.
+
+use serde::{Deserialize, Serialize};
+
+use super::volumes::LOW_RESERVES;
+
+/// One replica's tightest volume.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[doc(hidden)]
+pub struct Reading {
+    /// What would be free once all that is applied had been stored.
+    pub slack_bytes: i64,
+    pub reserve_bytes: i64,
+    /// What the stores would then hold.
+    pub held_bytes: i64,
+}
+
+/// What is known of a fellow replica's room.
+#[derive(Clone, Copy, Debug, Default)]
+pub enum Peer {
+    /// No replica is known to be low, so nobody has asked.
+    #[default]
+    Unasked,
+    Silent,
+    Heard(Reading),
+}
+
+/// How far a kind of request may fill the disk, in quarters of the reserve that it leaves free.
+#[derive(Clone, Copy, Debug)]
+pub enum Floor {
+    /// A copy stops short of the reserve, so that the groups already here never notice it.
+    Copies = 5,
+    Additions = 4,
+    Members = 3,
+    Moderators = 2,
+}
+
+impl Reading {
+    pub(crate) fn room(self, floor: Floor) -> i64 {
+        self.slack_bytes - self.reserve_bytes / 4 * floor as i64
+    }
+
+    pub(crate) fn is_low(self) -> bool {
+        self.slack_bytes < LOW_RESERVES * self.reserve_bytes
+    }
+
+    /// After more commands, each of which is written twice: to the log, and to the store.
+    pub(crate) fn after(self, applied_bytes: u64) -> Self {
+        let bytes = applied_bytes as i64;
+        Self {
+            slack_bytes: self.slack_bytes - 2 * bytes,
+            held_bytes: self.held_bytes + bytes,
+            ..self
+        }
+    }
+
+    /// The room that a quorum has above `floor`.
+    pub(crate) fn quorum_room(self, peers: &[Peer], floor: Floor) -> i64 {
+        let own = self.room(floor);
+        let rooms = peers.iter().filter_map(|peer| match peer {
+            Peer::Unasked => Some(own),
+            Peer::Silent => None,
+            Peer::Heard(reading) => Some(reading.room(floor)),
+        });
+        match rooms.collect::<Vec<_>>()[..] {
+            [one, other] => own.clamp(one.min(other), one.max(other)),
+            [one] => own.min(one),
+            _ => own,
+        }
+    }
+
+    /// Whether this replica should leave the logs to the other two: holding what they hold would
+    /// take half of its reserve, and both are clearly better off.
+    pub(crate) fn should_sit_out(self, peers: &[Peer]) -> bool {
+        let [Peer::Heard(one), Peer::Heard(other)] = peers else { return false };
+        let caught_up = self.slack_bytes + self.held_bytes - one.held_bytes.min(other.held_bytes);
+        caught_up < self.reserve_bytes / 2
+            && caught_up + self.reserve_bytes / 4 < one.slack_bytes.min(other.slack_bytes)
+    }
+}

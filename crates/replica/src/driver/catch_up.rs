@@ -1,0 +1,171 @@
+//! Refills a replica from another. Slots are linked and refolded as in a handoff's copy.
+
+use std::cmp::Reverse;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use futures::future::join;
+use futures::{StreamExt, TryStreamExt, stream};
+use guildhall_machine::history::{Reach, Stream};
+use guildhall_machine::{Charge, Checked, Hashed, Manifest, TenureId, View};
+use guildhall_protocol::{Head, Positions, StreamId, Time, decode};
+
+use crate::holdings::Holdings;
+use crate::peer::{Part, PeerFrame, ReplicaRequest, ask_replica};
+
+const STREAMS_AT_ONCE: usize = 8;
+const PARTS_AHEAD: usize = 2;
+/// A stream's blocks are stored once it has this much in memory, or less at its end.
+const FLUSH_BYTES: usize = 8 << 20;
+const FLUSH_BYTES_LAST: usize = 128 << 10;
+
+struct CatchUp {
+    holdings: Arc<Holdings>,
+    local: View,
+    from: usize,
+    /// The machine's count of changes when this began.
+    applied: u64,
+    hold: Arc<()>,
+}
+
+/// The view that `manifest` describes, built on `local`.
+pub fn catch_up(
+    holdings: Arc<Holdings>,
+    local: View,
+    manifest: Bytes,
+    from: usize,
+) -> impl Future<Output = io::Result<(View, Arc<()>)>> {
+    let applied = holdings.applied.load(Ordering::SeqCst);
+    let hold = holdings.catching_up.clone();
+    let catch_up = Arc::new(CatchUp { holdings, local, from, applied, hold });
+    async move {
+        let threads = &catch_up.holdings.host.threads;
+        let decoded = threads.bulk(move || decode(&manifest)).await;
+        let Manifest { outline, accounts, owed } = decoded.map_err(io::Error::other)?;
+        let wanted = outline.streams().map(|(charge, head)| (charge.clone(), *head));
+        let mut wanted: Vec<_> = wanted.enumerate().collect();
+        // The longest first, so that it is not left to finish alone.
+        wanted.sort_by_key(|(_, (_, head))| Reverse(head.position));
+        let fetches = wanted.into_iter().map(|(index, (charge, head))| {
+            let (catch_up, now) = (catch_up.clone(), outline.time);
+            async move { io::Result::Ok((index, catch_up.stream(charge, head, now).await?)) }
+        });
+        let fetches: Vec<_> = fetches.collect();
+        let mut streams: Vec<(usize, Stream)> =
+            stream::iter(fetches).buffer_unordered(STREAMS_AT_ONCE).try_collect().await?;
+        streams.sort_by_key(|(index, _)| *index);
+        catch_up.holdings.fetched.lock().1.clear();
+        let (_, mut streams): (Vec<_>, Vec<_>) = streams.into_iter().unzip();
+        streams.iter_mut().zip(owed).for_each(|(stream, owed)| stream.owed = owed);
+        let view = threads.bulk(move || outline.filled(accounts, streams)).await;
+        Ok((view, catch_up.hold.clone()))
+    }
+}
+
+impl CatchUp {
+    /// The longest start of the stream that this replica has: its own, or an earlier try's.
+    fn base(&self, charge: &Charge, head: &Head, now: Time) -> Option<Stream> {
+        let space = charge.space(head.stream);
+        let own =
+            self.local.groups.get(&charge.id).and_then(|group| group.streams.get(&head.stream));
+        let (applied, fetched) = &mut *self.holdings.fetched.lock();
+        if std::mem::replace(applied, self.applied) != self.applied {
+            fetched.clear();
+        }
+        // A try that was made for a later time has forgotten retries that are still live.
+        let tried = fetched.get(&space).filter(|(time, _)| *time <= now).map(|(_, tried)| tried);
+        let bases = own.map(|own| &**own).into_iter().chain(tried);
+        let bases = bases.filter(|base| base.space == space && base.size() <= head.position + 1);
+        bases.max_by_key(|base| base.size()).cloned()
+    }
+
+    /// The stream up to `head`, as of the log's time `now`. Later parts are fetched and hashed
+    /// while an earlier one is folded.
+    async fn stream(
+        self: Arc<Self>,
+        charge: Arc<Charge>,
+        head: Head,
+        now: Time,
+    ) -> io::Result<Stream> {
+        let (threads, end) = (&self.holdings.host.threads, head.position + 1);
+        let mut stream = self.base(&charge, &head, now);
+        let start = stream.as_ref().map_or(0, Stream::size);
+        let group = charge.id.group;
+        let link = |(run, opening)| threads.bulk(move || Ok(Hashed::trusted(group, run, opening)));
+        let parts =
+            stream::try_unfold(start, |start| self.fetch(charge.id, head.stream, start..end));
+        let mut parts = parts.map_ok(link).try_buffered(PARTS_AHEAD).boxed();
+        let mut next = parts.try_next().await?;
+        while let Some(hashed) = next {
+            let born = hashed.run().born;
+            let base = stream.unwrap_or_else(|| {
+                Stream::new(charge.space(head.stream), group, head.stream, born)
+            });
+            let (catch_up, charge) = (self.clone(), charge.clone());
+            let import = move || catch_up.import(&charge, base, hashed, end, now);
+            let (imported, fetched) = join(threads.bulk(import), parts.try_next()).await;
+            (stream, next) = (Some(imported?), fetched?);
+        }
+        let whole = stream.filter(|whole| whole.tip().previous() == head.id);
+        whole.ok_or_else(|| io::Error::other("the copy ends at another head"))
+    }
+
+    /// The first part of `positions`, if there are any, and where the next begins.
+    async fn fetch(
+        &self,
+        tenure: TenureId,
+        stream: StreamId,
+        Positions { start, end }: Positions,
+    ) -> io::Result<Option<(Part, u64)>> {
+        if start >= end {
+            return Ok(None);
+        }
+        let Holdings { host, config, usage, .. } = &*self.holdings;
+        if usage.sits_out() {
+            return Err(io::Error::new(io::ErrorKind::StorageFull, "the copy would not fit"));
+        }
+        let request = ReplicaRequest::Slots { tenure, stream, start, end };
+        match ask_replica(host, config, self.from, &request).await {
+            Some(PeerFrame::Part((run, opening))) if run.start == start => {
+                let next = start + run.slots.count();
+                Ok(Some(((run, opening), next)))
+            }
+            _ => Err(io::Error::other("the other replica did not send the history")),
+        }
+    }
+
+    fn import(
+        &self,
+        charge: &Charge,
+        mut stream: Stream,
+        hashed: Hashed,
+        end: u64,
+        now: Time,
+    ) -> io::Result<Stream> {
+        let archive = &self.holdings.archive;
+        let checked = hashed.beyond(Some(&stream), archive, Reach::Bulk);
+        let Checked { run, links, cited } = checked.map_err(io::Error::other)?;
+        let imported = stream.import(&charge.chain, (&run.slots, &links), &cited, now, |_| {});
+        imported.map_err(io::Error::other)?;
+        if stream.unsaved_bytes()
+            >= if stream.size() == end { FLUSH_BYTES_LAST } else { FLUSH_BYTES }
+        {
+            let writer = archive.writer();
+            // A machine that has moved on may have purged a block that is about to be written.
+            if self.holdings.applied.load(Ordering::SeqCst) != self.applied {
+                return Err(io::Error::other(
+                    "the replica has applied commands since the copy began",
+                ));
+            }
+            self.holdings.strays.store(true, Ordering::SeqCst);
+            archive.flush(&mut stream, writer).map_err(io::Error::other)?;
+            let (applied, fetched) = &mut *self.holdings.fetched.lock();
+            if *applied == self.applied {
+                fetched.insert(stream.space, (now, stream.clone()));
+            }
+        }
+        Ok(stream)
+    }
+}

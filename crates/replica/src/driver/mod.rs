@@ -1,0 +1,184 @@
+//! Drives the replicated decisions from a log: applies commands, publishes views, saves checkpoints.
+
+mod catch_up;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use guildhall_machine::{Changes, Command, Manifest, Outcome, Saved, TenureId, View, period};
+use guildhall_protocol::limits::DEADLINE_S_MAX;
+use guildhall_protocol::{StreamId, Time, encode};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use crate::holdings::Holdings;
+
+/// A checkpoint is due after about this much log, or four times the last one's states, if more.
+const CHECKPOINT_BYTES: usize = 32 << 20;
+/// Or this long after the last, when there is something to erase.
+const CHECKPOINT_PAUSE: Duration = Duration::from_secs(10);
+/// Or once a stream has this many purged ranges to store. One purge may have to merge them all.
+const PENDING_RANGES_MAX: usize = 1 << 16;
+
+pub struct Machine {
+    view: View,
+    changes: Changes,
+    holdings: Arc<Holdings>,
+    opened_mark: Option<Vec<u8>>,
+    /// What the last checkpoint holds, and what the running one does.
+    saved: Arc<View>,
+    saving: Option<oneshot::Receiver<(View, Saved)>>,
+    saved_at: Instant,
+    bytes_since: usize,
+    /// A stream has reached [`PENDING_RANGES_MAX`] since the last checkpoint ended.
+    has_many_ranges: bool,
+    /// The streams that recent checkpoints wrote, each with that checkpoint's time.
+    written: VecDeque<(Time, TenureId, StreamId)>,
+}
+
+impl Machine {
+    pub fn new(holdings: Arc<Holdings>, opened_mark: Option<Vec<u8>>) -> Self {
+        let saved = holdings.view();
+        Self {
+            view: (*saved).clone(),
+            changes: Changes::default(),
+            holdings,
+            opened_mark,
+            saved,
+            saving: None,
+            saved_at: Instant::now(),
+            bytes_since: 0,
+            has_many_ranges: false,
+            written: VecDeque::new(),
+        }
+    }
+
+    /// Frees the retry indexes of streams that have fallen idle, so that all of them together hold
+    /// only the entries of the last few minutes.
+    fn forget_retries(&mut self) {
+        let now = self.view.time;
+        // The index rounds a withheld slot's deadline up, by as much again.
+        let is_old = |(time, ..): &mut (Time, _, _)| time.saturating_add(2 * DEADLINE_S_MAX) < now;
+        while let Some((_, id, name)) = self.written.pop_front_if(is_old) {
+            if let Some(stream) = self.view.stream_mut(id, name) {
+                stream.forget_retries(now);
+            }
+        }
+    }
+}
+
+impl guildhall_log::Machine for Machine {
+    type Outcome = Outcome;
+    /// With the catch-up's hold on the blocks that it stored.
+    type Staged = (View, Arc<()>);
+
+    fn opened_mark(&self) -> Option<Vec<u8>> {
+        self.opened_mark.clone()
+    }
+
+    fn apply(&mut self, time: Time, command: Bytes) -> Outcome {
+        self.holdings.applied.fetch_add(1, Ordering::SeqCst);
+        self.bytes_since += command.len();
+        self.holdings.usage.note_applied(command.len());
+        let (format, command) = Command::decode(&command).expect("a replica proposed the command");
+        self.view.replays_format1 = format == 1;
+        if period(time) != period(self.view.time) {
+            let sample = (period(time), Arc::new(self.view.clone()));
+            *self.holdings.comparison.sample.lock() = Some(sample);
+        }
+        self.view.apply(time, command, &mut self.changes)
+    }
+
+    fn apply_loss(&mut self) {
+        self.holdings.applied.fetch_add(1, Ordering::SeqCst);
+        self.view.hold(&mut self.changes);
+    }
+
+    fn publish(&mut self) {
+        if self.view.erasures != self.holdings.view().erasures {
+            let streams = self.changes.streams.iter();
+            let mut streams =
+                streams.filter_map(|(id, name)| self.view.groups.get(id)?.streams.get(name));
+            self.has_many_ranges |=
+                streams.any(|stream| stream.pending_ranges() >= PENDING_RANGES_MAX);
+        }
+        self.holdings.publish(Arc::new(self.view.clone()), std::mem::take(&mut self.changes));
+    }
+
+    fn wants_checkpoint(&self) -> bool {
+        let state_bytes = self.holdings.state_bytes.load(Ordering::Relaxed);
+        let erasing = self.awaits_erasure() || self.holdings.has_strays();
+        let rewriting = self.holdings.rewrite.load(Ordering::Relaxed);
+        // A copy that waits adds no more bytes, so it could never make a checkpoint due by those.
+        let has_waiting_copy =
+            self.view.unsaved_copies.keys().any(|id| self.view.awaits_checkpoint(*id));
+        // Replicas apply the same bytes, and should not all be busy saving at one moment.
+        let due_bytes = CHECKPOINT_BYTES.max(4 * state_bytes);
+        self.bytes_since >= due_bytes - due_bytes / 8 * self.holdings.config.replica
+            || self.has_many_ranges
+            || has_waiting_copy
+            || (erasing || rewriting) && self.saved_at.elapsed() >= CHECKPOINT_PAUSE
+    }
+
+    fn awaits_erasure(&self) -> bool {
+        self.view.erasures != self.saved.erasures
+    }
+
+    fn checkpoint(&mut self, mark: Vec<u8>) -> BoxFuture<'static, io::Result<()>> {
+        self.forget_retries();
+        let (mut view, last) = (self.view.clone(), self.saved.clone());
+        let (done, result) = oneshot::channel();
+        self.saving = Some(result);
+        (self.saved_at, self.bytes_since) = (Instant::now(), 0);
+        let (holdings, threads) = (self.holdings.clone(), self.holdings.host.threads.clone());
+        let applied_bytes = holdings.usage.applied_bytes();
+        let save = move || {
+            let saved = holdings.save(&view, &last, mark);
+            holdings.usage.note_checkpoint(applied_bytes, saved.is_ok());
+            let saved = saved.map_err(io::Error::other)?;
+            // The next checkpoint is compared with this view, which must not keep its blocks alive.
+            view.forget(&saved.streams);
+            let _ = done.send((view, saved));
+            Ok(())
+        };
+        Box::pin(async move { threads.bulk(save).await })
+    }
+
+    fn checkpoint_saved(&mut self) {
+        let Some(mut result) = self.saving.take() else { return };
+        let (view, Saved { streams, to_erase, .. }) =
+            result.try_recv().expect("the checkpoint succeeded");
+        self.view.forget(&streams);
+        self.written.extend(streams.iter().map(|(id, it)| (view.time, *id, it.tip().stream())));
+        self.view.forget_copies(&view);
+        self.has_many_ranges = false;
+        self.publish();
+        self.holdings.checkpointed(to_erase);
+        self.saved = Arc::new(view);
+    }
+
+    fn manifest(&self) -> Box<dyn FnOnce() -> Bytes + Send> {
+        let view = self.view.clone();
+        Box::new(move || encode(&Manifest::of(&view)).into())
+    }
+
+    fn fetch(&self, manifest: Bytes, from: usize) -> BoxFuture<'static, io::Result<Self::Staged>> {
+        Box::pin(catch_up::catch_up(self.holdings.clone(), self.view.clone(), manifest, from))
+    }
+
+    fn install(&mut self, (staged, _hold): Self::Staged) {
+        self.view = View { erasures: self.view.erasures + 1, ..staged };
+        self.holdings.applied.fetch_add(1, Ordering::SeqCst);
+        // The refill has stored purged blocks of its own, and kept no list of them.
+        self.holdings.refilled.store(true, Ordering::Relaxed);
+        self.changes.reset = true;
+        self.publish();
+    }
+}

@@ -1,0 +1,74 @@
+//! States that only a very large source of a handoff brings about.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use guildhall_log::Machine as _;
+use guildhall_machine::history::{Archive, BLOCK_SLOTS};
+use guildhall_machine::{Charge, Group, Incoming, Phase};
+use guildhall_protocol::{Facts, Hash, Slot, Slots, Succession, Time, encode};
+use guildhall_store::PackStore;
+use guildhall_testhost::{World, run};
+
+use super::*;
+use crate::fixture::*;
+
+const NOW: Time = 1_000_000;
+
+fn view_of(group: Group) -> View {
+    View { groups: [(group.id(), Arc::new(group))].into_iter().collect(), ..View::default() }
+}
+
+/// The machine of a handoff's target that has accepted the offer.
+fn target() -> (Machine, TenureId) {
+    let config = config();
+    let chain = chain();
+    let order = key(OWNER).sign(chain.order(key(SERVER).public()));
+    let succession = key(SERVER).sign(Succession { order, key: key(TENURE).public() });
+    let phase = Phase::Incoming(Incoming { source: config.hint(), succession, ready: None });
+    let id = TenureId::current(&chain).next();
+    let view = view_of(Group::new(Charge::new(id, 1, chain, key(TENURE), phase)));
+    let (host, directory) = (World::new(1).node("target:0").start(None), Path::new("/data"));
+    let store = PackStore::open(host.disk.clone(), directory, directory).unwrap();
+    let holdings = Holdings::new(
+        host,
+        Arc::new(config),
+        Arc::new(guildhall_tail::Fanout::new(1)),
+        Archive::new(Arc::new(store)),
+        view,
+    );
+    (Machine::new(Arc::new(holdings), None), id)
+}
+
+/// Imports purged messages, which are the smallest slots. The command is spelled out as the
+/// first release logged it, so that such a log stays readable.
+fn import_blocks(machine: &mut Machine, tenure: TenureId, count: u64) {
+    const TARGET: u8 = 7;
+    const IMPORT_UNLINKED: u8 = 1;
+    const WAIT: u8 = 0;
+    let stream = tenure.group.stream();
+    let start = machine.view.groups[&tenure].streams.get(&stream).map_or(0, |held| held.size());
+    let slot = Slot::Withheld { time: 0, author: Hash::ZERO, entry: Hash::ZERO, purge: 1 << 40 };
+    let slots = Slots::from_iter((0..count * BLOCK_SLOTS).map(|_| &slot));
+    let runs = vec![((stream, 0_u32, start, slots), BTreeMap::<u64, Facts>::new())];
+    let logged = encode(&(TARGET, tenure, 1_u64, IMPORT_UNLINKED, runs, WAIT));
+    assert!(matches!(machine.apply(NOW, logged.into()), Outcome::Done));
+}
+
+#[test]
+fn a_copy_that_waits_for_a_checkpoint_gets_one_however_large_the_states_are() {
+    run(async {
+        let (mut machine, id) = target();
+        machine.holdings.state_bytes.store(2 * CHECKPOINT_BYTES, Ordering::Relaxed);
+        while !machine.view.awaits_checkpoint(id) {
+            assert!(!machine.wants_checkpoint());
+            import_blocks(&mut machine, id, 512);
+        }
+        assert!(machine.wants_checkpoint());
+        machine.checkpoint(Vec::new()).await.unwrap();
+        machine.checkpoint_saved();
+        assert!(!machine.view.awaits_checkpoint(id) && !machine.wants_checkpoint());
+    });
+}

@@ -1,0 +1,307 @@
+//! What a dishonest source can try, one trick at a time and then at random.
+
+use std::sync::Arc;
+
+use guildhall_host::{Disk, Random};
+use guildhall_machine::{Command, Digest, Known, Outcome, Run, Then};
+use guildhall_protocol::{
+    Addressed, Content, FORMAT_VERSION, Hash, Record, Signature, Slot, Slots, StreamId,
+};
+use guildhall_testhost::{MemoryDisk, SeededRandom};
+
+use super::source::{NOW, Source, text};
+use super::target::{AHEAD_S, Target};
+use crate::fixture::*;
+
+fn disk() -> Arc<dyn Disk> {
+    MemoryDisk::new(1).mount()
+}
+
+/// A source whose guest has a circle with an invite, a target that holds it all, and the streams.
+fn copied() -> (Source, Target, [StreamId; 2]) {
+    let mut source = Source::new(NOW, FORMAT_VERSION);
+    let streams = [source.group().stream(), source.circle(GUEST)];
+    source.invite(streams[1], GUEST);
+    let mut target = Target::new(&source, disk);
+    assert!(target.takes(source.parts(), Then::Wait));
+    (source, target, streams)
+}
+
+fn activate(source: &mut Source, target: &mut Target) -> bool {
+    source.seal(SERVER);
+    target.takes(source.parts(), source.release())
+}
+
+fn refusal(source: &Source, target: &Target) -> String {
+    target.propose(source.parts(), Then::Wait).map(drop).unwrap_err()
+}
+
+#[test]
+fn random_scripts_break_nothing() {
+    let reached = (0..400).map(|seed| {
+        let mut bytes = [0; 250];
+        SeededRandom::new(seed).fill(&mut bytes);
+        std::panic::catch_unwind(|| super::import(&bytes, disk))
+            .unwrap_or_else(|_| panic!("seed {seed}"))
+    });
+    let reached: Vec<_> = reached.collect();
+    let taken: u32 = reached.iter().map(|it| it.taken).sum();
+    let refused: u32 = reached.iter().map(|it| it.refused).sum();
+    let activated = reached.iter().filter(|it| it.activated).count();
+    assert!(taken > 1000 && refused > 500 && activated > 50, "{taken} {refused} {activated}");
+}
+
+/// What a replica that restarted, and one that did not, make of an entry from a failed command.
+fn outcomes_after_a_failed_command() -> [String; 2] {
+    let (mut source, mut target, [stream, _]) = copied();
+    assert!(target.takes(Vec::new(), source.ready()));
+    let (mut fork, entry) = (source.clone(), source.sign(stream, GUEST, text("hello")));
+    fork.push(entry.clone());
+    assert!(!target.takes(fork.parts(), Then::Ready(Hash::ZERO)));
+    assert!(activate(&mut source, &mut target));
+    [target.restarted(), target].map(|mut replica| replica.write(entry.clone()))
+}
+
+#[test]
+fn an_entry_in_a_failed_command_is_new_to_every_replica() {
+    let [restarted, other] = outcomes_after_a_failed_command();
+    assert_eq!(restarted, other);
+    assert!(other.contains("New("));
+}
+
+#[test]
+fn with_the_planted_fault_it_is_a_retry_to_some() {
+    guildhall_machine::planted::set(Some(
+        guildhall_machine::planted::Fault::FailedImportLeavesRetries,
+    ));
+    let [restarted, other] = outcomes_after_a_failed_command();
+    guildhall_machine::planted::set(None);
+    assert!(restarted.contains("New(") && other.contains("Earlier("));
+}
+
+#[test]
+fn a_withheld_slot_stands_for_an_entry_on_all_replicas_or_none() {
+    let (mut source, mut target, [stream, _]) = copied();
+    let position = source.slots(stream).len() as u64;
+    source.time += 350;
+    let entry = source.sign(stream, GUEST, text("hello"));
+    let hash = entry.entry.hashes(source.group(), stream).entry;
+    let slot = Slot::Withheld { time: NOW, author: Hash::ZERO, entry: hash, purge: position + 1 };
+    let mut part = source.part(stream, position..position);
+    part.0.slots = Slots::from_iter([&slot]);
+    assert!(target.takes(vec![part], Then::Wait));
+    target.time += 350;
+    assert!(target.takes(Vec::new(), Then::Wait));
+    let sent = [entry];
+    assert!(target.restarted().describe(&sent) == target.describe(&sent));
+}
+
+/// A history in which the owner wrote a message, and a fork in which the guest wrote and retracted
+/// it. From the retraction on, each has the same slots.
+fn forks() -> ([Source; 2], Target, StreamId) {
+    let (mut truth, target, [stream, _]) = copied();
+    let (mut fork, position) = (truth.clone(), truth.slots(stream).len() as u64);
+    truth.commit(stream, OWNER, text("the owner's"));
+    fork.commit(stream, GUEST, text("the guest's"));
+    assert!(fork.retract(stream, GUEST, position));
+    ([truth, fork], target, stream)
+}
+
+#[test]
+fn a_retraction_is_judged_by_the_slot_that_is_held() {
+    let ([truth, fork], mut target, _) = forks();
+    assert!(target.takes(truth.parts(), Then::Wait));
+    let lie = target.propose(fork.parts(), Then::Wait).unwrap();
+    assert!(matches!(target.apply(&lie), Outcome::Rejected));
+}
+
+#[test]
+fn a_run_that_was_overtaken_in_the_log_is_not_imported() {
+    let ([truth, fork], mut target, stream) = forks();
+    let lie = target.propose(fork.parts(), Then::Wait).unwrap();
+    assert!(target.takes(truth.parts(), Then::Wait));
+    assert!(matches!(target.apply(&lie), Outcome::NotNow));
+    let refilled = target.refilled(1 << 20);
+    assert_eq!(refilled.group().unwrap().streams[&stream].size(), truth.slots(stream).len() as u64);
+}
+
+#[test]
+fn no_kind_of_forged_entry_is_imported() {
+    let (source, target, [stream, circle]) = copied();
+    let (group, user) = (source.group(), key(STRANGER).public());
+    let uninvited =
+        |stream| match Content::join(group, stream, &key(STRANGER), user, <_>::default()) {
+            Content::Join { proof, profile, .. } => {
+                Content::Join { invite: key(INVITE).public(), proof, profile }
+            }
+            _ => unreachable!(),
+        };
+    for (stream, who, content) in [
+        (stream, STRANGER, uninvited(stream)),
+        (circle, STRANGER, uninvited(circle)),
+        (circle, GUEST, Content::Offer { user }),
+        (stream, OWNER, Content::Kick { user: key(GUEST).public() }),
+        (stream, OWNER, Content::Purge { ranges: vec![0..1, 2..3] }),
+        (stream, OWNER, text("I never said this")),
+    ] {
+        let (mut source, why) = (source.clone(), format!("{content:?}"));
+        let mut addressed = source.sign(stream, who, content);
+        if who != STRANGER {
+            addressed.entry.signature = Signature::ZERO;
+        }
+        assert!(source.push(addressed), "{why}");
+        assert_eq!(refusal(&source, &target), "an entry is not signed by its author", "{why}");
+    }
+}
+
+#[test]
+fn a_commit_dated_far_ahead_is_refused() {
+    let (mut source, mut target, [_, circle]) = copied();
+    source.time = NOW + AHEAD_S;
+    source.commit(circle, GUEST, text("soon"));
+    assert!(target.takes(source.parts(), source.ready()));
+    source.time += 1;
+    source.seal(SERVER);
+    assert_eq!(refusal(&source, &target), "a commit is dated 1 s later than this server accepts");
+    target.time += 1;
+    assert!(target.takes(source.parts(), source.release()));
+}
+
+#[test]
+fn a_stream_must_begin_as_one_of_the_groups() {
+    let source = Source::new(NOW, FORMAT_VERSION);
+    let (target, stream) = (Target::new(&source, disk), source.group().stream());
+    let [mut withheld, mut late, mut renamed] = [(); 3].map(|()| source.part(stream, 0..1));
+    let slot = Slot::Withheld { time: 0, author: Hash::ZERO, entry: Hash::ZERO, purge: 9 };
+    (withheld.0.stream, withheld.0.slots) = (StreamId([7; 32]), Slots::from_iter([&slot]));
+    (late.0.born, renamed.0.stream) = (1, StreamId([7; 32]));
+    for part in [withheld, late] {
+        let refusal = target.propose(vec![part], Then::Wait).map(drop).unwrap_err();
+        assert!(refusal.starts_with("a stream does not begin"), "{refusal}");
+    }
+    assert!(!target.clone().takes(vec![renamed], Then::Wait));
+}
+
+#[test]
+fn a_copy_is_ready_only_if_its_streams_agree_with_each_other_and_with_the_chain() {
+    type Change = fn(&mut Source, [StreamId; 2]) -> bool;
+    let stranger_in_circle: Change = |it, [_, circle]| it.join(circle, STRANGER);
+    let stranger_in_group: Change = |it, [stream, _]| it.join(stream, STRANGER);
+    let kick: Change =
+        |it, [stream, _]| it.commit(stream, OWNER, Content::Kick { user: key(GUEST).public() });
+    let removal: Change =
+        |it, [_, circle]| it.commit(circle, TENURE, Content::Removal { user: key(GUEST).public() });
+    let pass_ownership: Change = |it, [stream, _]| {
+        let user = key(GUEST).public();
+        let record = Some(key(OWNER).sign(it.chain.owner_change(user)));
+        it.commit(stream, OWNER, Content::PassOwnership { user, record })
+    };
+    let cases: [(&str, &[Change], bool); 5] = [
+        ("a stranger in a circle", &[stranger_in_circle], false),
+        ("a circle ahead of its group", &[stranger_in_circle, stranger_in_group], true),
+        ("a kick with no removal", &[kick], false),
+        ("a group ahead of its circle", &[kick, removal], true),
+        ("an owner whom the chain lacks", &[pass_ownership], false),
+    ];
+    for (why, changes, is_sound) in cases {
+        for restarts in [false, true] {
+            let (mut source, mut target, streams) = copied();
+            for change in changes {
+                assert!(change(&mut source, streams), "{why}");
+                assert!(target.takes(source.parts(), Then::Wait), "{why}");
+                target = if restarts { target.restarted() } else { target };
+            }
+            assert_eq!(target.takes(Vec::new(), source.ready()), is_sound, "{why}");
+            assert!(!is_sound || activate(&mut source, &mut target), "{why}");
+        }
+    }
+}
+
+#[test]
+fn a_ready_copy_takes_nothing_but_its_seals() {
+    let (mut source, mut target, [stream, _]) = copied();
+    assert!(target.takes(Vec::new(), source.ready()));
+    let [mut longer, mut wider, mut misnamed] = [(); 3].map(|()| source.clone());
+    longer.commit(stream, OWNER, text("one more thing"));
+    wider.circle(OWNER);
+    misnamed.seal(STRANGER);
+    for mut fork in [longer, wider, misnamed] {
+        assert!(!target.takes(fork.parts(), Then::Wait));
+        assert!(!activate(&mut fork, &mut target));
+    }
+    assert!(activate(&mut source, &mut target));
+}
+
+/// The group as a former owner and a former authority can continue it: with another owner record.
+fn forked(source: &Source, owner: u8) -> Source {
+    let change = key(OWNER).sign(source.chain.owner_change(key(owner).public()));
+    let chain = (*source.chain).clone().appended(&[Record::owner(change, &key(TENURE))]);
+    let mut fork = source.clone();
+    fork.chain = Arc::new(chain.unwrap());
+    fork
+}
+
+#[test]
+fn an_offer_from_a_fork_of_the_chain_erases_no_ready_copy() {
+    let source = Source::new(NOW, FORMAT_VERSION);
+    let (mut truth, fork) = (forked(&source, OWNER), forked(&source, STRANGER));
+    let mut target = Target::new(&truth, disk);
+    assert!(target.takes(truth.parts(), truth.ready()));
+    assert!(matches!(target.offer(&fork, 2), Outcome::NotNow));
+    assert!(matches!(target.clone().offer(&truth, 2), Outcome::Done));
+    assert!(activate(&mut truth, &mut target));
+}
+
+#[test]
+fn a_fork_that_is_filed_during_the_copy_cannot_halt_the_tenure() {
+    let (mut source, mut target, [stream, _]) = copied();
+    let learn = |fork: &Source| Command::Learn(Known { chain: fork.chain.clone(), card: None });
+    let fork = forked(&source, OWNER);
+    target.apply(&learn(&fork));
+    assert!(target.takes(Vec::new(), source.ready()) && activate(&mut source, &mut target));
+    let filed = &target.view.directory.get(&source.group()).unwrap().chain;
+    assert_eq!(*filed, target.group().unwrap().charge.chain);
+    let entry: Addressed = source.sign(stream, OWNER, text("hello"));
+    assert!(target.write(entry).contains("New("));
+}
+
+#[test]
+fn a_copy_that_puts_a_user_in_too_many_circles_is_refused() {
+    let (mut source, mut target, _) = copied();
+    let mut takes = |count| {
+        let circles = Vec::from_iter((0..count).map(|_| source.circle(GUEST)));
+        target.takes(circles.into_iter().map(|id| source.part(id, 0..1)).collect(), Then::Wait)
+    };
+    assert!(takes(4095) && !takes(1));
+}
+
+#[test]
+fn a_copy_of_few_large_messages_waits_for_a_checkpoint() {
+    let (mut source, mut target, [stream, _]) = copied();
+    let (body, mut count) = ("x".repeat(60_000), 0);
+    while !target.view.awaits_checkpoint(target.id) {
+        assert!(count * body.len() < 128 << 20);
+        let start = source.slots(stream).len() as u64;
+        count += (0..64).filter(|_| source.commit(stream, OWNER, text(&body))).count();
+        let slots = Slots::from_iter(&source.slots(stream)[start as usize..]);
+        assert!(target.takes(vec![(Run { stream, born: 0, start, slots }, None)], Then::Wait));
+    }
+}
+
+#[test]
+fn a_digest_costs_only_what_changed_and_does_not_depend_on_how_it_was_reached() {
+    let (mut source, mut target, [_, circle]) = copied();
+    (0..500).for_each(|_| _ = source.circle(OWNER));
+    assert!(target.takes(source.parts(), source.ready()) && activate(&mut source, &mut target));
+    let mut digest = Digest::default();
+    assert!(digest.move_to(Arc::new(target.view.clone())) > 500);
+    let before = digest.sum();
+    target.write(source.sign(circle, GUEST, text("hello")));
+    assert_eq!(digest.move_to(Arc::new(target.view.clone())), 4);
+    assert_ne!(digest.sum(), before);
+    for replica in [target.restarted(), target.refilled(1 << 20)] {
+        let mut fresh = Digest::default();
+        fresh.move_to(Arc::new(replica.view));
+        assert_eq!(fresh.sum(), digest.sum());
+    }
+}

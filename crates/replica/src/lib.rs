@@ -1,0 +1,50 @@
+//! One replica of a server, as its home and its authority share it: the logs and what they hold,
+//! the disk under them, and the limits on work. It reaches the world only through a
+//! [`guildhall_host::Host`].
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `config`, `open`, `replica` | What an operator sets, and starting and stopping |
+//! | `shard`, `driver`, `holdings` | One log, what applies it and saves checkpoints, and the result |
+//! | `directory` | The chains that this server knows |
+//! | `admission`, `signatures` | Limits on work in progress, and signatures checked in batches |
+//! | `disk`, `space` | Measuring the disk, and keeping its reserve |
+//! | `answer`, [`peer`], `versions` | How a call ends, and what servers say to each other |
+//! | [`upkeep`] | Retention, erasure, repair and comparison |
+//! | [`seed`] | Builds a replica's data offline |
+
+#![allow(missing_docs, reason = "a part of guildhall-server, which may change in any release")]
+
+mod admission;
+mod answer;
+mod config;
+#[cfg(test)]
+mod costs;
+mod directory;
+mod disk;
+mod driver;
+#[cfg(any(test, feature = "fuzzing"))]
+mod fixture;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
+mod holdings;
+mod open;
+pub mod peer;
+mod replica;
+pub mod seed;
+mod shard;
+mod signatures;
+mod space;
+pub mod upkeep;
+mod versions;
+
+pub use admission::{COPY_PIECES_MAX, Load, SNAPSHOT_PART_BYTES, Ticket};
+pub use answer::{Answer, Early, bad_request, one, respond};
+pub use config::{Allow, Config};
+pub use disk::Floor;
+pub use open::OpenError;
+pub use replica::Replica;
+pub use shard::Shard;
+pub use signatures::BATCH_CLAIMS;
+pub use space::{Booking, COMMAND_BYTES, DiskStatus};
+pub use versions::{Build, Mismatches};

@@ -1,0 +1,182 @@
+//! What servers say to each other, and replicas to their fellows.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use guildhall_host::{Call, Frames, Host, Lane, Route};
+use guildhall_machine::history::{Block, ReadError, Reader};
+use guildhall_machine::{Refused, Run, TenureId, Then};
+use guildhall_protocol::limits::FRAME_BYTES_MAX;
+use guildhall_protocol::{
+    Card, DecodeError, Frame, Hash, Hint, Opening, Order, Positions, Record, Signature, Signed,
+    StreamId, Succession, WIRE_VERSION, decode_message, decode_versioned, encode, encode_versioned,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Config;
+use crate::disk::Reading;
+
+/// The first byte of a [`PeerFrame`], which no client frame starts with.
+const PEER_TAG: u8 = 0x7f;
+/// The first byte of a [`ReplicaRequest`]. Lower ones are the numbers of logs.
+pub const REPLICA_TAG: u8 = 0xff;
+const REPLICA_WAIT: Duration = Duration::from_secs(10);
+
+/// From one side of a handoff to the other, which knows the caller's key from TLS.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[doc(hidden)]
+pub enum PeerRequest {
+    /// By a handoff's source, as often as it likes: take the group.
+    Offer { attempt: u64, records: Vec<Record>, order: Signed<Order>, source: Hint },
+    /// By a handoff's source: more history, and perhaps the next step.
+    Copy { tenure: TenureId, attempt: u64, runs: Vec<Part>, then: Then },
+    /// By a handoff's source: is the tenure active on all three replicas?
+    Settled { tenure: TenureId },
+    /// By a handoff's target: what became of the attempt to begin this tenure?
+    Fate { tenure: TenureId, attempt: u64 },
+    /// By a handoff's source, before it asks for Ready: entries that must stay refused.
+    Refusals { tenure: TenureId, attempt: u64, rows: Vec<Refused> },
+    /// By a handoff's source, once the target has accepted: is there room for this much more?
+    Fits { tenure: TenureId, attempt: u64, bytes: u64 },
+    /// By a handoff's source: where the homes in the roster can be called.
+    Cards { tenure: TenureId, attempt: u64, cards: Vec<Arc<Signed<Card>>> },
+}
+
+#[doc(hidden)]
+impl PeerRequest {
+    pub fn to_bytes(&self) -> Bytes {
+        encode_versioned(self)
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        decode_versioned(bytes)
+    }
+}
+
+/// By period: the digest of the state just before the period's first command.
+pub type Digests = BTreeMap<u32, Hash>;
+
+/// A run, and the opening of its first whole block.
+pub type Part = (Run, Option<Opening>);
+
+/// The first slots of `positions`, for a handoff's target or a replica that is catching up.
+pub fn part(
+    reader: &Reader<'_>,
+    stream: StreamId,
+    positions: Positions,
+    bytes_max: usize,
+) -> Result<Part, ReadError> {
+    let start = positions.start;
+    let (slots, opening) = reader.run(positions, bytes_max)?;
+    Ok((Run { stream, born: reader.born(start)?, start, slots }, opening))
+}
+
+/// From one replica to another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[doc(hidden)]
+pub enum ReplicaRequest {
+    /// Slots of a stream, from `start` and short of `end`, for a replica that is catching up.
+    Slots { tenure: TenureId, stream: StreamId, start: u64, end: u64 },
+    /// A current copy of a block, for a replica whose own is damaged.
+    Block { tenure: TenureId, stream: StreamId, index: u64 },
+    /// Has this replica activated the tenure?
+    Holds { tenure: TenureId },
+    /// Are this replica's logs and stores whole, and its own?
+    Intact,
+    /// The latest digests of the state of one log.
+    Digests { log: u8 },
+    /// Tell the homes that follow the tenure which server is about to take the group.
+    Announce { tenure: TenureId, successor: Signed<Card> },
+    /// The room that replica `from` has, and a question about the answerer's.
+    Space { from: usize, reading: Reading },
+}
+
+/// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[doc(hidden)]
+pub enum PeerFrame {
+    Yes,
+    No,
+    /// The target's key, its addresses, and how much of each stream it has.
+    Accepted {
+        succession: Signed<Succession>,
+        card: Signed<Card>,
+        sizes: Vec<(StreamId, u64)>,
+    },
+    /// The new tenure's signature over the digest of the final heads, which are safe on a quorum.
+    Ready {
+        heads: Hash,
+        signature: Signature,
+    },
+    Part(Part),
+    Block(Block),
+    Digests(Digests),
+    Space(Reading),
+}
+
+#[doc(hidden)]
+impl PeerFrame {
+    pub fn to_bytes(&self) -> Bytes {
+        let slots = match self {
+            Self::Part((Run { slots, .. }, _)) => slots.0.len(),
+            _ => 0,
+        };
+        Frame::prefixed(&(PEER_TAG, self), slots + 256)
+    }
+}
+
+impl From<PeerFrame> for crate::answer::Early {
+    fn from(frame: PeerFrame) -> Self {
+        Self(frame.to_bytes())
+    }
+}
+
+/// A frame from another server.
+#[doc(hidden)]
+pub enum Heard {
+    Peer(PeerFrame),
+    Client(Frame),
+}
+
+#[doc(hidden)]
+impl Heard {
+    pub fn from_prefixed(frame: &[u8]) -> Option<Self> {
+        match frame.get(4..)? {
+            [PEER_TAG, rest @ ..] => decode_message(rest).ok().map(Self::Peer),
+            whole => decode_message(whole).ok().map(Self::Client),
+        }
+    }
+}
+
+/// Asks a fellow replica. `None` if it gave no answer in time.
+pub async fn ask_replica(
+    host: &Host,
+    config: &Config,
+    replica: usize,
+    request: &ReplicaRequest,
+) -> Option<PeerFrame> {
+    let call = Call {
+        server: config.key.public().0,
+        address: config.replicas.get(replica)?.as_str().into(),
+        lane: Lane::Copy,
+        route: Route::Replica,
+        body: encode(&(REPLICA_TAG, WIRE_VERSION, request)).into(),
+    };
+    let answer = async {
+        let mut frames = Frames::new(host.net.call(call).await.ok()?, FRAME_BYTES_MAX);
+        match Heard::from_prefixed(&frames.next_prefixed().await.ok()??)? {
+            Heard::Peer(frame) => Some(frame),
+            Heard::Client(_) => None,
+        }
+    };
+    tokio::time::timeout(REPLICA_WAIT, answer).await.ok()?
+}
+
+/// Whether every fellow replica answers `request` with a yes.
+pub async fn all_replicas_say(host: &Host, config: &Config, request: &ReplicaRequest) -> bool {
+    let answers = config.peers().map(|peer| ask_replica(host, config, peer, request));
+    let answers = futures::future::join_all(answers).await;
+    answers.iter().all(|answer| matches!(answer, Some(PeerFrame::Yes)))
+}

@@ -1,0 +1,133 @@
+//! A running replica: the parts that its home and its authority share.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use futures::future::{join_all, try_join_all};
+use guildhall_host::Host;
+use guildhall_machine::Known;
+use guildhall_protocol::{Card, GroupId, Signed};
+use guildhall_tail::Fanout;
+use parking_lot::{Mutex, RwLock};
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+
+use crate::admission::Admission;
+use crate::disk::Volumes;
+use crate::open::open_shard;
+use crate::shard::Shard;
+use crate::signatures::Signatures;
+use crate::space::Space;
+use crate::versions::Versions;
+use crate::{Config, OpenError};
+
+/// See the module.
+pub struct Replica {
+    pub host: Host,
+    pub config: Arc<Config>,
+    pub shards: Vec<Shard>,
+    pub signatures: Signatures,
+    pub admission: Admission,
+    pub space: Space,
+    pub versions: Versions,
+    pub fanout: Arc<Fanout>,
+    /// Chains that were just learned, and are still on their way into the log.
+    pub(crate) learning: RwLock<BTreeMap<GroupId, Arc<Known>>>,
+    pub(crate) chain_listener: OnceLock<Box<dyn Fn(GroupId) + Send + Sync>>,
+    card: Mutex<Signed<Card>>,
+    /// Shared tasks run here even when a history thread starts them.
+    live: Handle,
+    stop: CancellationToken,
+}
+
+fn sign_card(config: &Config, serial: u64) -> Signed<Card> {
+    let (name, web) = (config.name.clone(), config.web.clone());
+    config.key.sign(Card { hint: config.hint(), serial, name, web })
+}
+
+impl Replica {
+    /// Opens the data. If damage makes the opening wait, `report` is told in words.
+    pub async fn open(
+        host: Host,
+        config: Config,
+        report: impl Fn(String),
+    ) -> Result<Arc<Self>, OpenError> {
+        config.check(&host)?;
+        let card = sign_card(&config, 0);
+        if !card.is_valid() {
+            return Err(OpenError::Config("the server's name or web address is too long".into()));
+        }
+        Admission::announce_counters();
+        for name in
+            ["authority_requests", "snapshots", "pages", "cached_slots_served", "trunk_openings"]
+        {
+            metrics::counter!(format!("guildhall_{name}_total")).increment(0);
+        }
+        let config = Arc::new(config);
+        let (disk, shared) = (host.disk.clone(), config.clone());
+        let volumes = host.threads.blocking(move || Volumes::open(disk, &shared)).await;
+        let volumes = Arc::new(volumes.map_err(OpenError::Space)?);
+        let (live, stop) = (Handle::current(), CancellationToken::new());
+        let fanout = Arc::new(Fanout::new(live.metrics().num_workers()));
+        let open = |log| open_shard(&host, &config, &volumes, log, &fanout, &report);
+        let shards = try_join_all((0..config.logs).map(open)).await?;
+        let measured = shards.clone();
+        let space = host.threads.blocking(move || Space::new(volumes, measured)).await;
+        let space = space.map_err(OpenError::Space)?;
+        let replica = Arc::new(Self {
+            space,
+            host,
+            config,
+            shards,
+            signatures: Signatures::default(),
+            admission: Admission::default(),
+            versions: Versions::new(),
+            fanout,
+            learning: RwLock::default(),
+            chain_listener: OnceLock::new(),
+            card: Mutex::new(card),
+            live,
+            stop,
+        });
+        for _ in 0..replica.live.metrics().num_workers() {
+            replica.spawn(replica.signatures.worker());
+        }
+        replica.spawn(replica.fanout.clone().run());
+        replica.spawn(replica.clone().date_card());
+        let shared = replica.clone();
+        replica.spawn(async move { shared.space.keep_measuring().await });
+        for (index, peer) in replica.config.peers().enumerate() {
+            let shared = replica.clone();
+            replica.spawn(async move { shared.space.keep_exchanging(index, peer).await });
+        }
+        Ok(replica)
+    }
+
+    /// Ends all tasks, and closes the logs.
+    pub async fn stop(&self) {
+        self.stop.cancel();
+        join_all(self.shards.iter().map(|shard| shard.log.shutdown())).await;
+    }
+
+    /// Runs `task` on the live threads until it ends or the server stops.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.live.spawn(self.stop.clone().run_until_cancelled_owned(task));
+    }
+
+    pub fn shard(&self, group: GroupId) -> &Shard {
+        &self.shards[self.config.log_of(group)]
+    }
+
+    pub fn card(&self) -> Signed<Card> {
+        self.card.lock().clone()
+    }
+
+    /// The agreed time of this start is the card's serial, so new addresses replace old ones.
+    async fn date_card(self: Arc<Self>) {
+        self.shards[0].until_confirmed().await;
+        // The local clock orders two starts within one second, and can add no more than that.
+        let agreed_ms = u64::from(self.shards[0].log.now()) * 1000;
+        let serial = (self.host.clock.wall().as_millis() as u64).clamp(agreed_ms, agreed_ms + 999);
+        *self.card.lock() = sign_card(&self.config, serial);
+    }
+}

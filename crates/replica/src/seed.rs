@@ -1,0 +1,168 @@
+//! Builds a replica's data offline, through the same fold and store as a running server.
+//!
+//! The result can be copied to make the other two replicas. Signatures are not checked.
+
+use std::sync::Arc;
+
+use guildhall_host::Disk;
+use guildhall_machine::history::{Archive, Reach, Reader, Stream};
+use guildhall_machine::{Changes, Charge, Group, Known, Outcome, Phase, TenureId, View};
+use guildhall_protocol::{
+    Card, Chain, Entry, Header, PublicKey, Refusal, SecretKey, Signed, StreamId, Tip,
+};
+use guildhall_store::{PackStore, StoreError};
+use parking_lot::Mutex;
+
+use crate::Config;
+
+/// A stream's blocks are stored once it has this many in memory.
+const FLUSH_BLOCKS: usize = 1024;
+/// A finished stream with fewer waits for the final checkpoint.
+const FLUSH_BLOCKS_LAST: usize = 32;
+
+/// Why seeding failed.
+#[derive(Debug, thiserror::Error)]
+pub enum SeedError {
+    /// The fold refused an entry.
+    #[error("the entry was refused: {0}")]
+    Refused(#[from] Refusal),
+    /// The disk failed.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The handle or the key is registered already.
+    #[error("the handle is taken, or the key already has another")]
+    HandleTaken,
+    /// The directory is not new.
+    #[error("the directory already holds data")]
+    NotEmpty,
+}
+
+/// One replica's data, being built.
+pub struct Seed {
+    disk: Arc<dyn Disk>,
+    config: Config,
+    archives: Vec<Arc<Archive>>,
+    views: Mutex<Vec<View>>,
+    groups: Mutex<Vec<GroupSeed>>,
+}
+
+/// A group that the server will govern.
+#[derive(Clone)]
+pub struct GroupSeed {
+    charge: Arc<Charge>,
+    archive: Arc<Archive>,
+    finished: Arc<Mutex<Vec<Stream>>>,
+}
+
+/// One of its streams.
+pub struct StreamSeed {
+    group: GroupSeed,
+    stream: Stream,
+}
+
+impl Seed {
+    /// Starts on the directories of `config`.
+    pub fn create(disk: Arc<dyn Disk>, config: &Config) -> Result<Self, SeedError> {
+        let archive = |log| {
+            let [current, sealed] = config.store_directories(log);
+            let archive = Archive::new(Arc::new(PackStore::open(disk.clone(), &current, &sealed)?));
+            archive.store.spaces().is_empty().then(|| Arc::new(archive)).ok_or(SeedError::NotEmpty)
+        };
+        let archives = (0..config.logs).map(archive).collect::<Result<Vec<_>, _>>()?;
+        let views = Mutex::new(vec![View::default(); archives.len()]);
+        Ok(Self { disk, config: config.clone(), archives, views, groups: Mutex::default() })
+    }
+
+    /// Registers a user.
+    pub fn register(&self, user: PublicKey, handle: String) -> Result<(), SeedError> {
+        let outcome = self.views.lock()[0].register(user, handle);
+        matches!(outcome, Outcome::Done).then_some(()).ok_or(SeedError::HandleTaken)
+    }
+
+    /// Files a chain, with the card of its last server, in the directory.
+    pub fn learn(&self, chain: Chain, card: Option<Signed<Card>>) {
+        let log = self.config.log_of(chain.group());
+        self.views.lock()[log]
+            .learn(Known { chain: Arc::new(chain), card }, &mut Changes::default());
+    }
+
+    /// Adds a group whose last tenure is this server's, with that tenure's `key`.
+    pub fn group(&self, chain: Chain, key: SecretKey) -> GroupSeed {
+        self.learn(chain.clone(), None);
+        let archive = self.archives[self.config.log_of(chain.group())].clone();
+        let charge =
+            Charge::new(TenureId::current(&chain), 0, Arc::new(chain), key, Phase::Serving);
+        let group = GroupSeed { charge: Arc::new(charge), archive, finished: Arc::default() };
+        self.groups.lock().push(group.clone());
+        group
+    }
+
+    /// Writes the checkpoints and the logs. Streams that were not finished are left out.
+    pub fn finish(self) -> Result<(), SeedError> {
+        let mut views = self.views.into_inner();
+        for GroupSeed { charge, finished, .. } in self.groups.into_inner() {
+            let view = &mut views[self.config.log_of(charge.id.group)];
+            let streams = std::mem::take(&mut *finished.lock());
+            view.time = streams.iter().map(|stream| stream.tip().time()).fold(view.time, u32::max);
+            let streams =
+                streams.into_iter().map(|stream| (stream.tip().stream(), Arc::new(stream)));
+            view.groups.insert(charge.id, Arc::new(Group::with_streams(charge, streams.collect())));
+        }
+        for (log, (view, archive)) in (0..).zip(views.iter().zip(&self.archives)) {
+            let (directory, replicas) =
+                (self.config.log_directory(log), self.config.replicas.len());
+            let mark = guildhall_log::seed(&*self.disk, &directory, replicas, view.time);
+            guildhall_machine::save(
+                archive,
+                view,
+                &View::default(),
+                mark.map_err(StoreError::Io)?,
+                true,
+            )?;
+            archive.store.erase()?;
+        }
+        Ok(())
+    }
+}
+
+impl GroupSeed {
+    /// Starts a stream whose first commit is in `tenure`.
+    pub fn stream(&self, id: StreamId, tenure: u32) -> StreamSeed {
+        let stream = Stream::new(self.charge.space(id), self.charge.id.group, id, tenure);
+        StreamSeed { group: self.clone(), stream }
+    }
+}
+
+impl StreamSeed {
+    /// The stream's end so far.
+    pub fn tip(&self) -> &Tip {
+        self.stream.tip()
+    }
+
+    /// Commits `entry` at `time`. Seals and purges are entries like any other.
+    pub fn commit(&mut self, entry: Entry, time: u32) -> Result<Header, SeedError> {
+        let GroupSeed { charge, archive, .. } = &self.group;
+        let facts = |position| Reader::new(&self.stream, archive, Reach::Bulk).facts(position);
+        let cited = entry.content.cites().map(facts).transpose();
+        let cited = cited.map_err(|error| StoreError::Damaged(error.to_string()))?.flatten();
+        let hashes = entry.hashes(charge.id.group, self.tip().stream());
+        let header = self.stream.commit(&charge.chain, entry, &hashes, time, cited)?;
+        self.flush(FLUSH_BLOCKS)?;
+        Ok(header)
+    }
+
+    fn flush(&mut self, blocks: usize) -> Result<(), StoreError> {
+        let archive = &self.group.archive;
+        match self.stream.unsaved_blocks() >= blocks {
+            true => archive.flush(&mut self.stream, archive.writer()),
+            false => Ok(()),
+        }
+    }
+
+    /// Adds the stream to its group, unless it is empty.
+    pub fn finish(mut self) -> Result<(), SeedError> {
+        self.flush(FLUSH_BLOCKS_LAST)?;
+        self.group.finished.lock().extend(Some(self.stream).filter(|stream| stream.size() > 0));
+        Ok(())
+    }
+}

@@ -1,0 +1,55 @@
+//! One log with the groups that go through it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use guildhall_log::{Log, Phase, Status, Unavailable};
+use guildhall_machine::{Command, Outcome, View};
+use tokio::time::sleep;
+
+use crate::driver::Machine;
+use crate::holdings::Holdings;
+
+const CONFIRM_PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Clone)]
+pub struct Shard {
+    pub holdings: Arc<Holdings>,
+    pub log: Log<Machine>,
+}
+
+impl Shard {
+    pub fn view(&self) -> Arc<View> {
+        self.holdings.view()
+    }
+
+    /// A view that holds everything committed before the call.
+    pub async fn confirmed_view(&self) -> Result<Arc<View>, Unavailable> {
+        self.log.confirm().await?;
+        Ok(self.view())
+    }
+
+    /// Waits, however long it takes, until this replica could answer a read.
+    pub async fn until_confirmed(&self) {
+        while self.log.confirm().await.is_err() {
+            sleep(CONFIRM_PAUSE).await;
+        }
+    }
+
+    /// The log's status, in which a replica that is still applying entries is catching up.
+    pub fn status(&self) -> Status {
+        let mut status = self.log.status();
+        if status.available && !self.holdings.keeps_up.load(Ordering::Relaxed) {
+            status.available = false;
+            if status.phase == Phase::Ready {
+                status.phase = Phase::CatchingUp;
+            }
+        }
+        status
+    }
+
+    pub async fn propose(&self, command: &Command) -> Result<Outcome, Unavailable> {
+        self.log.propose(command.encode()).await
+    }
+}

@@ -1,0 +1,240 @@
+//! Keeps a reserve of disk, so that a full server can still be read, moderated and emptied.
+//!
+//! Room is judged before a command is proposed, never in the machine, and by the second roomiest
+//! replica. Whatever only adds stops at the reserve. What removes may enter it, within an allowance
+//! for its author and down to a floor for their role. The server's own commands always pass.
+
+mod watch;
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use guildhall_host::Host;
+use guildhall_machine::{Group, Write};
+use guildhall_protocol::{Content, GroupId, Problem, PublicKey, Role, Setting, encode};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use crate::Config;
+use crate::disk::{Floor, Peer, Reading, Volumes};
+use crate::shard::Shard;
+
+/// How long an addition waits for those before it, which happens only near the reserve.
+const TURN_WAIT: Duration = Duration::from_secs(10);
+/// What a command takes besides its text or its entries, and what any small one takes.
+pub const COMMAND_BYTES: usize = 512;
+
+/// The disk, as an operator sees it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiskStatus {
+    /// Whether the server refuses all that only adds.
+    pub is_full: bool,
+    /// What this replica can take before its reserve. Below zero once it is using that.
+    pub room_bytes: i64,
+    /// The reserve of its tightest volume.
+    pub reserve_bytes: i64,
+    /// Requests that this replica has refused for lack of room since the start.
+    pub refusals: u64,
+}
+
+pub struct Space {
+    volumes: Arc<Volumes>,
+    host: Host,
+    config: Arc<Config>,
+    shards: Vec<Shard>,
+    state: Mutex<State>,
+    measured: tokio::sync::watch::Sender<()>,
+    landed: Notify,
+    refusals: AtomicU64,
+}
+
+#[derive(Default)]
+struct State {
+    /// Each reading is kept with the bytes that this replica had applied by then.
+    own: (Reading, u64),
+    peers: Vec<(Peer, u64)>,
+    /// Additions that were let in here and are not applied yet.
+    in_flight_bytes: i64,
+    /// What each author has put in the reserve through this replica, since the server filled.
+    spent: HashMap<(GroupId, PublicKey), i64>,
+    was_full: bool,
+}
+
+/// Room for an addition, held until its command has been applied.
+pub struct Booking<'a> {
+    space: &'a Space,
+    bytes: i64,
+}
+
+impl Drop for Booking<'_> {
+    fn drop(&mut self) {
+        self.space.state.lock().in_flight_bytes -= self.bytes;
+        self.space.landed.notify_waiters();
+    }
+}
+
+impl Space {
+    /// Blocks.
+    pub fn new(volumes: Arc<Volumes>, shards: Vec<Shard>) -> io::Result<Self> {
+        let (host, config) = (shards[0].holdings.host.clone(), shards[0].holdings.config.clone());
+        let (own, peers) =
+            (watch::measure(&volumes, &shards)?, vec![Default::default(); config.peers().count()]);
+        let state = Mutex::new(State { own, peers, ..State::default() });
+        let (measured, landed, refusals) = Default::default();
+        Ok(Self { volumes, host, config, shards, state, measured, landed, refusals })
+    }
+
+    fn applied_bytes(&self) -> u64 {
+        self.shards.iter().map(|shard| shard.holdings.usage.applied_bytes()).sum()
+    }
+
+    /// This replica's reading and its peers', less what has been applied since each was taken.
+    fn readings(&self) -> (Reading, Vec<Peer>) {
+        let (state, applied) = (self.state.lock(), self.applied_bytes());
+        let now = |reading: Reading, then| reading.after(applied.saturating_sub(then));
+        let peers = state.peers.iter().map(|&(peer, then)| match peer {
+            Peer::Heard(reading) => Peer::Heard(now(reading, then)),
+            unheard => unheard,
+        });
+        (now(state.own.0, state.own.1), peers.collect())
+    }
+
+    fn own(&self) -> Reading {
+        self.readings().0
+    }
+
+    /// The server's room above `floor`, and this replica's reserve.
+    fn room(&self, floor: Floor) -> (i64, i64) {
+        let (own, peers) = self.readings();
+        (own.quorum_room(&peers, floor), own.reserve_bytes)
+    }
+
+    pub fn has_room(&self, floor: Floor) -> bool {
+        self.room(floor).0 >= 0
+    }
+
+    pub fn refuse(&self) -> Problem {
+        self.refusals.fetch_add(1, Ordering::Relaxed);
+        Problem::Full
+    }
+
+    /// Whether a copy of this size would fit. The room is rounded down to quarters of the reserve,
+    /// or a source could follow this server's growth by asking about one size after another.
+    pub fn fits(&self, bytes: u64) -> bool {
+        let (room, reserve) = self.room(Floor::Copies);
+        u64::try_from(room - room.rem_euclid((reserve / 4).max(1))).is_ok_and(|room| bytes <= room)
+    }
+
+    /// Lets in `bytes` that only add. A refusal does not depend on their number, which would
+    /// measure the room, and with it the circles that the caller cannot see.
+    pub async fn book(&self, floor: Floor, bytes: usize) -> Result<Booking<'_>, Problem> {
+        let turn = async {
+            loop {
+                let (landed, (room, reserve)) = (self.landed.notified(), self.room(floor));
+                if room < 0 {
+                    return Err(self.refuse());
+                }
+                {
+                    // Three replicas let commands in at once, and each is written twice.
+                    let in_flight = &mut self.state.lock().in_flight_bytes;
+                    if *in_flight <= room / 6 + reserve / 64 {
+                        *in_flight += bytes as i64;
+                        return Ok(Booking { space: self, bytes: bytes as i64 });
+                    }
+                }
+                landed.await;
+            }
+        };
+        timeout(TURN_WAIT, turn).await.unwrap_or(Err(Problem::Unavailable))
+    }
+
+    /// Lets in a request's entries, whose signatures hold. The answer depends on their content and
+    /// on the group-wide roster, and never on the circles that they name.
+    pub async fn book_writes(
+        &self,
+        group: &Group,
+        writes: &[Write],
+    ) -> Result<Option<Booking<'_>>, Problem> {
+        let size = |write: &Write| match &write.addressed.entry.content {
+            Content::Message { body, .. } => COMMAND_BYTES + body.len(),
+            content => COMMAND_BYTES + encode(content).len(),
+        };
+        let only_removes = writes.iter().all(|write| removes(&write.addressed.entry.content));
+        if writes.is_empty() {
+            return Ok(None);
+        } else if !only_removes || self.has_room(Floor::Additions) {
+            return self.book(Floor::Additions, writes.iter().map(size).sum()).await.map(Some);
+        }
+        for write in writes {
+            self.admit_member(group, write.addressed.entry.author, size(write))?;
+        }
+        Ok(None)
+    }
+
+    /// Lets `user` put `bytes` in the reserve. They count whether or not they remove anything.
+    pub fn admit_member(
+        &self,
+        group: &Group,
+        user: PublicKey,
+        bytes: usize,
+    ) -> Result<(), Problem> {
+        let reserve = self.own().reserve_bytes;
+        let allowance = match group.member(&user).map(|member| member.role) {
+            Some(Role::Owner) => reserve / 64,
+            Some(Role::Moderator) if self.has_room(Floor::Moderators) => reserve / 128,
+            Some(Role::Member) if self.has_room(Floor::Members) => reserve / 2048,
+            _ => return Err(self.refuse()),
+        };
+        self.admit((group.id().group, user), bytes, allowance)
+    }
+
+    /// Counts `bytes` against an author's allowance, if the server is full.
+    pub fn admit(
+        &self,
+        author: (GroupId, PublicKey),
+        bytes: usize,
+        allowance: i64,
+    ) -> Result<(), Problem> {
+        if self.has_room(Floor::Additions) {
+            return Ok(());
+        }
+        let mut state = self.state.lock();
+        let spent = state.spent.entry(author).or_default();
+        if *spent >= allowance {
+            return Err(self.refuse());
+        }
+        *spent += bytes as i64;
+        Ok(())
+    }
+
+    pub fn status(&self) -> DiskStatus {
+        let own = self.own();
+        DiskStatus {
+            is_full: !self.has_room(Floor::Additions),
+            room_bytes: own.room(Floor::Additions),
+            reserve_bytes: own.reserve_bytes,
+            refusals: self.refusals.load(Ordering::Relaxed),
+        }
+    }
+}
+
+/// Whether the content takes away text, a member, a right or a way in.
+fn removes(content: &Content) -> bool {
+    matches!(
+        content,
+        Content::Leave
+            | Content::Kick { .. }
+            | Content::Ban { .. }
+            | Content::SetRole { role: Role::Member, .. }
+            | Content::Revoke { .. }
+            | Content::Decline
+            | Content::Retract { .. }
+            | Content::Purge { .. }
+            | Content::Set(Setting::RetentionS(Some(_)))
+    )
+}

@@ -1,0 +1,121 @@
+//! Keeps the readings fresh. Replicas exchange them only while one of them is low.
+
+use std::io;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::future::select_all;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::Space;
+use crate::disk::{Floor, Peer, Reading, Volumes};
+use crate::holdings::Holdings;
+use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
+use crate::shard::Shard;
+
+const PAUSE: Duration = Duration::from_secs(1);
+const PEER_WAIT: Duration = Duration::from_secs(3);
+/// While checkpoints fail, for any reason, a replica is full once this much waits in memory.
+const FAILING_BYTES_MAX: i64 = 64 << 20;
+
+/// A reading, and the bytes that had been applied when it was taken. Blocks.
+pub fn measure(volumes: &Volumes, shards: &[Shard]) -> io::Result<(Reading, u64)> {
+    let (mut applied, mut unsaved, mut failing, mut stored) = (0, 0, 0, 0);
+    for Holdings { usage, archive, .. } in shards.iter().map(|shard| &*shard.holdings) {
+        let saved = usage.saved_bytes.load(Ordering::Relaxed);
+        let waiting = (usage.applied_bytes() - saved) as i64;
+        applied += saved + waiting as u64;
+        unsaved += waiting;
+        failing += if usage.is_failing.load(Ordering::Relaxed) { waiting } else { 0 };
+        stored += archive.store.size() as i64;
+    }
+    let volume = volumes.tightest()?;
+    let mut slack_bytes = volume.free_bytes - unsaved;
+    if failing > 0 {
+        slack_bytes = slack_bytes.min(volume.reserve_bytes + FAILING_BYTES_MAX - failing);
+    }
+    let (reserve_bytes, held_bytes) = (volume.reserve_bytes, stored + unsaved);
+    Ok((Reading { slack_bytes, reserve_bytes, held_bytes }, applied))
+}
+
+impl Space {
+    pub(crate) async fn keep_measuring(&self) {
+        let mut due = Instant::now() + PAUSE;
+        loop {
+            let changes =
+                self.shards.iter().map(|it| Box::pin(it.holdings.usage.changed.notified()));
+            let is_early = timeout_at(due, select_all(changes)).await.is_ok();
+            if is_early && Instant::now() < due && !self.own().is_low() {
+                continue;
+            }
+            let (volumes, shards) = (self.volumes.clone(), self.shards.clone());
+            match self.host.threads.blocking(move || measure(&volumes, &shards)).await {
+                Ok(own) => self.state.lock().own = own,
+                Err(error) => tracing::warn!(%error, "cannot measure the free space"),
+            }
+            due = Instant::now() + PAUSE;
+            self.measured.send_replace(());
+            self.react();
+        }
+    }
+
+    pub(crate) async fn keep_exchanging(&self, index: usize, replica: usize) {
+        let mut measured = self.measured.subscribe();
+        loop {
+            let (own, peers) = self.readings();
+            let is_low = |peer: &Peer| matches!(peer, Peer::Heard(reading) if reading.is_low());
+            let mut peer = Peer::Unasked;
+            if own.is_low() || peers.iter().any(is_low) {
+                let request = ReplicaRequest::Space { from: self.config.replica, reading: own };
+                let answer = ask_replica(&self.host, &self.config, replica, &request);
+                peer = match timeout(PEER_WAIT, answer).await {
+                    Ok(Some(PeerFrame::Space(reading))) => Peer::Heard(reading),
+                    _ => Peer::Silent,
+                };
+            }
+            self.note_peer(index, peer);
+            self.react();
+            let _ = measured.changed().await;
+        }
+    }
+
+    /// Takes a fellow replica's reading, and gives this one's.
+    pub fn answer(&self, from: usize, reading: Reading) -> Reading {
+        if let Some(index) = self.config.peers().position(|peer| peer == from) {
+            self.note_peer(index, Peer::Heard(reading));
+        }
+        self.own()
+    }
+
+    /// Tells the logs and the operator what follows from the latest readings.
+    fn react(&self) {
+        let (own, peers) = self.readings();
+        let (is_full, sits_out) =
+            (own.quorum_room(&peers, Floor::Additions) < 0, own.should_sit_out(&peers));
+        let state = &mut *self.state.lock();
+        match (std::mem::replace(&mut state.was_full, is_full), is_full) {
+            (false, true) => tracing::error!("the disks are full; refusing all that only adds"),
+            (true, false) => tracing::info!("the disks have room again"),
+            _ => {}
+        }
+        if !is_full {
+            state.spent.clear();
+        }
+        for shard in &self.shards {
+            if shard.holdings.usage.sits_out.swap(sits_out, Ordering::Relaxed) != sits_out {
+                tracing::warn!(
+                    log = shard.log.status().number,
+                    sits_out,
+                    "this replica's room has changed"
+                );
+                let why = "too little room for what the other replicas hold";
+                shard.log.suspend(sits_out.then(|| why.into()));
+            }
+        }
+    }
+
+    fn note_peer(&self, index: usize, peer: Peer) {
+        let applied = self.applied_bytes();
+        self.state.lock().peers[index] = (peer, applied);
+    }
+}

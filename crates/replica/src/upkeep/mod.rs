@@ -1,0 +1,116 @@
+//! Work that no request asks for: retention, erasure, repair and comparison.
+
+mod compare;
+mod currency;
+mod repair;
+mod retention;
+mod sweep;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use guildhall_machine::history::{BLOCK_SLOTS, Reader};
+
+use crate::Replica;
+use crate::answer::Answer;
+use crate::holdings::Holdings;
+use crate::peer::{PeerFrame, ReplicaRequest, part};
+use crate::shard::Shard;
+
+/// Files are rewritten for purges at most this often.
+const ERASE_PAUSE: Duration = Duration::from_secs(20);
+const TIDY_PAUSE: Duration = Duration::from_secs(2);
+/// The slots in one answer to a replica that is catching up.
+const SLOTS_BYTES: usize = 1 << 20;
+
+pub fn start(replica: &Arc<Replica>, shard: &Shard) {
+    replica.spawn(compare::compare(shard.clone()));
+    replica.spawn(currency::watch(shard.clone()));
+    replica.spawn(erase(shard.holdings.clone()));
+    replica.spawn(crate::open::erase_damaged_store(shard.clone()));
+    replica.spawn(tidy(shard.holdings.clone()));
+    replica.spawn(repair::patrol(shard.holdings.clone()));
+    replica.spawn(repair::repair(shard.holdings.clone()));
+    replica.spawn(sweep::run(shard.clone()));
+    replica.spawn(retention::enforce(shard.clone()));
+}
+
+/// Rewrites the files that hold purged text or dead keys. It has a stated time to meet, so it runs
+/// at the live priority.
+async fn erase(holdings: Arc<Holdings>) {
+    loop {
+        let shared = holdings.clone();
+        let done = holdings.host.threads.bulk(move || shared.erase()).await;
+        if let Err(error) = &done {
+            tracing::warn!(%error, "cannot erase from the store's files");
+        }
+        tokio::time::sleep(ERASE_PAUSE).await;
+        if done.is_ok() {
+            holdings.erase_now.notified().await;
+        }
+    }
+}
+
+/// After checkpoints, merges small files and frees mostly dead ones.
+async fn tidy(holdings: Arc<Holdings>) {
+    loop {
+        holdings.tidy_now.notified().await;
+        let store = holdings.archive.store.clone();
+        if let Err(error) = holdings.host.threads.background(move || store.tidy()).await {
+            tracing::warn!(%error, "cannot tidy the store's files");
+        }
+        tokio::time::sleep(TIDY_PAUSE).await;
+    }
+}
+
+pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answer<PeerFrame> {
+    let (tenure, id, is_repair) = match request {
+        ReplicaRequest::Intact => {
+            let is_whole = replica.shards.iter().all(|shard| shard.log.is_whole());
+            return Ok(if is_whole { PeerFrame::Yes } else { PeerFrame::No });
+        }
+        ReplicaRequest::Digests { log } => {
+            let shard = replica.shards.get(usize::from(log)).ok_or(PeerFrame::No)?;
+            return Ok(PeerFrame::Digests(shard.holdings.comparison.digests.lock().clone()));
+        }
+        ReplicaRequest::Announce { tenure, successor } => {
+            replica
+                .shard(tenure.group)
+                .holdings
+                .hubs
+                .get(&tenure)
+                .inspect(|hub| hub.announce(&successor));
+            return Ok(PeerFrame::Yes);
+        }
+        ReplicaRequest::Space { from, reading } => {
+            return Ok(PeerFrame::Space(replica.space.answer(from, reading)));
+        }
+        ReplicaRequest::Holds { tenure } => {
+            let holds = replica.shard(tenure.group).view().has_activated(tenure);
+            return Ok(if holds { PeerFrame::Yes } else { PeerFrame::No });
+        }
+        ReplicaRequest::Slots { tenure, stream, .. } => (tenure, stream, false),
+        ReplicaRequest::Block { tenure, stream, .. } => (tenure, stream, true),
+    };
+    let shard = replica.shard(tenure.group);
+    // A repair must not bring back what the asker has already purged.
+    let view = if is_repair { shard.confirmed_view().await? } else { shard.view() };
+    let stream = view
+        .groups
+        .get(&tenure)
+        .and_then(|group| group.streams.get(&id).cloned())
+        .ok_or(PeerFrame::No)?;
+    let read = move |archive: &_, reach| {
+        let reader = Reader::new(&stream, archive, reach);
+        Ok(match request {
+            ReplicaRequest::Slots { start, end, .. } if start < end && end <= stream.size() => {
+                PeerFrame::Part(part(&reader, id, start..end, SLOTS_BYTES)?)
+            }
+            ReplicaRequest::Block { index, .. } if index < stream.size().div_ceil(BLOCK_SLOTS) => {
+                PeerFrame::Block((*reader.block(index)?).clone())
+            }
+            _ => PeerFrame::No,
+        })
+    };
+    Ok(shard.holdings.read_for_copy(read).await?)
+}

@@ -1,0 +1,84 @@
+//! Finds damaged values by their checksums, and replaces them.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use guildhall_machine::history::{BLOCK_SLOTS, ReadError};
+use guildhall_machine::{TenureId, View};
+use guildhall_protocol::StreamId;
+use guildhall_store::{Key, StoreError};
+use tokio::time::sleep;
+
+use crate::holdings::Holdings;
+use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
+
+/// Every stored byte is read this long after a start, and then once a day.
+const FIRST_PATROL: Duration = Duration::from_secs(600);
+const PATROL_PAUSE: Duration = Duration::from_secs(24 * 3600);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+pub async fn patrol(holdings: Arc<Holdings>) {
+    sleep(FIRST_PATROL).await;
+    loop {
+        let store = holdings.archive.store.clone();
+        match holdings.host.threads.background(move || store.check()).await {
+            Ok(damaged) => damaged.into_iter().for_each(|key| holdings.archive.report_damage(key)),
+            Err(error) => tracing::warn!(%error, "cannot check the store"),
+        }
+        sleep(PATROL_PAUSE).await;
+    }
+}
+
+pub async fn repair(holdings: Arc<Holdings>) {
+    let archive = &holdings.archive;
+    loop {
+        archive.until_damaged().await;
+        for key in archive.damaged() {
+            if replace(&holdings, key).await {
+                archive.mended(key);
+            }
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+fn owner(view: &View, key: Key) -> Option<(TenureId, StreamId)> {
+    view.groups.iter().find_map(|(tenure, group)| {
+        group
+            .streams
+            .iter()
+            .find(|(_, stream)| stream.space == key.space)
+            .map(|(id, _)| (*tenure, *id))
+    })
+}
+
+async fn replace(holdings: &Arc<Holdings>, key: Key) -> bool {
+    let Some((tenure, stream)) = owner(&holdings.view(), key) else {
+        // Not a block, so it is state, which this replica still has in memory.
+        holdings.rewrite.store(true, Ordering::Relaxed);
+        return true;
+    };
+    let request = ReplicaRequest::Block { tenure, stream, index: key.index };
+    for peer in holdings.config.peers() {
+        let Some(PeerFrame::Block(block)) =
+            ask_replica(&holdings.host, &holdings.config, peer, &request).await
+        else {
+            continue;
+        };
+        let shared = holdings.clone();
+        let put = move || {
+            let mut writer = shared.archive.writer();
+            // While it is damaged no checkpoint can purge it, so the peer's copy is as new as any.
+            if block.start() == key.index * BLOCK_SLOTS
+                && matches!(shared.archive.load(key), Err(ReadError::Unreadable))
+            {
+                writer.put(key, &block)?;
+                writer.commit()?;
+            }
+            Ok::<_, StoreError>(())
+        };
+        return holdings.host.threads.bulk(put).await.is_ok();
+    }
+    false
+}
