@@ -1,7 +1,7 @@
 // The places in circles that the user has been offered, each with its two answers.
 
 import type { Event, Group, Offer } from "guildhall";
-import { button, byId, count, element, quoted } from "./dom.js";
+import { button, count, element, quoted } from "./dom.js";
 import type { People } from "./people.js";
 import { showProblem } from "./problems.js";
 

@@ -251,7 +251,6 @@ test("a circle appears only once its offer is accepted", async (context) => {
     await cluster.owner("circle", "create", "Asking", circle);
     await cluster.owner("add", `Asking/${circle}`, "Wren");
   }
-  await page.evaluate('document.dispatchEvent(new Event("visibilitychange"))');
   const offer = (name: string) => page.locator("#offers li", { hasText: `a place in ${name}` });
   await offer("Unwanted").getByRole("button", { name: "Decline" }).click();
   await offer("Unwanted").waitFor({ state: "detached" });

@@ -191,6 +191,7 @@ test("a session gains a circle, loses it, and ends with a ban", limit, async ({ 
 
   for (const kind of ["Decline", "Accept"] as const) {
     await cluster.owner("add", "Circles/Inner", key.public);
+    await watch.until("Offers");
     const offers = await all(group.offers());
     assert.deepEqual([offers.map(({ name }) => name), (await group.snapshot()).streams.length], [["Inner"], 1]);
     await group.write(offers[0]?.circle ?? "", { kind });
