@@ -48,9 +48,9 @@ pub(crate) struct Connection {
     /// Closes when the process that accepted the connection ends.
     callee: watch::Receiver<()>,
     handshake: Shared<BoxFuture<'static, ()>>,
-    /// Held while a message's packets pass. Each connection thus has one packet at a time in a
-    /// link's queue, and so gets an equal share of the link, as with TCP.
-    turn: Arc<tokio::sync::Mutex<()>>,
+    /// One for each direction, held while a message's packets pass. Each thus has one packet at a
+    /// time in a link's queue, and so gets an equal share of the link, as with TCP.
+    turns: [Arc<tokio::sync::Mutex<()>>; 2],
 }
 
 impl World {
@@ -89,7 +89,7 @@ impl World {
                 Some(open) => open.clone(),
                 None => {
                     let handshake = self.handshake(from.clone(), to.clone()).shared();
-                    let connection = Connection { callee, handshake, turn: Arc::default() };
+                    let connection = Connection { callee, handshake, turns: Default::default() };
                     own.insert(key, connection.clone());
                     connection
                 }
@@ -123,7 +123,8 @@ impl World {
         if !ends.iter().any(|end| self.0.traffic.lock().links.contains_key(*end)) {
             return;
         }
-        let (world, turn) = (self.clone(), by.map(|by| by.turn.clone()).unwrap_or_default());
+        let turn = by.map(|by| by.turns[usize::from(ends[0] < ends[1])].clone());
+        let (world, turn) = (self.clone(), turn.unwrap_or_default());
         let [from, to] = ends.map(String::from);
         let task = tokio::spawn(async move {
             let _turn = turn.lock().await;

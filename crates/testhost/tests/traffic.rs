@@ -41,7 +41,7 @@ fn connections_share_a_link_equally() {
         let (many, one) = tokio::join!(many, call(&other, Lane::Live, 7));
         // Each call is 7 packets, an empty answer, and two acknowledgements.
         assert_eq!(world.usage("server").packets, 110);
-        assert_eq!((one, many[9]), (199, 1089));
+        assert_eq!((one, many[9]), (219, 1089));
     });
 }
 

@@ -149,13 +149,13 @@ impl Failover {
     /// The current candidate answered a request, after the request was [finished](Self::finished).
     pub fn answered(&mut self, now: Instant) {
         self.pongs = 0;
-        self.works(now);
+        self.heard(now);
     }
 
     /// The current candidate sent commits, so more are likely to follow.
     pub fn flushed(&mut self, now: Instant) {
         self.is_busy = true;
-        self.works(now);
+        self.heard(now);
     }
 
     /// A call that needs no work of the candidate `took` this long.
@@ -168,6 +168,14 @@ impl Failover {
         (self.is_pinging, self.pongs) = (false, self.pongs.saturating_add(1));
         self.is_busy = false;
         self.works(now);
+    }
+
+    /// What comes after an outage may have been sent before it. Only a pong or an opening shows
+    /// that the candidate is current, and so worth the backlog.
+    fn heard(&mut self, now: Instant) {
+        if !self.is_down() {
+            self.works(now);
+        }
     }
 
     fn works(&mut self, now: Instant) {
@@ -279,6 +287,20 @@ mod tests {
         assert_eq!(silence(&mut failover, ended, IDLE_SILENCE), [(5000, Action::Open(0))]);
         failover.sent(ended + IDLE_SILENCE);
         assert!(failover.opened(0, PATH, ended + IDLE_SILENCE));
+    }
+
+    #[test]
+    fn a_frame_from_before_an_outage_does_not_release_the_backlog() {
+        let (mut failover, began) = established();
+        failover.sent(began);
+        let ended = began + Duration::from_secs(12);
+        silence(&mut failover, began, ended - began);
+        failover.flushed(ended);
+        failover.finished();
+        failover.answered(ended);
+        assert_eq!(failover.target(), None);
+        failover.pong(ended);
+        assert_eq!(failover.target(), Some(0));
     }
 
     #[test]
