@@ -10,6 +10,7 @@
 //! | `authority` | Answers for groups governed here, behind one visibility check |
 //! | `home` | Accounts, the directory, and passing requests and tails on |
 //! | `handoff` | Drives the two sides of a handoff |
+//! | `space` | The reserve of disk, and what may enter it |
 //! | `upkeep` | Retention, erasure, repair and catching up |
 //! | [`seed`] | Builds a replica's data offline |
 
@@ -36,6 +37,7 @@ pub mod planted;
 pub mod seed;
 mod server;
 mod shard;
+mod space;
 mod status;
 mod status_frames;
 mod upkeep;
@@ -44,6 +46,7 @@ mod versions;
 pub use config::{Allow, Config};
 pub use open::OpenError;
 pub use server::Server;
+pub use space::DiskStatus;
 pub use status::{GroupStatus, Status};
 pub use versions::{Build, Mismatches};
 

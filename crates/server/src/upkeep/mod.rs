@@ -84,6 +84,9 @@ pub async fn answer_replica(server: &Server, request: ReplicaRequest) -> Answer<
                 .inspect(|hub| hub.announce(&successor));
             return Ok(PeerFrame::Yes);
         }
+        ReplicaRequest::Space { from, reading } => {
+            return Ok(PeerFrame::Space(crate::space::answer(server, from, reading)));
+        }
         ReplicaRequest::Holds { tenure } => {
             let holds = server.shard(tenure.group).view().has_activated(tenure);
             return Ok(if holds { PeerFrame::Yes } else { PeerFrame::No });
