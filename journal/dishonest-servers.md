@@ -54,3 +54,9 @@ In one seed, a false overlap left a replica that could never be refilled.
 Ordinary seeds named the planted faults at seeds 4 (replayed open), 55 (forged open), 4 (page), 0 (hole) and
 151 (import), and the test's slowest search took 66 s on a busy machine. With each search focused on one action,
 fault or lie, no search passed seed 19, and the slowest took 15 s.
+
+## On trunks
+
+Seven more moves came with trunks, and tails that are muted or slowed no longer end with the lies. 1,500 seeds found
+nothing, so two mends were taken out by hand for under 150 seeds. With an authority that does not check a reader's home,
+3 seeds leaked. With no spot checks, 14 or more left a tail behind.

@@ -33,19 +33,26 @@ recover, but the six runs took 131 s, against 35 s for these.
 
 ## Figures, with trunks
 
-The same load and seed. The calm load took 37% of the busiest link, and no request failed.
+The same load and seed. The calm load took 39% of the busiest link, and no request failed.
 
 | Outage | Requests for each that a user made | Recovery | New connections |
 |---|---:|---:|---:|
 | None | 1.11 | 0 | 0 |
-| Leader down | 1.16 | 0 | 11 |
+| Leader down | 1.13 | 0 | 11 |
 | Leader paused | 1.13 | 0 | 2 |
-| Leader cut off from its fellows | 1.11 | 0 | 3 |
-| Two replicas down | 1.20 | 0.6 s | 27 |
-| All down | 1.40 | 0.3 s | 29 |
-| All paused | 1.79 | 0 | 7 |
+| Leader cut off from its fellows | 1.16 | 0 | 2 |
+| Two replicas down | 1.18 | 0.7 s | 30 |
+| All down | 1.18 | 0.6 s | 32 |
+| All paused | 1.09 | 0.3 s | 11 |
 
-The first run with trunks failed the last row, with 2.61 and 145 connections. A home's openings at all three replicas
-succeed together when a pause ends. Each better one took the trunk in turn, the backlog was sent again each time,
-and requests that ran out of sends went direct. Now only an opening that was begun in order to improve the trunk may
-move it while requests wait.
+The first run with trunks failed the last row. Three changes followed, each on top of the one before.
+
+| Change | Requests for each that a user made, all paused |
+|---|---|
+| None | 2.61, on one seed |
+| A home's openings all succeed when a pause ends. Each better one took the trunk in turn, and the backlog was sent again each time. Now only an opening that was begun to improve the trunk moves it while requests wait. | 1.28 to 2.47, on five seeds |
+| The model's own mistake: a connection had one queue for both directions, so answers and pongs waited behind the backlog's requests, and the trunk moved again. | 1.44 to 1.81, on eight |
+| A frame from before the pause counted as proof that the old replica worked. It was sent the backlog, and refused it. Now only a pong or an opening ends an outage. | 1.09 to 1.11, on eight |
+
+After the first change the test's seed passed with 1.79, and two of four others did not. The figures for calls and
+follows were taken before the model's mistake was mended.
