@@ -28,6 +28,8 @@ struct Trunk {
     /// Its ping and its change, at most one of each. Each says whether it was answered.
     calls: FuturesUnordered<BoxFuture<'static, (Control, Option<Duration>)>>,
     is_changing: bool,
+    /// Of the last change sent.
+    serial: u64,
     /// It leads to another replica of this home, whose own trunk is down.
     is_down_beyond: bool,
 }
@@ -129,7 +131,8 @@ impl Connection {
             let is_direct = self.ways[trunk.candidate].is_direct();
             let mut changes = Vec::from_iter(outbox.drain(..outbox.len().min(CHANGES_MAX)));
             changes.retain(|(.., change)| !(is_direct && matches!(change, Change::Chain(_))));
-            let up = Up::Change { trunk: trunk.id, changes };
+            trunk.serial += 1;
+            let up = Up::Change { trunk: trunk.id, serial: trunk.serial, changes };
             trunk.is_changing = true;
             state.failover.sent(now.into_std());
             self.control(Control::Change, &up);
@@ -188,8 +191,9 @@ impl Connection {
             return;
         }
         Self::close(&mut self.trunk, &mut self.upstream.state.lock());
-        let (calls, is_changing, is_down_beyond) = Default::default();
-        self.trunk = Some(Trunk { id, candidate, frames, calls, is_changing, is_down_beyond });
+        let (calls, is_changing, serial, is_down_beyond) = Default::default();
+        self.trunk =
+            Some(Trunk { id, candidate, frames, calls, is_changing, serial, is_down_beyond });
         self.outlook.opened += 1;
         self.outlook.proofs += 1;
         self.upstream.state.lock().outbox = Some(Default::default());

@@ -179,3 +179,33 @@ fn a_charter_sent_to_all_replicas_at_once_founds_one_group() {
         assert_eq!(cast.operators[0].status(0).unwrap().groups, 1);
     });
 }
+
+#[test]
+fn a_change_that_arrives_again_on_a_trunk_does_not_stop_a_tail() {
+    guildhall_testhost::run(async {
+        let cast = calm(0).await;
+        let (guild, home) = (&cast.groups[0], cast.home().hint());
+        let client = cast.client("reader", &cast.stage.dice.key(), Some(home.clone()), None);
+        client.register("reader").await.unwrap();
+        let first = client.join(&guild.link, &View::default()).await.unwrap();
+        sleep(seconds(1)).await;
+        // The home gives the stream up, and then follows it again on the same trunk.
+        let (calls, mut sent) = tokio::sync::mpsc::unbounded_channel();
+        cast.stage
+            .hold(move |call| call.route == Route::Trunk && calls.send(call.clone()).is_err());
+        let handle = first.group().clone();
+        drop(first);
+        sleep(seconds(1)).await;
+        cast.stage.hold(|_| false);
+        let mut session = handle.resume(&View::default()).await.unwrap();
+        sleep(seconds(1)).await;
+        let sender = cast.stage.world.node("late:1").start(Some(home.server.0));
+        while let Ok(call) = sent.try_recv() {
+            sender.net.call(call).await.unwrap().next().await;
+        }
+        let receipt = guild.handles[0].send_text(guild.id.stream(), "hello").await.unwrap();
+        let is_it = |event| matches!(event, Event::Commits { head, .. } if head.id == receipt.id());
+        let delivered = async { while !is_it(session.next().await.unwrap().unwrap()) {} };
+        timeout(seconds(5), delivered).await.expect("the tail goes on");
+    });
+}

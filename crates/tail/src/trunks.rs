@@ -33,7 +33,13 @@ pub trait Groups: Send + Sync + 'static {
 pub struct Trunks(Arc<Mutex<Inlets>>);
 
 /// By peer, oldest first. The lock is held by the one change that is under way.
-type Inlets = BTreeMap<PublicKey, VecDeque<(u64, Arc<tokio::sync::Mutex<mpsc::Sender<Changes>>>)>>;
+type Inlets = BTreeMap<PublicKey, VecDeque<(u64, Arc<tokio::sync::Mutex<Inlet>>)>>;
+
+struct Inlet {
+    sender: mpsc::Sender<Changes>,
+    /// Of the last changes taken.
+    serial: Option<u64>,
+}
 
 impl Trunks {
     /// Opens the trunk `id` of `peer`, and returns its flushes. `home` is the server whose members'
@@ -45,7 +51,8 @@ impl Trunks {
         groups: impl Groups,
         fanout: Arc<Fanout>,
     ) -> BoxStream<'static, Down> {
-        let (inlet, changes) = mpsc::channel(1);
+        let (sender, changes) = mpsc::channel(1);
+        let inlet = Inlet { sender, serial: None };
         let mut inlets = self.0.lock();
         let own = inlets.entry(peer).or_default();
         own.drain(..own.len().saturating_sub(TRUNKS_PER_PEER_MAX - 1));
@@ -67,13 +74,24 @@ impl Trunks {
         stream::unfold(trunk, async |mut trunk| Some((trunk.next().await?, trunk))).boxed()
     }
 
-    /// Passes `changes` to a trunk. Returns `false` if it is closed, or the home broke a limit.
-    pub async fn change(&self, (peer, id): (PublicKey, u64), changes: Changes) -> bool {
+    /// Passes `changes` to a trunk, unless it has had those or later ones. Returns `false` if it is
+    /// closed, or the home broke a limit.
+    pub async fn change(
+        &self,
+        (peer, id): (PublicKey, u64),
+        serial: u64,
+        changes: Changes,
+    ) -> bool {
         let inlet = self.0.lock().get(&peer).and_then(|own| {
             own.iter().find(|(trunk, _)| *trunk == id).map(|(_, inlet)| inlet.clone())
         });
         match inlet.and_then(|inlet| inlet.try_lock_owned().ok()) {
-            Some(inlet) if changes.len() <= CHANGES_MAX => inlet.send(changes).await.is_ok(),
+            Some(inlet) if inlet.serial >= Some(serial) => true,
+            Some(mut inlet) if changes.len() <= CHANGES_MAX => {
+                let is_open = inlet.sender.send(changes).await.is_ok();
+                inlet.serial = Some(serial);
+                is_open
+            }
             _ => false,
         }
     }

@@ -45,8 +45,8 @@ impl Server {
                 let accepted = one(Down::Accepted(self.card()).to_bytes());
                 return Ok(accepted.chain(flushes.map(|down| down.to_bytes())).boxed());
             }
-            Up::Change { trunk, changes } => {
-                let is_taken = self.trunks.change((home, trunk), changes).await;
+            Up::Change { trunk, serial, changes } => {
+                let is_taken = self.trunks.change((home, trunk), serial, changes).await;
                 is_taken.then_some(Down::Done).ok_or(Problem::Unavailable)?
             }
             Up::Ping => self.confirm_any().await.map(|()| Down::Done)?,

@@ -37,13 +37,13 @@ impl Server {
                 let downs = stream::select(reachable, flushes).scan((), |(), down| ready(down));
                 return Ok(accepted.chain(downs).map(|down| down.to_bytes()).boxed());
             }
-            Up::Change { trunk, mut changes } => {
+            Up::Change { trunk, serial, mut changes } => {
                 changes.retain(|(group, _, change)| {
                     let Change::Chain(part) = change else { return true };
                     self.learn(*group, part);
                     false
                 });
-                trunks.change((key, trunk), changes).await
+                trunks.change((key, trunk), serial, changes).await
             }
             Up::Ping => true,
             Up::Pass { .. } | Up::Backfill { .. } => {

@@ -28,7 +28,7 @@ pub fn prying(dice: &Dice, memory: &Memory, (group, tenure): (GroupId, u32)) -> 
     let readers = Vec::from_iter(readers.map(|((_, stream, user), at)| (*stream, *user, *at)));
     let trunk = dice.within(0..u64::MAX);
     let mut ups = vec![Up::Open { trunk }];
-    for _ in (0..6).filter(|_| !readers.is_empty()) {
+    for serial in (0..6).filter(|_| !readers.is_empty()) {
         let ((stream, member, at), (_, anyone, _)) = (dice.pick(&readers), dice.pick(&readers));
         let user = dice.pick(&[member, member, anyone]);
         let from = dice.pick(&[0, at, at + dice.within(0..20), u64::MAX]);
@@ -39,7 +39,7 @@ pub fn prying(dice: &Dice, memory: &Memory, (group, tenure): (GroupId, u32)) -> 
         };
         ups.push(match dice.one_in(4) {
             true => Up::Backfill { group, tenure, stream, user, from },
-            false => Up::Change { trunk, changes: of_tenure((group, tenure), changes) },
+            false => Up::Change { trunk, serial, changes: of_tenure((group, tenure), changes) },
         });
     }
     ups.iter().map(encode_versioned).collect()
@@ -52,13 +52,13 @@ fn of_tenure((group, tenure): (GroupId, u32), changes: Vec<Change>) -> Vec<(Grou
 impl Liar {
     /// As a home: `body` without the changes that would give up a reader or a stream.
     pub(super) fn clinging(&self, route: Route, body: &Bytes) -> Option<Bytes> {
-        let Up::Change { trunk, mut changes } = up(route, body)? else { return None };
+        let Up::Change { trunk, serial, mut changes } = up(route, body)? else { return None };
         let gives_up = |(.., change): &mut (_, _, Change)| {
             matches!(change, Change::RemoveReader(_) | Change::Unfollow(_))
         };
         let is_changed = changes.extract_if(.., gives_up).count() > 0;
         (is_changed && self.tries(Move::KeepFollowing))
-            .then(|| encode_versioned(&Up::Change { trunk, changes }))
+            .then(|| encode_versioned(&Up::Change { trunk, serial, changes }))
     }
 
     /// As an authority, or a former one: what to send in place of `frame`, if it is a flush.

@@ -119,7 +119,9 @@ impl Wire {
 
     pub fn changes(&self, trunk: u64, changes: impl IntoIterator<Item = Change>) -> Bytes {
         let changes = changes.into_iter().map(|change| (self.group, self.tenure, change)).collect();
-        encode_versioned(&Up::Change { trunk, changes })
+        thread_local!(static SERIAL: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
+        let serial = SERIAL.replace(SERIAL.get() + 1);
+        encode_versioned(&Up::Change { trunk, serial, changes })
     }
 
     /// Opens a trunk as a home, and makes `changes` to it. Returns what follows its first frame.
