@@ -60,3 +60,7 @@ fault or lie, no search passed seed 19, and the slowest took 15 s.
 Seven more moves came with trunks, and tails that are muted or slowed no longer end with the lies. 1,500 seeds found
 nothing, so two mends were taken out by hand for under 150 seeds. With an authority that does not check a reader's home,
 3 seeds leaked. With no spot checks, 14 or more left a tail behind.
+
+A later sweep failed one seed with no liar in it. A home's `Unfollow` arrived a second time, after the `Follow` that
+came next, and that stream stood still for all the home's readers. Each change is safe to repeat, but not late. A trunk's
+changes now carry a rising number.
