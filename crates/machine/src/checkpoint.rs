@@ -1,0 +1,168 @@
+//! A view on disk: each stream's blocks, and a [table] for the root, each tenure and each stream.
+//!
+//! | Table | Header | Rows |
+//! |---|---|---|
+//! | Root | The format, the log's mark and the time | Tenures, the directory, offers, accounts |
+//! | Tenure | The charge, with the key | Its streams, its refusals, its homes' cards |
+//! | Stream | The head, the settings and the open block | Roster, bans, invites, purged ranges |
+
+mod save;
+mod table;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use guildhall_protocol::{
+    GroupId, Hash, Invite, Member, PublicKey, Refusal, StreamId, Tag, Time, hash,
+};
+use guildhall_store::{Batch, Key, Space, StoreError};
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+pub use self::save::{Saved, save};
+use self::table::{Rows, fold};
+use super::homes::HomeCard;
+use super::{Charge, FORMAT, Group, Known, Refused, TenureId, View, format1};
+use crate::history::{Archive, SavedStream, Stream};
+
+/// In every format, this value begins with the format's number.
+const ROOT: Key = Key { space: [0; 16], index: 0 };
+
+#[derive(Serialize, Deserialize)]
+struct Root {
+    format: u32,
+    mark: Vec<u8>,
+    time: Time,
+}
+
+/// Each tenure's arrival, the directory, the offers, and the accounts by handle.
+type RootChanges = (
+    Rows<TenureId, u64>,
+    Rows<GroupId, Arc<Known>>,
+    Rows<GroupId, (u32, u64)>,
+    Rows<String, PublicKey>,
+);
+/// The streams, the refusals, and the homes' cards.
+type TenureChanges =
+    (Rows<StreamId, ()>, Rows<(Time, Hash), (Refusal, PublicKey)>, Rows<PublicKey, HomeCard>);
+/// The roster, the bans, the invites, and the ends of purged ranges.
+type StreamChanges =
+    (Rows<PublicKey, Member>, Rows<PublicKey, u64>, Rows<PublicKey, Invite>, Rows<u64, u64>);
+
+fn tenure_table(id: TenureId, arrival: u64) -> Space {
+    let digest = hash(Tag::Server, &("tenure", id, arrival));
+    std::array::from_fn(|index| digest.0[index])
+}
+
+fn stream_table(blocks: Space) -> Space {
+    blocks.map(|byte| !byte)
+}
+
+fn spaces(view: &View) -> BTreeSet<Space> {
+    let tenures = view.groups.values().map(|group| tenure_table(group.id(), group.charge.arrival));
+    let streams = view.groups.values().flat_map(|group| group.streams.values());
+    let streams = streams.flat_map(|stream| [stream.space, stream_table(stream.space)]);
+    streams.chain(tenures).chain([ROOT.space]).collect()
+}
+
+/// The last checkpoint with its mark, or an empty view.
+pub fn load(archive: &Archive) -> Result<(View, Option<Vec<u8>>), StoreError> {
+    let (view, mark) = match archive.store.get(ROOT)? {
+        Some(root) => load_from(archive, &root).map(|(view, mark)| (view, Some(mark)))?,
+        None => (View::default(), None),
+    };
+    if let Err(error) = remove_unused(archive, &view) {
+        tracing::warn!(%error, "cannot remove unused history");
+    }
+    Ok((view, mark))
+}
+
+/// A catch-up or a checkpoint that was cut short leaves blocks that `view`, the saved one, lacks.
+pub fn unused(archive: &Archive, view: &View) -> Vec<Space> {
+    let wanted = spaces(view);
+    archive.store.spaces().into_iter().filter(|space| !wanted.contains(space)).collect()
+}
+
+pub fn remove_unused(archive: &Archive, view: &View) -> Result<(), StoreError> {
+    let removals = unused(archive, view);
+    if removals.is_empty() {
+        Ok(())
+    } else {
+        archive.store.commit(Batch { removals, puts: Vec::new() })
+    }
+}
+
+pub(super) fn damaged(error: impl ToString) -> StoreError {
+    StoreError::Damaged(error.to_string())
+}
+
+/// A saved stream, with the retries that are live at `time`.
+pub(super) fn restore(
+    archive: &Archive,
+    charge: &Charge,
+    saved: SavedStream,
+    time: Time,
+) -> Result<Stream, StoreError> {
+    let (space, retries_from) = (charge.space(saved.head.stream), saved.retries_from);
+    let mut stream = Stream::restore((archive, space), charge.id.group, saved).map_err(damaged)?;
+    stream.recall_makers(archive).map_err(damaged)?;
+    stream.recall_retries(archive, retries_from, time).map_err(damaged)?;
+    Ok(stream)
+}
+
+fn load_from(archive: &Archive, root: &[u8]) -> Result<(View, Vec<u8>), StoreError> {
+    match root.first_chunk().map(|format| u32::from_le_bytes(*format)) {
+        Some(1) => return format1::load(archive, root),
+        Some(format) if format != u32::from(FORMAT) => return Err(StoreError::Version(format)),
+        _ => {}
+    }
+    let (Root { mark, time, .. }, changes) =
+        table::load::<_, RootChanges>(&*archive.store, ROOT.space)?;
+    let (tenures, directory, offers, handles): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
+        changes.into_iter().collect();
+    let group = |(id, arrival)| Ok((id, Arc::new(load_group(archive, id, arrival, time)?)));
+    let view = View {
+        time,
+        groups: fold(tenures).map(group).collect::<Result<_, StoreError>>()?,
+        directory: OrdMap::from_iter(fold(directory)).into(),
+        offers: fold(offers).collect(),
+        accounts: Arc::new(OrdMap::from_iter(fold(handles)).into()),
+        ..View::default()
+    };
+    Ok((view, mark))
+}
+
+fn load_group(
+    archive: &Archive,
+    id: TenureId,
+    arrival: u64,
+    time: Time,
+) -> Result<Group, StoreError> {
+    let (mut charge, changes): (Charge, Vec<TenureChanges>) =
+        table::load(&*archive.store, tenure_table(id, arrival))?;
+    let (streams, refusals, cards): (Vec<_>, Vec<_>, Vec<_>) = changes.into_iter().collect();
+    for ((deadline, entry), (refusal, account)) in fold(refusals) {
+        charge.refusals.insert(Refused { deadline, entry, refusal, account });
+    }
+    let stream = |(id, ())| Ok((id, Arc::new(load_stream(archive, &charge, id, time)?)));
+    let streams = fold(streams).map(stream).collect::<Result<_, StoreError>>()?;
+    Ok(Group::with_streams(Arc::new(charge), streams).with_cards(fold(cards).collect()))
+}
+
+/// The head's state root vouches for the rows that the table adds up to.
+fn load_stream(
+    archive: &Archive,
+    charge: &Charge,
+    id: StreamId,
+    time: Time,
+) -> Result<Stream, StoreError> {
+    let (mut saved, changes): (SavedStream, Vec<StreamChanges>) =
+        table::load(&*archive.store, stream_table(charge.space(id)))?;
+    let (roster, bans, invites, purged): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
+        changes.into_iter().collect();
+    saved.state.roster = fold(roster).collect();
+    saved.state.bans = fold(bans).collect();
+    saved.state.invites = fold(invites).collect();
+    saved.purged = fold(purged).collect();
+    restore(archive, charge, saved, time)
+}

@@ -1,0 +1,282 @@
+//! One tenure's copy of a group.
+
+use std::sync::Arc;
+
+use guildhall_protocol::{
+    Card, Chain, CommitId, Content, Entry, GroupId, HandoffOutcome, Hash, Hint, Member, Order,
+    PublicKey, SecretKey, Signed, StreamId, Succession, Tag, Time, hash,
+};
+use guildhall_store::Space;
+use imbl::{HashSet, OrdMap};
+use serde::{Deserialize, Serialize};
+
+use super::circles::Circles;
+use super::homes::{Cards, Homes};
+use super::refusals::Refusals;
+use crate::history::Stream;
+
+/// Names a tenure of a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[doc(hidden)]
+pub struct TenureId {
+    pub group: GroupId,
+    pub number: u32,
+}
+
+#[doc(hidden)]
+impl TenureId {
+    pub fn current(chain: &Chain) -> Self {
+        Self { group: chain.group(), number: chain.current().number }
+    }
+
+    pub fn next(self) -> Self {
+        Self { number: self.number.saturating_add(1), ..self }
+    }
+}
+
+/// All that is known of a tenure beside its streams.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Charge {
+    pub id: TenureId,
+    /// The attempt that brought this copy here.
+    pub arrival: u64,
+    /// While incoming, it ends with the tenure before. Once released, with the one after.
+    #[serde(with = "super::directory::stored_chain")]
+    pub chain: Arc<Chain>,
+    pub key: SecretKey,
+    pub phase: Phase,
+    /// The latest attempt to hand the group on.
+    pub attempt: u64,
+    /// The digest of the request that began it.
+    pub requested_by: Option<Hash>,
+    /// Why that attempt was aborted, if it was.
+    pub aborted: Option<HandoffOutcome>,
+    pub refusals: Refusals,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Phase {
+    Incoming(Incoming),
+    Serving,
+    /// Still serving.
+    Copying(Attempt),
+    /// Reads go on, and writes wait.
+    Frozen(Attempt),
+    /// Sealed, and kept only until the target has it on all its replicas.
+    Released {
+        attempt: Attempt,
+        activated: bool,
+    },
+    Halted(Halt),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attempt {
+    pub order: Signed<Order>,
+    pub target: Hint,
+    /// The target's answer. Nothing is copied before it is recorded.
+    pub accepted: Option<(Signed<Succession>, Signed<Card>)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Incoming {
+    pub source: Hint,
+    pub succession: Signed<Succession>,
+    /// The digest of the final heads. Once set, only the source's word can discard the copy.
+    pub ready: Option<Hash>,
+}
+
+/// Why a tenure stopped without a handoff: this server has been restored from a backup.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Halt {
+    /// It was shown records of its own that it does not have.
+    LongerChain,
+    /// It was shown a head of its own that it does not have.
+    LostCommits,
+    /// Fewer than two replicas had data of their own. It keeps the phase that it was in.
+    Held(Box<Phase>),
+}
+
+impl Charge {
+    pub fn new(
+        id: TenureId,
+        arrival: u64,
+        chain: Arc<Chain>,
+        key: SecretKey,
+        phase: Phase,
+    ) -> Self {
+        Self {
+            id,
+            arrival,
+            chain,
+            key,
+            phase,
+            attempt: 0,
+            requested_by: None,
+            aborted: None,
+            refusals: Refusals::default(),
+        }
+    }
+
+    /// Where the store keeps a stream's blocks. No two copies share a space.
+    pub fn space(&self, stream: StreamId) -> Space {
+        let digest = hash(Tag::Server, &("blocks", self.id, self.arrival, stream));
+        std::array::from_fn(|index| digest.0[index])
+    }
+
+    /// Whether this is the group's authority, which may sign heads as current.
+    pub fn governs(&self) -> bool {
+        #[cfg(feature = "planted")]
+        if crate::planted::serves_released(self) {
+            return true;
+        }
+        matches!(self.phase, Phase::Serving | Phase::Copying(_) | Phase::Frozen(_))
+    }
+
+    pub fn takes_writes(&self) -> bool {
+        matches!(self.phase, Phase::Serving | Phase::Copying(_))
+    }
+
+    /// The handoff that this server is the source of.
+    pub fn outgoing(&self) -> Option<&Attempt> {
+        match &self.phase {
+            Phase::Copying(attempt) | Phase::Frozen(attempt) | Phase::Released { attempt, .. } => {
+                Some(attempt)
+            }
+            _ => None,
+        }
+    }
+
+    pub fn incoming(&self) -> Option<&Incoming> {
+        match &self.phase {
+            Phase::Incoming(incoming) => Some(incoming),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Group {
+    pub charge: Arc<Charge>,
+    pub streams: OrdMap<StreamId, Arc<Stream>>,
+    pub circles: Circles,
+    pub homes: Homes,
+    /// Those who are in a circle of an incoming copy and not in its group, as some are while one
+    /// stream is ahead of another. Kept as the copy comes, so that the pause needs no search.
+    outsiders: HashSet<PublicKey>,
+    /// How many streams of an incoming copy have their seals, so that a source which asks for
+    /// activation too early, again and again, causes no search.
+    pub(super) sealed: usize,
+}
+
+impl Group {
+    pub fn new(charge: Charge) -> Self {
+        Self::with_streams(Arc::new(charge), OrdMap::new())
+    }
+
+    pub fn with_streams(charge: Arc<Charge>, streams: OrdMap<StreamId, Arc<Stream>>) -> Self {
+        let circles = streams.iter().filter(|(_, stream)| !stream.tip().is_group_wide());
+        let circles = Circles::new(circles.map(|(id, stream)| (*id, stream.state())));
+        let outsiders = HashSet::new();
+        let sealed = streams.values().filter(|it| it.tip().tenure() == charge.id.number).count();
+        let roster = streams.get(&charge.id.group.stream()).map(|stream| &stream.state().roster);
+        let homes = roster.map(Homes::new).unwrap_or_default();
+        let mut group = Self { charge, streams, circles, homes, outsiders, sealed };
+        if group.charge.incoming().is_some() {
+            group.circles.clone().users().for_each(|user| group.note_standing(*user));
+        }
+        group
+    }
+
+    /// The group with the cards that were stored beside these streams.
+    pub(super) fn with_cards(mut self, cards: Cards) -> Self {
+        self.homes.cards = cards;
+        self
+    }
+
+    pub fn id(&self) -> TenureId {
+        self.charge.id
+    }
+
+    /// `None` between the founding and the owner's first entry.
+    pub fn group_wide(&self) -> Option<&Arc<Stream>> {
+        self.streams.get(&self.id().group.stream())
+    }
+
+    pub fn member(&self, user: &PublicKey) -> Option<&Member> {
+        self.group_wide()?.state().roster.get(user)
+    }
+
+    /// Whether this is an incoming copy that may still be dropped.
+    pub fn is_unfinished_copy(&self) -> bool {
+        self.charge.incoming().is_some_and(|copy| copy.ready.is_none())
+    }
+
+    /// About what a copy of the group takes on disk. It looks at every block's entry in the index.
+    pub fn size_bytes(&self, archive: &crate::history::Archive) -> u64 {
+        self.streams.values().map(|stream| archive.size_of(stream)).sum()
+    }
+
+    pub fn circles_of(&self, user: &PublicKey) -> &[StreamId] {
+        self.circles.of(user)
+    }
+
+    /// The group's time when the log's is `time`. It does not fall across a handoff.
+    pub fn time(&self, time: Time) -> Time {
+        self.group_wide().map_or(time, |stream| stream.tip().time().max(time))
+    }
+
+    /// Stands for the private list of all heads.
+    pub fn heads_digest(&self) -> Hash {
+        self.digest_of(|stream| stream.tip().previous())
+    }
+
+    /// Stands for one commit of each stream.
+    pub(super) fn digest_of(&self, commit: fn(&Stream) -> CommitId) -> Hash {
+        let heads: Vec<_> = self.streams.values().map(|stream| commit(stream)).collect();
+        hash(Tag::Server, &("heads", self.id().group, heads))
+    }
+
+    /// Whether an incoming copy has anyone in a circle who is not in the group.
+    pub(super) fn has_outsiders(&self) -> bool {
+        !self.outsiders.is_empty()
+    }
+
+    /// Follows an imported change to any roster that `user` is in or was in.
+    pub(super) fn note_standing(&mut self, user: PublicKey) {
+        if !self.circles_of(&user).is_empty() && self.member(&user).is_none() {
+            self.outsiders.insert(user);
+        } else if self.has_outsiders() {
+            self.outsiders.remove(&user);
+        }
+    }
+
+    /// Keeps the index of circles in step with a change that `stream` has committed.
+    pub(super) fn index(&mut self, stream: StreamId, RosterChange { user }: RosterChange) {
+        if stream != self.id().group.stream()
+            && let Some(circle) = self.streams.get(&stream)
+        {
+            self.circles.update(stream, circle.state(), user);
+        }
+    }
+}
+
+/// An entry may have changed whether `user` is in its stream, has an offer there, or has closed it.
+#[derive(Clone, Copy)]
+pub(super) struct RosterChange {
+    pub user: PublicKey,
+}
+
+impl RosterChange {
+    pub fn of(entry: &Entry) -> Option<Self> {
+        let user = match entry.content {
+            // Offers and invites share one map, so either can take the other's place.
+            Content::Offer { user } | Content::Invite { key: user, .. } => user,
+            Content::Revoke { key } => key,
+            Content::Decline => entry.author,
+            Content::Close(closing) => closing.user,
+            _ => entry.admits().or(entry.removes())?,
+        };
+        Some(Self { user })
+    }
+}

@@ -1,0 +1,265 @@
+//! One log's stored blocks, and what is cached of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::poll_fn;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::task::Poll;
+
+use futures::task::AtomicWaker;
+use guildhall_protocol::tree::Node;
+use guildhall_protocol::{Hash, Slots, Span, decode, encode};
+use guildhall_store::{Batch, Key, Life, Space, Store, StoreError};
+use parking_lot::Mutex;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+
+use super::{BLOCK_SLOTS, Block, Stream};
+
+const BLOCK_CACHE_BYTES: u64 = 32 << 20;
+const SPAN_CACHE_BYTES: u64 = 16 << 20;
+const NODE_CACHE_ITEMS: usize = 100_000;
+/// Adjacent blocks are read together only up to this size, since a reader may want just one.
+const RUN_BYTES_MAX: u64 = 2 << 20;
+/// A long run of block writes is committed in pieces of about this size.
+const BATCH_BYTES: usize = 32 << 20;
+
+/// Why history could not be read. Another replica, or a later view, may do better.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// The reader may not touch the disk.
+    #[error("the block is not in memory")]
+    NotInMemory,
+    /// The store has moved on from the reader's view, by a purge or an erasure.
+    #[error("the view is out of date")]
+    Stale,
+    /// The disk failed, or the block is damaged and waits for repair.
+    #[error("a block cannot be read")]
+    Unreadable,
+}
+
+#[derive(Clone)]
+pub(super) struct BySize;
+
+impl<K> Weighter<K, Arc<Block>> for BySize {
+    fn weight(&self, _: &K, block: &Arc<Block>) -> u64 {
+        block.slots.0.len() as u64 + 3000
+    }
+}
+
+impl<K> Weighter<K, Span> for BySize {
+    fn weight(&self, _: &K, span: &Span) -> u64 {
+        span.slots.0.len() as u64 + 1500
+    }
+}
+
+/// The disk space that blocks go to.
+pub trait Room: Send + Sync {
+    /// The most that one batch of blocks may hold.
+    fn step_bytes(&self) -> usize;
+    /// Comes before `bytes` of blocks are stored, and fails if they must not be. Blocks.
+    fn make_room(&self, store: &dyn Store, bytes: usize, is_copy: bool) -> io::Result<()>;
+}
+
+pub struct Archive {
+    pub store: Arc<dyn Store>,
+    /// Asked for room before blocks are written. `None` outside a running replica.
+    pub volumes: Option<Arc<dyn Room>>,
+    /// By key, [`Stream::scrubbed`] and the slots needed, so that no later view finds a block from
+    /// before a purge or from before it grew.
+    pub(super) blocks: Cache<(Key, u64, u64), Arc<Block>, BySize>,
+    pub(super) nodes: Cache<(Space, Node), Hash>,
+    /// Seals and purges, by position and the end of their closing.
+    pub(super) spans: Cache<(Space, u64, u64), Span, BySize>,
+    /// Held by whoever writes blocks, so that an older copy never replaces a purged one.
+    writing: Mutex<()>,
+    damaged: Mutex<BTreeSet<Key>>,
+    damage_found: AtomicWaker,
+}
+
+impl Archive {
+    pub fn new(store: Arc<dyn Store>) -> Self {
+        Self {
+            store,
+            volumes: None,
+            blocks: Cache::with_weighter(256, BLOCK_CACHE_BYTES, BySize),
+            nodes: Cache::new(NODE_CACHE_ITEMS),
+            spans: Cache::with_weighter(256, SPAN_CACHE_BYTES, BySize),
+            writing: Mutex::default(),
+            damaged: Mutex::default(),
+            damage_found: AtomicWaker::new(),
+        }
+    }
+
+    /// Reads a block from the disk, as it was stored.
+    pub fn load(&self, key: Key) -> Result<Block, ReadError> {
+        let damaged = || {
+            self.report_damage(key);
+            ReadError::Unreadable
+        };
+        match self.store.get(key) {
+            Ok(Some(bytes)) => decode(&bytes).map_err(|_| damaged()),
+            Ok(None) => Err(ReadError::Stale),
+            Err(StoreError::DamagedValue(_)) => Err(damaged()),
+            Err(error) => {
+                tracing::warn!(%error, "cannot read history");
+                Err(ReadError::Unreadable)
+            }
+        }
+    }
+
+    /// Those of some adjacent blocks that can be read. [`Self::load`] says why another cannot.
+    pub fn load_run(&self, space: Space, indices: Range<u64>) -> BTreeMap<u64, Block> {
+        let lengths = self.store.lengths(space, indices.clone()).into_iter().map(u64::from);
+        if lengths.sum::<u64>() > RUN_BYTES_MAX {
+            return BTreeMap::new();
+        }
+        let values = self.store.get_run(space, indices.clone()).unwrap_or_default();
+        indices
+            .zip(values)
+            .filter_map(|(index, bytes)| Some((index, decode(&bytes?).ok()?)))
+            .collect()
+    }
+
+    pub fn report_damage(&self, key: Key) {
+        if self.damaged.lock().insert(key) {
+            tracing::warn!("a stored value is damaged, and will be replaced");
+            self.damage_found.wake();
+        }
+    }
+
+    /// Returns once some value is damaged. Only one task may wait.
+    pub async fn until_damaged(&self) {
+        poll_fn(|context| {
+            self.damage_found.register(context.waker());
+            if self.damaged.lock().is_empty() { Poll::Pending } else { Poll::Ready(()) }
+        })
+        .await
+    }
+
+    pub fn damaged(&self) -> Vec<Key> {
+        self.damaged.lock().iter().copied().collect()
+    }
+
+    pub fn mended(&self, key: Key) {
+        self.damaged.lock().remove(&key);
+    }
+
+    /// Drops cached text, some of which has been purged or erased.
+    pub fn forget_text(&self) {
+        self.blocks.clear();
+    }
+
+    /// `block` with the slots that it leaves out. `load` gives what the store has of it, which is
+    /// at least those: a stored block is never replaced by a shorter one.
+    pub(super) fn complete<E>(
+        block: Arc<Block>,
+        load: impl FnOnce() -> Result<Arc<Block>, E>,
+    ) -> Result<Arc<Block>, E> {
+        if block.left_out == 0 {
+            return Ok(block);
+        }
+        let first = load()?.slots.slice(0, block.left_out);
+        Ok(Arc::new(block.with_slots(0, Slots([&first.0[..], &block.slots.0].concat().into()))))
+    }
+
+    /// Adds to `writer` each full block of `stream` that the store lacks, its open block if that is
+    /// large, and each block that the store holds unpurged.
+    pub fn save_blocks(
+        &self,
+        stream: &Stream,
+        writer: &mut BlockWriter<'_>,
+    ) -> Result<(), StoreError> {
+        let (group, id) = (stream.tip().group(), stream.tip().stream());
+        let key = |index| Key { space: stream.space, index };
+        let load = |index| {
+            self.load(key(index)).map(Arc::new).or(Err(StoreError::DamagedValue(key(index))))
+        };
+        let last = stream.size() / BLOCK_SLOTS;
+        let has_last = !self.store.lengths(stream.space, last..last + 1).is_empty();
+        let mut unsaved = stream.unsaved.clone();
+        // A catch-up, or a checkpoint that a crash cut short, may have stored more of it.
+        if stream.open.is_large()
+            && (!has_last || load(last)?.slots.count() < stream.size() % BLOCK_SLOTS)
+        {
+            unsaved.insert(last, Arc::new(stream.open.block()));
+        }
+        let is_stored = |index: &u64| (*index < last || has_last) && !unsaved.contains_key(index);
+        for index in stream.purges.pending_blocks().filter(is_stored) {
+            if let Some(block) = load(index)?.purged(group, id, &stream.purges) {
+                writer.put(key(index), &block)?;
+            }
+        }
+        for (index, block) in unsaved {
+            let block = Self::complete(block, || load(index))?;
+            writer.put(
+                key(index),
+                block.purged(group, id, &stream.purges).as_ref().unwrap_or(&block),
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Stores the blocks of a stream that is being built apart from any log, and lets go of them.
+    pub fn flush(
+        &self,
+        stream: &mut Stream,
+        mut writer: BlockWriter<'_>,
+    ) -> Result<(), StoreError> {
+        self.save_blocks(stream, &mut writer)?;
+        writer.commit()?;
+        stream.forget(&stream.clone());
+        Ok(())
+    }
+
+    /// The bytes of a stream's blocks, stored or not. Reads no file.
+    pub fn size_of(&self, stream: &Stream) -> u64 {
+        let end = stream.unsaved.get_min().map_or(stream.size() / BLOCK_SLOTS, |(index, _)| *index);
+        let stored = self.store.lengths(stream.space, 0..end).into_iter().map(u64::from);
+        stored.sum::<u64>() + (stream.unsaved_bytes() + stream.open.block().slots.0.len()) as u64
+    }
+
+    /// Waits for any other writer of blocks to finish.
+    pub fn writer(&self) -> BlockWriter<'_> {
+        let _only = self.writing.lock();
+        BlockWriter { archive: self, batch: Batch::default(), bytes: 0, has_copy: false, _only }
+    }
+}
+
+/// Writes blocks in bounded memory. A block is safe to store before the checkpoint that counts
+/// it, because every replica makes the same one, and a purge is committed before it is applied.
+pub struct BlockWriter<'a> {
+    archive: &'a Archive,
+    pub batch: Batch,
+    bytes: usize,
+    /// Some of the blocks belong to a copy that may yet be dropped.
+    pub has_copy: bool,
+    _only: parking_lot::MutexGuard<'a, ()>,
+}
+
+impl BlockWriter<'_> {
+    pub fn put(&mut self, key: Key, block: &Block) -> Result<(), StoreError> {
+        let step_bytes = self.archive.volumes.as_ref().map_or(usize::MAX, |it| it.step_bytes());
+        if self.bytes >= BATCH_BYTES.min(step_bytes) {
+            self.write()?;
+        }
+        self.bytes += block.slots.0.len();
+        let life = if block.slots.count() == BLOCK_SLOTS { Life::Sealed } else { Life::Changing };
+        self.batch.puts.push((key, life, encode(block).into_boxed_slice().into()));
+        Ok(())
+    }
+
+    pub fn commit(mut self) -> Result<(), StoreError> {
+        self.write()
+    }
+
+    fn write(&mut self) -> Result<(), StoreError> {
+        let (Archive { store, volumes, .. }, bytes) =
+            (self.archive, std::mem::take(&mut self.bytes));
+        if let Some(volumes) = volumes.as_ref().filter(|_| bytes > 0) {
+            volumes.make_room(&**store, bytes, self.has_copy)?;
+        }
+        store.commit(std::mem::take(&mut self.batch))
+    }
+}

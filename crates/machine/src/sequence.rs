@@ -1,0 +1,304 @@
+//! Puts entries in order. The fold judges each within its stream; this adds the rules that span
+//! streams.
+
+use std::hint::black_box;
+use std::sync::Arc;
+
+use guildhall_protocol::{
+    Addressed, Class, Closing, Content, Entry, FORMAT_1, FORMAT_VERSION, Facts, Hash, Header,
+    MerkleMap, PublicKey, Record, Refusal, Salt, StreamId, Tag, Time, hash,
+};
+
+use super::group::RosterChange;
+use super::refusals::{Finality, Refused, Sender};
+use super::{Changes, Group, Known, Outcome, TenureId, View, Write, Written};
+use crate::history::Stream;
+
+/// So many of a command's writes are warmed at once. More would not stay in the cache.
+const WARM_WRITES: usize = 32;
+
+/// Most of the time that a message takes is spent waiting for memory, above all on its author's
+/// way through a roster. Here many wait together.
+fn warm<'a>(group: &'a Group, writes: impl Iterator<Item = &'a Write>) {
+    let search = |Write { addressed: Addressed { stream, entry }, .. }: &'a Write| {
+        black_box(group.circles_of(&entry.author).first().copied());
+        Some((&group.streams.get(stream)?.state().roster, &entry.author))
+    };
+    black_box(MerkleMap::count_found(writes.filter_map(search)));
+}
+
+/// One command's work on one group.
+pub(super) struct Sequencer<'a> {
+    pub group: &'a mut Group,
+    pub time: Time,
+    salt: Salt,
+    changes: &'a mut Changes,
+    erasures: &'a mut u64,
+    /// Who entered the group in this command. No tail of theirs is open yet.
+    newcomer: Option<PublicKey>,
+    /// The format of members' entries: the latest, unless an earlier release logged the command.
+    format: u8,
+}
+
+impl View {
+    pub(super) fn sequencer<'a>(
+        &'a mut self,
+        id: TenureId,
+        salt: Salt,
+        changes: &'a mut Changes,
+    ) -> Option<Sequencer<'a>> {
+        let group = Arc::make_mut(self.groups.get_mut(&id)?);
+        let time = group.time(self.time);
+        let format = if self.replays_format1 { FORMAT_1 } else { FORMAT_VERSION };
+        let erasures = &mut self.erasures;
+        Some(Sequencer { group, time, salt, changes, erasures, newcomer: None, format })
+    }
+
+    pub(super) fn write(
+        &mut self,
+        id: TenureId,
+        writes: Vec<Write>,
+        salt: Salt,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        let mut sequencer =
+            self.sequencer(id, salt, changes).filter(|it| it.group.charge.takes_writes())?;
+        let records = sequencer.group.charge.chain.records().len();
+        let (is_large, mut writes) = (writes.len() > WARM_WRITES, writes.into_iter());
+        let mut written = Vec::with_capacity(writes.len());
+        while writes.len() > 0 {
+            if is_large {
+                warm(sequencer.group, writes.as_slice().iter().take(WARM_WRITES));
+            }
+            written.extend(writes.by_ref().take(WARM_WRITES).map(|write| sequencer.write(write)));
+        }
+        if sequencer.group.charge.chain.records().len() > records {
+            let chain = sequencer.group.charge.chain.clone();
+            self.learn(Known { chain, card: None }, changes);
+        }
+        Some(Outcome::Written(written))
+    }
+
+    pub(super) fn expire(
+        &mut self,
+        id: TenureId,
+        stream: StreamId,
+        (before, cited): (u64, Facts),
+        salt: Salt,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        let mut sequencer =
+            self.sequencer(id, salt, changes).filter(|it| it.group.charge.takes_writes())?;
+        let held = sequencer.group.streams.get(&stream).filter(|held| held.expired() < before)?;
+        let content = Content::Expire { before, retention_s: held.state().settings.retention_s? };
+        Some(
+            sequencer
+                .author(stream, content, Some(cited))
+                .map_or_else(Outcome::Refused, |_| Outcome::Done),
+        )
+    }
+}
+
+impl Sequencer<'_> {
+    fn write(&mut self, write: Write) -> Written {
+        let (deadline, entry) = (write.addressed.entry.deadline, write.hashes.entry);
+        let stream = self.group.streams.get(&write.addressed.stream);
+        let earlier =
+            stream.and_then(|stream| Some((stream, stream.position_of(&entry, deadline)?)));
+        // A retry has put the text in the log again.
+        *self.erasures += u64::from(earlier.is_some_and(|(stream, at)| stream.purged_since(at)));
+        let form = write.addressed.entry.check_form(self.time);
+        // A deadline that is too far off comes near in time. Other faults of form stay.
+        let lasting =
+            form.err().filter(|&it| it != Refusal::DeadlineTooFar || self.format == FORMAT_1);
+        if let Some(refusal) = lasting.or(self.group.charge.refusals.find(deadline, entry)) {
+            return Written::Refused(refusal);
+        }
+        if let Some((_, position)) = earlier {
+            return Written::Earlier(position);
+        }
+        let sender = Sender::of(self.group.id().group, &write.addressed);
+        match form.and_then(|()| self.write_new(write)) {
+            Ok(header) => Written::New(header),
+            Err(refusal) => Written::Refused(self.settle(sender, (deadline, entry), refusal)),
+        }
+    }
+
+    /// Makes `refusal` final and returns it, or else returns a refusal that is not final.
+    fn settle(
+        &mut self,
+        sender: Sender,
+        (deadline, entry): (Time, Hash),
+        refusal: Refusal,
+    ) -> Refusal {
+        let (account, most) = match sender.finality(self.group) {
+            _ if self.format == FORMAT_1 => (PublicKey::ZERO, u32::MAX),
+            Finality::Kept(account, most) => (account, most),
+            Finality::Inherent => return refusal,
+            Finality::None => return Refusal::NotMember,
+        };
+        let refusals = &mut Arc::make_mut(&mut self.group.charge).refusals;
+        refusals.note(Refused { deadline, entry, refusal, account }, most, self.time)
+    }
+
+    fn write_new(&mut self, write: Write) -> Result<Header, Refusal> {
+        let Addressed { stream, entry } = &write.addressed;
+        if entry.content.is_by_authority() {
+            return Err(Refusal::NoAccess);
+        }
+        if entry.version != self.format {
+            return Err(Refusal::Misplaced);
+        }
+        if *stream != self.group.id().group.stream() {
+            self.check_circle_entry(*stream, entry)?;
+            self.upgrade(*stream, entry)?;
+            let (circle, removed) = (*stream, entry.removes());
+            let header = self.commit(write)?;
+            if let Some(user) = removed {
+                self.close_if_empty(circle, user);
+            }
+            return Ok(header);
+        }
+        self.upgrade(*stream, entry)?;
+        if matches!(entry.content, Content::SetProfile(_)) {
+            self.changes.readers.push((self.group.id(), entry.author));
+        }
+        let (removed, chain) = (entry.removes(), self.chain_after(entry)?);
+        self.newcomer = entry.admits().filter(|user| self.group.member(user).is_none());
+        let header = self.commit(write).inspect_err(|_| self.newcomer = None)?;
+        if let Some(chain) = chain {
+            Arc::make_mut(&mut self.group.charge).chain = Arc::new(chain);
+        }
+        if let Some(user) = removed {
+            for &circle in self.group.circles.take(&user).iter() {
+                self.author(circle, Content::Removal { user }, None)
+                    .expect("the index follows the rosters");
+                self.close_if_empty(circle, user);
+            }
+        }
+        Ok(header)
+    }
+
+    /// Moves a stream to the format of `entry`, if that is the first of its format from a member or
+    /// the holder of an invite. So no stream's upgrade waits for another's, which would count them.
+    fn upgrade(&mut self, stream: StreamId, entry: &Entry) -> Result<(), Refusal> {
+        let is_due = |held: &Arc<Stream>| {
+            let state = held.state();
+            state.settings.format < entry.version
+                && match &entry.content {
+                    Content::Join { invite, .. } => state.invites.get(invite).is_some(),
+                    _ => state.roster.get(&entry.author).is_some(),
+                }
+        };
+        if self.group.streams.get(&stream).is_some_and(is_due) {
+            self.author(stream, Content::Upgrade, None)?;
+        }
+        Ok(())
+    }
+
+    /// Closes `circle` if `user`, who has just been removed from it, was its last member.
+    fn close_if_empty(&mut self, circle: StreamId, user: PublicKey) {
+        let held = &self.group.streams[&circle];
+        if held.state().roster.is_empty() && held.state().settings.format > FORMAT_1 {
+            let closing = Closing { user, time: held.tip().time() };
+            self.author(circle, Content::Close(closing), None).expect("it had a member until now");
+        }
+    }
+
+    /// Only members of the group are in circles. Nothing here depends on a circle that the author
+    /// is not in, and what is let through gets the same answer from an absent circle as from a
+    /// hidden one.
+    fn check_circle_entry(&self, stream: StreamId, entry: &Entry) -> Result<(), Refusal> {
+        let inside = self.group.circles_of(&entry.author).binary_search(&stream).is_ok();
+        let joining =
+            matches!(entry.content, Content::Join { .. } | Content::Accept | Content::Decline);
+        if !inside && self.group.member(&entry.author).is_none() {
+            return Err(if joining { Refusal::InviteInvalid } else { Refusal::NoAccess });
+        }
+        match entry.content {
+            Content::Create { .. } | Content::Join { .. } | Content::Accept
+                if !inside && !self.group.circles.has_room(entry.author, self.time) =>
+            {
+                Err(Refusal::TooLarge)
+            }
+            Content::Add { user } | Content::Offer { user }
+                if inside && self.group.member(&user).is_none() =>
+            {
+                Err(Refusal::NoSuchTarget)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The chain with the record that `entry` carries, if its author is the owner.
+    fn chain_after(&self, entry: &Entry) -> Result<Option<guildhall_protocol::Chain>, Refusal> {
+        let charge = &self.group.charge;
+        let Content::PassOwnership { record: Some(change), .. } = &entry.content else {
+            return Ok(None);
+        };
+        if entry.author != charge.chain.owner() {
+            return Ok(None);
+        }
+        if charge.outgoing().is_some() {
+            return Err(Refusal::HandoffUnderWay);
+        }
+        let record = Record::owner(change.clone(), &charge.key);
+        (*charge.chain).clone().appended(&[record]).map(Some).or(Err(Refusal::StaleChain))
+    }
+
+    /// Commits an entry of the tenure's own.
+    pub fn author(
+        &mut self,
+        stream: StreamId,
+        content: Content,
+        cited: Option<Facts>,
+    ) -> Result<Header, Refusal> {
+        let group = self.group.id().group;
+        let held = self.group.streams.get(&stream).ok_or(Refusal::NoAccess)?;
+        // A copy from another server may hold a circle whose time is ahead of its group's.
+        let (size, time) = (held.size(), held.tip().time().max(self.time));
+        let format = held.state().settings.format + u8::from(content == Content::Upgrade);
+        // Entries of one command must not show, by their salts, that they belong together.
+        let salt = hash(Tag::Server, &("salt", self.salt, stream, size));
+        let salt = std::array::from_fn(|index| salt.0[index]);
+        let entry =
+            Entry::sign_in(format, &self.group.charge.key, group, stream, salt, time, content);
+        let hashes = entry.hashes(group, stream);
+        self.commit(Write { addressed: Addressed { stream, entry }, hashes, cited })
+    }
+
+    fn commit(&mut self, write: Write) -> Result<Header, Refusal> {
+        let Write { addressed: Addressed { stream: id, entry }, hashes, cited } = write;
+        let (charge, change) = (&self.group.charge, RosterChange::of(&entry));
+        let admitted = entry.admits().filter(|user| self.newcomer != Some(*user));
+        let is_profile = matches!(entry.content, Content::SetProfile(_));
+        let mover = entry.admits().or(entry.removes()).or(is_profile.then_some(entry.author));
+        let mover = mover.filter(|_| id == charge.id.group.stream());
+        let home_of_mover = |group: &Group| group.member(&mover?)?.profile.home;
+        let former_home = home_of_mover(self.group);
+        let commit =
+            |stream: &mut Stream| stream.commit(&charge.chain, entry, &hashes, self.time, cited);
+        let header = match self.group.streams.get_mut(&id) {
+            Some(stream) => commit(Arc::make_mut(stream))?,
+            None => {
+                // An absent stream is an empty one, and the fold refuses all but its creation.
+                let mut stream =
+                    Stream::new(charge.space(id), charge.id.group, id, charge.id.number);
+                let header = commit(&mut stream)?;
+                self.group.streams.insert(id, Arc::new(stream));
+                header
+            }
+        };
+        let (tenure, home) = (self.group.id(), home_of_mover(self.group));
+        self.group.homes.moved(former_home, home);
+        self.changes.streams.insert((tenure, id));
+        *self.erasures += u64::from(header.class == Class::Purge);
+        if let Some(change) = change {
+            self.group.index(id, change);
+        }
+        if let Some(user) = admitted {
+            self.changes.readers.push((tenure, user));
+        }
+        Ok(header)
+    }
+}

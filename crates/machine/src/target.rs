@@ -1,0 +1,310 @@
+//! A handoff as the incoming server decides it.
+
+use std::sync::Arc;
+
+use guildhall_protocol::limits::CIRCLES_MAX;
+use guildhall_protocol::{
+    Chain, Class, Content, Handoff, PublicKey, Record, Role, SecretKey, Slots, Time,
+};
+
+use super::group::RosterChange;
+use super::{
+    Changes, Charge, Checked, Group, Incoming, Known, Outcome, Phase, Run, TargetStep, TenureId,
+    Then, View,
+};
+use crate::history::Stream;
+
+/// A copy waits while this much of it is only in memory.
+const UNSAVED_BYTES_MAX: usize = 128 << 20;
+/// The most circles that one user of a copy may be in. Entering one, and being removed from the
+/// group, take time in proportion. Format 1 did not hold to [`CIRCLES_MAX`], and while one stream is
+/// ahead of another a user can seem to be in twice as many as they are.
+const COPIED_CIRCLES_MAX: usize = 4 * CIRCLES_MAX;
+
+/// Why a copy is refused in its turn.
+#[derive(Debug, thiserror::Error)]
+enum Fault {
+    #[error(transparent)]
+    Import(Box<dyn std::error::Error>),
+    #[error("a seal does not name the server that follows it")]
+    Seal,
+    #[error("something other than a seal follows the heads that were ready")]
+    Late,
+    #[error("a user is in more than {COPIED_CIRCLES_MAX} circles")]
+    Circles,
+    #[error("the streams do not end where the source says, or disagree with each other")]
+    Unfinished,
+}
+
+impl View {
+    /// Whether the tenure began here. Once it has been handed on and erased, only the chain shows it.
+    pub fn has_activated(&self, id: TenureId) -> bool {
+        match self.groups.get(&id) {
+            Some(held) => !held.charge.is_copy(),
+            None => self.directory.get(&id.group).is_some_and(|known| known.tenure() > id),
+        }
+    }
+
+    /// Whether the copy takes no more until a checkpoint has stored its blocks.
+    pub fn awaits_checkpoint(&self, id: TenureId) -> bool {
+        self.unsaved_copies.get(&id).is_some_and(|bytes| *bytes >= UNSAVED_BYTES_MAX)
+    }
+
+    /// Stops counting what the checkpoint of `saved`, an earlier view, has stored of copies.
+    pub fn forget_copies(&mut self, saved: &Self) {
+        let left = |(id, bytes): (&TenureId, &usize)| {
+            (*id, bytes - saved.unsaved_copies.get(id).unwrap_or(&0))
+        };
+        let left = self.unsaved_copies.iter().map(left).filter(|(_, bytes)| *bytes > 0);
+        self.unsaved_copies = left.collect();
+    }
+
+    /// `None` if the step is not for the attempt that this server holds.
+    pub(super) fn target_step(
+        &mut self,
+        id: TenureId,
+        attempt: u64,
+        step: TargetStep,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        if let TargetStep::Accept { known, key, incoming } = step {
+            return self.accept(id, attempt, (known, key, incoming), changes);
+        }
+        let held = self.groups.get(&id).filter(|held| held.charge.arrival == attempt)?;
+        let incoming = held.charge.incoming()?.clone();
+        match step {
+            TargetStep::Discard { even_ready } if even_ready || incoming.ready.is_none() => {
+                self.erase(id, changes);
+                Some(Outcome::Done)
+            }
+            TargetStep::Refusals(rows) => {
+                let charge = Arc::make_mut(&mut Arc::make_mut(self.groups.get_mut(&id)?).charge);
+                rows.into_iter().for_each(|row| charge.refusals.insert(row));
+                Some(Outcome::Done)
+            }
+            TargetStep::Import { runs, then } => {
+                // Only this clone is changed, so a command that fails leaves nothing.
+                let (mut group, mut bytes) = ((**held).clone(), 0);
+                for checked in &runs {
+                    match self.import_run(&mut group, checked)? {
+                        Ok(imported) => bytes += imported,
+                        Err(fault) => return Some(self.reject(group, fault, changes)),
+                    }
+                }
+                let outcome = self.finish_import(group, incoming, then, changes)?;
+                if matches!(outcome, Outcome::Done) {
+                    *self.unsaved_copies.entry(id).or_default() += bytes;
+                }
+                Some(outcome)
+            }
+            _ => None,
+        }
+    }
+
+    /// Adds what is new of a run to `group`, and returns how many bytes that is. `None` if the run
+    /// does not begin where its stream ends.
+    fn import_run(&mut self, group: &mut Group, checked: &Checked) -> Option<Result<usize, Fault>> {
+        let Run { stream, start, ref slots, .. } = checked.run;
+        let size = group.streams.get(&stream).map_or(0, |held| held.size());
+        let new = slots.slice(size.checked_sub(start)?, u64::MAX);
+        // Slots that come again may have been purged since they first came.
+        self.erasures += u64::from(start < size);
+        if new.0.is_empty() {
+            return Some(Ok(0));
+        }
+        // Another run got in first, so this one's facts may be of slots that are not held.
+        if start < size && !self.replays_format1 {
+            return None;
+        }
+        let imported =
+            group.import(checked, &new, self.time, &mut self.erasures).and_then(|users| {
+                let head = group.streams[&stream].head();
+                let is_ready = group.charge.incoming().is_some_and(|copy| copy.ready.is_some());
+                let is_crowded = |user| group.circles_of(user).len() > COPIED_CIRCLES_MAX;
+                match (head.class, head.position) {
+                    _ if self.replays_format1 => Ok(()),
+                    last if is_ready && last != (Class::Seal, size) => Err(Fault::Late),
+                    _ if users.iter().any(is_crowded) => Err(Fault::Circles),
+                    _ => Ok(()),
+                }
+            });
+        Some(imported.map(|()| new.0.len()))
+    }
+
+    fn accept(
+        &mut self,
+        id: TenureId,
+        attempt: u64,
+        (known, key, incoming): (Known, SecretKey, Incoming),
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        let later = self.offers.get(&id.group).is_none_or(|latest| *latest < (id.number, attempt));
+        // An offer of a tenure that is already in the chain, or from another chain, is ignored.
+        let extends = |ours: &Chain| known.chain.records().starts_with(ours.records());
+        let is_ours = self.directory.get(&id.group).is_none_or(|ours| extends(&ours.chain));
+        let held = self.groups.range(TenureId { number: 0, ..id }..=id);
+        let copies = held.filter_map(|(_, held)| Some((&held.charge, held.charge.incoming()?)));
+        let copies: Vec<_> = copies.collect();
+        // The source of a ready copy may have released it. Only that source's chain can say not.
+        let may_go = |(charge, copy): (&Arc<Charge>, &Incoming)| {
+            copy.ready.is_none() || extends(&charge.chain)
+        };
+        if !later || !is_ours || self.has_activated(id) || !copies.iter().copied().all(may_go) {
+            return None;
+        }
+        let superseded: Vec<_> = copies.iter().map(|(charge, _)| charge.id).collect();
+        superseded.into_iter().for_each(|id| self.erase(id, changes));
+        self.offers.insert(id.group, (id.number, attempt));
+        let charge = Charge::new(id, attempt, known.chain.clone(), key, Phase::Incoming(incoming));
+        self.groups.insert(id, Arc::new(Group::new(charge)));
+        changes.phases.insert(id);
+        // The directory is public, and would show that a copy has begun. But a tenure that a
+        // restored server still believes in must stand down.
+        let mut earlier = self.groups.range(TenureId { number: 0, ..id }..id);
+        Some(if earlier.next().is_some() { self.learn(known, changes) } else { Outcome::Done })
+    }
+
+    /// A copy that does not verify is dropped, unless the source may already rely on it.
+    fn reject(&mut self, failed: Group, fault: Fault, changes: &mut Changes) -> Outcome {
+        tracing::warn!(group = %failed.id().group, %fault, "a handoff's copy does not verify");
+        #[cfg(feature = "planted")]
+        crate::planted::leak_retries(self, &failed);
+        if failed.charge.incoming().is_some_and(|incoming| incoming.ready.is_none()) {
+            self.erase(failed.id(), changes);
+        }
+        Outcome::Rejected
+    }
+
+    fn finish_import(
+        &mut self,
+        mut group: Group,
+        incoming: Incoming,
+        then: Then,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        let id = group.id();
+        let fits = match &then {
+            Then::Wait => true,
+            Then::Ready(heads) => {
+                incoming.ready.map_or_else(|| group.is_whole(heads), |ready| ready == *heads)
+            }
+            Then::Activate(handoff) => group.activate(handoff, &incoming),
+        };
+        if !fits {
+            return Some(self.reject(group, Fault::Unfinished, changes));
+        }
+        let chain = group.charge.chain.clone();
+        self.groups.insert(id, Arc::new(group));
+        match then {
+            Then::Wait => Some(Outcome::Done),
+            Then::Ready(heads) => self.set_phase(
+                id,
+                Phase::Incoming(Incoming { ready: Some(heads), ..incoming }),
+                changes,
+            ),
+            Then::Activate(_) => {
+                self.set_phase(id, Phase::Serving, changes);
+                changes.homes.insert(id);
+                // A fork that was filed during the copy must not speak for a tenure served here.
+                let is_fork = |filed: &Arc<Known>| {
+                    filed
+                        .chain
+                        .records()
+                        .iter()
+                        .zip(chain.records())
+                        .any(|(one, other)| one != other)
+                };
+                let is_fork = self.directory.get(&id.group).is_some_and(is_fork);
+                let known = Known { chain, card: None };
+                if is_fork {
+                    self.directory.insert(id.group, Arc::new(known.clone()));
+                }
+                Some(self.learn(known, changes))
+            }
+        }
+    }
+}
+
+impl Charge {
+    /// The server of a tenure in the chain, or of this one while it is incoming.
+    fn server_of(&self, tenure: u32) -> Option<PublicKey> {
+        match self.incoming().filter(|_| tenure == self.id.number) {
+            Some(incoming) => Some(incoming.succession.value.order.value.server),
+            None => Some(self.chain.tenure(tenure)?.server),
+        }
+    }
+}
+
+impl Group {
+    /// Appends `slots`, which are what is new of a run, and returns whose places they may have
+    /// changed. After an error the group must be dropped.
+    fn import(
+        &mut self,
+        Checked { run, links, cited }: &Checked,
+        slots: &Slots,
+        now: Time,
+        erasures: &mut u64,
+    ) -> Result<Vec<PublicKey>, Fault> {
+        let charge = self.charge.clone();
+        let new = || {
+            Arc::new(Stream::new(charge.space(run.stream), charge.id.group, run.stream, run.born))
+        };
+        let stream = Arc::make_mut(self.streams.entry(run.stream).or_insert_with(new));
+        let old_roster = stream.tip().is_group_wide().then(|| stream.state().roster.clone());
+        let was_open = stream.tip().tenure() != charge.id.number;
+        let (mut roster, mut tenure, mut seals_fit) = (Vec::new(), stream.tip().tenure(), true);
+        stream
+            .import(&charge.chain, (slots, links), cited, now, |entry| {
+                roster.extend(RosterChange::of(entry));
+                if let Content::Seal { server, .. } = entry.content {
+                    tenure = tenure.saturating_add(1);
+                    seals_fit &= charge.server_of(tenure) == Some(server);
+                }
+            })
+            .map_err(|error| Fault::Import(error.into()))?;
+        *erasures += u64::from(stream.has_purges());
+        self.sealed += usize::from(was_open && stream.tip().tenure() == charge.id.number);
+        if let Some(old) = old_roster {
+            self.homes.follow(&old, &stream.state().roster);
+        }
+        for change in &roster {
+            self.index(run.stream, *change);
+            self.note_standing(change.user);
+        }
+        seals_fit.then(|| roster.iter().map(|change| change.user).collect()).ok_or(Fault::Seal)
+    }
+
+    /// Whether the copy ends at `heads`, in the outgoing tenure, with every withheld slot justified,
+    /// and keeps the rules that span streams, which no fold sees.
+    fn is_whole(&self, heads: &guildhall_protocol::Hash) -> bool {
+        let whole = |stream: &Arc<Stream>| {
+            stream.is_settled() && stream.tip().tenure() + 1 == self.id().number
+        };
+        self.member(&self.charge.chain.owner()).is_some_and(|owner| owner.role == Role::Owner)
+            && !self.has_outsiders()
+            && self.heads_digest() == *heads
+            && self.streams.values().all(whole)
+    }
+
+    /// Takes the record, if it names this tenure's key and every stream is sealed at the head that
+    /// was found whole.
+    fn activate(&mut self, handoff: &Handoff, incoming: &Incoming) -> bool {
+        let number = self.id().number;
+        let sealed = |stream: &Arc<Stream>| {
+            stream.head().class == Class::Seal && stream.tip().tenure() == number
+        };
+        let chain = (*self.charge.chain).clone().appended(&[Record::Handoff(handoff.clone())]);
+        match chain {
+            Ok(chain)
+                if handoff.succession == incoming.succession
+                    && self.sealed == self.streams.len()
+                    && incoming.ready == Some(self.digest_of(|stream| stream.head().previous))
+                    && self.streams.values().all(sealed) =>
+            {
+                Arc::make_mut(&mut self.charge).chain = Arc::new(chain);
+                true
+            }
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! All that one log holds, as an immutable value.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use guildhall_protocol::{GroupId, PublicKey, SecretKey, StreamId, Time};
+use imbl::OrdMap;
+
+use super::{Accounts, Charge, Command, Directory, Group, Known, Outcome, Phase, TenureId};
+use crate::history::Stream;
+
+/// Cloning is cheap. A reader that keeps to one view sees one atomic cut.
+#[derive(Clone, Debug, Default)]
+pub struct View {
+    /// The time of the last command.
+    pub time: Time,
+    /// Whether that command was logged in format 1. Its outcome may have been acknowledged, so it
+    /// is applied by that format's rules.
+    pub replays_format1: bool,
+    /// An outgoing and an incoming tenure of one group can be here together.
+    pub groups: OrdMap<TenureId, Arc<Group>>,
+    /// The longest chain seen of each group that this server has met. Kept for good.
+    pub directory: Directory,
+    /// The latest tenure and attempt that each group has offered this server.
+    pub offers: OrdMap<GroupId, (u32, u64)>,
+    /// Only the first log has any.
+    pub accounts: Arc<Accounts>,
+    /// Rises whenever text or a key must leave the disk. Not replicated.
+    pub erasures: u64,
+    /// The bytes of each incoming copy that no checkpoint has stored. Not replicated.
+    pub unsaved_copies: OrdMap<TenureId, usize>,
+}
+
+/// What open tails must hear of since the last view.
+#[derive(Debug, Default)]
+pub struct Changes {
+    pub streams: BTreeSet<(TenureId, StreamId)>,
+    /// Members who have entered a stream, or may have named another home.
+    pub readers: Vec<(TenureId, PublicKey)>,
+    /// Tenures that changed phase or went away.
+    pub phases: BTreeSet<TenureId>,
+    /// Tenures that have begun, or have taken a home's card.
+    pub homes: BTreeSet<TenureId>,
+    /// The whole view was replaced, so changes were missed.
+    pub reset: bool,
+}
+
+impl View {
+    pub fn apply(&mut self, time: Time, command: Command, changes: &mut Changes) -> Outcome {
+        self.time = time;
+        let outcome = match command {
+            Command::Write { tenure, writes, salt } => {
+                // Text that comes after its tenure was erased is in the log all the same.
+                self.erasures += u64::from(!self.groups.contains_key(&tenure));
+                self.write(tenure, writes, salt, changes)
+            }
+            Command::Expire { tenure, stream, before, cited, salt } => {
+                self.expire(tenure, stream, (before, cited), salt, changes)
+            }
+            Command::Sweep { tenure, circles } => self.sweep(tenure, &circles),
+            Command::Homes { tenure, step } => self.home_step(tenure, step, changes),
+            Command::Found { known, key } => self.found(known, key),
+            Command::Tick => Some(Outcome::Done),
+            Command::Learn(known) => Some(self.learn(known, changes)),
+            Command::Register { user, handle } => Some(self.register(user, handle)),
+            Command::Halt { tenure, halt } => self.set_phase(tenure, Phase::Halted(halt), changes),
+            Command::Source { tenure, attempt, step } => {
+                self.source_step(tenure, attempt, step, changes)
+            }
+            Command::Target { tenure, attempt, step } => {
+                // So is the text or the key in a step that came too late.
+                let outcome = self.target_step(tenure, attempt, step, changes);
+                self.erasures += u64::from(!matches!(outcome, Some(Outcome::Done)));
+                outcome
+            }
+        };
+        outcome.unwrap_or(Outcome::NotNow)
+    }
+
+    /// `None` if the charter has founded a group already.
+    fn found(&mut self, known: Known, key: SecretKey) -> Option<Outcome> {
+        let id = TenureId { group: known.chain.group(), number: 0 };
+        if self.directory.founded_by(known.chain.charter()).is_some() {
+            return None;
+        }
+        let charge = Charge::new(id, 0, known.chain.clone(), key, Phase::Serving);
+        self.groups.insert(id, Arc::new(Group::new(charge)));
+        self.directory.insert(id.group, Arc::new(known));
+        Some(Outcome::Done)
+    }
+
+    pub(super) fn group_mut(&mut self, id: TenureId) -> Option<&mut Group> {
+        self.groups.get_mut(&id).map(Arc::make_mut)
+    }
+
+    pub(super) fn set_phase(
+        &mut self,
+        id: TenureId,
+        phase: Phase,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        Arc::make_mut(&mut self.group_mut(id)?.charge).phase = phase;
+        changes.phases.insert(id);
+        Some(Outcome::Done)
+    }
+
+    /// Drops a tenure's copy and key.
+    pub(super) fn erase(&mut self, id: TenureId, changes: &mut Changes) {
+        if self.groups.remove(&id).is_some() {
+            self.erasures += 1;
+            changes.phases.insert(id);
+        }
+    }
+
+    /// Lets go of the blocks and purges that a checkpoint has stored of `saved`.
+    pub fn forget(&mut self, saved: &[(TenureId, Arc<Stream>)]) {
+        for (id, stream) in saved.iter().filter(|(_, stream)| stream.has_unsaved()) {
+            let ours = self.stream_mut(*id, stream.tip().stream());
+            if let Some(ours) = ours.filter(|ours| ours.space == stream.space) {
+                ours.forget(stream);
+            }
+        }
+    }
+
+    pub fn stream_mut(&mut self, id: TenureId, name: StreamId) -> Option<&mut Stream> {
+        self.group_mut(id)?.streams.get_mut(&name).map(Arc::make_mut)
+    }
+}
