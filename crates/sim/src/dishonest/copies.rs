@@ -80,6 +80,10 @@ pub fn answer_strands(request: &PeerRequest, lie: &[u8]) -> bool {
 /// Whether `lie` would supersede the true attempt, send the target's questions astray, or give it
 /// seals of another time than those that the source shows its readers.
 pub fn request_strands(real: &PeerRequest, lie: &PeerRequest) -> bool {
+    // The honest answer to another question would make the real target drop its copy.
+    if matches!(real, PeerRequest::Fate { .. }) {
+        return true;
+    }
     let ruling = |request: &PeerRequest| match request {
         PeerRequest::Offer { attempt, source, .. } => {
             (Some((*attempt, source.clone())), Vec::new())
