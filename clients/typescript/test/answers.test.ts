@@ -8,7 +8,7 @@ import { verifyListing } from "../src/verify/listing.js";
 import { holdsOffers, verifyOffers } from "../src/verify/offers.js";
 import type { Commit } from "../src/verify/slots.js";
 import { type StreamState, verifySnapshot } from "../src/verify/snapshot.js";
-import { verifyReceipts, verifyVerdict } from "../src/verify/statement.js";
+import { verifyHeads, verifyReceipts, verifyVerdict } from "../src/verify/statement.js";
 import { verifyTail } from "../src/verify/tail.js";
 import type { Head } from "../src/wire/entries.js";
 import { Frame } from "../src/wire/frames.js";
@@ -66,6 +66,10 @@ class Exchange {
     if (holdsOffers(frame)) {
       const { offers, next } = verifyOffers(this.chain, ask, frame);
       return { offers, next };
+    }
+    if (operation.kind === "Heads") {
+      const { time, heads } = verifyHeads(this.chain, ask, frame).statement.value;
+      return { time, heads };
     }
     if (frame.kind === "Verdicts") {
       const { statement, verdict } = verifyVerdict(this.chain, ask, frame);

@@ -318,7 +318,14 @@ impl Authority {
                 return Frame::Verdicts(sign(vec![], vec![Verdict::Offers(offers)]));
             }
             Operation::Homes => return Frame::Verdicts(sign(vec![], vec![Verdict::Homes(vec![])])),
-            Operation::HandOff { .. } | Operation::Heads => {
+            Operation::Heads => {
+                let is_own = |stream: &&Stream| stream.state().roster.get(&ask.user).is_some();
+                let own = self.streams.values().filter(is_own);
+                let mut heads = Vec::from_iter(own.map(|stream| stream.header().head()));
+                heads.sort_by_key(|head| head.stream != self.main());
+                return Frame::Verdicts(sign(heads, vec![]));
+            }
+            Operation::HandOff { .. } => {
                 let verdict = Verdict::Handoff(HandoffOutcome::Declined);
                 return Frame::Verdicts(sign(vec![], vec![verdict]));
             }

@@ -57,6 +57,13 @@ impl Reader {
                 let page = verifier.offers(&ask.value, &statement)?;
                 Ok(json!({ "offers": page.offers(), "next": page.next() }))
             }
+            (Request::Ask(ask), Frame::Verdicts(statement))
+                if ask.value.operation == Operation::Heads
+                    && statement.value.verdicts.is_empty() =>
+            {
+                let time = verifier.heads(&ask.value, &statement)?;
+                Ok(json!({ "time": time, "heads": statement.value.heads }))
+            }
             (Request::Ask(ask), Frame::Verdicts(statement)) => {
                 let (verdict, time) = verifier.verdict(&ask.value, &statement)?;
                 Ok(json!({ "time": time, "verdict": verdict }))

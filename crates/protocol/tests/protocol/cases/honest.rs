@@ -86,6 +86,15 @@ fn verdicts(cases: &mut Cases) {
     let hand_off = Operation::HandOff { order, target: hint() };
     cases.honest("hand off: declined", group.exchange("olga", hand_off));
 
+    let check = group.exchange("olga", Operation::Heads);
+    cases.honest("spot check: every head", check.clone());
+    cases.relay("Signature", "spot check: a stream left out", &check, |it| {
+        it.statement().heads.clear()
+    });
+    cases.authority("OtherRequest", "spot check: heads signed for everyone", &check, |it| {
+        it.statement().request = None
+    });
+
     let mut refused = group.newest(1);
     let (request, verdict) = (refused.statement().request, Verdict::Refused(Refusal::NoAccess));
     refused.frames = vec![Frame::Verdicts(group.statement(request, vec![], vec![verdict]))];
