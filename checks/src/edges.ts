@@ -1,5 +1,6 @@
 // Stories that need a server to themselves: a crowd, very many circles, closed doors, bad entries, an heir, restarts.
 
+import { once } from "node:events";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import {
@@ -27,6 +28,8 @@ import { message } from "./user.js";
 const CROWD = 1600;
 /** A connection carries 256 calls at once. */
 const USERS_PER_CONNECTION = 200;
+/** Of 256 entries each. A stream takes 4,096 at once. */
+const FLOOD_BATCHES = 32;
 const CIRCLES = 900;
 const UNREAD_SNAPSHOTS = 8;
 
@@ -80,6 +83,36 @@ async function crowd(): Promise<void> {
   });
 }
 
+/** Messages pile up in the same way. A sender whose first answer is `Busy` never calls again. */
+async function flood(): Promise<void> {
+  const founder = await found("flood");
+  const senders = Array.from({ length: FLOOD_BATCHES }, () => {
+    const [answers, leaving] = [[] as string[], new AbortController()];
+    const inner = through(addresses[0], ({ problem }) => {
+      if (problem && answers.push(problem) === 1 && problem === "Busy") leaving.abort();
+    });
+    const call = (call: Call) => leaving.signal.throwIfAborted() ?? inner.call(call);
+    const entries = Array.from({ length: 256 }, () => founder.sign(message()));
+    return { answers, signal: leaving.signal, entries, group: founder.seenBy(founder.key, { ...inner, call }) };
+  });
+  for (const { group } of senders) await group.locate();
+  for (const replica of replicas.slice(1)) replica.signal("SIGSTOP");
+  const sent = senders.map(({ group, entries, signal }) =>
+    Promise.race([outcomeOf(group.submit(entries)), once(signal, "abort")]),
+  );
+  await sleep(1);
+  await sleep(1500);
+  for (const replica of replicas.slice(1)) replica.signal("SIGCONT");
+  const outcomes = await Promise.all(sent);
+  const saved = new Map<string, number>();
+  for await (const page of founder.seenBy(founder.key).pages(founder.id))
+    for (const { entry } of page) if (entry) saved.set(entry.salt, (saved.get(entry.salt) ?? 0) + 1);
+  senders.forEach(({ answers, signal, entries }, at) => {
+    for (const commits of new Set(entries.map(({ entry }) => saved.get(entry.salt) ?? 0)))
+      note({ kind: "crowded", answers, gaveUp: signal.aborted, joined: outcomes[at] === "served", commits });
+  });
+}
+
 async function manyCircles(): Promise<void> {
   const [founder, key] = [await found("circles"), new SecretKey()];
   await founder.commit([founder.signJoin(key)]);
@@ -113,9 +146,6 @@ async function manyCircles(): Promise<void> {
 
 /** A member whose snapshot is large asks for it again and again, and reads none. */
 async function hoard(founder: Founder, key: SecretKey): Promise<void> {
-  const [door, invite] = [founder.signCircle(), new SecretKey()];
-  const terms = { expires: Math.floor(Date.now() / 1000) + 600, uses: null };
-  await founder.commit([door, founder.sign({ kind: "Invite", key: invite.public, terms }, door.stream)]);
   const [inner, calls] = [through(addresses[2]), [] as Call[]];
   const call = (request: Call) => {
     calls.push(request);
@@ -136,18 +166,8 @@ async function hoard(founder: Founder, key: SecretKey): Promise<void> {
   const seenBy = (reader: SecretKey) => founder.seenBy(reader, through(addresses[2]));
   await trial("hoard", "another reader's large snapshot", seenBy(founder.key).snapshot());
   await trial("hoard", "the same reader's page", seenBy(key).read(founder.id, { kind: "From", start: 0n, count: 1 }));
-
-  // The member also asks to join a circle, and leaves at the first `Busy`.
-  const [turnedAway, answers] = [new AbortController(), [] as string[]];
-  const hear = ({ problem }: FrameHead) => problem && answers.push(problem) && problem === "Busy" && turnedAway.abort();
-  const link = { ...parseLink(founder.link), invites: [[door.stream, invite.exportSeed()] as const] };
-  const joining = founder.seenBy(key, through(addresses[2], hear)).join(link, { signal: turnedAway.signal });
-  const joined = (await outcomeOf(joining.then((session) => session.close()))) === "served";
   leaving.abort();
   await trial("hoard", "the same reader, after hanging up", seenBy(key).snapshot());
-  const { page } = await seenBy(founder.key).read(door.stream, { kind: "From", start: 0n, count: 10 });
-  const commits = page.filter(({ entry }) => entry?.author === key.public).length;
-  note({ kind: "crowded", answers, gaveUp: turnedAway.signal.aborted, joined, commits });
 }
 
 function outcomeOf(request: Promise<unknown>): Promise<string> {
@@ -325,6 +345,7 @@ await statuses(root, note);
 await manyCircles();
 await Promise.all([badEntries(), heir()]);
 await crowd();
+await flood();
 await rollingRestart();
 await restore();
 await Promise.all(replicas.map((replica) => replica.stop()));
