@@ -151,3 +151,38 @@ fn what_a_former_authority_gave_a_home_never_fills_a_later_page() {
         assert_eq!(device.take_incidents(), []);
     });
 }
+
+#[test]
+fn a_former_authority_cannot_start_a_members_tail_beyond_their_removal() {
+    run(async {
+        let (scene, home, insider, circle) = circle_with_resident().await;
+        let [puppet, bystander] = [scene.resident(&home).await, scene.resident(&home).await];
+        for user in [&puppet, &bystander] {
+            user.group.join(&scene.link, &View { tail: None, ..View::default() }).await.unwrap();
+        }
+        scene.admit(circle, &puppet).await;
+        let second = hand_off_and_pretend(&scene).await;
+
+        // In its own version, the circle is longer than it is.
+        let mut wire = scene.wire(None);
+        let entries = (0..20).map(|_| wire.entry(&key_of("owner"), circle, text("padding")));
+        wire.call((&scene.first, 0), &wire.submit(entries.collect())).await;
+        wire.via = Some(home.key());
+        let request = wire.ask(&puppet.key, open(vec![], Some(TailMode::Full)));
+        let mut reply = wire.begin((&home, 0), &request).await;
+        assert!(contains(&listen(&mut reply).await.0, &circle.0));
+
+        let resume = async |user| {
+            through_home(&scene, user, (&home, &second)).resume(&View::default()).await.unwrap()
+        };
+        let _moved = resume(&bystander).await;
+        sleep(seconds(1)).await;
+        scene.owner.kick(circle, puppet.id).await.unwrap();
+        scene.repeat(circle, "chatter", 40).await;
+        let mut session = resume(&insider).await;
+        let last = scene.owner.send_text(circle, "SECRET").await.unwrap().position();
+        reach(&mut session, circle, last).await;
+        let (bytes, has_ended) = listen(&mut reply).await;
+        assert_eq!((contains(&bytes, b"SECRET"), has_ended), (false, true));
+    });
+}

@@ -1,5 +1,6 @@
 //! What every test starts from.
 
+mod meter;
 mod peers;
 mod reading;
 mod scene;
@@ -10,6 +11,7 @@ mod wire;
 pub use std::time::Duration;
 
 pub use guildhall_testhost::run;
+pub use meter::*;
 pub use peers::*;
 pub use reading::*;
 pub use scene::*;

@@ -77,6 +77,12 @@ fn a_group_with_250_busy_hidden_circles_looks_like_one_with_none() {
     let [with, without] =
         [250, 0].map(|circles| run(transcript(&steps, &busy(circles, 4), honest)));
     assert!(with.len() > 1000);
+    for tail in ["the home, from", "the neighbour, from"] {
+        let has_commits = |(label, bytes): &(String, Vec<u8>)| {
+            label.starts_with(tail) && contains(bytes, b"hello")
+        };
+        assert!(with.iter().any(has_commits), "{tail}");
+    }
     assert_eq!(first_difference(&with, &without), None);
 }
 

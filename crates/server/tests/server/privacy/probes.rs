@@ -8,7 +8,7 @@ use guildhall_protocol::{
 };
 use guildhall_trunk::Change;
 
-use super::twin::{OBSERVERS, SHARED, Twin, insider};
+use super::twin::{LODGER, OBSERVERS, SHARED, Twin, insider};
 use crate::harness::*;
 
 /// What an outsider might try to write to a circle.
@@ -95,6 +95,7 @@ impl Twin {
         let (outsider, via_home) = (key_of("outsider"), self.wire_as(None, Some(&self.home)));
         let request = via_home.ask(&outsider, open(Vec::new(), Some(TailMode::Full)));
         self.record_tail("a tail via the home", via_home.begin((&self.home, 0), &request).await);
+        self.open_tails_at_the_mixed_home().await;
         let home = self.wire_as(Some(&self.home), None);
         // It also claims people who never chose it, and follows circles that it has nobody in.
         let readers =
@@ -107,6 +108,18 @@ impl Twin {
         );
     }
 
+    /// The insider makes the home follow hidden circles, and cache their pages.
+    async fn open_tails_at_the_mixed_home(&self) {
+        let (at, wire) = ((&self.mixed_home, 0), self.wire_as(None, Some(&self.mixed_home)));
+        let follow = |user| wire.ask(&user, open(Vec::new(), Some(TailMode::Full)));
+        let mut hidden = wire.begin(at, &follow(insider(LODGER))).await;
+        tokio::spawn(async move { drain(&mut hidden, HOUR).await });
+        for circle in self.unseen() {
+            wire.call(at, &wire.ask(&insider(LODGER), Operation::Read(whole(circle)))).await;
+        }
+        self.record_tail("the neighbour", wire.begin(at, &follow(key_of("neighbour"))).await);
+    }
+
     pub async fn probe(&self, replica: usize) {
         let at = (self.authority(), replica);
         for name in OBSERVERS {
@@ -115,6 +128,8 @@ impl Twin {
         }
         self.probe_streams("outsider", (&self.home, 0), &self.wire_as(None, Some(&self.home)))
             .await;
+        let beside_insider = self.wire_as(None, Some(&self.mixed_home));
+        self.probe_streams("neighbour", (&self.mixed_home, 0), &beside_insider).await;
         self.probe_as_home(at).await;
         let mut stale = self.scene.wire(None);
         stale.tenure = 0;

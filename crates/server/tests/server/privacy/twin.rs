@@ -16,6 +16,8 @@ use parking_lot::Mutex;
 use crate::harness::*;
 
 pub const INSIDERS: usize = 3;
+/// The insider who has a home.
+pub const LODGER: usize = INSIDERS - 1;
 /// None of them is in a hidden circle, though the first three once were.
 pub const OBSERVERS: [&str; 5] = ["outsider", "moderator", "removed", "owner", "stranger"];
 /// The circle that the observers have left. It exists in both runs.
@@ -59,6 +61,8 @@ pub struct Twin {
     pub scene: Scene,
     pub second: Site,
     pub home: Site,
+    /// The home of the neighbour, who is in no circle, and of an insider.
+    pub mixed_home: Site,
     /// For all that is the same in both runs.
     pub wire: Wire,
     /// For hidden circles, so that the other's salts do not count their entries.
@@ -107,14 +111,15 @@ impl Twin {
             config.addresses = vec![config.replicas[replicas / 2].clone()];
             Site::new(&world, config, true).await
         };
-        let (first, second, home) =
-            tokio::join!(site("first", 3), site("second", 3), site("home", 1));
+        let (first, second, home, mixed_home) =
+            tokio::join!(site("first", 3), site("second", 3), site("home", 1), site("mixed", 1));
         let scene = Scene::on(world.clone(), first, Policy::Full).await;
         let (wire, secret) = (scene.wire(None), scene.wire(None));
         Self {
             scene,
             second,
             home,
+            mixed_home,
             wire,
             secret,
             keepsake: None,
@@ -156,7 +161,12 @@ impl Twin {
         let (wire, stream) = (&self.wire, self.scene.stream);
         let at_home = Profile { name: String::new(), home: Some(self.home.key()) };
         let mut entries = vec![self.join(&outsider, at_home)];
-        let others = (0..INSIDERS).map(insider).chain([moderator.clone(), removed.clone()]);
+        for user in [key_of("neighbour"), insider(LODGER)] {
+            self.scene.settle_at(&user, &self.mixed_home).await;
+            let profile = Profile { name: String::new(), home: Some(self.mixed_home.key()) };
+            entries.push(self.join(&user, profile));
+        }
+        let others = (0..LODGER).map(insider).chain([moderator.clone(), removed.clone()]);
         entries.extend(others.map(|user| self.join(&user, Profile::default())));
         let promotion = Content::SetRole { user: moderator.public(), role: Role::Moderator };
         entries.push(wire.entry(&owner, stream, promotion));

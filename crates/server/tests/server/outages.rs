@@ -1,0 +1,112 @@
+//! An outage or a handoff costs the authority no more than its users asked of it.
+
+use futures::future::join_all;
+use guildhall_client::Event;
+use guildhall_protocol::{Policy, Request};
+use guildhall_trunk::Up;
+
+use crate::harness::*;
+
+/// Each replica still hears its callers.
+fn split_replicas(scene: &Scene) {
+    let address = |replica: usize| &scene.first.config.replicas[replica % 3];
+    (0..3).for_each(|replica| scene.world.cut(address(replica), address(replica + 1)));
+}
+
+#[test]
+fn one_write_in_two_seconds_without_a_quorum_reaches_the_authority_at_most_twice() {
+    for home_replicas in [1, 3] {
+        for late_ms in [0, 1500, 11_000] {
+            run(async {
+                let scene = Scene::new(Policy::Full).await;
+                let home = scene.site_with(config("home", home_replicas)).await;
+                let user = scene.resident(&home).await;
+                let _session = scene.join(&user).await;
+                let meter = scene.first.meter();
+                split_replicas(&scene);
+                sleep(ms(late_ms)).await;
+                let heal = async {
+                    sleep(seconds(2)).await;
+                    scene.world.heal();
+                };
+                let (receipt, ()) = tokio::join!(user.group.send_text(scene.stream, "once"), heal);
+                receipt.unwrap();
+                let sent = meter.calls(|it| matches!(it.request(), Some(Request::Submit(_)))).len();
+                assert!((1..=2).contains(&sent), "{home_replicas}, {late_ms}: {sent}");
+                assert!(!user.tap.has_called(scene.first.key()));
+                assert_eq!(texts(&history(&scene.owner, scene.stream).await), ["once"]);
+            });
+        }
+    }
+}
+
+#[test]
+fn thirty_idle_tails_cause_no_open_in_twelve_seconds_without_a_quorum() {
+    for home_replicas in [1, 3] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (home, mut sessions) =
+                (scene.site_with(config("home", home_replicas)).await, vec![]);
+            for _ in 0..30 {
+                sessions.push(scene.join(&scene.resident(&home).await).await);
+            }
+            let last = scene.say("before").await;
+            join_all(sessions.iter_mut().map(|it| reach(it, scene.stream, last))).await;
+            let meters = [scene.first.meter(), home.meter()];
+            let outage = async {
+                split_replicas(&scene);
+                sleep(seconds(12)).await;
+                scene.world.heal();
+                sleep(seconds(3)).await;
+                scene.say("after").await
+            };
+            let reading = join_all(sessions.iter_mut().map(|it| reach(it, scene.stream, last + 1)));
+            for events in tokio::join!(reading, outage).0 {
+                use Event::{Commits, Reachable};
+                let is_told =
+                    matches!(events[..], [Reachable(false), Reachable(true), Commits { .. }]);
+                assert!(is_told, "{events:?}");
+            }
+            assert_eq!(meters.each_ref().map(|meter| meter.calls(Called::is_open).len()), [0, 0]);
+            let calls = meters[0].calls(|it| it.caller == Some(home.key())).len();
+            assert!(calls <= 20, "{calls}");
+        });
+    }
+}
+
+#[test]
+fn the_switch_is_warm_and_a_join_across_it_is_one_request() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, second) = (scene.home("home").await, scene.site("second").await);
+        let _subscribed = scene.join(&scene.resident(&home).await).await;
+        let users = join_all((0..100).map(|_| scene.resident(&home))).await;
+        scene.world.set_delay(ms(10), ms(10));
+        scene.world.set_handshake_price(8);
+        let (at_home, at_target, target) = (home.meter(), second.meter(), second.hint());
+        let joins = join_all((0..).zip(&users).map(async |(turn, user)| {
+            sleep(ms(20) * turn).await;
+            let session = scene.join(user).await;
+            assert!(session.is_via_home());
+            session.snapshot().statement().value.tenure
+        }));
+        let freeze = async {
+            within(seconds(5), "a freeze", || scene.first.is_in_phase("frozen")).await;
+            Instant::now()
+        };
+        let (tenures, frozen_at, handoff) =
+            tokio::join!(joins, freeze, scene.owner.hand_off(&target));
+        handoff.unwrap();
+        assert_eq!((tenures[0], tenures[99]), (0, 1));
+        assert_eq!(at_home.calls(|it| it.caller.is_none()).len(), users.len());
+        let has_gone_direct = |user: &User| {
+            user.tap.has_called(scene.first.key()) || user.tap.has_called(second.key())
+        };
+        assert!(!users.iter().any(has_gone_direct));
+
+        let calls = at_target.calls(|it| it.caller == Some(home.key()));
+        let is_opening = |called: &Called| matches!(called.up(), Some(Up::Open { .. }));
+        assert!(is_opening(&calls[0]) && calls[0].at < frozen_at);
+        assert!(calls[1..].iter().all(|it| !is_opening(it) && it.replica == calls[0].replica));
+    });
+}

@@ -1,0 +1,170 @@
+//! A spot check exposes a home that holds commits back, and never an honest one.
+
+use bytes::Bytes;
+use futures::channel::mpsc;
+use futures::{StreamExt, stream};
+use guildhall_client::{Event, Fault, Session};
+use guildhall_host::{Response, Task};
+use guildhall_protocol::{Frame, Operation, Policy, Status, StreamId, decode};
+
+use crate::harness::*;
+
+/// The longest wait for a spot check, the time that the tail is then given, and the reopening.
+const CAUGHT_WITHIN: Duration = seconds(120 + 10 + 1);
+
+fn idle() -> Bytes {
+    Frame::Status(Status::Idle).to_bytes()
+}
+
+fn stream_of(frame: &[u8]) -> Option<StreamId> {
+    match decode(&frame[4..]) {
+        Ok(Frame::Tail(tail)) => Some(tail.statement.value.heads[0].stream),
+        _ => None,
+    }
+}
+
+/// Each frame goes out `delay(its age)` after it was made. Ages count from the call.
+fn delayed(mut response: Response, delay: fn(Duration, &[u8]) -> Duration) -> Response {
+    let ((sender, receiver), began) = (mpsc::unbounded(), Instant::now());
+    tokio::spawn(async move {
+        while let Some(frame) = response.next().await
+            && sender
+                .unbounded_send((Instant::now() + delay(began.elapsed(), &frame), frame))
+                .is_ok()
+        {}
+    });
+    receiver.then(async |(due, frame)| (tokio::time::sleep_until(due).await, frame).1).boxed()
+}
+
+/// A resident of a home that passes tails through `alter`, and the circle that they are in.
+async fn resident_of(alter: fn(Response) -> Response) -> (Scene, Site, User, StreamId, Session) {
+    let scene = Scene::new(Policy::Full).await;
+    let home = scene.home("home").await;
+    let user = scene.resident(&home).await;
+    scene.join(&user).await;
+    let circle = scene.circle(&[&user]).await;
+    home.alter(move |called, response| if called.is_open() { alter(response) } else { response });
+    let mut session = user.group.resume(&Default::default()).await.unwrap();
+    catch_up(&mut session).await;
+    (scene, home, user, circle, session)
+}
+
+fn keep_writing(scene: &Scene, pause: Duration) -> Task {
+    let (owner, stream) = (scene.owner.clone(), scene.stream);
+    Task::spawn(async move {
+        loop {
+            owner.send_text(stream, "more").await.unwrap();
+            sleep(pause).await;
+        }
+    })
+}
+
+fn faults(session: &Session) -> Vec<Fault> {
+    session.group().take_incidents().into_iter().map(|incident| incident.fault).collect()
+}
+
+async fn assert_caught(session: &mut Session) {
+    let reopened = async { while !matches!(session.next().await, Ok(Some(Event::Snapshot(_)))) {} };
+    timeout(CAUGHT_WITHIN, reopened).await.expect("the home is caught");
+    assert_eq!((session.is_via_home(), faults(session)), (false, vec![Fault::Withheld]));
+}
+
+async fn assert_trusted(session: &mut Session, spell: Duration) {
+    let reading = async { while session.next().await.unwrap().is_some() {} };
+    assert!(timeout(spell, reading).await.is_err());
+    assert_eq!((session.is_via_home(), faults(session)), (true, vec![]));
+}
+
+#[test]
+fn a_home_that_swallows_a_circles_messages_is_caught() {
+    run(async {
+        let swallow = |response: Response| {
+            response.map(|frame| if contains(&frame, b"NEWS") { idle() } else { frame }).boxed()
+        };
+        let (scene, _home, _user, circle, mut session) = resident_of(swallow).await;
+        let last = scene.owner.send_text(circle, "NEWS").await.unwrap().position();
+        assert_caught(&mut session).await;
+        assert_eq!(texts(&delivered(&reach(&mut session, circle, last).await, circle)), ["NEWS"]);
+    });
+}
+
+#[test]
+fn a_home_that_swallows_the_news_of_a_new_circle_is_caught() {
+    run(async {
+        let swallow = |response: Response| {
+            let idling = stream::repeat(()).then(async |()| (sleep(ms(900)).await, idle()).1);
+            let is_passed = |frame: &Bytes| std::future::ready(*frame != Frame::Renew.to_bytes());
+            response.filter(is_passed).chain(idling).boxed()
+        };
+        let (scene, _home, user, _, mut session) = resident_of(swallow).await;
+        let circle = scene.circle(&[&user]).await;
+        assert_caught(&mut session).await;
+        assert!(session.snapshot().stream(circle).is_some());
+    });
+}
+
+#[test]
+fn a_home_that_swallows_its_users_removal_is_caught() {
+    run(async {
+        let swallow = |response: Response| {
+            response.map(|frame| if stream_of(&frame).is_some() { idle() } else { frame }).boxed()
+        };
+        let (scene, _home, user, circle, mut session) = resident_of(swallow).await;
+        scene.owner.kick(circle, user.id).await.unwrap();
+        assert_caught(&mut session).await;
+        assert!(session.snapshot().stream(circle).is_none());
+    });
+}
+
+#[test]
+fn a_home_that_passes_a_tail_on_at_a_quarter_of_its_speed_is_caught() {
+    run(async {
+        let slow = |response| delayed(response, |age, _| age * 3);
+        let (scene, _home, _user, _, mut session) = resident_of(slow).await;
+        let _load = keep_writing(&scene, ms(200));
+        assert_caught(&mut session).await;
+    });
+}
+
+#[test]
+fn an_honest_home_on_a_slow_link_is_not() {
+    run(async {
+        let (scene, home, _user, _, mut session) = resident_of(|response| response).await;
+        let _load = keep_writing(&scene, ms(500));
+        for wait_ms in [100, 200, 400] {
+            scene.world.set_queue(home.node(0).address(), ms(wait_ms));
+            assert_trusted(&mut session, CAUGHT_WITHIN).await;
+        }
+    });
+}
+
+#[test]
+fn a_spot_check_that_a_snapshot_has_overtaken_blames_nobody() {
+    run(async {
+        let (scene, home, user, _, mut session) = resident_of(|response| response).await;
+        home.alter(|called, response| match called.operation() {
+            Some(Operation::Heads) => delayed(response, |_, _| ms(140)),
+            _ => response,
+        });
+        session.spot_check();
+        let enter = async {
+            sleep(ms(20)).await;
+            scene.circle(&[&user]).await
+        };
+        tokio::join!(assert_trusted(&mut session, seconds(20)), enter);
+    });
+}
+
+#[test]
+fn the_time_after_an_application_gives_up_a_read_is_not_held_against_the_home() {
+    run(async {
+        let late =
+            |response| delayed(response, |_, frame| stream_of(frame).map_or(ms(0), |_| ms(500)));
+        let (scene, _home, _user, _, mut session) = resident_of(late).await;
+        scene.say("on its way").await;
+        session.spot_check();
+        assert!(timeout(ms(200), session.next()).await.is_err());
+        sleep(seconds(15)).await;
+        assert_trusted(&mut session, seconds(20)).await;
+    });
+}
