@@ -10,6 +10,7 @@ export {
   Refused,
   Stopped,
   Unreachable,
+  Withheld,
 } from "./client/errors.js";
 export type { Group } from "./client/group.js";
 export type { Event, Session, View } from "./client/session.js";
