@@ -45,6 +45,15 @@ impl From<Event> for Queued {
     }
 }
 
+/// Notes when a wait for the tail ends, also one that the application cancels.
+struct Reading<'a>(&'a mut Instant);
+
+impl Drop for Reading<'_> {
+    fn drop(&mut self) {
+        *self.0 = Instant::now();
+    }
+}
+
 /// A stream of [`Event`]s. Dropping it closes its connection.
 pub struct Session {
     group: Group,
@@ -66,7 +75,7 @@ pub struct Session {
     /// How many tails in a row were brief, and when the first of them ended.
     streak: (u32, Instant),
     /// Since when nobody has been reading the tail.
-    unread_since: Option<Instant>,
+    unread_since: Instant,
     /// If the tail goes around the user's home: for how long at least, and until when.
     detour: Option<(Duration, Instant)>,
     spot_checks: SpotChecks,
@@ -98,7 +107,7 @@ impl Session {
             relocating: None,
             opened_at: now,
             streak: (0, now),
-            unread_since: Some(now),
+            unread_since: now,
             detour: None,
         };
         session.plan_detour();
@@ -159,8 +168,8 @@ impl Session {
                 self.tail = None;
                 return Ok(None);
             } else if let Some(tail) = &mut self.tail {
-                let away = self.unread_since.take().map_or(Duration::ZERO, |at| at.elapsed());
-                self.spot_checks.excuse(away);
+                self.spot_checks.excuse(self.unread_since.elapsed());
+                let reading = Reading(&mut self.unread_since);
                 let had = |stream| self.snapshot.stream(stream).is_some();
                 let behind = self.spot_checks.behind(tail.heads(), had);
                 let detour = self.detour.map(|(_, until)| until);
@@ -168,7 +177,7 @@ impl Session {
                     biased;
                     () = until(behind) => Err(End::Behind),
                     () = until(detour) => Err(End::Renew),
-                    news = tail.next(&self.group) => news,
+                    // Before the tail, which a home could keep ready for good.
                     is_consistent = self.spot_checks.next(&self.group) => {
                         // A home that had to be gone around for it is no way for the tail either.
                         let is_left = tail.connection.via_home && self.group.is_home_resting();
@@ -177,8 +186,9 @@ impl Session {
                         }
                         Err(End::Renew)
                     }
+                    news = tail.next(&self.group) => news,
                 };
-                self.unread_since = Some(Instant::now());
+                drop(reading);
                 match news {
                     Ok(News::Advanced(head, commits)) => self.advanced(head, commits),
                     Ok(News::Chain) => self.announce_tenures(),
@@ -215,7 +225,7 @@ impl Session {
                 self.tail = self.mode.map(|mode| Tail::new(connection, &snapshot, mode));
                 let previous = std::mem::replace(&mut self.snapshot, Arc::new(snapshot));
                 self.opened_at = Instant::now();
-                self.unread_since = Some(self.opened_at);
+                self.unread_since = self.opened_at;
                 self.spot_checks.settle();
                 self.set_reachable(true);
                 self.plan_detour();

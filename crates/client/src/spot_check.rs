@@ -63,6 +63,7 @@ impl Question for Heads {
 pub(crate) struct Shown {
     heads: Vec<Head>,
     before: Vec<Head>,
+    asked_at: Instant,
 }
 
 /// The spot checks of one session.
@@ -71,11 +72,13 @@ pub(crate) struct SpotChecks {
     next: BoxFuture<'static, Option<Shown>>,
     /// What the tail has yet to bring, and by when.
     owed: Option<(Vec<Head>, Instant)>,
+    /// When the last snapshot came. A check from before it may list other streams than the tail has.
+    settled_at: Instant,
 }
 
 impl SpotChecks {
     pub fn new(group: &Group) -> Self {
-        Self { made: 0, next: Self::plan(group, 0, true), owed: None }
+        Self { made: 0, next: Self::plan(group, 0, true), owed: None, settled_at: Instant::now() }
     }
 
     /// Makes the next one at once.
@@ -94,8 +97,9 @@ impl SpotChecks {
                     tokio::spawn(ask_second_source(group.clone()));
                 }
                 let before = group.knowledge().heads.proven.values().map(|it| it.head).collect();
+                let asked_at = Instant::now();
                 let heads = group.exchange(&mut Heads(Asker::default())).await.ok()?;
-                Some(Shown { heads, before })
+                Some(Shown { heads, before, asked_at })
             })
             .await
         })
@@ -107,14 +111,16 @@ impl SpotChecks {
         let shown = (&mut self.next).await;
         self.made += 1;
         self.next = Self::plan(group, self.made, true);
-        let Some(Shown { heads, before }) = shown else { return true };
+        let Some(Shown { heads, before, asked_at }) = shown else { return true };
         let contradicts = |head: &Head| {
             let old = before.binary_search_by_key(&head.stream, |old| old.stream);
             old.is_ok_and(|at| head.position <= before[at].position && *head != before[at])
         };
         let is_consistent = !heads.iter().any(contradicts);
         // What an earlier check showed stays due when it was.
-        self.owed.get_or_insert((heads, Instant::now() + GRACE));
+        if asked_at >= self.settled_at {
+            self.owed.get_or_insert((heads, Instant::now() + GRACE));
+        }
         is_consistent
     }
 
@@ -125,7 +131,7 @@ impl SpotChecks {
 
     /// A new snapshot has overtaken what was owed.
     pub fn settle(&mut self) {
-        self.owed = None;
+        (self.owed, self.settled_at) = (None, Instant::now());
     }
 
     /// If the tail still owes anything, until when. It is `following` some streams up to some

@@ -53,7 +53,7 @@ impl Drop for Relay {
 pub(crate) fn take_section(
     upstreams: &Arc<Upstreams>,
     hub: &Hub,
-    Section { group, tenure, grants, batches, successor, end }: Section,
+    Section { group, tenure, grants, batches, skips, successor, end }: Section,
     wakes: &mut Wakes,
 ) {
     for (user, grants) in grants {
@@ -61,6 +61,9 @@ pub(crate) fn take_section(
     }
     let is_linked =
         batches.into_iter().all(|batch| take_batch(hub, (group, tenure), batch, wakes).is_some());
+    for (stream, position) in skips {
+        hub.feed(stream).filter(|it| it.end() < position).inspect(|it| it.skip_to(position, wakes));
+    }
     if let Some(card) = successor.filter(|card| upstreams.warm(group, card)) {
         hub.announce(&card);
     }

@@ -46,6 +46,9 @@ pub struct Tail {
 struct Cursor {
     feed: Arc<Feed>,
     position: u64,
+    /// The stream's size when the last tenure granted it. An earlier tenure's word must not carry
+    /// the reader past that, or their removal could lie behind them.
+    granted_size: u64,
 }
 
 /// The tail is over, with this last frame, if any.
@@ -84,7 +87,8 @@ impl Tail {
         subscriber.add_reader(user);
         let cursor = |head: &Head| {
             let position = head.position.saturating_add(1);
-            Cursor { feed: subscriber.subscribe(head.stream, position).clone(), position }
+            let feed = subscriber.subscribe(head.stream, position).clone();
+            Cursor { feed, position, granted_size: position }
         };
         let timer = Box::pin(sleep(STATUS_PERIOD));
         Self {
@@ -163,12 +167,16 @@ impl Tail {
         if grants.iter().any(|it| self.began.get(&it.stream).is_none_or(|head| it.joined > *head)) {
             return Err(renew());
         }
-        let mut granted = Vec::from_iter(grants.iter().map(|grant| grant.stream));
-        granted.sort_unstable();
-        self.is_revoked =
-            self.cursors.iter().any(|cursor| granted.binary_search(&cursor.feed.stream).is_err());
+        let sizes = BTreeMap::from_iter(grants.iter().map(|grant| (grant.stream, grant.size)));
+        self.is_revoked = self.cursors.iter().any(|it| !sizes.contains_key(&it.feed.stream));
         if tenure == last || self.is_revoked {
             return Ok(None);
+        }
+        for cursor in &mut self.cursors {
+            cursor.granted_size = sizes[&cursor.feed.stream];
+            if cursor.position > cursor.granted_size {
+                return Err(renew());
+            }
         }
         self.tenures = first..=tenure;
         Ok(self.subscriber.hub.source.chain_after(last).map(Frame::Chain))
@@ -178,7 +186,7 @@ impl Tail {
     async fn next_batch(&mut self) -> Result<Option<Bytes>, Over> {
         for _ in 0..self.cursors.len() {
             self.turn = (self.turn + 1) % self.cursors.len();
-            let Cursor { feed, position } = &self.cursors[self.turn];
+            let Cursor { feed, position, granted_size } = &self.cursors[self.turn];
             let batch = match feed.next(*position) {
                 Next::Idle => continue,
                 Next::Batch(batch) if batch.tenure() >= *self.tenures.start() => batch,
@@ -187,6 +195,9 @@ impl Tail {
                     source.backfill(feed.stream, self.user, *position).await.ok_or_else(renew)?
                 }
             };
+            if batch.tenure() < *self.tenures.end() && batch.end > *granted_size {
+                return Err(renew());
+            }
             if self.tenures.contains(&batch.tenure()) {
                 return self.deliver(&batch).map(Some);
             }

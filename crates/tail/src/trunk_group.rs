@@ -1,5 +1,6 @@
 //! One group on a trunk that this replica serves.
 
+use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -23,13 +24,15 @@ pub(crate) struct TrunkGroup {
     home: Option<PublicKey>,
     /// The last stream that was served. The next flush goes on after it.
     turn: StreamId,
+    /// Streams whose cursor has passed over commits, which the other end has yet to be told.
+    skipped: BTreeSet<StreamId>,
 }
 
 impl TrunkGroup {
     pub fn new(hub: Arc<Hub>, waker: Arc<Waker>, home: Option<PublicKey>) -> Self {
         let subscriptions = home.map_or_else(Subscriptions::trusted, |_| Subscriptions::default());
         let subscriber = Subscriber::new(hub, waker);
-        Self { subscriber, subscriptions, home, turn: StreamId::ZERO }
+        Self { subscriber, subscriptions, home, turn: StreamId::ZERO, skipped: BTreeSet::new() }
     }
 
     /// Whether the other end wants nothing of the group.
@@ -53,7 +56,10 @@ impl TrunkGroup {
                 self.subscriber.remove_reader(user);
                 self.set_access(user, &Access { tenure: 0, grants: Vec::new() });
             }
-            Change::Follow { stream, from } => self.follow(stream, from),
+            Change::Follow { stream, from } => {
+                let size = self.subscriber.hub.source.size(stream);
+                self.follow(stream, size.map_or(from, |size| size.min(from)));
+            }
             Change::Unfollow(stream) => {
                 self.subscriptions.unfollow(stream);
                 self.attach(stream);
@@ -64,8 +70,7 @@ impl TrunkGroup {
 
     /// See [`Subscriptions::follow`].
     fn follow(&mut self, stream: StreamId, from: u64) {
-        let size = self.subscriber.hub.source.size(stream);
-        self.subscriptions.follow(stream, size.map_or(from, |size| size.min(from)));
+        self.subscriptions.follow(stream, from);
         self.subscriptions.readers_of(stream).for_each(|user| self.grant_anew(user));
         self.attach(stream);
     }
@@ -110,7 +115,7 @@ impl TrunkGroup {
         let due = in_turn.filter(|(stream, feed)| has_more(**stream, feed.end()));
         for stream in Vec::from_iter(due.map(|(stream, _)| *stream)) {
             while *room > 0
-                && let Some((cursor, batch)) = self.next_batch(stream).await
+                && let Some((cursor, batch)) = self.next_batch(stream, section.tenure).await
                 && batch.tenure() == section.tenure
             {
                 self.turn = stream;
@@ -121,6 +126,13 @@ impl TrunkGroup {
                     self.send(stream, cursor, &batch, section, room);
                 }
             }
+        }
+        // Only after the grants, since the commits passed over may have removed the last reader.
+        while self.gather_grants(section, room)
+            && let Some(stream) = self.skipped.pop_first()
+        {
+            *room = room.saturating_sub(ITEM_BYTES);
+            section.skips.extend(self.subscriptions.cursor(stream).map(|it| (stream, it.position)));
         }
         let has_no_reader = self.subscriber.users.is_empty() && self.subscriptions.follows_any();
         match ending {
@@ -139,7 +151,11 @@ impl TrunkGroup {
             let next = self.subscriber.listener.inbox.lock().access.pop_first();
             let Some((user, access)) = next else { return true };
             let access = access.or_else(|| self.subscriber.hub.source.access(user, self.home));
-            let Some(access) = access.filter(|it| it.tenure == section.tenure) else { continue };
+            let Some(access) = access.filter(|it| it.tenure == section.tenure) else {
+                // A grant that cannot be made anew may have ended.
+                self.set_access(user, &Access { tenure: 0, grants: Vec::new() });
+                continue;
+            };
             self.set_access(user, &access);
             if access.grants.is_empty() && self.home.is_some() {
                 self.subscriber.remove_reader(user);
@@ -150,11 +166,12 @@ impl TrunkGroup {
         false
     }
 
-    /// The batch at the cursor, or a later one if the home must page what lies between.
-    async fn next_batch(&mut self, stream: StreamId) -> Option<(Cursor, Arc<Batch>)> {
+    /// The batch at the cursor, or a later one if this tenure has none to offer there.
+    async fn next_batch(&mut self, stream: StreamId, tenure: u32) -> Option<(Cursor, Arc<Batch>)> {
         loop {
             let cursor = self.subscriptions.cursor(stream)?;
             let oldest = match self.subscriber.feeds.get(&stream)?.next(cursor.position) {
+                Next::Batch(batch) if batch.tenure() < tenure => batch.end,
                 Next::Batch(batch) => return Some((cursor, batch)),
                 Next::Behind(oldest) => oldest,
                 Next::Idle => return None,
@@ -166,6 +183,7 @@ impl TrunkGroup {
                 return Some((cursor, batch));
             }
             self.follow(stream, oldest);
+            self.skipped.insert(stream);
         }
     }
 

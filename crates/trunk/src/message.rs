@@ -121,6 +121,8 @@ pub struct Section {
     pub grants: Vec<(PublicKey, Vec<Grant>)>,
     /// Commits, in order within each stream.
     pub batches: Vec<Batch>,
+    /// Streams that go on at a later position. Readers backfill what lies before it.
+    pub skips: Vec<(StreamId, u64)>,
     /// The server that the group is about to be handed to.
     pub successor: Option<Signed<Card>>,
     /// If set, the authority has forgotten the home's readers and streams in this group.
@@ -130,7 +132,8 @@ pub struct Section {
 impl Section {
     /// A section that says nothing yet.
     pub fn new(group: GroupId, tenure: u32) -> Self {
-        Self { group, tenure, grants: Vec::new(), batches: Vec::new(), successor: None, end: None }
+        let (grants, batches, skips, successor, end) = Default::default();
+        Self { group, tenure, grants, batches, skips, successor, end }
     }
 
     /// Whether it still says nothing.
@@ -148,6 +151,8 @@ pub struct Grant {
     pub floor: u64,
     /// The commit that admitted them. An earlier removal does not end this grant.
     pub joined: u64,
+    /// The stream's size when the grant was made. A reader who starts past it could miss their removal.
+    pub size: u64,
 }
 
 /// Consecutive commits. The home links them, and so can rebuild the statement that was signed.

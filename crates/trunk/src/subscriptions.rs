@@ -124,7 +124,7 @@ mod tests {
     const BOB: PublicKey = PublicKey([2; 32]);
 
     fn since(joined: u64) -> Vec<Grant> {
-        vec![Grant { stream: CIRCLE, floor: joined, joined }]
+        vec![Grant { stream: CIRCLE, floor: joined, joined, size: joined + 1 }]
     }
 
     fn position(subscriptions: &Subscriptions) -> Option<u64> {

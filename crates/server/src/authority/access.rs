@@ -117,7 +117,8 @@ impl Grant {
 
     /// The grant as a home is told it.
     pub fn terms(&self) -> guildhall_trunk::Grant {
-        guildhall_trunk::Grant { stream: self.stream(), floor: self.floor, joined: self.joined.1 }
+        let (floor, joined, size) = (self.floor, self.joined.1, self.stream.size());
+        guildhall_trunk::Grant { stream: self.stream(), floor, joined, size }
     }
 
     pub fn head(&self) -> Head {

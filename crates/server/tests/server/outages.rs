@@ -69,7 +69,8 @@ fn thirty_idle_tails_cause_no_open_in_twelve_seconds_without_a_quorum() {
             }
             assert_eq!(meters.each_ref().map(|meter| meter.calls(Called::is_open).len()), [0, 0]);
             let calls = meters[0].calls(|it| it.caller == Some(home.key())).len();
-            assert!(calls <= 20, "{calls}");
+            // One a second at each replica, whatever the number of users.
+            assert!(calls <= 3 * 12, "{calls}");
         });
     }
 }

@@ -46,6 +46,7 @@ async fn resident_of(alter: fn(Response) -> Response) -> (Scene, Site, User, Str
     home.alter(move |called, response| if called.is_open() { alter(response) } else { response });
     let mut session = user.group.resume(&Default::default()).await.unwrap();
     catch_up(&mut session).await;
+    sleep(ms(100)).await;
     (scene, home, user, circle, session)
 }
 

@@ -75,8 +75,12 @@ impl Liar {
             Move::ForgeGrant => {
                 let mut readers = self.memory().readers.clone();
                 readers.retain(|(of, ..), _| *of == group);
-                let all =
-                    readers.keys().map(|&(_, stream, _)| Grant { stream, floor: 0, joined: 0 });
+                let all = readers.keys().map(|&(_, stream, _)| Grant {
+                    stream,
+                    floor: 0,
+                    joined: 0,
+                    size: u64::MAX,
+                });
                 let all = Vec::from_iter(all);
                 first.grants.extend(readers.keys().map(|&(.., user)| (user, all.clone())));
             }

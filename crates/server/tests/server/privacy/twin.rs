@@ -162,7 +162,7 @@ impl Twin {
         let at_home = Profile { name: String::new(), home: Some(self.home.key()) };
         let mut entries = vec![self.join(&outsider, at_home)];
         for user in [key_of("neighbour"), insider(LODGER)] {
-            self.scene.settle_at(&user, &self.mixed_home).await;
+            self.scene.settle_at(&user, &self.mixed_home).await.group.time().await.unwrap();
             let profile = Profile { name: String::new(), home: Some(self.mixed_home.key()) };
             entries.push(self.join(&user, profile));
         }
