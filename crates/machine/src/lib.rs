@@ -21,6 +21,7 @@ mod format1;
 mod group;
 pub mod history;
 mod hold;
+mod homes;
 mod manifest;
 #[cfg(feature = "planted")]
 pub mod planted;
@@ -42,6 +43,7 @@ pub use directory::{Accounts, Directory, Known};
 pub use format::FORMAT;
 pub use format::FORMAT as DATA_FORMAT;
 pub use group::{Attempt, Charge, Group, Halt, Incoming, Phase, TenureId};
+pub use homes::HomeStep;
 pub use manifest::Manifest;
 pub use refusals::{Finality, Refusals, Refused, Sender};
 pub use view::{Changes, View};

@@ -90,7 +90,9 @@ impl Saver<'_> {
 
     fn group(&mut self, old: Option<&Arc<Group>>, new: &Group) -> Result<(), StoreError> {
         let empty = OrdMap::new();
-        let mut is_changed = old.is_none_or(|old| !Arc::ptr_eq(&old.charge, &new.charge));
+        let mut is_changed = old.is_none_or(|old| {
+            !Arc::ptr_eq(&old.charge, &new.charge) || !old.homes.cards.ptr_eq(&new.homes.cards)
+        });
         for (_, old, stream) in diff(old.map_or(&empty, |old| &old.streams), &new.streams) {
             is_changed |= old.is_none() || stream.is_none();
             if let Some(stream) = stream {
@@ -155,6 +157,7 @@ fn tenure_changes(old: Option<&Arc<Group>>, new: &Group) -> Vec<u8> {
     encode(&(
         Vec::from_iter(listed.map(|(id, _, new)| (id, new.map(drop)))),
         rows(refusals.rows(), new.charge.refusals.rows()),
+        rows(old.map_or(&OrdMap::new(), |old| &old.homes.cards), &new.homes.cards),
     ))
 }
 
