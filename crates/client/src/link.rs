@@ -106,14 +106,16 @@ impl Link {
         (0..count).map(link).collect()
     }
 
-    fn starting_at(
+    /// A link that calls the replica at this index first.
+    pub fn starting_at(
         server: &Hint,
         net: Arc<dyn Net>,
         random: Arc<dyn Random>,
         preferred: usize,
     ) -> Self {
         let addresses = server.addresses.iter().take(ADDRESSES_MAX);
-        let addresses = addresses.map(|address| address.as_str().into()).collect();
+        let addresses: Vec<_> = addresses.map(|address| address.as_str().into()).collect();
+        let preferred = preferred % addresses.len().max(1);
         let health = Mutex::new(Health { preferred, rtt: Rtt::default(), sent: 0, is_out: false });
         Self { server: server.server, addresses, net, random, health }
     }

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use guildhall_host::{Host, Net, Random};
-use guildhall_protocol::{Card, ChainPart, GroupId, PublicKey, Signed};
+use guildhall_protocol::{Card, ChainPart, GroupId, Hint, PublicKey, Signed};
 use guildhall_tail::{Fanout, Hub, Hubs, Wakes};
 use guildhall_trunk::{Change, End, Ending, Section};
 use parking_lot::Mutex;
@@ -42,9 +42,21 @@ pub struct Replicas {
     pub index: usize,
 }
 
+impl Replicas {
+    /// Which of them has the trunk to `authority` while all is well, and to which of its replicas.
+    /// Both follow from the two keys, so trunks spread evenly and nobody need agree on them.
+    pub fn ends_of_trunk(&self, authority: &Hint) -> (usize, usize) {
+        let pick = |own: usize, other: usize, count: usize| {
+            usize::from(self.server.0[own] ^ authority.server.0[other]) % count.max(1)
+        };
+        (pick(0, 1, self.addresses.len()), pick(2, 3, authority.addresses.len()))
+    }
+}
+
 /// See the module.
 pub struct Upstreams {
-    own: Replicas,
+    /// The replicas of this home.
+    pub own: Replicas,
     net: Arc<dyn Net>,
     pub(crate) random: Arc<dyn Random>,
     pub(crate) directory: Box<dyn Directory>,

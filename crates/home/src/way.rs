@@ -29,19 +29,17 @@ impl Way {
     /// The ways to `authority`, best first.
     ///
     /// A home's replicas are ranked for each authority. Each goes through those ranked before it
-    /// if it can, so that one of them has the trunk and none goes in a circle. Homes spread over
-    /// the authority's replicas by their keys.
+    /// if it can, so that one of them has the trunk and none goes in a circle.
     pub fn all(own: &Replicas, authority: &Signed<Card>) -> Vec<Self> {
         let (hint, beyond) = (&authority.value.hint, Some(Arc::new(authority.clone())));
-        let spread = usize::from(own.server.0[0] ^ hint.server.0[1]);
-        let ranked = rotated(&own.addresses, spread).take_while(|(index, _)| *index != own.index);
+        let (owner, first) = own.ends_of_trunk(hint);
+        let ranked = rotated(&own.addresses, owner).take_while(|(index, _)| *index != own.index);
         let through = ranked.map(|(_, address)| Self {
             server: own.server.0,
             address: address.as_str().into(),
             beyond: beyond.clone(),
         });
-        let spread = usize::from(own.server.0[2] ^ hint.server.0[3]);
-        let direct = rotated(&hint.addresses, spread).map(|(_, address)| Self {
+        let direct = rotated(&hint.addresses, first).map(|(_, address)| Self {
             server: hint.server.0,
             address: address.as_str().into(),
             beyond: None,
@@ -85,5 +83,5 @@ impl Way {
 /// Each item with its index, in turn from the one at `first`.
 fn rotated<T>(items: &[T], first: usize) -> impl Iterator<Item = (usize, &T)> {
     let all = items.iter().enumerate().cycle();
-    all.skip(first.checked_rem(items.len()).unwrap_or(0)).take(items.len())
+    all.skip(first).take(items.len())
 }

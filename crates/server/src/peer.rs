@@ -6,8 +6,9 @@ use bytes::Bytes;
 use guildhall_host::{Call, Frames, Host, Lane, Route};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
-    Card, DecodeError, Frame, Hash, Hint, Opening, Order, Positions, Record, Signature, Signed,
-    StreamId, Succession, WIRE_VERSION, decode_message, decode_versioned, encode, encode_versioned,
+    Card, DecodeError, Frame, GroupId, Hash, Hint, Opening, Order, Positions, Record, Signature,
+    Signed, StreamId, Succession, WIRE_VERSION, decode_message, decode_versioned, encode,
+    encode_versioned,
 };
 use serde::{Deserialize, Serialize};
 
@@ -80,6 +81,23 @@ pub enum ReplicaRequest {
     Digests { log: u8 },
     /// Tell the homes that follow the tenure which server is about to take the group.
     Announce { tenure: TenureId, successor: Signed<Card> },
+    /// Ask a hint for a group's chain, on the connection that a trunk to it would take.
+    Lookup(Inquiry),
+}
+
+impl ReplicaRequest {
+    pub(crate) fn to_bytes(&self) -> Bytes {
+        encode(&(REPLICA_TAG, WIRE_VERSION, self)).into()
+    }
+}
+
+/// A question to a server that may know a group's chain as far as the tenure `least`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[doc(hidden)]
+pub struct Inquiry {
+    pub hint: Hint,
+    pub group: GroupId,
+    pub least: u32,
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.
@@ -150,7 +168,7 @@ pub async fn ask_replica(
         address: config.replicas.get(replica)?.as_str().into(),
         lane: Lane::Copy,
         route: Route::Replica,
-        body: encode(&(REPLICA_TAG, WIRE_VERSION, request)).into(),
+        body: request.to_bytes(),
     };
     let answer = async {
         let mut frames = Frames::new(host.net.call(call).await.ok()?, FRAME_BYTES_MAX);

@@ -37,6 +37,9 @@ pub struct MergeArguments {
     /// Draw join latency over time here, as SVG.
     #[arg(long, value_name = "FILE")]
     plot: Option<PathBuf>,
+    /// List every join here, as CSV.
+    #[arg(long, value_name = "FILE")]
+    joins: Option<PathBuf>,
 }
 
 /// A run's report, with what each machine and process used.
@@ -51,7 +54,7 @@ struct Merged {
 
 /// Checks a run and reports on it. Returns the exit status.
 pub fn merge(arguments: &MergeArguments) -> anyhow::Result<u8> {
-    let MergeArguments { scenario: path, records, lost, report, plot } = arguments;
+    let MergeArguments { scenario: path, records, lost, report, plot, joins } = arguments;
     let scenario = Scenario::load(path).with_context(|| path.display().to_string())?;
     let load = |path: &PathBuf| {
         let unpack = || fs::read(path).map(|bytes| Ok((Part::unpack(&bytes)?, bytes.len())))?;
@@ -66,13 +69,16 @@ pub fn merge(arguments: &MergeArguments) -> anyhow::Result<u8> {
     let failed = |part: &Part| Some(format!("machine {}: {}", part.index, part.void.as_ref()?));
     // The machine that failed by itself says why. The others only name it.
     let cause = parts.iter().filter_map(failed).min_by_key(|why| why.ends_with("has failed"));
-    let (mut judged, svg, course) = match cause {
-        Some(reason) => (Report::void(&scenario, plan.seed, reason), String::new(), Vec::new()),
+    let (mut judged, [svg, csv], course) = match cause {
+        Some(reason) => {
+            (Report::void(&scenario, plan.seed, reason), Default::default(), Vec::new())
+        }
         None => judge(&plan, parts, lost),
     };
     judged.add_figure("records_mib", sizes.iter().sum::<usize>() as f64 / MIB, None);
     let merged = Merged { report: judged, busiest, course };
-    for (path, text) in [(report, serde_json::to_string_pretty(&merged)? + "\n"), (plot, svg)] {
+    let json = serde_json::to_string_pretty(&merged)? + "\n";
+    for (path, text) in [(report, json), (plot, svg), (joins, csv)] {
         if let Some(path) = path {
             fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))?;
         }
@@ -96,7 +102,7 @@ fn check_whole(plan: &Plan, parts: &[Part], lost: &[usize]) -> anyhow::Result<()
     Ok(())
 }
 
-fn judge(plan: &Plan, parts: Vec<Part>, lost: &[usize]) -> (Report, String, Vec<Period>) {
+fn judge(plan: &Plan, parts: Vec<Part>, lost: &[usize]) -> (Report, [String; 2], Vec<Period>) {
     // The gates compare only clients' times. Two clocks may be off in opposite directions.
     let players = parts.iter().filter(|part| part.plays_clients(part.index));
     let skew = 2 * players.map(|part| part.clock_error).max().unwrap_or(0) + TICK;
@@ -131,7 +137,8 @@ fn judge(plan: &Plan, parts: Vec<Part>, lost: &[usize]) -> (Report, String, Vec<
         value.into_iter().for_each(|value| report.add_figure(key, value, None));
     }
     let downs = outages.iter().map(|one| (one.began, one.ended.unwrap_or(plan.duration())));
-    (report, report::plot(plan, &record, &Vec::from_iter(downs)), course(plan, &record))
+    let svg = report::plot(plan, &record, &Vec::from_iter(downs));
+    (report, [svg, super::joins::table(plan, &record)], course(plan, &record))
 }
 
 fn describe(Outage { replica, began, ended }: &Outage) -> String {

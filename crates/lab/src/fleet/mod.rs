@@ -19,6 +19,7 @@ mod clock;
 mod columns;
 mod course;
 mod hosts;
+mod joins;
 mod layout;
 mod load;
 mod merge;

@@ -3,25 +3,17 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::channel::oneshot;
-use futures::future::Shared;
+use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
-use guildhall_client::Link;
-use guildhall_host::{Lane, Route};
 use guildhall_protocol::{
-    Card, ChainPart, Frame, GroupId, Hint, Lookup, Problem, PublicKey, Request, Signed, Tag, hash,
+    Card, ChainPart, Frame, GroupId, Hint, Lookup, Problem, PublicKey, Signed,
 };
-use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::Server;
 use crate::answer::Answer;
 use crate::authority::Load;
 use crate::machine::{Command, Known, TenureId};
-use crate::peer::Heard;
-
-/// How long a lookup waits for a hint, and how long that hint's answer then stands for others.
-const LOOKUP_WAIT: Duration = Duration::from_secs(1);
+use crate::peer::Inquiry;
 
 impl Server {
     pub(crate) fn known(&self, group: GroupId) -> Option<Arc<Known>> {
@@ -107,8 +99,9 @@ impl Server {
         let is_probed =
             |hint: &Hint| Some(hint) == stored.as_ref() && self.home.upstreams.is_down(hint.server);
         let hints = hints.iter().chain(&stored).filter(|hint| !is_probed(hint));
-        let mut answers =
-            FuturesUnordered::from_iter(hints.map(|hint| self.ask_chain(hint, group, least)));
+        let mut answers = FuturesUnordered::from_iter(
+            hints.map(|hint| self.inquire(Inquiry { hint: hint.clone(), group, least })),
+        );
         while found().is_none() && answers.next().await.is_some() {}
         Ok(found())
     }
@@ -122,39 +115,7 @@ impl Server {
         }
         Ok(Frame::Chain(self.chain_part(&*self.known(group).ok_or(Problem::UnknownGroup)?, had)))
     }
-
-    /// Learns what `hint` has of the chain. A crowd that asks the same thing shares one call.
-    fn ask_chain(self: &Arc<Self>, hint: &Hint, group: GroupId, least: u32) -> Asking {
-        let question = hash(Tag::Server, &("lookup", hint, group, least));
-        let mut asking = self.home.asking.lock();
-        let ask = || {
-            let link = Link::new(hint, self.host.net.clone(), self.host.random.clone());
-            let ((done, answered), server) = (oneshot::channel(), self.clone());
-            let known = self.known(group).map_or(0, |known| known.chain.records().len() as u32);
-            self.spawn(async move {
-                let until = Instant::now() + LOOKUP_WAIT;
-                let call = link.call(
-                    Route::Client,
-                    Lane::Live,
-                    Request::Chain { group, known }.to_bytes(),
-                );
-                if let Ok(Ok((frame, _))) = timeout_at(until, call).await
-                    && let Some(Heard::Client(Frame::Chain(part))) = Heard::from_prefixed(&frame)
-                {
-                    server.learn(group, &part);
-                }
-                drop(done);
-                sleep_until(until).await;
-                server.home.asking.lock().remove(&question);
-            });
-            answered.shared()
-        };
-        asking.entry(question).or_insert_with(ask).clone()
-    }
 }
-
-/// Ends when a hint has answered, or has had its time.
-pub type Asking = Shared<oneshot::Receiver<()>>;
 
 /// The directory, as the trunks see it.
 pub struct Filed(pub Weak<Server>);

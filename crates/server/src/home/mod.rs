@@ -4,6 +4,7 @@ mod accounts;
 mod cache;
 mod caller;
 mod directory;
+mod inquiry;
 mod proxy;
 mod siblings;
 
@@ -27,7 +28,7 @@ pub struct Home {
     /// Chains that were just learned, and are still on their way into the log.
     learning: RwLock<BTreeMap<GroupId, Arc<Known>>>,
     /// Hints that are being asked for a chain, or just were, by the hash of the question.
-    asking: Mutex<BTreeMap<Hash, directory::Asking>>,
+    asking: Mutex<BTreeMap<Hash, inquiry::Asking>>,
     pub cache: cache::Cache,
     pub upstreams: Arc<Upstreams>,
     /// Those that the server's other replicas have opened to this one.

@@ -65,7 +65,7 @@ async fn tidy(holdings: Arc<Holdings>) {
     }
 }
 
-pub async fn answer_replica(server: &Server, request: ReplicaRequest) -> Answer<PeerFrame> {
+pub async fn answer_replica(server: &Arc<Server>, request: ReplicaRequest) -> Answer<PeerFrame> {
     let (tenure, id, is_repair) = match request {
         ReplicaRequest::Intact => {
             let is_whole = server.shards.iter().all(|shard| shard.log.is_whole());
@@ -74,6 +74,9 @@ pub async fn answer_replica(server: &Server, request: ReplicaRequest) -> Answer<
         ReplicaRequest::Digests { log } => {
             let shard = server.shards.get(usize::from(log)).ok_or(PeerFrame::No)?;
             return Ok(PeerFrame::Digests(shard.holdings.comparison.digests.lock().clone()));
+        }
+        ReplicaRequest::Lookup(inquiry) => {
+            return Err(server.inquire_for_sibling(inquiry).await.into());
         }
         ReplicaRequest::Announce { tenure, successor } => {
             server
