@@ -16,6 +16,7 @@ use crate::authority::{Admission, Queues, Signatures, watch_quorum};
 use crate::home::Home;
 use crate::open::open_shard;
 use crate::shard::Shard;
+use crate::space::{self, Space, Volumes};
 use crate::versions::Versions;
 use crate::{Config, OpenError, handoff, upkeep};
 
@@ -30,6 +31,7 @@ pub struct Server {
     pub(crate) signatures: Signatures,
     pub(crate) admission: Admission,
     pub(crate) queues: Queues,
+    pub(crate) space: Space,
     pub(crate) versions: Versions,
     pub(crate) home: Home,
     pub(crate) draining: AtomicBool,
@@ -71,12 +73,20 @@ impl Server {
             metrics::counter!(format!("guildhall_{name}_total")).increment(0);
         }
         let config = Arc::new(config);
+        let (disk, shared) = (host.disk.clone(), config.clone());
+        let volumes = host.threads.blocking(move || Volumes::open(disk, &shared)).await;
+        let volumes = Arc::new(volumes.map_err(OpenError::Space)?);
         let (live, stop) = (Handle::current(), CancellationToken::new());
         let fanout = Arc::new(Fanout::new(live.metrics().num_workers()));
-        let open = |log| open_shard(&host, &config, log, &fanout, &report);
+        let open = |log| open_shard(&host, &config, &volumes, log, &fanout, &report);
         let shards = try_join_all((0..config.logs).map(open)).await?;
+        let logs = shards.iter().map(|shard| shard.holdings.clone()).collect();
+        let peers = config.peers().count();
+        let space = host.threads.blocking(move || Space::new(volumes, logs, peers)).await;
+        let space = space.map_err(OpenError::Space)?;
         let server = Arc::new_cyclic(|server| Self {
             home: Home::new(server.clone(), &host, &config, fanout.clone(), stop.clone()),
+            space,
             host,
             config,
             shards,
@@ -96,6 +106,7 @@ impl Server {
         }
         server.spawn(server.fanout.clone().run());
         server.spawn(server.clone().date_card());
+        space::start(&server);
         let sweeper = server.clone();
         server.spawn(async move { sweeper.home.cache.sweep().await });
         for shard in &server.shards {
