@@ -275,24 +275,36 @@ impl Driver {
     }
 
     /// Sends the refusals that the target lacks. Only a copy that is not frozen earns time by it.
-    async fn send_refusals(&mut self, all: &Refusals, is_serving: bool) -> Result<(), Failure> {
+    async fn send_refusals(&self, all: &Refusals, then: &Then) -> Result<(), Failure> {
+        if matches!(then, Then::Activate(_)) {
+            return Ok(());
+        }
         let (tenure, attempt) = (self.seat.id.next(), self.number);
         for rows in Vec::from_iter(all.since(&self.refusals)).chunks(REFUSALS_MAX) {
             taken(self.call(PeerRequest::Refusals { tenure, attempt, rows: rows.to_vec() }).await)?;
-            if is_serving {
+            if matches!(then, Then::Wait) {
                 self.allow(COPY_WAIT);
             }
         }
-        self.refusals = all.clone();
         Ok(())
     }
 
     /// Sends all of `group` that the target lacks, with `then` on the last request. Returns the
     /// last answer, and the bytes sent.
     async fn send(&mut self, group: Arc<Group>, then: Then) -> Result<(PeerFrame, usize), Failure> {
-        if !matches!(then, Then::Activate(_)) {
-            self.send_refusals(&group.charge.refusals, matches!(then, Then::Wait)).await?;
-        }
+        // Side by side, so that a refusal adds no round trip to the pause.
+        let refusals = self.send_refusals(&group.charge.refusals, &then);
+        let ((), sent) = futures::try_join!(refusals, self.send_runs(&group, &then))?;
+        self.refusals = group.charge.refusals.clone();
+        self.sizes = Some(group.streams.iter().map(|(id, stream)| (*id, stream.size())).collect());
+        Ok(sent)
+    }
+
+    async fn send_runs(
+        &self,
+        group: &Arc<Group>,
+        then: &Then,
+    ) -> Result<(PeerFrame, usize), Failure> {
         let mut pass = Pass::new(group.clone(), self.sizes.as_ref().ok_or(Failure::Again)?);
         // Writers wait for the last passes, so those do not queue behind other copies.
         let is_bulk = matches!(then, Then::Wait) && self.last_pass_bytes > LAG_BYTES_MAX;
@@ -339,8 +351,6 @@ impl Driver {
                 self.allow(COPY_WAIT);
             }
         }
-        drop(calls);
-        self.sizes = Some(group.streams.iter().map(|(id, stream)| (*id, stream.size())).collect());
         Ok((answer, bytes))
     }
 }
