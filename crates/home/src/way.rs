@@ -5,10 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use guildhall_host::{Call, Frames, Lane, Net, NetError, Route, ServerKey};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
-use guildhall_protocol::{Card, Signed, encode_versioned};
+use guildhall_protocol::{Card, Hint, Signed, encode_versioned};
+use guildhall_replica::Config;
 use guildhall_trunk::{Class, REPLICA_TAG, Up, ViaReplica};
-
-use crate::Replicas;
 
 /// One candidate for a trunk.
 #[derive(Clone, Debug)]
@@ -30,12 +29,12 @@ impl Way {
     ///
     /// A home's replicas are ranked for each authority. Each goes through those ranked before it
     /// if it can, so that one of them has the trunk and none goes in a circle.
-    pub fn all(own: &Replicas, authority: &Signed<Card>) -> Vec<Self> {
+    pub fn all(own: &Config, authority: &Signed<Card>) -> Vec<Self> {
         let (hint, beyond) = (&authority.value.hint, Some(Arc::new(authority.clone())));
-        let (owner, first) = own.ends_of_trunk(hint);
-        let ranked = rotated(&own.addresses, owner).take_while(|(index, _)| *index != own.index);
+        let (owner, first) = ends_of_trunk(own, hint);
+        let ranked = rotated(&own.replicas, owner).take_while(|(index, _)| *index != own.replica);
         let through = ranked.map(|(_, address)| Self {
-            server: own.server.0,
+            server: own.key.public().0,
             address: address.as_str().into(),
             beyond: beyond.clone(),
         });
@@ -78,6 +77,15 @@ impl Way {
             Ok((first.ok_or_else(|| NetError::Broken("the reply is empty".into()))?, frames))
         }
     }
+}
+
+/// Which replica of this home has the trunk to `authority` while all is well, and to which of its
+/// replicas. Both follow from the two keys, so trunks spread evenly and nobody need agree on them.
+pub(crate) fn ends_of_trunk(own: &Config, authority: &Hint) -> (usize, usize) {
+    let pick = |ours: usize, theirs: usize, count: usize| {
+        usize::from(own.key.public().0[ours] ^ authority.server.0[theirs]) % count.max(1)
+    };
+    (pick(0, 1, own.replicas.len()), pick(2, 3, authority.addresses.len()))
 }
 
 /// Each item with its index, in turn from the one at `first`.

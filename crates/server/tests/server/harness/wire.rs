@@ -119,7 +119,9 @@ impl Wire {
 
     pub fn changes(&self, trunk: u64, changes: impl IntoIterator<Item = Change>) -> Bytes {
         let changes = changes.into_iter().map(|change| (self.group, self.tenure, change)).collect();
-        encode_versioned(&Up::Change { trunk, changes })
+        thread_local!(static SERIAL: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
+        let serial = SERIAL.replace(SERIAL.get() + 1);
+        encode_versioned(&Up::Change { trunk, serial, changes })
     }
 
     /// Opens a trunk as a home, and makes `changes` to it. Returns what follows its first frame.
@@ -129,8 +131,14 @@ impl Wire {
         trunk: u64,
         changes: impl IntoIterator<Item = Change>,
     ) -> Reply {
-        let mut reply =
-            self.send(at, Route::Trunk, encode_versioned(&Up::Open { trunk })).await.unwrap();
+        let mut reply = self
+            .send(
+                at,
+                Route::Trunk,
+                encode_versioned(&Up::Open { trunk, card: None, seen: Vec::new() }),
+            )
+            .await
+            .unwrap();
         let first = reply.next().await.unwrap().unwrap();
         assert!(matches!(Down::from_prefixed(&first), Some(Down::Accepted(_))));
         self.change(at, trunk, changes).await;
