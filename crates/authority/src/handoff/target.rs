@@ -148,11 +148,21 @@ async fn await_turn(
 }
 
 /// Checks and hashes `parts`, while earlier requests are still on their way to the log.
-async fn verify(seat: &Seat, parts: Vec<Part>) -> Result<Vec<Hashed>, impl Error + use<>> {
+async fn verify(
+    seat: &Seat,
+    parts: Vec<Part>,
+    then: &Then,
+) -> Result<Vec<Hashed>, impl Error + use<>> {
     let (group, time_limit) = (seat.id.group, seat.shard().log.time_limit());
     let is_small = weight(&parts) <= INLINE_BYTES;
     let all = move || Hashed::verified(group, parts, time_limit);
-    if is_small { all() } else { seat.replica().host.threads.bulk(all).await }
+    let threads = &seat.replica().host.threads;
+    match then {
+        _ if is_small => all(),
+        Then::Wait => threads.bulk(all).await,
+        // The group is frozen, so these do not queue behind a checkpoint.
+        Then::Ready(_) | Then::Activate(_) => threads.read(all).await,
+    }
 }
 
 /// What `runs` add to `group`.
@@ -179,7 +189,7 @@ pub async fn copy(
     let _ticket = admit_piece(seat, caller, attempt).await?;
     let propose = async |step| shard.propose(&Command::Target { tenure: id, attempt, step }).await;
     let bytes = weight(&parts);
-    let runs = match verify(seat, parts).await {
+    let runs = match verify(seat, parts, &then).await {
         Ok(runs) => runs,
         Err(flaw) => {
             tracing::warn!(group = %id.group, %flaw, "a handoff's copy does not verify");
