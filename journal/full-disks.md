@@ -40,6 +40,16 @@ was not synced, and the test's power cut took it from one replica.
 Not done: a low replica does not checkpoint early, so up to 32 MiB of each log counts twice until its next checkpoint. The
 tests' 32 MiB disks are full at about 12 MB of messages.
 
+## On real processes
+
+Three replicas, each on a tmpfs of its own, written to by the command line in messages of 32,000 bytes. One run each.
+
+| Case | 0.1.0 | Now |
+|---|---|---|
+| 32 MiB for data | Reads and the purge fail | `Full` after 389 commits; read and purged; 3 MiB used 22 s later |
+| 32 MiB for sealed history | Not run | `Full` after 763 commits; the same |
+| 19 MB handed to 12 MiB | Stalled; the target is still down 16 s later | `NoRoom`; the target serves, with 1 MiB used |
+
 ## Names and files
 
 Lookups have threads of their own, and count until they return, since they cannot be cancelled. Reads from the store for

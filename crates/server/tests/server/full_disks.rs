@@ -139,19 +139,21 @@ fn a_member_cannot_use_up_the_reserve() {
 }
 
 #[test]
-fn a_purge_that_touches_every_block_needs_room_for_only_a_few() {
+fn a_purge_that_touches_many_blocks_needs_room_for_only_a_few() {
     run(async {
         let scene = scene("/sealed", [24; 3]).await;
         let (site, stream) = (&scene.first, scene.stream);
-        let last = fill(&scene.owner, stream, 32).await;
-        // The first purge has the blocks stored, and the second has all of them rewritten.
+        let last = fill(&scene.owner, stream, 128).await;
+        let blocks = || (0..last / 64).filter(|block| block % 3 > 0);
+        // The first purge has the blocks stored, and the second has two in three rewritten, which
+        // leaves every old file in use.
         for offset in [10, 11] {
-            let ranges = (0..last / 64).map(|block| 64 * block + offset).map(|at| at..at + 1);
+            let ranges = blocks().map(|block| 64 * block + offset).map(|at| at..at + 1);
             scene.owner.write(stream, Content::Purge { ranges: ranges.collect() }).await.unwrap();
             sleep(seconds(30)).await;
             assert!(site.statuses().iter().all(|status| status.serving), "checkpoints succeed");
         }
-        assert_eq!(scene.audit().await, last / 64 * 2);
+        assert_eq!(scene.audit().await, blocks().count() as u64 * 2);
     });
 }
 
