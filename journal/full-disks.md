@@ -55,3 +55,5 @@ Three replicas, each on a tmpfs of its own, written to by the command line in me
 Lookups have threads of their own, and count until they return, since they cannot be cancelled. Reads from the store for
 requests shared the log's pool too, and now have their own. Open files are divided in fixed shares, since a common
 counter could not cover what libraries open. Only the two listeners share a count.
+
+With a limit of 320 and 300 idle callers on each listener, 0.1.0 held all 320 descriptors. This build holds 74.
