@@ -64,7 +64,8 @@ impl Target {
     /// What a proposer makes of a request, or why it refuses.
     pub fn propose(&self, parts: Vec<Part>, then: Then) -> Result<Command, String> {
         let check = |part| {
-            let hashed = Hashed::verified(self.id.group, part, self.time + AHEAD_S);
+            let hashed = Hashed::verified(self.id.group, vec![part], self.time + AHEAD_S)
+                .map(|mut all| all.remove(0));
             let hashed = hashed.map_err(|flaw| flaw.to_string())?;
             let held = self.group().and_then(|group| group.streams.get(&hashed.run().stream));
             Ok(hashed.beyond(held.map(Arc::as_ref), &self.archive, Reach::Bulk).unwrap())
