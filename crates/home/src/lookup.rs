@@ -1,24 +1,15 @@
 //! Gives out the chains that this server knows, and asks a user's hints for those that it lacks.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::channel::oneshot;
+use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
-use guildhall_host::{Lane, Route};
-use guildhall_link::Link;
 use guildhall_machine::Known;
-use guildhall_protocol::{Frame, GroupId, Hint, Lookup, Problem, Request, Signed, Tag, hash};
-use guildhall_replica::peer::Heard;
+use guildhall_protocol::{Frame, GroupId, Hint, Lookup, Problem, Signed};
 use guildhall_replica::{Answer, Load};
-use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::Home;
-use crate::home::Asking;
+use crate::{Home, Inquiry};
 
-/// How long a lookup waits for a hint, and how long that hint's answer then stands for others.
-const LOOKUP_WAIT: Duration = Duration::from_secs(1);
 impl Home {
     /// The records of `group` after the first `had`, for anyone who knows its id.
     pub async fn chain(&self, group: GroupId, had: u32) -> Answer<Frame> {
@@ -66,8 +57,9 @@ impl Home {
         let is_probed =
             |hint: &Hint| Some(hint) == stored.as_ref() && self.upstreams.is_down(hint.server);
         let hints = hints.iter().chain(&stored).filter(|hint| !is_probed(hint));
-        let mut answers =
-            FuturesUnordered::from_iter(hints.map(|hint| self.ask_chain(hint, group, least)));
+        let mut answers = FuturesUnordered::from_iter(
+            hints.map(|hint| self.inquire(Inquiry { hint: hint.clone(), group, least })),
+        );
         while found().is_none() && answers.next().await.is_some() {}
         Ok(found())
     }
@@ -83,36 +75,5 @@ impl Home {
         Ok(Frame::Chain(
             self.replica.chain_part(&*self.replica.known(group).ok_or(Problem::UnknownGroup)?, had),
         ))
-    }
-
-    /// Learns what `hint` has of the chain. A crowd that asks the same thing shares one call.
-    fn ask_chain(self: &Arc<Self>, hint: &Hint, group: GroupId, least: u32) -> Asking {
-        let question = hash(Tag::Server, &("lookup", hint, group, least));
-        let mut asking = self.asking.lock();
-        let ask = || {
-            let link =
-                Link::new(hint, self.replica.host.net.clone(), self.replica.host.random.clone());
-            let ((done, answered), home) = (oneshot::channel(), self.clone());
-            let known =
-                self.replica.known(group).map_or(0, |known| known.chain.records().len() as u32);
-            self.replica.spawn(async move {
-                let until = Instant::now() + LOOKUP_WAIT;
-                let call = link.call(
-                    Route::Client,
-                    Lane::Live,
-                    Request::Chain { group, known }.to_bytes(),
-                );
-                if let Ok(Ok((frame, _))) = timeout_at(until, call).await
-                    && let Some(Heard::Client(Frame::Chain(part))) = Heard::from_prefixed(&frame)
-                {
-                    home.replica.learn(group, &part);
-                }
-                drop(done);
-                sleep_until(until).await;
-                home.asking.lock().remove(&question);
-            });
-            answered.shared()
-        };
-        asking.entry(question).or_insert_with(ask).clone()
     }
 }

@@ -29,8 +29,9 @@ pub enum Up {
     /// is sent the home's `card`, and the newest heads that the home has [seen](crate::Seen) it sign.
     Open { trunk: u64, card: Option<Box<Signed<Card>>>, seen: Vec<Signed<Statement>> },
     /// Changes to what the home follows, each for a group and tenure. The home has one such
-    /// request under way at a time, so they apply in order.
-    Change { trunk: u64, changes: Vec<(GroupId, u32, Change)> },
+    /// request under way at a time, so they apply in order. `serial` rises with each, and one that
+    /// does not is ignored: a late copy must not undo the changes that followed it.
+    Change { trunk: u64, serial: u64, changes: Vec<(GroupId, u32, Change)> },
     /// Answered once the replica has shown, with a quorum, that it is current.
     Ping,
     /// A user's request, for `tenure` to answer as it would the user. `held` is what the home
@@ -126,6 +127,8 @@ pub struct Section {
     pub offers: BTreeMap<PublicKey, Hash>,
     /// Commits, in order within each stream.
     pub batches: Vec<Batch>,
+    /// Streams that go on at a later position. Readers backfill what lies before it.
+    pub skips: Vec<(StreamId, u64)>,
     /// The server that the group is about to be handed to.
     pub successor: Option<Signed<Card>>,
     /// If set, the authority has forgotten the home's readers and streams in this group.
@@ -135,8 +138,8 @@ pub struct Section {
 impl Section {
     /// A section that says nothing yet.
     pub fn new(group: GroupId, tenure: u32) -> Self {
-        let (grants, offers, batches) = Default::default();
-        Self { group, tenure, grants, offers, batches, successor: None, end: None }
+        let (grants, offers, batches, skips, successor, end) = Default::default();
+        Self { group, tenure, grants, offers, batches, skips, successor, end }
     }
 
     /// Whether it still says nothing.
@@ -154,6 +157,8 @@ pub struct Grant {
     pub floor: u64,
     /// The commit that admitted them. An earlier removal does not end this grant.
     pub joined: u64,
+    /// The stream's size when the grant was made. A reader who starts past it could miss their removal.
+    pub size: u64,
 }
 
 /// Consecutive commits. The home links them, and so can rebuild the statement that was signed.

@@ -280,7 +280,13 @@ fn an_aborted_copy_and_its_key_are_erased() {
             scene.world.set_delay(ms(20), ms(20));
             let (handed, ()) = tokio::join!(scene.owner.hand_off(&target), async {
                 let has_some = || second.status(0).unsettled.iter().any(|copy| copy.commits > 2);
-                within(seconds(5), phase, || second.is_in_phase(phase) && has_some()).await;
+                // `within` looks ever more rarely, and would miss the answer's 20 ms.
+                let watch = async {
+                    while !(second.is_in_phase(phase) && has_some()) {
+                        sleep(ms(1)).await;
+                    }
+                };
+                timeout(seconds(5), watch).await.expect(phase);
                 let cut = |from: &str| second.each(|to| scene.world.cut(from, to.address()));
                 scene.first.each(|from| cut(from.address()));
             });
