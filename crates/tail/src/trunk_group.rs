@@ -153,7 +153,7 @@ impl TrunkGroup {
             let access = access.or_else(|| self.subscriber.hub.source.access(user, self.home));
             let Some(access) = access.filter(|it| it.tenure == section.tenure) else {
                 // A grant that cannot be made anew may have ended.
-                self.set_access(user, &Access { tenure: 0, grants: Vec::new() });
+                self.set_access(user, &Access { tenure: 0, grants: Vec::new(), offers: None });
                 continue;
             };
             self.set_access(user, &access);
