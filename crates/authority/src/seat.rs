@@ -39,10 +39,7 @@ impl Seat {
     /// Ends the request with the missing part of the chain, if the tenure is known to be over.
     pub fn redirect(&self) -> Answer<()> {
         #[cfg(feature = "planted")]
-        if self
-            .glance()
-            .is_some_and(|cut| guildhall_machine::planted::serves_released(&cut.group.charge))
-        {
+        if self.glance().is_some_and(|cut| cut.group.charge.serves_released()) {
             return Ok(());
         }
         self.replica().chain_after(self.id).map_or(Ok(()), |part| Err(Frame::Chain(part).into()))

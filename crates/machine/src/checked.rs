@@ -3,11 +3,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use guildhall_protocol::{Claim, DecodeError, Facts, GroupId, Opening, Slot, Time, decode};
+use guildhall_protocol::{
+    Claim, DecodeError, Facts, GroupId, Opening, Slot, Slots, StreamId, Time, decode,
+};
 use serde::{Deserialize, Serialize};
 
-use super::Run;
 use crate::history::{Archive, Links, Reach, ReadError, Reader, Stream};
+
+/// Consecutive slots of one stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[doc(hidden)]
+pub struct Run {
+    pub stream: StreamId,
+    /// The tenure in which the stream began.
+    pub born: u32,
+    pub start: u64,
+    pub slots: Slots,
+}
 
 /// A run that begins where its proposer's copy of the stream ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]

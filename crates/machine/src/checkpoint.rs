@@ -24,6 +24,7 @@ use self::table::{Rows, fold};
 use super::homes::HomeCard;
 use super::{Charge, FORMAT, Group, Known, Refused, TenureId, View, format1};
 use crate::history::{Archive, SavedStream, Stream};
+use crate::restore::{damaged, restore};
 
 /// In every format, this value begins with the format's number.
 const ROOT: Key = Key { space: [0; 16], index: 0 };
@@ -90,24 +91,6 @@ pub fn remove_unused(archive: &Archive, view: &View) -> Result<(), StoreError> {
     } else {
         archive.store.commit(Batch { removals, puts: Vec::new() })
     }
-}
-
-pub(super) fn damaged(error: impl ToString) -> StoreError {
-    StoreError::Damaged(error.to_string())
-}
-
-/// A saved stream, with the retries that are live at `time`.
-pub(super) fn restore(
-    archive: &Archive,
-    charge: &Charge,
-    saved: SavedStream,
-    time: Time,
-) -> Result<Stream, StoreError> {
-    let (space, retries_from) = (charge.space(saved.head.stream), saved.retries_from);
-    let mut stream = Stream::restore((archive, space), charge.id.group, saved).map_err(damaged)?;
-    stream.recall_makers(archive).map_err(damaged)?;
-    stream.recall_retries(archive, retries_from, time).map_err(damaged)?;
-    Ok(stream)
 }
 
 fn load_from(archive: &Archive, root: &[u8]) -> Result<(View, Vec<u8>), StoreError> {

@@ -2,7 +2,7 @@
 
 use guildhall_protocol::{
     Addressed, Card, EntryHashes, Facts, Handoff, HandoffOutcome, Hash, Header, Hint, Order,
-    PublicKey, Refusal, Salt, SecretKey, Signed, Slots, StreamId, Succession,
+    PublicKey, Refusal, Salt, SecretKey, Signed, StreamId, Succession,
 };
 use serde::{Deserialize, Serialize};
 
@@ -99,17 +99,6 @@ pub enum TargetStep {
     },
     /// What earlier tenures refused, and this one must refuse too.
     Refusals(Vec<Refused>),
-}
-
-/// Consecutive slots of one stream.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[doc(hidden)]
-pub struct Run {
-    pub stream: StreamId,
-    /// The tenure in which the stream began.
-    pub born: u32,
-    pub start: u64,
-    pub slots: Slots,
 }
 
 /// What the target does after importing.

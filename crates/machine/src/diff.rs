@@ -3,9 +3,6 @@
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 
-use super::{Group, Known};
-use crate::history::Stream;
-
 /// Each key whose value differs, with its old and its new value. Shared subtrees are skipped.
 pub fn diff<'a, K: Ord, V: PartialEq>(
     old: &'a OrdMap<K, V>,
@@ -17,18 +14,6 @@ pub fn diff<'a, K: Ord, V: PartialEq>(
         DiffItem::Remove(key, old) => (key, Some(old), None),
     })
 }
-
-/// A view never changes what it shares with another, so a diff compares these by identity.
-macro_rules! compare_by_identity {
-    ($($type:ty),*) => {$(
-        impl PartialEq for $type {
-            fn eq(&self, other: &Self) -> bool {
-                std::ptr::eq(self, other)
-            }
-        }
-    )*};
-}
-compare_by_identity!(Group, Known, Stream);
 
 #[cfg(test)]
 mod tests {

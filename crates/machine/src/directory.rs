@@ -9,15 +9,12 @@ use guildhall_protocol::{
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-use super::{Changes, Halt, Outcome, Phase, TenureId, View};
-
-/// Groups in one log's directory. Beyond this, new ones are looked up each time.
-const DIRECTORY_GROUPS_MAX: usize = 200_000;
+use super::TenureId;
 
 /// A verified chain, with the verified card of its last server.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Known {
-    #[serde(with = "stored_chain")]
+    #[serde(with = "crate::stored_chain")]
     pub chain: Arc<Chain>,
     pub card: Option<Signed<Card>>,
 }
@@ -108,23 +105,6 @@ impl From<Directory> for Chains {
     }
 }
 
-/// Chains in logs and checkpoints were verified on the way in.
-pub(super) mod stored_chain {
-    use std::sync::Arc;
-
-    use guildhall_protocol::{Chain, GroupId, Record};
-    use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
-
-    pub fn serialize<S: Serializer>(chain: &Arc<Chain>, serializer: S) -> Result<S::Ok, S::Error> {
-        chain.serialize(serializer)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<Chain>, D::Error> {
-        let (group, records) = <(GroupId, Vec<Record>)>::deserialize(deserializer)?;
-        Chain::restore(group, &records).map(Arc::new).map_err(Error::custom)
-    }
-}
-
 /// Registered users. Each has one handle, and each handle one user.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(from = "OrdMap<String, PublicKey>", into = "OrdMap<String, PublicKey>")]
@@ -136,6 +116,15 @@ pub struct Accounts {
 impl Accounts {
     pub fn has(&self, user: &PublicKey) -> bool {
         self.users.contains(user)
+    }
+
+    pub(crate) fn insert(&mut self, user: PublicKey, handle: String) {
+        self.handles.insert(handle, user);
+        self.users.insert(user);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.handles.is_empty()
     }
 
     pub fn handles(&self) -> &OrdMap<String, PublicKey> {
@@ -156,42 +145,5 @@ impl From<OrdMap<String, PublicKey>> for Accounts {
 impl From<Accounts> for OrdMap<String, PublicKey> {
     fn from(accounts: Accounts) -> Self {
         accounts.handles
-    }
-}
-
-impl View {
-    pub fn register(&mut self, user: PublicKey, handle: String) -> Outcome {
-        match self.accounts.handles.get(&handle) {
-            Some(holder) if *holder == user => return Outcome::Done,
-            None if !self.accounts.has(&user) => {}
-            _ => return Outcome::Rejected,
-        }
-        let accounts = Arc::make_mut(&mut self.accounts);
-        accounts.handles.insert(handle, user);
-        accounts.users.insert(user);
-        Outcome::Done
-    }
-
-    /// Files a chain. A tenure that governs here and lacks some of its records stands down.
-    pub fn learn(&mut self, known: Known, changes: &mut Changes) -> Outcome {
-        let (group, last) = (known.chain.group(), known.tenure());
-        let known = match self.directory.get(&group) {
-            Some(old) => old.improved_by(&known),
-            None => Some(known).filter(|_| {
-                self.directory.len() < DIRECTORY_GROUPS_MAX || self.groups.contains_key(&last)
-            }),
-        };
-        let Some(known) = known else { return Outcome::Done };
-        let held =
-            self.groups.range(TenureId { group, number: 0 }..=last).map(|(_, held)| &held.charge);
-        let behind = held.filter(|held| {
-            held.governs() && held.chain.records().len() < known.chain.records().len()
-        });
-        for id in behind.map(|held| held.id).collect::<Vec<_>>() {
-            tracing::error!(%group, "standing down: this server's data is older than the group's chain");
-            self.set_phase(id, Phase::Halted(Halt::LongerChain), changes);
-        }
-        self.directory.insert(group, Arc::new(known));
-        Outcome::Done
     }
 }

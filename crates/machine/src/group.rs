@@ -41,7 +41,7 @@ pub struct Charge {
     /// The attempt that brought this copy here.
     pub arrival: u64,
     /// While incoming, it ends with the tenure before. Once released, with the one after.
-    #[serde(with = "super::directory::stored_chain")]
+    #[serde(with = "crate::stored_chain")]
     pub chain: Arc<Chain>,
     pub key: SecretKey,
     pub phase: Phase,
@@ -98,6 +98,12 @@ pub enum Halt {
 }
 
 impl Charge {
+    #[cfg(feature = "planted")]
+    pub fn serves_released(&self) -> bool {
+        crate::planted::has(crate::planted::Fault::ServeAfterRelease)
+            && matches!(self.phase, Phase::Released { .. })
+    }
+
     pub fn new(
         id: TenureId,
         arrival: u64,
@@ -127,7 +133,7 @@ impl Charge {
     /// Whether this is the group's authority, which may sign heads as current.
     pub fn governs(&self) -> bool {
         #[cfg(feature = "planted")]
-        if crate::planted::serves_released(self) {
+        if self.serves_released() {
             return true;
         }
         matches!(self.phase, Phase::Serving | Phase::Copying(_) | Phase::Frozen(_))

@@ -9,8 +9,6 @@ use guildhall_protocol::{Card, Hint, Member, MerkleMap, PublicKey, Signed};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Changes, Outcome, TenureId, View};
-
 /// Cards kept for one group. Further homes find it only through their users' hints.
 const CARDS_MAX: usize = 4096;
 
@@ -101,37 +99,6 @@ impl Homes {
         let mut hints = Vec::from_iter(told.map(|home| &home.card.value.hint));
         hints.sort_by_cached_key(|hint| Reverse(self.members_at(&hint.server)));
         hints.into_iter().take(LINK_HOMES_MAX).cloned().collect()
-    }
-}
-
-impl View {
-    pub(super) fn home_step(
-        &mut self,
-        id: TenureId,
-        step: HomeStep,
-        changes: &mut Changes,
-    ) -> Option<Outcome> {
-        let homes = &mut self.group_mut(id)?.homes;
-        match step {
-            HomeStep::Keep(cards) => {
-                for card in cards {
-                    if homes.wants(&card.value) {
-                        homes
-                            .cards
-                            .insert(card.value.hint.server, HomeCard { card, is_told: false });
-                        changes.homes.insert(id);
-                    }
-                }
-            }
-            HomeStep::Called { hint, has_chain } => {
-                homes.card(&hint.server).filter(|home| home.card.value.hint == hint)?;
-                match has_chain {
-                    true => homes.cards.get_mut(&hint.server)?.is_told = true,
-                    false => drop(homes.cards.remove(&hint.server)),
-                }
-            }
-        }
-        Some(Outcome::Done)
     }
 }
 

@@ -7,6 +7,7 @@
 
 #![allow(missing_docs, reason = "a part of guildhall-server, which may change in any release")]
 
+mod apply;
 mod checked;
 mod checkpoint;
 mod circles;
@@ -14,6 +15,7 @@ mod command;
 mod diff;
 mod digest;
 mod directory;
+mod finality;
 #[cfg(any(test, feature = "fixture"))]
 pub mod fixture;
 mod format;
@@ -26,24 +28,27 @@ mod manifest;
 #[cfg(feature = "planted")]
 pub mod planted;
 mod refusals;
+mod restore;
 mod sequence;
 mod source;
+mod stored_chain;
 mod sweep;
 mod target;
 #[cfg(test)]
 mod tests;
 mod view;
 
-pub use checked::{Checked, Hashed};
+pub use checked::{Checked, Hashed, Run};
 pub use checkpoint::{Saved, load, remove_unused, save, unused};
-pub use command::{Command, Outcome, Run, SourceStep, TargetStep, Then, Write, Written};
+pub use command::{Command, Outcome, SourceStep, TargetStep, Then, Write, Written};
 pub use diff::diff;
 pub use digest::{Digest, period};
 pub use directory::{Accounts, Directory, Known};
+pub use finality::{Finality, Sender};
 pub use format::FORMAT;
 pub use format::FORMAT as DATA_FORMAT;
 pub use group::{Attempt, Charge, Group, Halt, Incoming, Phase, TenureId};
 pub use homes::HomeStep;
 pub use manifest::Manifest;
-pub use refusals::{Finality, Refusals, Refused, Sender};
+pub use refusals::{Refusals, Refused};
 pub use view::{Changes, View};

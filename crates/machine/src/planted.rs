@@ -1,9 +1,6 @@
 //! Faults planted on purpose, to show that a checker notices them.
 
 use std::cell::Cell;
-use std::sync::Arc;
-
-use crate::{Charge, Group, Phase, View};
 
 /// A way to sign heads that are not the group's, or to leak.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,24 +26,4 @@ pub fn set(fault: Option<Fault>) {
 
 pub fn has(fault: Fault) -> bool {
     HERE.get() == Some(fault)
-}
-
-pub fn serves_released(charge: &Charge) -> bool {
-    has(Fault::ServeAfterRelease) && matches!(charge.phase, Phase::Released { .. })
-}
-
-pub fn keeps_copy(charge: &Charge) -> bool {
-    serves_released(charge) && matches!(charge.phase, Phase::Released { activated: true, .. })
-}
-
-pub(crate) fn leak_retries(view: &mut View, failed: &Group) {
-    if has(Fault::FailedImportLeavesRetries)
-        && let Some(held) = view.groups.get_mut(&failed.id())
-    {
-        for (id, leaked) in &failed.streams {
-            if let Some(stream) = Arc::make_mut(held).streams.get_mut(id) {
-                Arc::make_mut(stream).take_retries(leaked);
-            }
-        }
-    }
 }

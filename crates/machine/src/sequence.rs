@@ -9,8 +9,9 @@ use guildhall_protocol::{
     MerkleMap, PublicKey, Record, Refusal, Salt, StreamId, Tag, Time, hash,
 };
 
+use super::finality::{Finality, Sender};
 use super::group::RosterChange;
-use super::refusals::{Finality, Refused, Sender};
+use super::refusals::Refused;
 use super::{Changes, Group, Known, Outcome, TenureId, View, Write, Written};
 use crate::history::Stream;
 

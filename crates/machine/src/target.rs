@@ -168,7 +168,7 @@ impl View {
     fn reject(&mut self, failed: Group, fault: Fault, changes: &mut Changes) -> Outcome {
         tracing::warn!(group = %failed.id().group, %fault, "a handoff's copy does not verify");
         #[cfg(feature = "planted")]
-        crate::planted::leak_retries(self, &failed);
+        leak_retries(self, &failed);
         if failed.charge.incoming().is_some_and(|incoming| incoming.ready.is_none()) {
             self.erase(failed.id(), changes);
         }
@@ -305,6 +305,19 @@ impl Group {
                 true
             }
             _ => false,
+        }
+    }
+}
+
+#[cfg(feature = "planted")]
+fn leak_retries(view: &mut View, failed: &Group) {
+    if crate::planted::has(crate::planted::Fault::FailedImportLeavesRetries)
+        && let Some(held) = view.groups.get_mut(&failed.id())
+    {
+        for (id, leaked) in &failed.streams {
+            if let Some(stream) = Arc::make_mut(held).streams.get_mut(id) {
+                Arc::make_mut(stream).take_retries(leaked);
+            }
         }
     }
 }

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use guildhall_protocol::{GroupId, PublicKey, SecretKey, StreamId, Time};
+use guildhall_protocol::{GroupId, PublicKey, StreamId, Time};
 use imbl::OrdMap;
 
-use super::{Accounts, Charge, Command, Directory, Group, Known, Outcome, Phase, TenureId};
+use super::{Accounts, Directory, Group, Known, Outcome, Phase, TenureId};
 use crate::history::Stream;
 
 /// Cloning is cheap. A reader that keeps to one view sees one atomic cut.
@@ -46,49 +46,6 @@ pub struct Changes {
 }
 
 impl View {
-    pub fn apply(&mut self, time: Time, command: Command, changes: &mut Changes) -> Outcome {
-        self.time = time;
-        let outcome = match command {
-            Command::Write { tenure, writes, salt } => {
-                // Text that comes after its tenure was erased is in the log all the same.
-                self.erasures += u64::from(!self.groups.contains_key(&tenure));
-                self.write(tenure, writes, salt, changes)
-            }
-            Command::Expire { tenure, stream, before, cited, salt } => {
-                self.expire(tenure, stream, (before, cited), salt, changes)
-            }
-            Command::Sweep { tenure, circles } => self.sweep(tenure, &circles),
-            Command::Homes { tenure, step } => self.home_step(tenure, step, changes),
-            Command::Found { known, key } => self.found(known, key),
-            Command::Tick => Some(Outcome::Done),
-            Command::Learn(known) => Some(self.learn(known, changes)),
-            Command::Register { user, handle } => Some(self.register(user, handle)),
-            Command::Halt { tenure, halt } => self.set_phase(tenure, Phase::Halted(halt), changes),
-            Command::Source { tenure, attempt, step } => {
-                self.source_step(tenure, attempt, step, changes)
-            }
-            Command::Target { tenure, attempt, step } => {
-                // So is the text or the key in a step that came too late.
-                let outcome = self.target_step(tenure, attempt, step, changes);
-                self.erasures += u64::from(!matches!(outcome, Some(Outcome::Done)));
-                outcome
-            }
-        };
-        outcome.unwrap_or(Outcome::NotNow)
-    }
-
-    /// `None` if the charter has founded a group already.
-    fn found(&mut self, known: Known, key: SecretKey) -> Option<Outcome> {
-        let id = TenureId { group: known.chain.group(), number: 0 };
-        if self.directory.founded_by(known.chain.charter()).is_some() {
-            return None;
-        }
-        let charge = Charge::new(id, 0, known.chain.clone(), key, Phase::Serving);
-        self.groups.insert(id, Arc::new(Group::new(charge)));
-        self.directory.insert(id.group, Arc::new(known));
-        Some(Outcome::Done)
-    }
-
     pub(super) fn group_mut(&mut self, id: TenureId) -> Option<&mut Group> {
         self.groups.get_mut(&id).map(Arc::make_mut)
     }
@@ -126,3 +83,15 @@ impl View {
         self.group_mut(id)?.streams.get_mut(&name).map(Arc::make_mut)
     }
 }
+
+/// A view never changes what it shares with another, so a diff compares these by identity.
+macro_rules! compare_by_identity {
+    ($($type:ty),*) => {$(
+        impl PartialEq for $type {
+            fn eq(&self, other: &Self) -> bool {
+                std::ptr::eq(self, other)
+            }
+        }
+    )*};
+}
+compare_by_identity!(Group, Known, Stream);

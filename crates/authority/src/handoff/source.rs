@@ -92,7 +92,9 @@ pub async fn drive(seat: Seat, number: u64, attempt: Attempt) {
     let mut pause = Duration::ZERO;
     while let Some(group) = driver.group() {
         #[cfg(feature = "planted")]
-        if guildhall_machine::planted::keeps_copy(&group.charge) {
+        if group.charge.serves_released()
+            && matches!(group.charge.phase, Phase::Released { activated: true, .. })
+        {
             return;
         }
         let is_released = matches!(group.charge.phase, Phase::Released { .. });

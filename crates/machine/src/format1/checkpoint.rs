@@ -13,10 +13,10 @@ use imbl::OrdMap;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use crate::checkpoint::{damaged, restore};
-use crate::directory::stored_chain;
 use crate::history::{self, Archive, Block};
 use crate::refusals::Refusals;
+use crate::restore::{damaged, restore};
+use crate::stored_chain;
 use crate::{self as now, Group, Halt, TenureId, View};
 
 const ACCOUNTS: Key = Key { space: [0; 16], index: 1 };

@@ -1,0 +1,120 @@
+//! Sends each command to the step that carries it out, and holds the small steps.
+
+use std::sync::Arc;
+
+use guildhall_protocol::{PublicKey, SecretKey, Time};
+
+use crate::homes::HomeCard;
+use crate::{
+    Changes, Charge, Command, Group, Halt, HomeStep, Known, Outcome, Phase, TenureId, View,
+};
+
+/// Groups in one log's directory. Beyond this, new ones are looked up each time.
+const DIRECTORY_GROUPS_MAX: usize = 200_000;
+
+impl View {
+    pub fn apply(&mut self, time: Time, command: Command, changes: &mut Changes) -> Outcome {
+        self.time = time;
+        let outcome = match command {
+            Command::Write { tenure, writes, salt } => {
+                // Text that comes after its tenure was erased is in the log all the same.
+                self.erasures += u64::from(!self.groups.contains_key(&tenure));
+                self.write(tenure, writes, salt, changes)
+            }
+            Command::Expire { tenure, stream, before, cited, salt } => {
+                self.expire(tenure, stream, (before, cited), salt, changes)
+            }
+            Command::Sweep { tenure, circles } => self.sweep(tenure, &circles),
+            Command::Homes { tenure, step } => self.home_step(tenure, step, changes),
+            Command::Found { known, key } => self.found(known, key),
+            Command::Tick => Some(Outcome::Done),
+            Command::Learn(known) => Some(self.learn(known, changes)),
+            Command::Register { user, handle } => Some(self.register(user, handle)),
+            Command::Halt { tenure, halt } => self.set_phase(tenure, Phase::Halted(halt), changes),
+            Command::Source { tenure, attempt, step } => {
+                self.source_step(tenure, attempt, step, changes)
+            }
+            Command::Target { tenure, attempt, step } => {
+                // So is the text or the key in a step that came too late.
+                let outcome = self.target_step(tenure, attempt, step, changes);
+                self.erasures += u64::from(!matches!(outcome, Some(Outcome::Done)));
+                outcome
+            }
+        };
+        outcome.unwrap_or(Outcome::NotNow)
+    }
+
+    /// `None` if the charter has founded a group already.
+    fn found(&mut self, known: Known, key: SecretKey) -> Option<Outcome> {
+        let id = TenureId { group: known.chain.group(), number: 0 };
+        if self.directory.founded_by(known.chain.charter()).is_some() {
+            return None;
+        }
+        let charge = Charge::new(id, 0, known.chain.clone(), key, Phase::Serving);
+        self.groups.insert(id, Arc::new(Group::new(charge)));
+        self.directory.insert(id.group, Arc::new(known));
+        Some(Outcome::Done)
+    }
+
+    pub fn register(&mut self, user: PublicKey, handle: String) -> Outcome {
+        match self.accounts.handles().get(&handle) {
+            Some(holder) if *holder == user => return Outcome::Done,
+            None if !self.accounts.has(&user) => {}
+            _ => return Outcome::Rejected,
+        }
+        Arc::make_mut(&mut self.accounts).insert(user, handle);
+        Outcome::Done
+    }
+
+    /// Files a chain. A tenure that governs here and lacks some of its records stands down.
+    pub fn learn(&mut self, known: Known, changes: &mut Changes) -> Outcome {
+        let (group, last) = (known.chain.group(), known.tenure());
+        let known = match self.directory.get(&group) {
+            Some(old) => old.improved_by(&known),
+            None => Some(known).filter(|_| {
+                self.directory.len() < DIRECTORY_GROUPS_MAX || self.groups.contains_key(&last)
+            }),
+        };
+        let Some(known) = known else { return Outcome::Done };
+        let held =
+            self.groups.range(TenureId { group, number: 0 }..=last).map(|(_, held)| &held.charge);
+        let behind = held.filter(|held| {
+            held.governs() && held.chain.records().len() < known.chain.records().len()
+        });
+        for id in behind.map(|held| held.id).collect::<Vec<_>>() {
+            tracing::error!(%group, "standing down: this server's data is older than the group's chain");
+            self.set_phase(id, Phase::Halted(Halt::LongerChain), changes);
+        }
+        self.directory.insert(group, Arc::new(known));
+        Outcome::Done
+    }
+
+    fn home_step(
+        &mut self,
+        id: TenureId,
+        step: HomeStep,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        let homes = &mut self.group_mut(id)?.homes;
+        match step {
+            HomeStep::Keep(cards) => {
+                for card in cards {
+                    if homes.wants(&card.value) {
+                        homes
+                            .cards
+                            .insert(card.value.hint.server, HomeCard { card, is_told: false });
+                        changes.homes.insert(id);
+                    }
+                }
+            }
+            HomeStep::Called { hint, has_chain } => {
+                homes.card(&hint.server).filter(|home| home.card.value.hint == hint)?;
+                match has_chain {
+                    true => homes.cards.get_mut(&hint.server)?.is_told = true,
+                    false => drop(homes.cards.remove(&hint.server)),
+                }
+            }
+        }
+        Some(Outcome::Done)
+    }
+}
