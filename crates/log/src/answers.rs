@@ -7,148 +7,151 @@ use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, VoteRequest};
 use tokio::time::{Instant, timeout};
 
-use crate::applier::Order;
 use crate::entry::count_through;
 use crate::gate::Standing;
+use crate::orders::Order;
 use crate::replica::Replica;
 use crate::timing::HEARTBEAT;
 use crate::wal::Progress;
 use crate::wire::{Answer, Append, Letter, Purpose, Request, frame_prefix};
+use crate::{proposals, reads, votes};
 
 /// How long a request waits for one that it overtook.
 const OVERTAKEN_WAIT: Duration = Duration::from_millis(100);
 /// A replica with more entries than this left to apply would be a slow leader.
 const BACKLOG_ENTRIES_MAX: u64 = 256;
 
-impl Replica {
-    /// The chunks of the response. A request that makes no sense gets none.
-    pub async fn respond(self: Arc<Self>, message: Bytes) -> Vec<Bytes> {
-        let Some(letter) = Letter::<Request>::decode(&message) else { return Vec::new() };
-        let Letter { from, to, nonce, .. } = letter;
-        drop(message);
-        let peer = usize::from(from);
-        let is_ours =
-            usize::from(to) == self.config.replica && self.config.peers().any(|p| p == peer);
-        if !is_ours || !letter.body.is_sound(from) || self.state.lock().stopped {
-            return Vec::new();
-        }
-        let body = self.open_letter(letter);
-        if !matches!(body, Request::Append(_) | Request::Ping) {
-            self.wake();
-        }
-        let mut attachment = Vec::new();
-        let answer = self.answer(peer, body, &mut attachment).await.unwrap_or(Answer::Refused);
-        [vec![self.letter(peer, nonce, answer).to_frame()], attachment].concat()
+/// The chunks of the response. A request that makes no sense gets none.
+pub async fn respond(replica: Arc<Replica>, message: Bytes) -> Vec<Bytes> {
+    let Some(letter) = Letter::<Request>::decode(&message) else { return Vec::new() };
+    let Letter { from, to, nonce, .. } = letter;
+    drop(message);
+    let peer = usize::from(from);
+    let is_ours =
+        usize::from(to) == replica.config.replica && replica.config.peers().any(|p| p == peer);
+    if !is_ours || !letter.body.is_sound(from) || replica.state.lock().stopped {
+        return Vec::new();
     }
+    let body = replica.open_letter(letter);
+    if !matches!(body, Request::Append(_) | Request::Ping) {
+        replica.wake();
+    }
+    let mut attachment = Vec::new();
+    let answer = answer(&replica, peer, body, &mut attachment).await.unwrap_or(Answer::Refused);
+    [vec![replica.letter(peer, nonce, answer).to_frame()], attachment].concat()
+}
 
-    async fn answer(
-        &self,
-        peer: usize,
-        request: Request,
-        attachment: &mut Vec<Bytes>,
-    ) -> Option<Answer> {
-        match request {
-            Request::Standing => self.standing(peer).await.map(Answer::Standing),
-            Request::Vote { ballot, last, handed_by, is_trial } => {
-                let request = VoteRequest {
-                    vote: ballot.into(),
-                    last_log_id: last.map(Into::into),
-                    leadership_transfer_from: handed_by.map(Into::into),
-                };
-                self.vote(request, is_trial).await
+async fn answer(
+    replica: &Replica,
+    peer: usize,
+    request: Request,
+    attachment: &mut Vec<Bytes>,
+) -> Option<Answer> {
+    match request {
+        Request::Standing => standing(replica, peer).await.map(Answer::Standing),
+        Request::Vote { ballot, last, handed_by, is_trial } => {
+            let request = VoteRequest {
+                vote: ballot.into(),
+                last_log_id: last.map(Into::into),
+                leadership_transfer_from: handed_by.map(Into::into),
+            };
+            votes::vote(replica, request, is_trial).await
+        }
+        Request::Append(request) => append(replica, peer, request).await,
+        Request::Transfer { ballot, to, last } => {
+            // The chosen replica campaigns, which it may not do while it is behind.
+            let is_chosen = usize::from(to) == replica.config.replica;
+            let raft =
+                replica.raft().filter(|_| !is_chosen || replica.state.lock().is_caught_up())?;
+            let request =
+                TransferLeaderRequest::new(ballot.into(), to.into(), last.map(Into::into));
+            raft.handle_transfer_leader(request).await.ok()?.ok().map(|()| Answer::Done)
+        }
+        Request::Propose(batch) => {
+            proposals::commit_as_leader(replica, batch).await.map(|()| Answer::Done)
+        }
+        Request::ReadIndex { term } => {
+            reads::read_index_in(replica, term).await.map(Answer::ReadIndex)
+        }
+        Request::Manifest => {
+            let (mark, build) = replica.order(Order::Manifest).await?;
+            replica.state.lock().followers[peer].begin_refill(count_through(mark.position));
+            let manifest = replica.host.threads.bulk(build).await;
+            *attachment = vec![frame_prefix(manifest.len()).to_vec().into(), manifest];
+            Some(Answer::Manifest(mark))
+        }
+        Request::Ping => Some(Answer::Done),
+    }
+}
+
+/// Answered even while starting, but only once all that it covers is synced. A damaged replica
+/// has no answer, so that no peer starts on its word.
+async fn standing(replica: &Replica, peer: usize) -> Option<Standing> {
+    if replica.wal.progress().damaged {
+        return None;
+    }
+    replica.peer_started[peer].notify_one();
+    let standing = own_standing(replica);
+    replica.wal.sync().await;
+    Some(standing)
+}
+
+pub fn own_standing(replica: &Replica) -> Standing {
+    // The term is read last, so that it is no older than the last entry.
+    let Progress { last, is_own, .. } = replica.wal.progress();
+    Standing { last, is_own, term: replica.wal.ballot().term }
+}
+
+async fn append(replica: &Replica, leader: usize, append: Append) -> Option<Answer> {
+    let Append { ballot, previous, entries, committed, purpose } = append;
+    let raft = replica.raft()?;
+    // Noted before the entries are synced, so that a slow disk does not look like silence.
+    if ballot.term >= replica.wal.ballot().term {
+        replica.touch(Instant::now(), purpose == Purpose::Resting);
+    }
+    // Kept from Raft, which would refuse votes for a while though a caller may be waiting.
+    if purpose == Purpose::Resting
+        && entries.is_empty()
+        && ballot == replica.wal.ballot()
+        && previous == replica.wal.progress().synced
+        && count_through(committed) <= *replica.committed.borrow()
+    {
+        return Some(Answer::Appended { would_lead: would_lead(replica) });
+    }
+    if ballot.term >= replica.wal.ballot().term {
+        replica.state.lock().leased_at = Some(Instant::now());
+    }
+    if purpose == Purpose::Pipelined {
+        let arrived = |held: &Progress| held.last >= previous;
+        let _ = timeout(OVERTAKEN_WAIT, replica.wal.until(arrived)).await;
+    }
+    let request = AppendEntriesRequest {
+        vote: ballot.into(),
+        prev_log_id: previous.map(Into::into),
+        entries: entries.into_iter().map(Into::into).collect(),
+        leader_commit: committed.map(Into::into),
+    };
+    Some(match raft.append_entries(request).await.ok()? {
+        Ok(_) => Answer::Appended { would_lead: would_lead(replica) },
+        Err(AppendError::HigherVote(vote)) => Answer::Outvoted(vote.into()),
+        Err(AppendError::Conflict { hint, .. }) => {
+            if purpose == Purpose::Oldest {
+                replica.lacking.send_replace(Some((leader, count_through(previous))));
             }
-            Request::Append(append) => self.append(peer, append).await,
-            Request::Transfer { ballot, to, last } => {
-                // The chosen replica campaigns, which it may not do while it is behind.
-                let is_chosen = usize::from(to) == self.config.replica;
-                let raft =
-                    self.raft().filter(|_| !is_chosen || self.state.lock().is_caught_up())?;
-                let request =
-                    TransferLeaderRequest::new(ballot.into(), to.into(), last.map(Into::into));
-                raft.handle_transfer_leader(request).await.ok()?.ok().map(|()| Answer::Done)
-            }
-            Request::Propose(batch) => self.commit_as_leader(batch).await.map(|()| Answer::Done),
-            Request::ReadIndex { term } => self.read_index_in(term).await.map(Answer::ReadIndex),
-            Request::Manifest => {
-                let (mark, build) = self.order(Order::Manifest).await?;
-                self.state.lock().followers[peer].begin_refill(count_through(mark.position));
-                let manifest = self.host.threads.bulk(build).await;
-                *attachment = vec![frame_prefix(manifest.len()).to_vec().into(), manifest];
-                Some(Answer::Manifest(mark))
-            }
-            Request::Ping => Some(Answer::Done),
+            let hints = hint.into_iter().flat_map(|hint| hint.log_ids);
+            Answer::Conflict { hints: hints.map(Into::into).collect() }
         }
-    }
+    })
+}
 
-    /// Answered even while starting, but only once all that it covers is synced. A damaged replica
-    /// has no answer, so that no peer starts on its word.
-    async fn standing(&self, peer: usize) -> Option<Standing> {
-        if self.wal.progress().damaged {
-            return None;
-        }
-        self.peer_started[peer].notify_one();
-        let standing = self.own_standing();
-        self.wal.sync().await;
-        Some(standing)
-    }
-
-    pub fn own_standing(&self) -> Standing {
-        // The term is read last, so that it is no older than the last entry.
-        let Progress { last, is_own, .. } = self.wal.progress();
-        Standing { last, is_own, term: self.wal.ballot().term }
-    }
-
-    async fn append(&self, leader: usize, append: Append) -> Option<Answer> {
-        let Append { ballot, previous, entries, committed, purpose } = append;
-        let raft = self.raft()?;
-        // Noted before the entries are synced, so that a slow disk does not look like silence.
-        if ballot.term >= self.wal.ballot().term {
-            self.touch(Instant::now(), purpose == Purpose::Resting);
-        }
-        // Kept from Raft, which would refuse votes for a while though a caller may be waiting.
-        if purpose == Purpose::Resting
-            && entries.is_empty()
-            && ballot == self.wal.ballot()
-            && previous == self.wal.progress().synced
-            && count_through(committed) <= *self.committed.borrow()
-        {
-            return Some(Answer::Appended { would_lead: self.would_lead() });
-        }
-        if ballot.term >= self.wal.ballot().term {
-            self.state.lock().leased_at = Some(Instant::now());
-        }
-        if purpose == Purpose::Pipelined {
-            let arrived = |held: &Progress| held.last >= previous;
-            let _ = timeout(OVERTAKEN_WAIT, self.wal.until(arrived)).await;
-        }
-        let request = AppendEntriesRequest {
-            vote: ballot.into(),
-            prev_log_id: previous.map(Into::into),
-            entries: entries.into_iter().map(Into::into).collect(),
-            leader_commit: committed.map(Into::into),
-        };
-        Some(match raft.append_entries(request).await.ok()? {
-            Ok(_) => Answer::Appended { would_lead: self.would_lead() },
-            Err(AppendError::HigherVote(vote)) => Answer::Outvoted(vote.into()),
-            Err(AppendError::Conflict { hint, .. }) => {
-                if purpose == Purpose::Oldest {
-                    self.lacking.send_replace(Some((leader, count_through(previous))));
-                }
-                let hints = hint.into_iter().flat_map(|hint| hint.log_ids);
-                Answer::Conflict { hints: hints.map(Into::into).collect() }
-            }
-        })
-    }
-
-    fn would_lead(&self) -> bool {
-        let committed = *self.committed.borrow();
-        let backlog = committed.saturating_sub(*self.applied.borrow());
-        let state = self.state.lock();
-        backlog < BACKLOG_ENTRIES_MAX
-            && state.is_caught_up()
-            && !state.has_resigned()
-            && !state.strain.is_late()
-            && state.strain.lag() < HEARTBEAT
-            && state.checkpoint_error.is_none()
-    }
+fn would_lead(replica: &Replica) -> bool {
+    let committed = *replica.committed.borrow();
+    let backlog = committed.saturating_sub(*replica.applied.borrow());
+    let state = replica.state.lock();
+    backlog < BACKLOG_ENTRIES_MAX
+        && state.is_caught_up()
+        && !state.has_resigned()
+        && !state.delays.is_late()
+        && state.delays.lag() < HEARTBEAT
+        && state.checkpoint_error.is_none()
 }

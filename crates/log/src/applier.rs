@@ -1,22 +1,20 @@
 //! Owns the machine: applies committed entries, takes checkpoints, and installs a peer's state.
 
-use std::any::Any;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use guildhall_host::Task;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 
 use crate::entry::{Entry, Mark, count_through};
+use crate::orders::{Order, Staged};
 use crate::proposals::{Callers, Proposals};
 use crate::replica::Replica;
 use crate::trims::{Trim, Trims};
-use crate::{Machine, timing};
+use crate::{Machine, refill, timing};
 
 const READ_WEIGHT: usize = 1 << 20;
 const TICK: Duration = Duration::from_secs(1);
@@ -26,22 +24,7 @@ const TURN_COMMANDS: usize = 8192;
 /// A checkpoint is due after this much log, even if the machine does not ask.
 const CHECKPOINT_WEIGHT: usize = 128 << 20;
 
-/// A machine's `Staged`.
-pub type Staged = Box<dyn Any + Send>;
 type Answers<Outcome> = Vec<(Callers<Outcome>, Vec<Outcome>)>;
-type BuildManifest = Box<dyn FnOnce() -> Bytes + Send>;
-
-pub enum Order {
-    /// Save all that is applied.
-    Checkpoint(oneshot::Sender<Mark>),
-    Manifest(oneshot::Sender<(Mark, BuildManifest)>),
-    Fetch(Bytes, usize, oneshot::Sender<BoxFuture<'static, io::Result<Staged>>>),
-    /// Replace the state, and save it.
-    Install(Mark, Staged, oneshot::Sender<()>),
-    /// Finish the running checkpoint, and drop the machine.
-    Stop(oneshot::Sender<()>),
-}
-
 pub struct Applier<M: Machine> {
     replica: Arc<Replica>,
     proposals: Arc<Proposals<M::Outcome>>,
@@ -79,7 +62,7 @@ impl<M: Machine> Applier<M> {
         machine: M,
         mark: Mark,
     ) -> Self {
-        replica.plan_trim(mark);
+        plan_trim(&replica, mark);
         Self {
             replica,
             proposals,
@@ -130,6 +113,9 @@ impl<M: Machine> Applier<M> {
     async fn apply(&mut self, entries: Vec<Entry>) {
         self.turn.0 = Instant::now();
         for entry in entries {
+            // The write-ahead log checks the same of what it is given.
+            let next_index = count_through(self.applied.position);
+            assert_eq!(entry.position.index, next_index, "entries are applied once each, in order");
             self.unsaved_weight += entry.weight();
             let mut gave_way = false;
             if let Some(content) = entry.content {
@@ -264,8 +250,8 @@ impl<M: Machine> Applier<M> {
     }
 
     fn release_trims(&mut self) {
-        if let Some(mark) = self.trims.release(|| self.replica.awaits_refill()) {
-            self.replica.plan_trim(mark);
+        if let Some(mark) = self.trims.release(|| refill::awaits_refill(&self.replica)) {
+            plan_trim(&self.replica, mark);
         }
     }
 
@@ -302,9 +288,7 @@ async fn applicable(replica: &Replica, next_index: u64) -> u64 {
     count_through(held.synced).min(*committed.borrow())
 }
 
-impl Replica {
-    fn plan_trim(&self, checkpoint: Mark) {
-        let wait = if self.config.is_alone() { Duration::ZERO } else { timing::TRIM_AFTER };
-        self.state.lock().trims.extend(checkpoint.position.map(|at| (Instant::now() + wait, at)));
-    }
+fn plan_trim(replica: &Replica, checkpoint: Mark) {
+    let wait = if replica.config.is_alone() { Duration::ZERO } else { timing::TRIM_AFTER };
+    replica.state.lock().trims.extend(checkpoint.position.map(|at| (Instant::now() + wait, at)));
 }

@@ -15,7 +15,7 @@ const STRETCH_MAX: f64 = 12.0;
 const SPAN: u32 = 8;
 
 #[derive(Default)]
-pub struct Strain {
+pub struct Delays {
     /// A moving average of how late the timers were.
     lateness: Duration,
     /// To the nearer peer. Zero unless calls have been slow.
@@ -24,7 +24,7 @@ pub struct Strain {
     quickest: Option<Duration>,
 }
 
-impl Strain {
+impl Delays {
     /// One pause, however long, counts for no more than [`LATENESS_FREE`].
     pub fn note_timer(&mut self, lateness: Duration) {
         let lateness = lateness.min(self.lateness.max(LATENESS_FREE) * SPAN);
@@ -79,33 +79,33 @@ mod tests {
 
     #[test]
     fn one_pause_stretches_nothing_and_lasting_lateness_only_so_far_and_so_long() {
-        let mut strain = Strain::default();
-        strain.note_timer(Duration::from_secs(60));
-        assert_eq!(strain.stretch(WAIT), WAIT);
-        (0..20).for_each(|_| strain.note_timer(Duration::from_secs(60)));
-        assert_eq!(strain.stretch(WAIT).as_millis(), 1200);
-        (0..20).for_each(|_| strain.note_timer(Duration::ZERO));
-        assert_eq!(strain.stretch(WAIT), WAIT);
+        let mut delays = Delays::default();
+        delays.note_timer(Duration::from_secs(60));
+        assert_eq!(delays.stretch(WAIT), WAIT);
+        (0..20).for_each(|_| delays.note_timer(Duration::from_secs(60)));
+        assert_eq!(delays.stretch(WAIT).as_millis(), 1200);
+        (0..20).for_each(|_| delays.note_timer(Duration::ZERO));
+        assert_eq!(delays.stretch(WAIT), WAIT);
     }
 
     #[test]
     fn one_slow_round_trip_stretches_nothing_and_distance_is_no_lag() {
-        let (mut strain, distance) = (Strain::default(), Duration::from_millis(40));
-        assert!(!strain.note_call(distance));
-        assert!(!strain.note_round_trip(distance));
-        assert_eq!(strain.lag(), Duration::ZERO);
-        strain.forget_round_trip();
-        assert!(strain.note_round_trip(Duration::from_secs(3)));
-        assert_eq!(strain.stretch(WAIT), WAIT);
-        (0..5).for_each(|_| _ = strain.note_round_trip(Duration::from_millis(500)));
-        assert_eq!((strain.stretch(WAIT).as_millis(), strain.lag().as_millis()), (500, 460));
+        let (mut delays, distance) = (Delays::default(), Duration::from_millis(40));
+        assert!(!delays.note_call(distance));
+        assert!(!delays.note_round_trip(distance));
+        assert_eq!(delays.lag(), Duration::ZERO);
+        delays.forget_round_trip();
+        assert!(delays.note_round_trip(Duration::from_secs(3)));
+        assert_eq!(delays.stretch(WAIT), WAIT);
+        (0..5).for_each(|_| _ = delays.note_round_trip(Duration::from_millis(500)));
+        assert_eq!((delays.stretch(WAIT).as_millis(), delays.lag().as_millis()), (500, 460));
     }
 
     #[test]
     fn trips_are_slow_even_if_none_was_ever_quicker() {
-        let (mut strain, distance) = (Strain::default(), Duration::from_millis(300));
-        assert!(strain.note_call(distance));
-        assert!((0..3).all(|_| strain.note_round_trip(distance)));
-        assert_eq!(strain.stretch(WAIT).as_millis(), 300);
+        let (mut delays, distance) = (Delays::default(), Duration::from_millis(300));
+        assert!(delays.note_call(distance));
+        assert!((0..3).all(|_| delays.note_round_trip(distance)));
+        assert_eq!(delays.stretch(WAIT).as_millis(), 300);
     }
 }

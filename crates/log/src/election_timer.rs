@@ -9,9 +9,9 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::entry::count_through;
-use crate::raft::Raft;
-use crate::replica::{Replica, Service, State};
+use crate::replica::{Raft, Replica, Service, State};
 use crate::timing::{self, CAMPAIGN_AFTER, CAMPAIGN_AGAIN, CAMPAIGN_STAGGER};
+use crate::votes;
 
 /// How often to look while something is overdue.
 const POLL: Duration = Duration::from_millis(10);
@@ -24,7 +24,7 @@ const HAND_OVER_LAG_ENTRIES_MAX: u64 = 32;
 /// How long a replica that stepped down is not handed the log back.
 const RESIGNED_FOR: Duration = Duration::from_secs(30);
 
-struct Watchman {
+struct ElectionTimer {
     replica: Arc<Replica>,
     /// The contact after which oversleeping was last excused. Once is enough, or a busy replica
     /// would never campaign.
@@ -33,22 +33,22 @@ struct Watchman {
 }
 
 pub async fn run(replica: Arc<Replica>) {
-    let mut watchman = Watchman { replica, excused: None, hand_over_after: Instant::now() };
+    let mut timer = ElectionTimer { replica, excused: None, hand_over_after: Instant::now() };
     loop {
-        let wake_at = watchman.look().await;
-        let _ = timeout_at(wake_at, watchman.replica.reconsider.notified()).await;
-        let mut state = watchman.replica.state.lock();
+        let wake_at = timer.look().await;
+        let _ = timeout_at(wake_at, timer.replica.reconsider.notified()).await;
+        let mut state = timer.replica.state.lock();
         if let Some(lateness) = Instant::now().checked_duration_since(wake_at) {
-            state.strain.note_timer(lateness);
+            state.delays.note_timer(lateness);
         }
-        if wake_at.elapsed() > OVERSLEPT && watchman.excused != state.contact_at {
-            watchman.excused = state.contact_at;
+        if wake_at.elapsed() > OVERSLEPT && timer.excused != state.contact_at {
+            timer.excused = state.contact_at;
             state.campaign_after = state.campaign_after.max(Instant::now() + timing::HEARTBEAT);
         }
     }
 }
 
-impl Watchman {
+impl ElectionTimer {
     /// Does what is due, and says when to look again.
     async fn look(&mut self) -> Instant {
         let (replica, now) = (self.replica.clone(), Instant::now());
@@ -63,11 +63,11 @@ impl Watchman {
                 raft.runtime_config().elect(false);
             }
             if self.should_campaign(&mut replica.state.lock()) {
-                replica.campaign(&raft).await;
+                votes::campaign(&replica, &raft).await;
             }
             if let Some(preferred) = self.better_leader() {
                 self.hand_over_after = now + HAND_OVER_AGAIN;
-                replica.hand_over(&raft, preferred).await;
+                hand_over(&replica, &raft, preferred).await;
             }
             self.trim(&raft).await;
             self.pace_heartbeats(&raft).await;
@@ -108,9 +108,9 @@ impl Watchman {
         let others = config.succession().filter(|peer| Some(*peer) != state.ballot.leader());
         let ahead = others.take_while(|peer| *peer != config.replica).count() as u32;
         let rank = if state.has_resigned() { 2 } else { ahead };
-        let silence = state.strain.stretch(CAMPAIGN_AFTER + rank * CAMPAIGN_STAGGER);
+        let silence = state.delays.stretch(CAMPAIGN_AFTER + rank * CAMPAIGN_STAGGER);
         // Whoever is ahead in line must be heard first, or the votes would split again and again.
-        let turn = rank * state.strain.round_trip();
+        let turn = rank * state.delays.round_trip();
         let is_overdue = state.contact_at.is_none_or(|at| now >= at + silence + turn);
         let due = (config.is_alone() || is_overdue)
             && now >= state.campaign_after + turn
@@ -120,7 +120,7 @@ impl Watchman {
         if due {
             let jitter_ms = self.replica.host.random.below(CAMPAIGN_AGAIN.as_millis() as u64);
             let pause = CAMPAIGN_AGAIN + Duration::from_millis(jitter_ms);
-            state.campaign_after = now + state.strain.stretch(pause);
+            state.campaign_after = now + state.delays.stretch(pause);
         }
         due
     }
@@ -161,37 +161,35 @@ impl Watchman {
     }
 }
 
-impl Replica {
-    /// Passes leadership to the follower that is furthest along, and declines it for a while.
-    pub async fn step_down(&self) {
-        if *self.leads.borrow() {
-            // After a rest, nothing recent is known of the followers.
-            self.wake();
-            sleep(timing::HEARTBEAT).await;
-        }
-        let successor = self.update(|state| {
-            state.resigned_until = Some(Instant::now() + RESIGNED_FOR);
-            // One that runs late is unwilling, but is better than an election that waits for it.
-            let silence = state.strain.stretch(CAMPAIGN_AFTER);
-            let followers = self.config.peers().map(|peer| (peer, &state.followers[peer]));
-            followers
-                .filter(|(_, it)| it.heard_at.is_some_and(|at| at.elapsed() < silence))
-                .max_by_key(|(_, it)| (it.willing_for().is_some(), it.matched))
-                .map(|(peer, _)| peer)
-        });
-        if let (Some(successor), Some(raft)) = (successor, self.raft()) {
-            self.hand_over(&raft, successor).await;
-            let moved = |service: Service| {
-                service.route().is_some_and(|route| route.leader != self.config.replica)
-            };
-            let _ = timeout(timing::ASK_AGAIN_AFTER, self.until_service(moved)).await;
-        }
+/// Passes leadership to the follower that is furthest along, and declines it for a while.
+pub async fn step_down(replica: &Replica) {
+    if *replica.leads.borrow() {
+        // After a rest, nothing recent is known of the followers.
+        replica.wake();
+        sleep(timing::HEARTBEAT).await;
     }
+    let successor = replica.update(|state| {
+        state.resigned_until = Some(Instant::now() + RESIGNED_FOR);
+        // One that runs late is unwilling, but is better than an election that waits for it.
+        let silence = state.delays.stretch(CAMPAIGN_AFTER);
+        let followers = replica.config.peers().map(|peer| (peer, &state.followers[peer]));
+        followers
+            .filter(|(_, it)| it.heard_at.is_some_and(|at| at.elapsed() < silence))
+            .max_by_key(|(_, it)| (it.willing_for().is_some(), it.matched))
+            .map(|(peer, _)| peer)
+    });
+    if let (Some(successor), Some(raft)) = (successor, replica.raft()) {
+        hand_over(replica, &raft, successor).await;
+        let moved = |service: Service| {
+            service.route().is_some_and(|route| route.leader != replica.config.replica)
+        };
+        let _ = timeout(timing::ASK_AGAIN_AFTER, replica.until_service(moved)).await;
+    }
+}
 
-    async fn hand_over(&self, raft: &Raft, successor: usize) {
-        self.state.lock().is_handing_over = true;
-        // If the successor fails to take over, only openraft's own timer ends the attempt.
-        raft.runtime_config().elect(true);
-        let _ = raft.trigger().transfer_leader(successor as u64).await;
-    }
+async fn hand_over(replica: &Replica, raft: &Raft, successor: usize) {
+    replica.state.lock().is_handing_over = true;
+    // If the successor fails to take over, only openraft's own timer ends the attempt.
+    raft.runtime_config().elect(true);
+    let _ = raft.trigger().transfer_leader(successor as u64).await;
 }

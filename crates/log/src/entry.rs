@@ -40,14 +40,14 @@ impl Ballot {
 
 /// The commands that one replica's callers proposed at about the same moment.
 #[derive(Serialize, Deserialize)]
-pub struct Batch {
+pub struct CommandBatch {
     /// Drawn at each start, so that only the proposing process takes the outcomes for its own.
     pub origin: u64,
     pub sequence: u64,
     pub commands: Vec<Bytes>,
 }
 
-impl Batch {
+impl CommandBatch {
     /// The record of a loss found in `term`: the one kind of batch with no commands.
     pub fn of_loss(term: u64) -> Self {
         Self { origin: 0, sequence: term, commands: Vec::new() }
@@ -62,7 +62,7 @@ impl Batch {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Stamped {
     pub time: u32,
-    pub batch: Arc<Batch>,
+    pub batch: Arc<CommandBatch>,
 }
 
 /// Shows no command, because commands hold users' text and openraft logs its entries.

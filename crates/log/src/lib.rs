@@ -8,23 +8,26 @@
 //! | Fewer than two replicas with data of their own | `loss` |
 //! | Durable entries and votes | `wal` |
 //! | Callers' writes and reads | `proposals`, `reads` |
-//! | Driving the [`Machine`] | `applier`, `refill` |
-//! | When to campaign, hand over, trim or refuse | `watchman` and `rest`, with the figures in `timing` |
-//! | Longer waits under overload | `strain`, `soundings` |
-//! | Agreed time | `time`, `clocks` |
-//! | Messages between replicas | `wire`, `calls`, `answers` |
+//! | Driving the [`Machine`] | `applier`, `orders`, `refill` |
+//! | What these share, calls to peers, and resting | `replica` |
+//! | When to campaign, hand over, trim or refuse | `election_timer`, with the figures in `timing` |
+//! | Longer waits under overload | `delays`, `rtt_probe` |
+//! | Agreed time | `time`, `clocks`, `time_saver` |
+//! | Messages between replicas | `wire`, `answers`, `votes` |
 //! | openraft's view of all that | `raft` |
 
 mod answers;
 mod applier;
-mod calls;
 mod clocks;
 mod config;
+mod delays;
+mod election_timer;
 mod entry;
 mod gate;
 mod log;
 mod loss;
 mod machine;
+mod orders;
 #[cfg(feature = "planted")]
 pub mod planted;
 mod proposals;
@@ -32,17 +35,15 @@ mod raft;
 mod reads;
 mod refill;
 mod replica;
-mod rest;
-mod soundings;
+mod rtt_probe;
 mod start;
 mod status;
-mod strain;
 mod time;
+mod time_saver;
 mod timing;
 mod trims;
 mod votes;
 mod wal;
-mod watchman;
 mod wire;
 
 pub use config::{Config, OpenError};

@@ -10,14 +10,16 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
-use crate::applier::{Applier, Order};
+use crate::applier::Applier;
 use crate::entry::Mark;
+use crate::orders::Order;
 use crate::proposals::Proposals;
 use crate::reads::{READERS_MAX, Reader};
 use crate::replica::{Replica, Service};
 use crate::wal::{Opened, Wal};
 use crate::{
-    Config, Machine, OpenError, Status, loss, reads, refill, soundings, start, time, watchman,
+    Config, Machine, OpenError, Status, answers, election_timer, proposals, reads, refill,
+    rtt_probe, start, status, time, time_saver,
 };
 
 /// How long a shutdown waits for the disk.
@@ -57,18 +59,18 @@ impl<M: Machine> Log<M> {
         let (orders, order_queue) = mpsc::unbounded_channel();
         let (readers, reader_queue) = mpsc::channel(READERS_MAX);
         let replica = Arc::new(Replica::new(host, config, wal, mark, time, orders));
-        replica.report_damage();
+        start::report_damage(&replica);
         let applier = Applier::new(replica.clone(), proposals.clone(), machine, mark);
         let disk_tasks = Mutex::new(vec![writer, Task::spawn(applier.run(order_queue))]);
         let tasks = Mutex::new(vec![
             Task::spawn(start::run(replica.clone())),
-            Task::spawn(watchman::run(replica.clone())),
+            Task::spawn(election_timer::run(replica.clone())),
             Task::spawn(proposals.clone().run(replica.clone())),
             Task::spawn(reads::run(replica.clone(), reader_queue)),
             Task::spawn(refill::run(replica.clone())),
-            Task::spawn(soundings::run(replica.clone())),
-            Task::spawn(loss::run(replica.clone())),
-            Task::spawn(time::run(replica.clone())),
+            Task::spawn(rtt_probe::run(replica.clone())),
+            Task::spawn(proposals::record_losses(replica.clone())),
+            Task::spawn(time_saver::run(replica.clone())),
         ]);
         Ok(Self(Arc::new(Inner { replica, proposals, readers, tasks, disk_tasks })))
     }
@@ -140,23 +142,23 @@ impl<M: Machine> Log<M> {
 
     /// Whether this replica leads a follower that is fetching its state.
     pub fn awaits_refill(&self) -> bool {
-        self.0.replica.awaits_refill()
+        refill::awaits_refill(&self.0.replica)
     }
 
     /// How long work or packets are waiting in this replica's queues. Near zero unless its machine
     /// or its link is overloaded.
     pub fn lag(&self) -> Duration {
-        self.0.replica.state.lock().strain.lag()
+        self.0.replica.state.lock().delays.lag()
     }
 
     /// For the operator only, since indexes reveal how active a server is.
     pub fn status(&self) -> Status {
-        self.0.replica.status()
+        status::status(&self.0.replica)
     }
 
     /// Answers a peer's request, given without its first byte.
     pub fn handle(&self, message: Bytes) -> Response {
-        self.0.replica.clone().respond(message).map(stream::iter).flatten_stream().boxed()
+        answers::respond(self.0.replica.clone(), message).map(stream::iter).flatten_stream().boxed()
     }
 
     /// Keeps this replica out of the log, as a failing disk would, until it is called with `None`.
@@ -167,7 +169,7 @@ impl<M: Machine> Log<M> {
 
     /// Passes leadership on if a follower can take it, and declines it for the next half minute.
     pub async fn step_down(&self) {
-        self.0.replica.step_down().await;
+        election_timer::step_down(&self.0.replica).await;
     }
 
     /// Fails all calls, lets running writes finish, and drops the machine.

@@ -6,12 +6,7 @@
 //! each machine at the same position. Until then nothing is published, so no read is confirmed,
 //! and no replica stamps its data, so a crash leads to the same finding.
 
-use std::sync::Arc;
-
 use tokio::sync::watch;
-
-use crate::entry::Batch;
-use crate::replica::Replica;
 
 pub struct Losses(watch::Sender<Terms>);
 
@@ -48,30 +43,11 @@ impl Losses {
         (found > recorded).then_some(found)
     }
 
+    pub async fn until_unrecorded(&self) {
+        let _ = self.0.subscribe().wait_for(|terms| terms.found > terms.recorded).await;
+    }
+
     pub async fn until_recorded(&self) {
         let _ = self.0.subscribe().wait_for(|terms| terms.found <= terms.recorded).await;
-    }
-}
-
-/// Has each loss recorded, even if no caller proposes anything.
-pub async fn run(replica: Arc<Replica>) {
-    let mut terms = replica.losses.0.subscribe();
-    while terms.wait_for(|terms| terms.found > terms.recorded).await.is_ok() {
-        let record = async |_| replica.record_loss().await;
-        tokio::select! {
-            biased;
-            () = replica.losses.until_recorded() => {}
-            () = replica.through_leader(&record) => tokio::time::sleep(crate::timing::HEARTBEAT).await,
-        }
-    }
-}
-
-impl Replica {
-    /// Commits the record of a loss that still needs one. `None` unless this replica leads.
-    pub async fn record_loss(&self) -> Option<()> {
-        match self.losses.unrecorded() {
-            Some(term) => self.commit_stamped(Arc::new(Batch::of_loss(term))).await,
-            None => Some(()),
-        }
     }
 }

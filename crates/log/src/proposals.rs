@@ -10,7 +10,7 @@ use openraft::ReadPolicy;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
-use crate::entry::{Batch, Stamped, command_weight};
+use crate::entry::{CommandBatch, Stamped, command_weight};
 use crate::replica::{Replica, Route};
 use crate::timing;
 use crate::wire::{Answer, Request};
@@ -75,7 +75,7 @@ impl<Outcome> Proposals<Outcome> {
     }
 
     /// The callers of `batch`, if it was proposed here and this is its first time.
-    pub fn claim(&self, batch: &Batch) -> Option<Callers<Outcome>> {
+    pub fn claim(&self, batch: &CommandBatch) -> Option<Callers<Outcome>> {
         (batch.origin == self.origin && batch.loss_term().is_none())
             .then(|| self.in_flight.lock().remove(&batch.sequence))?
     }
@@ -108,7 +108,7 @@ impl<Outcome> Proposals<Outcome> {
         }
     }
 
-    fn seal(&self, sequence: u64) -> Option<(Arc<Batch>, oneshot::Receiver<()>)> {
+    fn seal(&self, sequence: u64) -> Option<(Arc<CommandBatch>, oneshot::Receiver<()>)> {
         let (mut commands, mut senders, mut weight) = (Vec::new(), Vec::new(), 0);
         let mut queue = self.queue.lock();
         while weight < BATCH_WEIGHT_MAX
@@ -127,13 +127,13 @@ impl<Outcome> Proposals<Outcome> {
         }
         let (_until_dropped, settled) = oneshot::channel();
         self.in_flight.lock().insert(sequence, Callers { senders, _until_dropped });
-        Some((Arc::new(Batch { origin: self.origin, sequence, commands }), settled))
+        Some((Arc::new(CommandBatch { origin: self.origin, sequence, commands }), settled))
     }
 
     async fn see_through(
         &self,
         replica: &Replica,
-        batch: Arc<Batch>,
+        batch: Arc<CommandBatch>,
         settled: oneshot::Receiver<()>,
     ) {
         let submit = async |route: Route| {
@@ -141,7 +141,7 @@ impl<Outcome> Proposals<Outcome> {
                 return Some(());
             }
             if route.leader == replica.config.replica {
-                return replica.commit_as_leader(batch.clone()).await;
+                return commit_as_leader(replica, batch.clone()).await;
             }
             let request = Request::Propose(batch.clone());
             let answer = replica.call(route.leader, request, timing::REQUEST).await;
@@ -156,22 +156,41 @@ impl<Outcome> Proposals<Outcome> {
     }
 }
 
-impl Replica {
-    /// Waits until a callers' batch is committed, if this replica leads. It follows any loss.
-    pub async fn commit_as_leader(&self, batch: Arc<Batch>) -> Option<()> {
-        self.record_loss().await?;
-        self.commit_stamped(batch).await
-    }
+/// Waits until a callers' batch is committed, if this replica leads. It follows any loss.
+pub async fn commit_as_leader(replica: &Replica, batch: Arc<CommandBatch>) -> Option<()> {
+    record_loss(replica).await?;
+    commit_stamped(replica, batch).await
+}
 
-    pub async fn commit_stamped(&self, batch: Arc<Batch>) -> Option<()> {
-        let (raft, stamped) = (self.raft()?, Stamped { time: self.now(), batch });
-        let is_answered = *self.leads.borrow();
-        if !is_answered || raft.client_write(stamped.clone()).await.is_err() {
-            // A leader that is new, has rested or hears nobody takes no write until a follower has
-            // answered it. If it can still send, each write would put off the election.
-            let _ = raft.get_read_linearizer(ReadPolicy::ReadIndex).await.ok()?;
-            raft.client_write(stamped).await.ok()?;
+pub async fn commit_stamped(replica: &Replica, batch: Arc<CommandBatch>) -> Option<()> {
+    let (raft, stamped) = (replica.raft()?, Stamped { time: replica.now(), batch });
+    let is_answered = *replica.leads.borrow();
+    if !is_answered || raft.client_write(stamped.clone()).await.is_err() {
+        // A leader that is new, has rested or hears nobody takes no write until a follower has
+        // answered it. If it can still send, each write would put off the election.
+        let _ = raft.get_read_linearizer(ReadPolicy::ReadIndex).await.ok()?;
+        raft.client_write(stamped).await.ok()?;
+    }
+    Some(())
+}
+
+/// Commits the record of a loss that still needs one. `None` unless this replica leads.
+pub async fn record_loss(replica: &Replica) -> Option<()> {
+    match replica.losses.unrecorded() {
+        Some(term) => commit_stamped(replica, Arc::new(CommandBatch::of_loss(term))).await,
+        None => Some(()),
+    }
+}
+
+/// Has each loss recorded, even if no caller proposes anything.
+pub async fn record_losses(replica: Arc<Replica>) {
+    loop {
+        replica.losses.until_unrecorded().await;
+        let record = async |_| record_loss(&replica).await;
+        tokio::select! {
+            biased;
+            () = replica.losses.until_recorded() => {}
+            () = replica.through_leader(&record) => tokio::time::sleep(timing::HEARTBEAT).await,
         }
-        Some(())
     }
 }

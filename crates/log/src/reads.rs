@@ -69,17 +69,14 @@ async fn read_index(replica: &Replica, route: Route) -> Option<u64> {
     }
 }
 
-impl Replica {
-    /// Answers a follower's read, if this replica leads `term`. The two of them are a quorum, and
-    /// both were still in that term after the read began, so no later leader existed by then.
-    pub async fn read_index_in(&self, term: u64) -> Option<u64> {
-        let raft = self.raft()?;
-        let known =
-            raft.with_raft_state(|state| (*state.vote_ref(), state.local_committed().copied()));
-        let (vote, committed) = known.await.ok()?;
-        let (ballot, committed) = (Ballot::from(vote), Position::from(committed?));
-        // Until it commits an entry of its own, a leader does not know all that its elders did.
-        let leads = ballot.leader() == Some(self.config.replica) && ballot.term == term;
-        (leads && committed.term == term).then(|| count_through(Some(committed)))
-    }
+/// Answers a follower's read, if this replica leads `term`. The two of them are a quorum, and
+/// both were still in that term after the read began, so no later leader existed by then.
+pub async fn read_index_in(replica: &Replica, term: u64) -> Option<u64> {
+    let raft = replica.raft()?;
+    let known = raft.with_raft_state(|state| (*state.vote_ref(), state.local_committed().copied()));
+    let (vote, committed) = known.await.ok()?;
+    let (ballot, committed) = (Ballot::from(vote), Position::from(committed?));
+    // Until it commits an entry of its own, a leader does not know all that its elders did.
+    let leads = ballot.leader() == Some(replica.config.replica) && ballot.term == term;
+    (leads && committed.term == term).then(|| count_through(Some(committed)))
 }

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use crate::applier::{Order, Staged};
 use crate::entry::{Mark, count_through};
+use crate::orders::{Order, Staged};
 use crate::replica::Replica;
 use crate::wire::Request;
 use crate::{raft, timing};
@@ -89,12 +89,10 @@ async fn until_gone(replica: &Replica, source: usize) {
     }
 }
 
-impl Replica {
-    /// Whether a trim now would send a follower round again.
-    pub fn awaits_refill(&self) -> bool {
-        let followers = self.state.lock().followers;
-        self.config.peers().any(|peer| {
-            followers[peer].is_refilling() && self.time.lock().clocks.heard_within(peer, GONE_AFTER)
-        })
-    }
+/// Whether a trim now would send a follower round again.
+pub fn awaits_refill(replica: &Replica) -> bool {
+    let followers = replica.state.lock().followers;
+    replica.config.peers().any(|peer| {
+        followers[peer].is_refilling() && replica.time.lock().clocks.heard_within(peer, GONE_AFTER)
+    })
 }

@@ -23,18 +23,18 @@ pub async fn run(replica: Arc<Replica>) {
             let ping = |peer| replica.call(peer, Request::Ping, ROUND_TRIP_MAX).boxed();
             let is_answered = select_ok(replica.config.peers().map(ping)).await.is_ok();
             let took = if is_answered { began.elapsed() } else { Duration::ZERO };
-            let is_slow = replica.state.lock().strain.note_round_trip(took);
+            let is_slow = replica.state.lock().delays.note_round_trip(took);
             sleep_until(began + EVERY).await;
             if !is_slow {
                 break;
             }
         }
-        replica.state.lock().strain.forget_round_trip();
+        replica.state.lock().delays.forget_round_trip();
     }
 }
 
 /// Nobody waits for an idle log, and a machine that runs late has no time for more calls.
 fn is_worth_asking(replica: &Replica) -> bool {
     let state = replica.state.lock();
-    state.wanted_at.elapsed() < REST_AFTER + ROUND_TRIP_MAX && !state.strain.is_late()
+    state.wanted_at.elapsed() < REST_AFTER + ROUND_TRIP_MAX && !state.delays.is_late()
 }

@@ -7,13 +7,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::applier::Order;
 use crate::entry::{Ballot, Mark};
 use crate::gate::{Finding, Gate, Standing};
-use crate::raft::{self, Raft};
-use crate::replica::Replica;
-use crate::timing;
+use crate::orders::Order;
+use crate::replica::{Raft, Replica};
 use crate::wire::{Answer, Request};
+use crate::{answers, raft, timing};
 
 const ASK_PAUSE_FIRST: Duration = Duration::from_millis(20);
 const ASK_PAUSE_MAX: Duration = Duration::from_millis(500);
@@ -27,7 +26,7 @@ pub async fn run(replica: Arc<Replica>) {
             if replica.config.is_alone() {
                 return;
             }
-            if replica.report_damage() {
+            if report_damage(&replica) {
                 // Until two others are whole, the damaged files may be the best there are.
                 ask_both(&replica, |standing| standing.is_own).await;
             }
@@ -59,7 +58,7 @@ async fn pass_gate(replica: &Replica) -> bool {
     let is_loss = loop {
         let is_new = finding == Finding::New;
         ask_both(replica, |standing| !is_new || standing.is_own || standing.last.is_some()).await;
-        let own = replica.own_standing();
+        let own = answers::own_standing(replica);
         let found = replica.state.lock().gate.finding(replica.config.replica, own);
         match &found {
             Finding::Sound => break false,
@@ -91,7 +90,7 @@ async fn pass_gate(replica: &Replica) -> bool {
 
 /// Closes the gate, and asks each peer until it gives an answer that `suffices`.
 async fn ask_both(replica: &Replica, suffices: impl Fn(Standing) -> bool) {
-    let nonce = replica.close_gate();
+    let nonce = close_gate(replica);
     let peers = replica.state.lock().gate.waiting_for();
     let ask = async |peer| {
         let mut pause = ASK_PAUSE_FIRST;
@@ -132,7 +131,7 @@ async fn take_part(replica: &Arc<Replica>, checkpoint: Mark, is_loss: bool) -> i
         () = catch_up(replica, is_loss) => Ok(()),
     };
     let _no_install = replica.installing.lock().await;
-    replica.close_gate();
+    close_gate(replica);
     let _ = raft.shutdown().await;
     result
 }
@@ -175,27 +174,21 @@ async fn ended(raft: &Raft) -> io::Error {
     fatal.map_or_else(|| io::Error::other("it gave no reason"), io::Error::other)
 }
 
-impl Replica {
-    /// Leaves Raft, forgets all answers and draws a new nonce.
-    fn close_gate(&self) -> u64 {
-        let (nonce, peers) = (u64::from_le_bytes(self.host.random.bytes()), self.config.peers());
-        #[cfg(feature = "planted")]
-        let peers = peers.filter(|_| !crate::planted::has(crate::planted::Fault::SkipStartRule));
-        self.update(|state| (state.gate, state.raft) = (Gate::new(nonce, peers), None));
-        nonce
-    }
+/// Leaves Raft, forgets all answers and draws a new nonce.
+fn close_gate(replica: &Replica) -> u64 {
+    let (nonce, peers) = (u64::from_le_bytes(replica.host.random.bytes()), replica.config.peers());
+    #[cfg(feature = "planted")]
+    let peers = peers.filter(|_| !crate::planted::has(crate::planted::Fault::SkipStartRule));
+    replica.update(|state| (state.gate, state.raft) = (Gate::new(nonce, peers), None));
+    nonce
+}
 
-    /// Returns whether the files are damaged.
-    pub fn report_damage(&self) -> bool {
-        let Some(damage) = self.wal.damage() else { return false };
-        if self.state.lock().damage_found.replace(damage.clone()).as_ref() != Some(&damage) {
-            let log = self.config.number;
-            tracing::warn!(
-                log,
-                damage,
-                "the log will be refilled once both other replicas are whole"
-            );
-        }
-        true
+/// Returns whether the files are damaged.
+pub fn report_damage(replica: &Replica) -> bool {
+    let Some(damage) = replica.wal.damage() else { return false };
+    if replica.state.lock().damage_found.replace(damage.clone()).as_ref() != Some(&damage) {
+        let log = replica.config.number;
+        tracing::warn!(log, damage, "the log will be refilled once both other replicas are whole");
     }
+    true
 }

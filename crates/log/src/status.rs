@@ -120,56 +120,54 @@ fn waiting(peers: &[usize]) -> String {
     }
 }
 
-impl Replica {
-    pub fn status(&self) -> Status {
-        let wall = self.host.clock.wall();
-        let offset = |peer| match peer == self.config.replica {
-            true => Some(0),
-            false => self.time.lock().clocks.offset_ms(peer, wall),
-        };
-        let clock_offsets_ms = (0..self.config.addresses.len()).map(offset).collect();
-        let (time, unconfirmed_time) = (self.now(), self.time.lock().unconfirmed(wall));
-        let (held, applied_index) = (self.wal.progress(), *self.applied.borrow());
-        let last_index = crate::entry::count_through(held.last);
-        let state = self.state.lock();
-        let trouble = self.wal.trouble().or_else(|| state.checkpoint_error.clone());
-        let phase = match (trouble, state.gate.stage()) {
-            _ if state.stopped => Phase::Stopped,
-            (Some(damage), _) if held.damaged && !self.config.is_alone() => {
-                Phase::Damaged { damage, waiting_for: state.gate.waiting_for() }
-            }
-            (Some(error), _) => Phase::DiskTrouble { error },
-            (None, Stage::Asking) => Phase::Starting { waiting_for: state.gate.waiting_for() },
-            (None, _) if state.is_caught_up() => Phase::Ready,
-            (None, _) => Phase::CatchingUp,
-        };
-        let stands = usize::from(state.ballot.candidate) == self.config.replica;
-        let role = match *self.leads.borrow() {
-            true => Role::Leader,
-            false if stands && !state.ballot.elected => Role::Candidate,
-            false => Role::Follower,
-        };
-        let follower = |replica: usize| FollowerStatus {
-            replica,
-            lag_entries: last_index.saturating_sub(state.followers[replica].matched),
-            silent_ms: state.followers[replica].heard_at.map(|at| at.elapsed().as_millis() as u64),
-        };
-        Status {
-            number: self.config.number,
-            phase,
-            available: self.service().route().is_some(),
-            role,
-            leader: state.ballot.leader(),
-            term: state.ballot.term,
-            last_index,
-            applied_index,
-            trimmed_index: crate::entry::count_through(held.trimmed),
-            followers: self.config.peers().filter(|_| role == Role::Leader).map(follower).collect(),
-            elections: state.elections,
-            clock_offsets_ms,
-            time,
-            unconfirmed_time,
-            damage_found: state.damage_found.clone(),
+pub fn status(replica: &Replica) -> Status {
+    let wall = replica.host.clock.wall();
+    let offset = |peer| match peer == replica.config.replica {
+        true => Some(0),
+        false => replica.time.lock().clocks.offset_ms(peer, wall),
+    };
+    let clock_offsets_ms = (0..replica.config.addresses.len()).map(offset).collect();
+    let (time, unconfirmed_time) = (replica.now(), replica.time.lock().unconfirmed(wall));
+    let (held, applied_index) = (replica.wal.progress(), *replica.applied.borrow());
+    let last_index = crate::entry::count_through(held.last);
+    let state = replica.state.lock();
+    let trouble = replica.wal.trouble().or_else(|| state.checkpoint_error.clone());
+    let phase = match (trouble, state.gate.stage()) {
+        _ if state.stopped => Phase::Stopped,
+        (Some(damage), _) if held.damaged && !replica.config.is_alone() => {
+            Phase::Damaged { damage, waiting_for: state.gate.waiting_for() }
         }
+        (Some(error), _) => Phase::DiskTrouble { error },
+        (None, Stage::Asking) => Phase::Starting { waiting_for: state.gate.waiting_for() },
+        (None, _) if state.is_caught_up() => Phase::Ready,
+        (None, _) => Phase::CatchingUp,
+    };
+    let stands = usize::from(state.ballot.candidate) == replica.config.replica;
+    let role = match *replica.leads.borrow() {
+        true => Role::Leader,
+        false if stands && !state.ballot.elected => Role::Candidate,
+        false => Role::Follower,
+    };
+    let follower = |replica: usize| FollowerStatus {
+        replica,
+        lag_entries: last_index.saturating_sub(state.followers[replica].matched),
+        silent_ms: state.followers[replica].heard_at.map(|at| at.elapsed().as_millis() as u64),
+    };
+    Status {
+        number: replica.config.number,
+        phase,
+        available: replica.service().route().is_some(),
+        role,
+        leader: state.ballot.leader(),
+        term: state.ballot.term,
+        last_index,
+        applied_index,
+        trimmed_index: crate::entry::count_through(held.trimmed),
+        followers: replica.config.peers().filter(|_| role == Role::Leader).map(follower).collect(),
+        elections: state.elections,
+        clock_offsets_ms,
+        time,
+        unconfirmed_time,
+        damage_found: state.damage_found.clone(),
     }
 }

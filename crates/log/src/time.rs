@@ -5,14 +5,12 @@
 //! operator confirms them. It never falls: when it is a little ahead of the clocks, it runs slower.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::clocks::{Bounds, Clocks};
-use crate::replica::Replica;
 
 /// The longest leap that is believed while any replica has kept running.
 const LEAP_MAX: Duration = Duration::from_secs(600);
@@ -24,10 +22,8 @@ const CONFIRMATION_ERROR_MAX: Duration = Duration::from_secs(3600);
 pub const FOREIGN_LEAD_S_MAX: u32 = 2 * 3600;
 /// While it is ahead of the clocks, time loses one part in this many.
 const SLEW: u32 = 16;
-const LEAPS_KEPT: usize = 16;
-const CHECK_PAUSE: Duration = Duration::from_secs(1);
 const SAVE_PAUSE_S: u32 = 3600;
-
+const LEAPS_KEPT: usize = 16;
 /// What the time rests on, which decides how long a leap is believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Basis {
@@ -51,11 +47,16 @@ struct Doubts {
 /// What a start knows of the time before it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SavedTime {
-    time: u32,
+    pub time: u32,
     doubts: Doubts,
 }
 
 impl SavedTime {
+    /// Whether `next` is worth saving in its place.
+    pub fn is_outdated_by(&self, next: &Self) -> bool {
+        self.doubts != next.doubts || next.time - self.time >= SAVE_PAUSE_S
+    }
+
     /// Takes in the time of an entry, which may be later than the last save.
     pub fn reach(&mut self, time: u32) {
         self.time = self.time.max(time);
@@ -231,28 +232,8 @@ impl AgreedTime {
         }
     }
 
-    fn saved(&mut self, wall: Duration) -> Option<SavedTime> {
+    pub fn saved(&mut self, wall: Duration) -> Option<SavedTime> {
         let time = self.now(wall);
         (self.basis > Basis::Nothing).then(|| SavedTime { time, doubts: self.doubts.clone() })
-    }
-}
-
-/// Saves the time now and then, so that a log with no entries to date it knows when it stopped.
-pub async fn run(replica: Arc<Replica>) {
-    let mut last: Option<SavedTime> = None;
-    loop {
-        sleep(CHECK_PAUSE).await;
-        let wall = replica.host.clock.wall();
-        let Some(next) = replica.time.lock().saved(wall) else { continue };
-        let is_stale =
-            |last: &SavedTime| last.doubts != next.doubts || next.time - last.time >= SAVE_PAUSE_S;
-        if last.as_ref().is_none_or(is_stale) {
-            if let Some(claimed) = replica.time.lock().unconfirmed(wall) {
-                let (log, time) = (replica.config.number, next.time);
-                tracing::warn!(log, time, claimed, "the clocks have leapt; see `guildhall status`");
-            }
-            replica.wal.save_time(next.clone()).await;
-            last = Some(next);
-        }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A follower that hears nothing grants votes after `LEASE`, campaigns after `CAMPAIGN_AFTER`, and
 //! turns its callers away after `REFUSE_AFTER`. So an election fits before anyone is turned away.
-//! A replica that runs late, or whose link is full, lengthens its own waits: see `strain`.
+//! A replica that runs late, or whose link is full, lengthens its own waits: see `delays`.
 
 use std::time::Duration;
 

@@ -8,51 +8,52 @@
 use openraft::raft::{TransferLeaderRequest, VoteRequest, VoteResponse};
 
 use crate::entry::Position;
-use crate::raft::{Raft, Types};
-use crate::replica::Replica;
+use crate::replica::{Raft, Replica, Types};
 use crate::timing::LEASE;
 use crate::wire::Answer;
 
-impl Replica {
-    /// Stands for election, with a trial first if there is anyone to ask.
-    pub async fn campaign(&self, raft: &Raft) {
-        let ballot = self.state.lock().ballot;
-        if let Some(leader) = ballot.leader() {
-            // A handover from the leader to itself does nothing here but end its lease.
-            let handover = TransferLeaderRequest::new(ballot.into(), leader as u64, None);
-            let _ = raft.handle_transfer_leader(handover).await;
-        }
-        let _ = raft.trigger().elect(!self.config.is_alone()).await;
+/// Stands for election, with a trial first if there is anyone to ask.
+pub async fn campaign(replica: &Replica, raft: &Raft) {
+    let ballot = replica.state.lock().ballot;
+    if let Some(leader) = ballot.leader() {
+        // A handover from the leader to itself does nothing here but end its lease.
+        let handover = TransferLeaderRequest::new(ballot.into(), leader as u64, None);
+        let _ = raft.handle_transfer_leader(handover).await;
     }
+    let _ = raft.trigger().elect(!replica.config.is_alone()).await;
+}
 
-    pub async fn vote(&self, mut request: VoteRequest<Types>, is_trial: bool) -> Option<Answer> {
-        let last = request.last_log_id.map(Position::from);
-        let raft = self.raft().filter(|_| self.state.lock().gate.may_vote_for(last))?;
-        let is_leased = self.is_leased();
-        let response = if is_trial {
-            let own = raft.with_raft_state(|state| *state.vote_ref()).await.ok()?;
-            let own_last = self.wal.progress().last;
-            let granted = !is_leased && last >= own_last && request.vote >= own;
-            VoteResponse::new(own, own_last.map(Into::into), granted)
-        } else {
-            if !is_leased {
-                request.leadership_transfer_from = Some(self.state.lock().ballot.into());
-            }
-            raft.vote(request).await.ok()?
-        };
-        if response.vote_granted {
-            self.state.lock().leave_time_for_election();
+pub async fn vote(
+    replica: &Replica,
+    mut request: VoteRequest<Types>,
+    is_trial: bool,
+) -> Option<Answer> {
+    let last = request.last_log_id.map(Position::from);
+    let raft = replica.raft().filter(|_| replica.state.lock().gate.may_vote_for(last))?;
+    let is_leased = is_leased(replica);
+    let response = if is_trial {
+        let own = raft.with_raft_state(|state| *state.vote_ref()).await.ok()?;
+        let own_last = replica.wal.progress().last;
+        let granted = !is_leased && last >= own_last && request.vote >= own;
+        VoteResponse::new(own, own_last.map(Into::into), granted)
+    } else {
+        if !is_leased {
+            request.leadership_transfer_from = Some(replica.state.lock().ballot.into());
         }
-        Some(Answer::Vote {
-            ballot: response.vote.into(),
-            last: response.last_log_id.map(Into::into),
-            granted: response.vote_granted,
-        })
+        raft.vote(request).await.ok()?
+    };
+    if response.vote_granted {
+        replica.state.lock().leave_time_for_election();
     }
+    Some(Answer::Vote {
+        ballot: response.vote.into(),
+        last: response.last_log_id.map(Into::into),
+        granted: response.vote_granted,
+    })
+}
 
-    fn is_leased(&self) -> bool {
-        let state = self.state.lock();
-        *self.leads.borrow()
-            || state.leased_at.is_some_and(|at| at.elapsed() < state.strain.stretch(LEASE))
-    }
+fn is_leased(replica: &Replica) -> bool {
+    let state = replica.state.lock();
+    *replica.leads.borrow()
+        || state.leased_at.is_some_and(|at| at.elapsed() < state.delays.stretch(LEASE))
 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::entry::{Ballot, Batch, Entry, Mark, Position, count_through};
+use crate::entry::{Ballot, CommandBatch, Entry, Mark, Position, count_through};
 use crate::gate::Standing;
 use crate::time::Reading;
 
@@ -46,7 +46,7 @@ pub enum Request {
         to: u8,
         last: Option<Position>,
     },
-    Propose(Arc<Batch>),
+    Propose(Arc<CommandBatch>),
     /// From a follower that was in this term after its readers arrived.
     ReadIndex {
         term: u64,

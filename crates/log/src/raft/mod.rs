@@ -1,6 +1,5 @@
 //! Fits openraft to this crate's log, network and machine.
 
-mod follower;
 mod network;
 mod storage;
 
@@ -9,21 +8,14 @@ use std::sync::Arc;
 
 use openraft::impls::leader_id_std::LeaderId;
 use openraft::type_config::alias::{EntryOf, LogIdOf, SnapshotOf, StoredMembershipOf, VoteOf};
-use openraft::{EmptyNode, EntryPayload, Membership, SnapshotMeta, SnapshotPolicy};
+use openraft::{EntryPayload, Membership, SnapshotMeta, SnapshotPolicy};
 
-pub use self::follower::Follower;
-use self::storage::{Commits, Entries};
-use crate::applier::Staged;
-use crate::entry::{Ballot, Entry, Mark, Position, Stamped};
-use crate::replica::Replica;
+use self::storage::Entries;
+use crate::entry::{Ballot, Entry, Mark, Position};
+use crate::orders::Staged;
+use crate::replica::{Commits, Raft, Replica, Types};
 use crate::timing;
 
-openraft::declare_raft_types!(
-    // One vote and one leader in a term, which the start rule assumes.
-    pub Types: D = Stamped, R = (), Node = EmptyNode, LeaderId = LeaderId<u64, u64>
-);
-
-pub type Raft = openraft::Raft<Types, Commits>;
 /// A fetched state on its way to the machine. A leader's snapshots are only positions.
 type SnapshotData = Option<(Mark, Staged)>;
 

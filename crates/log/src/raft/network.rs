@@ -17,9 +17,8 @@ use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use tokio::time::{Instant, timeout};
 
 use super::{SnapshotData, Types};
-use crate::calls::CallError;
 use crate::entry::{Position, count_through};
-use crate::replica::Replica;
+use crate::replica::{CallError, Follower, Replica};
 use crate::timing::{DISK_CALL, SHORT_CALL};
 use crate::wire::{Answer, Append, Purpose, Request};
 
@@ -28,7 +27,7 @@ const REQUESTS_IN_FLIGHT_MAX: usize = 3;
 
 pub struct Network(pub Arc<Replica>);
 
-pub struct Link {
+pub struct PeerClient {
     replica: Arc<Replica>,
     peer: usize,
     is_for_heartbeats: bool,
@@ -36,15 +35,15 @@ pub struct Link {
 }
 
 impl RaftNetworkFactory<Types> for Network {
-    type Network = Link;
+    type Network = PeerClient;
 
-    async fn new_client(&mut self, peer: u64, _: &EmptyNode) -> Link {
+    async fn new_client(&mut self, peer: u64, _: &EmptyNode) -> PeerClient {
         let (replica, peer) = (self.0.clone(), peer as usize);
-        Link { replica, peer, is_for_heartbeats: false, in_flight: AtomicUsize::new(0) }
+        PeerClient { replica, peer, is_for_heartbeats: false, in_flight: AtomicUsize::new(0) }
     }
 
-    async fn new_heartbeat_client(&mut self, peer: u64, node: &EmptyNode) -> Link {
-        Link { is_for_heartbeats: true, ..self.new_client(peer, node).await }
+    async fn new_heartbeat_client(&mut self, peer: u64, node: &EmptyNode) -> PeerClient {
+        PeerClient { is_for_heartbeats: true, ..self.new_client(peer, node).await }
     }
 }
 
@@ -54,7 +53,7 @@ impl From<CallError> for RPCError<Types> {
     }
 }
 
-impl Link {
+impl PeerClient {
     async fn replicate(
         &self,
         request: AppendEntriesRequest<Types>,
@@ -95,7 +94,7 @@ impl Link {
         let (ballot, sent_at) = (append.ballot, Instant::now());
         let limit = if self.is_for_heartbeats { SHORT_CALL } else { DISK_CALL };
         let answer = replica.call(*peer, Request::Append(append), limit).await?;
-        let note = |note: &dyn Fn(&mut super::Follower)| {
+        let note = |note: &dyn Fn(&mut Follower)| {
             let is_current = replica.state.lock().ballot == ballot;
             if is_current {
                 note(&mut replica.state.lock().followers[*peer]);
@@ -143,7 +142,7 @@ impl Link {
 
 type Results<'a> = BoxStream<'a, Result<AppendResult<Types>, RPCError<Types>>>;
 
-impl RaftNetworkV2<Types> for Link {
+impl RaftNetworkV2<Types> for PeerClient {
     type SnapshotData = SnapshotData;
 
     async fn append_entries(

@@ -13,9 +13,9 @@ use openraft::type_config::alias::{
 use openraft::{LogState, RaftLogReader, RaftSnapshotBuilder};
 
 use super::{SnapshotData, Types, members, snapshot};
-use crate::applier::Order;
 use crate::entry::{Entry, Position, count_through};
-use crate::replica::Replica;
+use crate::orders::Order;
+use crate::replica::{Commits, Replica};
 
 /// A request is closed once its entries weigh this much, so that heartbeats wait little behind it.
 const REQUEST_WEIGHT: usize = 2 << 20;
@@ -98,16 +98,6 @@ impl RaftLogStorage<Types> for Entries {
         self.0.wal.trim(through.into());
         Ok(())
     }
-}
-
-/// openraft's state machine. It only notes what is committed, so a slow machine never holds up
-/// Raft, and the applier reads the entries at its own pace.
-#[derive(Clone)]
-pub struct Commits {
-    replica: Arc<Replica>,
-    last: Option<Position>,
-    /// What openraft takes for its snapshot: the entries up to here are trimmed or about to be.
-    trimming: Option<Position>,
 }
 
 impl Commits {

@@ -57,10 +57,10 @@ impl Replica {
             Ok(answer)
         };
         let (is_short, began) = (limit <= SHORT_CALL, Instant::now());
-        let limit = limit.max(self.state.lock().strain.stretch(SHORT_CALL));
+        let limit = limit.max(self.state.lock().delays.stretch(SHORT_CALL));
         let answer = timeout(limit, exchange).await.unwrap_or(Err(CallError::Silent));
         let is_slow = || match answer {
-            Ok(_) => self.state.lock().strain.note_call(began.elapsed()),
+            Ok(_) => self.state.lock().delays.note_call(began.elapsed()),
             Err(ref error) => matches!(error, CallError::Silent),
         };
         if is_short && is_slow() {

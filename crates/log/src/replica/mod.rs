@@ -1,5 +1,11 @@
 //! What the tasks of one replica share, and whether it can serve its callers.
 
+mod calls;
+mod follower;
+mod raft_types;
+mod rest;
+mod state;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,12 +15,15 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::applier::Order;
-use crate::entry::{Ballot, Mark, Position, count_through};
-use crate::gate::{Gate, Stage};
+pub use self::calls::CallError;
+pub use self::follower::Follower;
+pub use self::raft_types::{Commits, Raft, Types};
+pub use self::state::State;
+use crate::delays::Delays;
+use crate::entry::{Ballot, Mark, count_through};
+use crate::gate::Gate;
 use crate::loss::Losses;
-use crate::raft::{Follower, Raft};
-use crate::strain::Strain;
+use crate::orders::Order;
 use crate::time::{AgreedTime, SavedTime};
 use crate::wal::Wal;
 use crate::{Config, timing};
@@ -43,46 +52,12 @@ pub struct Replica {
     pub installing: tokio::sync::Mutex<()>,
     /// A peer that asks where this replica stands is up, so it is worth asking back at once.
     pub peer_started: [Notify; 3],
-    /// Tells the watchman that its plans are out of date.
+    /// Tells the election timer that its plans are out of date.
     pub reconsider: Notify,
-    /// Starts the soundings.
+    /// Starts the round-trip probe.
     pub call_was_slow: Notify,
     service: watch::Sender<Service>,
     orders: mpsc::UnboundedSender<Order>,
-}
-
-pub struct State {
-    pub gate: Gate,
-    /// Absent while the gate asks, so that nothing can vote or acknowledge.
-    pub raft: Option<Raft>,
-    /// The last synced ballot.
-    pub ballot: Ballot,
-    /// When a leader was last heard or, in a leader, when the last answered request was sent.
-    pub contact_at: Option<Instant>,
-    /// The last such contact at which this replica could serve, or else its start.
-    pub served_at: Instant,
-    /// When a leader was last heard, other than at rest.
-    pub leased_at: Option<Instant>,
-    /// When a caller or a peer last wanted anything.
-    pub wanted_at: Instant,
-    /// Set in a leader that rests.
-    pub next_heartbeat_at: Option<Instant>,
-    pub campaign_after: Instant,
-    pub ballot_sync_time: Duration,
-    pub strain: Strain,
-    pub is_saving_ballot: bool,
-    pub is_handing_over: bool,
-    pub resigned_until: Option<Instant>,
-    pub refilling: bool,
-    pub stopped: bool,
-    pub followers: [Follower; 3],
-    /// Saved checkpoints, and when the entries that they cover must go.
-    pub trims: VecDeque<(Instant, Position)>,
-    /// The last of those that fell due.
-    pub trim_through: Option<Position>,
-    pub elections: u64,
-    pub checkpoint_error: Option<String>,
-    pub damage_found: Option<String>,
 }
 
 /// What happens to a caller now.
@@ -106,29 +81,6 @@ impl Service {
     }
 }
 
-impl State {
-    pub fn is_caught_up(&self) -> bool {
-        self.gate.stage() == Stage::Open && !self.refilling
-    }
-
-    pub fn has_resigned(&self) -> bool {
-        self.resigned_until.is_some_and(|until| Instant::now() < until)
-    }
-
-    /// When the silence since the last contact becomes too long.
-    pub fn overdue_at(&self) -> Option<Instant> {
-        Some(self.contact_at? + self.strain.stretch(timing::CAMPAIGN_AFTER))
-    }
-
-    /// An election syncs up to four ballots in turn, so on a slow disk it gets longer. It also
-    /// takes a whole round trip, and if it got no more than that the next would cut it short.
-    pub fn leave_time_for_election(&mut self) {
-        let spare = self.strain.stretch(timing::ELECTION) + self.strain.round_trip();
-        let end = Instant::now() + spare + 4 * self.ballot_sync_time;
-        self.campaign_after = self.campaign_after.max(end);
-    }
-}
-
 impl Replica {
     pub fn new(
         host: Host,
@@ -149,7 +101,7 @@ impl Replica {
             next_heartbeat_at: None,
             campaign_after: Instant::now(),
             ballot_sync_time: Duration::ZERO,
-            strain: Strain::default(),
+            delays: Delays::default(),
             is_saving_ballot: false,
             is_handing_over: false,
             resigned_until: None,
@@ -242,7 +194,7 @@ impl Replica {
         let route = state.ballot.leader().map(|leader| Route { leader, term: state.ballot.term });
         let service = match route.filter(|_| state.is_caught_up()) {
             _ if state.stopped
-                || now >= state.served_at + state.strain.stretch(timing::REFUSE_AFTER) =>
+                || now >= state.served_at + state.delays.stretch(timing::REFUSE_AFTER) =>
             {
                 Service::Refusing
             }

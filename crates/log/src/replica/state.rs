@@ -1,0 +1,69 @@
+//! What a replica knows of its role, its leader and its followers.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::{Follower, Raft};
+use crate::delays::Delays;
+use crate::entry::{Ballot, Position};
+use crate::gate::{Gate, Stage};
+use crate::timing;
+
+pub struct State {
+    pub gate: Gate,
+    /// Absent while the gate asks, so that nothing can vote or acknowledge.
+    pub raft: Option<Raft>,
+    /// The last synced ballot.
+    pub ballot: Ballot,
+    /// When a leader was last heard or, in a leader, when the last answered request was sent.
+    pub contact_at: Option<Instant>,
+    /// The last such contact at which this replica could serve, or else its start.
+    pub served_at: Instant,
+    /// When a leader was last heard, other than at rest.
+    pub leased_at: Option<Instant>,
+    /// When a caller or a peer last wanted anything.
+    pub wanted_at: Instant,
+    /// Set in a leader that rests.
+    pub next_heartbeat_at: Option<Instant>,
+    pub campaign_after: Instant,
+    pub ballot_sync_time: Duration,
+    pub delays: Delays,
+    pub is_saving_ballot: bool,
+    pub is_handing_over: bool,
+    pub resigned_until: Option<Instant>,
+    pub refilling: bool,
+    pub stopped: bool,
+    pub followers: [Follower; 3],
+    /// Saved checkpoints, and when the entries that they cover must go.
+    pub trims: VecDeque<(Instant, Position)>,
+    /// The last of those that fell due.
+    pub trim_through: Option<Position>,
+    pub elections: u64,
+    pub checkpoint_error: Option<String>,
+    pub damage_found: Option<String>,
+}
+
+impl State {
+    pub fn is_caught_up(&self) -> bool {
+        self.gate.stage() == Stage::Open && !self.refilling
+    }
+
+    pub fn has_resigned(&self) -> bool {
+        self.resigned_until.is_some_and(|until| Instant::now() < until)
+    }
+
+    /// When the silence since the last contact becomes too long.
+    pub fn overdue_at(&self) -> Option<Instant> {
+        Some(self.contact_at? + self.delays.stretch(timing::CAMPAIGN_AFTER))
+    }
+
+    /// An election syncs up to four ballots in turn, so on a slow disk it gets longer. It also
+    /// takes a whole round trip, and if it got no more than that the next would cut it short.
+    pub fn leave_time_for_election(&mut self) {
+        let spare = self.delays.stretch(timing::ELECTION) + self.delays.round_trip();
+        let end = Instant::now() + spare + 4 * self.ballot_sync_time;
+        self.campaign_after = self.campaign_after.max(end);
+    }
+}
