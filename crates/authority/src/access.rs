@@ -7,9 +7,8 @@ use guildhall_machine::history::{Archive, Reach, ReadError, Reader, Stream};
 use guildhall_protocol::limits::{OFFERS_MAX, SNAPSHOT_STREAMS_MAX};
 use guildhall_protocol::{
     Addressed, Content, Frame, Hash, Head, HeadProof, Invite, Listing, MapName, Offer, PublicKey,
-    Refusal, Settings, Signed, Statement, StreamId, StreamSnapshot, Time, Verdict, Want,
+    Refusal, Settings, Signed, Statement, StreamId, StreamSnapshot, Time, Want,
 };
-use guildhall_replica::Early;
 
 /// One group at one moment, permissions included.
 #[derive(Clone)]
@@ -80,32 +79,6 @@ impl Cut {
         let foreign = relay.is_some()
             && self.group.member(&user).is_some_and(|member| member.profile.home != relay);
         if foreign { Err(Refusal::WrongHome) } else { Ok(()) }
-    }
-
-    pub fn sign(
-        &self,
-        request: Option<Hash>,
-        heads: Vec<Head>,
-        verdicts: Vec<Verdict>,
-    ) -> Signed<Statement> {
-        let (id, key) = (self.group.id(), &self.group.charge.key);
-        key.sign(Statement {
-            group: id.group,
-            tenure: id.number,
-            time: self.time,
-            request,
-            heads,
-            verdicts,
-        })
-    }
-
-    /// The signed end of a request that gets nothing else.
-    pub fn verdict(&self, request: Hash, verdict: Verdict) -> Early {
-        Frame::Verdicts(self.sign(Some(request), Vec::new(), vec![verdict])).into()
-    }
-
-    pub fn refuse(&self, request: Hash, refusal: Refusal) -> Early {
-        self.verdict(request, Verdict::Refused(refusal))
     }
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use guildhall_machine::TenureId;
 use guildhall_protocol::{Ask, Operation, Positions, PublicKey, Signed, Submit};
 use guildhall_replica::peer::PeerRequest;
-use guildhall_replica::{Answer, Shard, bad_request};
+use guildhall_replica::{Answer, Shard, bad_request, one};
 
 use crate::trunks::watch_quorum;
 use crate::{Authority, Seat, handoff};
@@ -62,7 +62,7 @@ impl Authority {
                 handoff::fate(&self, caller, tenure, attempt).await?
             }
         };
-        Err(frame.into())
+        Ok(one(frame.to_bytes()))
     }
 }
 

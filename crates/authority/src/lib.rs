@@ -1,6 +1,6 @@
 //! Answers for the groups that this server governs.
 //!
-//! A `Seat` turns a request into a current `Cut`, a cut gives a member a `Grant` for each
+//! A `Seat` turns a request into a `ConfirmedCut`, a cut gives a member a `Grant` for each
 //! stream that they may see, and history is read only through a grant.
 
 mod access;
@@ -22,4 +22,4 @@ mod upgrade_tests;
 
 use access::{Cut, Grant};
 pub use authority::Authority;
-use seat::Seat;
+use seat::{ConfirmedCut, Seat};

@@ -1,11 +1,14 @@
 //! Gets a request as far as a cut that is current, or ends it with a redirect.
 
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
 use guildhall_machine::{Charge, Command, Outcome, Phase, TenureId, Write, Written};
-use guildhall_protocol::{Ask, Content, Frame, Hash, Problem, Refusal, Signed};
-use guildhall_replica::{Answer, Replica, Shard};
+use guildhall_protocol::{
+    Ask, Content, Frame, HandoffOutcome, Hash, Head, Problem, Refusal, Signed, Statement, Verdict,
+};
+use guildhall_replica::{Answer, Early, Replica, Shard};
 
 use crate::{Authority, Cut};
 
@@ -85,28 +88,28 @@ impl Seat {
     }
 
     /// A cut with everything that was committed before the call, from a tenure that has not ended.
-    pub async fn current(&self) -> Answer<Cut> {
+    pub async fn current(&self) -> Answer<ConfirmedCut> {
         self.redirect()?;
         self.shard().log.confirm().await?;
         self.cut().await
     }
 
     /// As [`Self::current`], for a caller who has just heard from a quorum.
-    async fn cut(&self) -> Answer<Cut> {
-        Ok(self.glance_when(Charge::governs).await?.ok_or(Problem::UnknownGroup)?)
+    async fn cut(&self) -> Answer<ConfirmedCut> {
+        Ok(ConfirmedCut(self.glance_when(Charge::governs).await?.ok_or(Problem::UnknownGroup)?))
     }
 
     /// The local view, or a current one if this replica does not hold the tenure yet.
     pub async fn recent(&self) -> Answer<Cut> {
         match self.glance_when(Charge::governs).await? {
             Some(cut) => Ok(cut),
-            None => self.current().await,
+            None => Ok(self.current().await?.0),
         }
     }
 
     /// Commits `writes`. The cut that follows is current, because the command is new to the log
     /// even if its entries are not.
-    pub async fn write(&self, writes: Vec<Write>) -> Answer<(Cut, Vec<Written>)> {
+    pub async fn write(&self, writes: Vec<Write>) -> Answer<(ConfirmedCut, Vec<Written>)> {
         if writes.is_empty() {
             return Ok((self.current().await?, Vec::new()));
         }
@@ -158,5 +161,50 @@ impl Seat {
         }
         let cut = self.current().await?;
         check(&cut).map_err(|refusal| cut.refuse(digest, refusal))
+    }
+}
+
+/// A cut with everything that was committed before its request came. Only such a cut signs an answer.
+#[derive(Clone)]
+pub struct ConfirmedCut(Cut);
+
+impl Deref for ConfirmedCut {
+    type Target = Cut;
+
+    fn deref(&self) -> &Cut {
+        &self.0
+    }
+}
+
+impl ConfirmedCut {
+    pub fn sign(
+        &self,
+        request: Option<Hash>,
+        heads: Vec<Head>,
+        verdicts: Vec<Verdict>,
+    ) -> Signed<Statement> {
+        let (id, key) = (self.group.id(), &self.group.charge.key);
+        key.sign(Statement {
+            group: id.group,
+            tenure: id.number,
+            time: self.time,
+            request,
+            heads,
+            verdicts,
+        })
+    }
+
+    /// The signed end of a request that gets nothing else.
+    pub fn verdict(&self, request: Hash, verdict: Verdict) -> Early {
+        Frame::Verdicts(self.sign(Some(request), Vec::new(), vec![verdict])).into()
+    }
+
+    pub fn refuse(&self, request: Hash, refusal: Refusal) -> Early {
+        self.verdict(request, Verdict::Refused(refusal))
+    }
+
+    /// The one answer that needs no confirmation: an abort that any view shows is final.
+    pub fn aborted(cut: Cut, request: Hash, outcome: HandoffOutcome) -> Early {
+        Self(cut).verdict(request, Verdict::Handoff(outcome))
     }
 }

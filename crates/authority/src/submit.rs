@@ -7,7 +7,7 @@ use guildhall_protocol::{
 };
 use guildhall_replica::{Answer, Load, one};
 
-use crate::{Cut, Seat};
+use crate::{ConfirmedCut, Cut, Seat};
 
 /// A removal from the group also commits in each of the member's circles, so one command carries
 /// only this many. Going by their real number of circles would show it.
@@ -102,7 +102,7 @@ impl Seat {
         &self,
         recent: &Cut,
         CheckedWrites(checked): CheckedWrites,
-    ) -> Answer<(Cut, Vec<Written>)> {
+    ) -> Answer<(ConfirmedCut, Vec<Written>)> {
         let unheard = |cut: &Cut| {
             let outcome = |(write, authentic): &(Write, bool)| {
                 prejudge(cut, write, *authentic).or_else(|| judge_stranger(cut, write))

@@ -1,35 +1,23 @@
 //! What one log's machine shares with the rest of the replica.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use guildhall_host::Host;
-use guildhall_machine::history::{Archive, Reach, ReadError, Stream};
-use guildhall_machine::{Changes, Saved, TenureId, View};
-use guildhall_protocol::Time;
-use guildhall_store::{Space, StoreError};
+use guildhall_machine::history::{Archive, Reach, ReadError};
+use guildhall_machine::{Changes, TenureId, View};
 use guildhall_tail::{Fanout, Hub, Hubs, Wakes};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::Config;
+use crate::checkpoints::Checkpoints;
 use crate::disk::Usage;
 use crate::peer::Digests;
 
 const PAGE_BEAT: Duration = Duration::from_millis(10);
-/// Starts of streams, each with the time as of which it remembers retries.
-type Fetched = BTreeMap<Space, (Time, Stream)>;
-
-/// The replaced values that must not stay in the store's files.
-#[derive(Default)]
-pub struct Erasure {
-    pub everything: bool,
-    pub spaces: BTreeSet<Space>,
-}
-
 /// What one log's machine, comparer and peers share.
 #[derive(Default)]
 pub struct Comparison {
@@ -52,26 +40,9 @@ pub struct Holdings {
     /// The open tails of groups that are governed here.
     pub hubs: Hubs<TenureId>,
     pub fanout: Arc<Fanout>,
-    /// Counts changes to the machine, so that a catch-up can tell that it has moved.
-    pub applied: AtomicU64,
     /// The machine has caught up with its log since the start, and has not fallen behind again.
     pub keeps_up: AtomicBool,
-    /// How far an unfinished catch-up got, and the value of `applied` that it holds for.
-    pub fetched: Mutex<(u64, Fetched)>,
-    /// A catch-up holds a clone from its start until it is installed or dropped.
-    pub catching_up: Arc<()>,
-    /// A catch-up has stored blocks, and no checkpoint has looked for unwanted ones since.
-    pub strays: AtomicBool,
-    /// The size of the states in the last checkpoint.
-    pub state_bytes: AtomicUsize,
-    /// The stored state is damaged or in an older format, so the next checkpoint writes all of it.
-    pub rewrite: AtomicBool,
-    /// A refill was installed, and no checkpoint has been saved since.
-    pub refilled: AtomicBool,
-    pub erasure_due: Mutex<Erasure>,
-    pub erase_now: Notify,
-    /// Told when a checkpoint has been saved.
-    pub tidy_now: Notify,
+    pub checkpoints: Checkpoints,
     pub comparison: Comparison,
     pub usage: Usage,
     next_page_beat: Mutex<Instant>,
@@ -85,30 +56,17 @@ impl Holdings {
         archive: Archive,
         view: View,
     ) -> Self {
-        let strays = !guildhall_machine::unused(&archive, &view).is_empty();
-        let rewrite = view.replays_format1;
         Self {
             host,
             config,
+            checkpoints: Checkpoints::new(&archive, &view),
             archive,
             views: watch::Sender::new(Arc::new(view)),
             phases: watch::Sender::new(()),
             untold: Mutex::default(),
             hubs: Hubs::default(),
             fanout,
-            applied: AtomicU64::new(0),
             keeps_up: AtomicBool::new(false),
-            fetched: Mutex::default(),
-            catching_up: Arc::default(),
-            // Opening the store removes them, unless the disk refuses.
-            strays: AtomicBool::new(strays),
-            state_bytes: AtomicUsize::new(0),
-            rewrite: AtomicBool::new(rewrite),
-            refilled: AtomicBool::new(false),
-            // The last run may have stopped between a checkpoint and its erasure.
-            erasure_due: Mutex::new(Erasure { everything: true, ..Erasure::default() }),
-            erase_now: Notify::new(),
-            tidy_now: Notify::new(),
             comparison: Comparison::default(),
             usage: Usage::default(),
             next_page_beat: Mutex::new(Instant::now()),
@@ -137,60 +95,6 @@ impl Holdings {
         for id in changes.homes {
             self.untold.lock().take_if(|leader| leader.send(id).is_err());
         }
-    }
-
-    /// Writes a checkpoint over `last`, which the store still holds after an error. Blocks.
-    pub fn save(&self, view: &View, last: &View, mark: Vec<u8>) -> Result<Saved, StoreError> {
-        let rewrite = self.rewrite.load(Ordering::Relaxed);
-        let saved = guildhall_machine::save(&self.archive, view, last, mark, rewrite)?;
-        self.state_bytes.store(saved.state_bytes, Ordering::Relaxed);
-        self.rewrite.fetch_and(!rewrite, Ordering::Relaxed);
-        let is_refilled = self.refilled.swap(false, Ordering::Relaxed);
-        if self.remove_strays(view) || rewrite || is_refilled {
-            self.erasure_due.lock().everything = true;
-        }
-        Ok(saved)
-    }
-
-    /// Returns whether it removed any. After a failure the next checkpoint tries again.
-    fn remove_strays(&self, saved: &View) -> bool {
-        // No catch-up can store a block between this look and the removal.
-        let _writer = self.archive.writer();
-        if !self.has_strays() {
-            return false;
-        }
-        let removed = guildhall_machine::remove_unused(&self.archive, saved)
-            .inspect_err(|error| tracing::warn!(%error, "cannot remove unused history"));
-        self.strays.store(removed.is_err(), Ordering::SeqCst);
-        removed.is_ok()
-    }
-
-    /// Whether the store may hold fetched history that no catch-up can use any more.
-    pub fn has_strays(&self) -> bool {
-        self.strays.load(Ordering::SeqCst)
-            && Arc::strong_count(&self.catching_up) == 1
-            && self.fetched.lock().0 != self.applied.load(Ordering::SeqCst)
-    }
-
-    pub fn checkpointed(&self, to_erase: BTreeSet<Space>) {
-        let due = &mut *self.erasure_due.lock();
-        if due.everything || !to_erase.is_empty() {
-            self.archive.forget_text();
-            self.erase_now.notify_one();
-        }
-        due.spaces.extend(to_erase);
-        self.tidy_now.notify_one();
-    }
-
-    /// Rewrites the files that hold what is due, which stays due after an error. Blocks.
-    pub fn erase(&self) -> Result<(), StoreError> {
-        let (store, due) = (&self.archive.store, std::mem::take(&mut *self.erasure_due.lock()));
-        let erased = if due.everything { store.erase() } else { store.erase_spaces(&due.spaces) };
-        erased.inspect_err(|_| {
-            let again = &mut *self.erasure_due.lock();
-            again.everything |= due.everything;
-            again.spaces.extend(due.spaces);
-        })
     }
 
     /// Gathers a crowd's pages, so that they share few quorum rounds. Those are the one part of a

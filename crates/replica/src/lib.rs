@@ -5,7 +5,8 @@
 //! | Module | Job |
 //! |---|---|
 //! | `config`, `open`, `replica` | What an operator sets, and starting and stopping |
-//! | `shard`, `driver`, `holdings` | One log, what applies it and saves checkpoints, and the result |
+//! | `shard`, `driver`, `holdings` | One log, what applies it, and the result |
+//! | `checkpoints` | Saving that result, and erasing what it replaced |
 //! | `directory` | The chains that this server knows |
 //! | `admission`, `signatures` | Limits on work in progress, and signatures checked in batches |
 //! | `disk`, `space` | Measuring the disk, and keeping its reserve |
@@ -17,6 +18,7 @@
 
 mod admission;
 mod answer;
+mod checkpoints;
 mod config;
 #[cfg(test)]
 mod costs;

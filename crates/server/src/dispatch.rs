@@ -23,9 +23,9 @@ impl Handler for Server {
         }
         if route == Route::Replica && body.first() == Some(&REPLICA_TAG) {
             return respond(async move {
-                Err(upkeep::answer_replica(&self.replica, decode_versioned(&body[1..])?)
+                Ok(one(upkeep::answer_replica(&self.replica, decode_versioned(&body[1..])?)
                     .await?
-                    .into())
+                    .to_bytes()))
             });
         }
         match (route, caller.map(PublicKey)) {
@@ -72,6 +72,6 @@ impl Server {
                 Box::pin(self.authority.witness(group, chain, statement)).await?
             }
         };
-        Err(frame.into())
+        Ok(one(frame.to_bytes()))
     }
 }

@@ -3,13 +3,11 @@
 use std::sync::Arc;
 
 use guildhall_machine::{Command, Outcome, Phase, SourceStep, TenureId};
-use guildhall_protocol::{
-    Ask, Claim, HandoffOutcome, Operation, PublicKey, Refusal, Signed, Verdict,
-};
+use guildhall_protocol::{Ask, Claim, HandoffOutcome, Operation, PublicKey, Refusal, Signed};
 use guildhall_replica::peer::PeerFrame;
 use guildhall_replica::{Answer, Load, bad_request};
 
-use crate::{Authority, Seat};
+use crate::{Authority, ConfirmedCut, Seat};
 
 /// What the steps of one attempt and its notice take of the reserve.
 const ATTEMPT_BYTES: usize = 4 << 10;
@@ -62,7 +60,7 @@ pub async fn order(seat: Seat, ask: Signed<Ask>, relay: Option<PublicKey>) -> An
             _ if charge.attempt == attempt && charge.outgoing().is_some() => {}
             _ => {
                 let outcome = charge.aborted.unwrap_or(HandoffOutcome::Stalled);
-                return Err(cut.verdict(claim.digest, Verdict::Handoff(outcome)));
+                return Err(ConfirmedCut::aborted(cut, claim.digest, outcome));
             }
         }
         drop(cut);

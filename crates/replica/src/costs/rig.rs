@@ -77,7 +77,7 @@ fn open(directory: &TempDir, runtime: &Runtime) -> (Machine, Arc<Holdings>) {
         archive,
         view,
     ));
-    holdings.erase().unwrap();
+    holdings.checkpoints.erase(&holdings.archive).unwrap();
     (Machine::new(holdings.clone(), mark), holdings)
 }
 
@@ -208,7 +208,7 @@ impl Rig {
         saved.unwrap();
         self.machine.checkpoint_saved();
         self.note_files();
-        self.holdings.erase().unwrap();
+        self.holdings.checkpoints.erase(&self.holdings.archive).unwrap();
         self.note_files();
         self.holdings.archive.store.tidy().unwrap();
         self.note_files();

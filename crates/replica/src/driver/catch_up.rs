@@ -37,8 +37,8 @@ pub fn catch_up(
     manifest: Bytes,
     from: usize,
 ) -> impl Future<Output = io::Result<(View, Arc<()>)>> {
-    let applied = holdings.applied.load(Ordering::SeqCst);
-    let hold = holdings.catching_up.clone();
+    let applied = holdings.checkpoints.refill.applied.load(Ordering::SeqCst);
+    let hold = holdings.checkpoints.refill.catching_up.clone();
     let catch_up = Arc::new(CatchUp { holdings, local, from, applied, hold });
     async move {
         let threads = &catch_up.holdings.host.threads;
@@ -56,7 +56,7 @@ pub fn catch_up(
         let mut streams: Vec<(usize, Stream)> =
             stream::iter(fetches).buffer_unordered(STREAMS_AT_ONCE).try_collect().await?;
         streams.sort_by_key(|(index, _)| *index);
-        catch_up.holdings.fetched.lock().1.clear();
+        catch_up.holdings.checkpoints.refill.fetched.lock().1.clear();
         let (_, mut streams): (Vec<_>, Vec<_>) = streams.into_iter().unzip();
         streams.iter_mut().zip(owed).for_each(|(stream, owed)| stream.owed = owed);
         let view = threads.bulk(move || outline.filled(accounts, streams)).await;
@@ -70,7 +70,7 @@ impl CatchUp {
         let space = charge.space(head.stream);
         let own =
             self.local.groups.get(&charge.id).and_then(|group| group.streams.get(&head.stream));
-        let (applied, fetched) = &mut *self.holdings.fetched.lock();
+        let (applied, fetched) = &mut *self.holdings.checkpoints.refill.fetched.lock();
         if std::mem::replace(applied, self.applied) != self.applied {
             fetched.clear();
         }
@@ -154,14 +154,14 @@ impl CatchUp {
         {
             let writer = archive.writer();
             // A machine that has moved on may have purged a block that is about to be written.
-            if self.holdings.applied.load(Ordering::SeqCst) != self.applied {
+            if self.holdings.checkpoints.refill.applied.load(Ordering::SeqCst) != self.applied {
                 return Err(io::Error::other(
                     "the replica has applied commands since the copy began",
                 ));
             }
-            self.holdings.strays.store(true, Ordering::SeqCst);
+            self.holdings.checkpoints.refill.strays.store(true, Ordering::SeqCst);
             archive.flush(&mut stream, writer).map_err(io::Error::other)?;
-            let (applied, fetched) = &mut *self.holdings.fetched.lock();
+            let (applied, fetched) = &mut *self.holdings.checkpoints.refill.fetched.lock();
             if *applied == self.applied {
                 fetched.insert(stream.space, (now, stream.clone()));
             }

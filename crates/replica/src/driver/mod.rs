@@ -84,7 +84,7 @@ impl guildhall_log::Machine for Machine {
     }
 
     fn apply(&mut self, time: Time, command: Bytes) -> Outcome {
-        self.holdings.applied.fetch_add(1, Ordering::SeqCst);
+        self.holdings.checkpoints.refill.applied.fetch_add(1, Ordering::SeqCst);
         self.bytes_since += command.len();
         self.holdings.usage.note_applied(command.len());
         let (format, command) = Command::decode(&command).expect("a replica proposed the command");
@@ -97,7 +97,7 @@ impl guildhall_log::Machine for Machine {
     }
 
     fn apply_loss(&mut self) {
-        self.holdings.applied.fetch_add(1, Ordering::SeqCst);
+        self.holdings.checkpoints.refill.applied.fetch_add(1, Ordering::SeqCst);
         self.view.hold(&mut self.changes);
     }
 
@@ -113,9 +113,9 @@ impl guildhall_log::Machine for Machine {
     }
 
     fn wants_checkpoint(&self) -> bool {
-        let state_bytes = self.holdings.state_bytes.load(Ordering::Relaxed);
-        let erasing = self.awaits_erasure() || self.holdings.has_strays();
-        let rewriting = self.holdings.rewrite.load(Ordering::Relaxed);
+        let state_bytes = self.holdings.checkpoints.state_bytes.load(Ordering::Relaxed);
+        let erasing = self.awaits_erasure() || self.holdings.checkpoints.has_strays();
+        let rewriting = self.holdings.checkpoints.rewrite.load(Ordering::Relaxed);
         // A copy that waits adds no more bytes, so it could never make a checkpoint due by those.
         let has_waiting_copy =
             self.view.unsaved_copies.keys().any(|id| self.view.awaits_checkpoint(*id));
@@ -140,7 +140,7 @@ impl guildhall_log::Machine for Machine {
         let (holdings, threads) = (self.holdings.clone(), self.holdings.host.threads.clone());
         let applied_bytes = holdings.usage.applied_bytes();
         let save = move || {
-            let saved = holdings.save(&view, &last, mark);
+            let saved = holdings.checkpoints.save(&holdings.archive, &view, &last, mark);
             holdings.usage.note_checkpoint(applied_bytes, saved.is_ok());
             let saved = saved.map_err(io::Error::other)?;
             // The next checkpoint is compared with this view, which must not keep its blocks alive.
@@ -160,7 +160,7 @@ impl guildhall_log::Machine for Machine {
         self.view.forget_copies(&view);
         self.has_many_ranges = false;
         self.publish();
-        self.holdings.checkpointed(to_erase);
+        self.holdings.checkpoints.checkpointed(&self.holdings.archive, to_erase);
         self.saved = Arc::new(view);
     }
 
@@ -175,9 +175,9 @@ impl guildhall_log::Machine for Machine {
 
     fn install(&mut self, (staged, _hold): Self::Staged) {
         self.view = View { erasures: self.view.erasures + 1, ..staged };
-        self.holdings.applied.fetch_add(1, Ordering::SeqCst);
+        self.holdings.checkpoints.refill.applied.fetch_add(1, Ordering::SeqCst);
         // The refill has stored purged blocks of its own, and kept no list of them.
-        self.holdings.refilled.store(true, Ordering::Relaxed);
+        self.holdings.checkpoints.refilled.store(true, Ordering::Relaxed);
         self.changes.reset = true;
         self.publish();
     }

@@ -61,7 +61,7 @@ fn import_blocks(machine: &mut Machine, tenure: TenureId, count: u64) {
 fn a_copy_that_waits_for_a_checkpoint_gets_one_however_large_the_states_are() {
     run(async {
         let (mut machine, id) = target();
-        machine.holdings.state_bytes.store(2 * CHECKPOINT_BYTES, Ordering::Relaxed);
+        machine.holdings.checkpoints.state_bytes.store(2 * CHECKPOINT_BYTES, Ordering::Relaxed);
         while !machine.view.awaits_checkpoint(id) {
             assert!(!machine.wants_checkpoint());
             import_blocks(&mut machine, id, 512);

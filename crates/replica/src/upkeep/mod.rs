@@ -1,7 +1,7 @@
 //! Work that no request asks for: retention, erasure, repair and comparison.
 
+mod apply_lag;
 mod compare;
-mod currency;
 mod repair;
 mod retention;
 mod sweep;
@@ -25,7 +25,7 @@ const SLOTS_BYTES: usize = 1 << 20;
 
 pub fn start(replica: &Arc<Replica>, shard: &Shard) {
     replica.spawn(compare::compare(shard.clone()));
-    replica.spawn(currency::watch(shard.clone()));
+    replica.spawn(apply_lag::watch(shard.clone()));
     replica.spawn(erase(shard.holdings.clone()));
     replica.spawn(crate::open::erase_damaged_store(shard.clone()));
     replica.spawn(tidy(shard.holdings.clone()));
@@ -40,13 +40,14 @@ pub fn start(replica: &Arc<Replica>, shard: &Shard) {
 async fn erase(holdings: Arc<Holdings>) {
     loop {
         let shared = holdings.clone();
-        let done = holdings.host.threads.bulk(move || shared.erase()).await;
+        let done =
+            holdings.host.threads.bulk(move || shared.checkpoints.erase(&shared.archive)).await;
         if let Err(error) = &done {
             tracing::warn!(%error, "cannot erase from the store's files");
         }
         tokio::time::sleep(ERASE_PAUSE).await;
         if done.is_ok() {
-            holdings.erase_now.notified().await;
+            holdings.checkpoints.erase_now.notified().await;
         }
     }
 }
@@ -54,7 +55,7 @@ async fn erase(holdings: Arc<Holdings>) {
 /// After checkpoints, merges small files and frees mostly dead ones.
 async fn tidy(holdings: Arc<Holdings>) {
     loop {
-        holdings.tidy_now.notified().await;
+        holdings.checkpoints.tidy_now.notified().await;
         let store = holdings.archive.store.clone();
         if let Err(error) = holdings.host.threads.background(move || store.tidy()).await {
             tracing::warn!(%error, "cannot tidy the store's files");

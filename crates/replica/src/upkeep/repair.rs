@@ -56,7 +56,7 @@ fn owner(view: &View, key: Key) -> Option<(TenureId, StreamId)> {
 async fn replace(holdings: &Arc<Holdings>, key: Key) -> bool {
     let Some((tenure, stream)) = owner(&holdings.view(), key) else {
         // Not a block, so it is state, which this replica still has in memory.
-        holdings.rewrite.store(true, Ordering::Relaxed);
+        holdings.checkpoints.rewrite.store(true, Ordering::Relaxed);
         return true;
     };
     let request = ReplicaRequest::Block { tenure, stream, index: key.index };

@@ -1,0 +1,136 @@
+//! What a log's store holds, beyond or short of its last checkpoint.
+//!
+//! | State | Ends when | Then |
+//! |---|---|---|
+//! | Saved: the store holds the last checkpoint | one is due | Saving |
+//! | Saving: [`Checkpoints::save`] writes the difference, and removes strays | it fails | Saved, as before. The log tries again. |
+//! | | it works: [`Checkpoints::checkpointed`] | Saved, and Erasing beside it if anything is due |
+//! | Erasing: [`Checkpoints::erase`] rewrites the files that hold replaced values | it works | Nothing is due. After a failure it stays due. |
+//! | Refilling: a catch-up stores blocks that no checkpoint counts | it is installed | Saving, and then Erasing everything |
+//! | | it is dropped, and the machine moves on | Its blocks are strays, which make a checkpoint due |
+//!
+//! None of this is stored, so a start looks for strays and erases everything.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+
+use guildhall_machine::history::{Archive, Stream};
+use guildhall_machine::{Saved, View};
+use guildhall_protocol::Time;
+use guildhall_store::{Space, StoreError};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+/// Starts of streams, each with the time as of which it remembers retries.
+type Fetched = BTreeMap<Space, (Time, Stream)>;
+
+/// The replaced values that must not stay in the store's files.
+#[derive(Default)]
+struct Erasure {
+    everything: bool,
+    spaces: BTreeSet<Space>,
+}
+
+/// What a catch-up shares with the machine, and with the next catch-up.
+#[derive(Default)]
+pub struct Refill {
+    /// Counts changes to the machine, so that a catch-up can tell that it has moved.
+    pub applied: AtomicU64,
+    /// How far an unfinished catch-up got, and the value of `applied` that it holds for.
+    pub fetched: Mutex<(u64, Fetched)>,
+    /// A catch-up holds a clone from its start until it is installed or dropped.
+    pub catching_up: Arc<()>,
+    /// A catch-up has stored blocks, and no checkpoint has looked for unwanted ones since.
+    pub strays: AtomicBool,
+}
+
+#[derive(Default)]
+pub struct Checkpoints {
+    pub refill: Refill,
+    /// The size of the states in the last checkpoint.
+    pub state_bytes: AtomicUsize,
+    /// The stored state is damaged or in an older format, so the next checkpoint writes all of it.
+    pub rewrite: AtomicBool,
+    /// A refill was installed, and no checkpoint has been saved since.
+    pub refilled: AtomicBool,
+    erasure_due: Mutex<Erasure>,
+    pub erase_now: Notify,
+    /// Told when a checkpoint has been saved.
+    pub tidy_now: Notify,
+}
+
+impl Checkpoints {
+    /// For a store that has just been opened, with the view that it holds.
+    pub fn new(archive: &Archive, view: &View) -> Self {
+        // Opening the store removes them, unless the disk refuses.
+        let strays = AtomicBool::new(!guildhall_machine::unused(archive, view).is_empty());
+        Self {
+            refill: Refill { strays, ..Refill::default() },
+            rewrite: AtomicBool::new(view.replays_format1),
+            // The last run may have stopped between a checkpoint and its erasure.
+            erasure_due: Mutex::new(Erasure { everything: true, ..Erasure::default() }),
+            ..Self::default()
+        }
+    }
+
+    /// Writes a checkpoint over `last`, which the store still holds after an error. Blocks.
+    pub fn save(
+        &self,
+        archive: &Archive,
+        view: &View,
+        last: &View,
+        mark: Vec<u8>,
+    ) -> Result<Saved, StoreError> {
+        let rewrite = self.rewrite.load(Ordering::Relaxed);
+        let saved = guildhall_machine::save(archive, view, last, mark, rewrite)?;
+        self.state_bytes.store(saved.state_bytes, Ordering::Relaxed);
+        self.rewrite.fetch_and(!rewrite, Ordering::Relaxed);
+        let is_refilled = self.refilled.swap(false, Ordering::Relaxed);
+        if self.remove_strays(archive, view) || rewrite || is_refilled {
+            self.erasure_due.lock().everything = true;
+        }
+        Ok(saved)
+    }
+
+    /// Returns whether it removed any. After a failure the next checkpoint tries again.
+    fn remove_strays(&self, archive: &Archive, saved: &View) -> bool {
+        // No catch-up can store a block between this look and the removal.
+        let _writer = archive.writer();
+        if !self.has_strays() {
+            return false;
+        }
+        let removed = guildhall_machine::remove_unused(archive, saved)
+            .inspect_err(|error| tracing::warn!(%error, "cannot remove unused history"));
+        self.refill.strays.store(removed.is_err(), Ordering::SeqCst);
+        removed.is_ok()
+    }
+
+    /// Whether the store may hold fetched history that no catch-up can use any more.
+    pub fn has_strays(&self) -> bool {
+        self.refill.strays.load(Ordering::SeqCst)
+            && Arc::strong_count(&self.refill.catching_up) == 1
+            && self.refill.fetched.lock().0 != self.refill.applied.load(Ordering::SeqCst)
+    }
+
+    pub fn checkpointed(&self, archive: &Archive, to_erase: BTreeSet<Space>) {
+        let due = &mut *self.erasure_due.lock();
+        if due.everything || !to_erase.is_empty() {
+            archive.forget_text();
+            self.erase_now.notify_one();
+        }
+        due.spaces.extend(to_erase);
+        self.tidy_now.notify_one();
+    }
+
+    /// Rewrites the files that hold what is due, which stays due after an error. Blocks.
+    pub fn erase(&self, archive: &Archive) -> Result<(), StoreError> {
+        let (store, due) = (&archive.store, std::mem::take(&mut *self.erasure_due.lock()));
+        let erased = if due.everything { store.erase() } else { store.erase_spaces(&due.spaces) };
+        erased.inspect_err(|_| {
+            let again = &mut *self.erasure_due.lock();
+            again.everything |= due.everything;
+            again.spaces.extend(due.spaces);
+        })
+    }
+}
