@@ -4,9 +4,8 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use guildhall_flow::{Flow, Room, Turn, Turns};
+use guildhall_flow::{Flow, Room, SWEEP_PERIOD, Turn, Turns};
 use guildhall_protocol::{Addressed, Ask, GroupId, PublicKey, Signed};
 use guildhall_replica::{Answer, Load};
 
@@ -29,8 +28,6 @@ const STRANGERS: (u8, u32) = (3, 1);
 /// A home weighs as if it also had one in this many of all members, so a small one waits for at
 /// most about so many requests of the others.
 const WEIGHT_FLOOR_DIVISOR: u64 = 256;
-/// How long a count of members by home is used.
-const CENSUS_AGE: Duration = Duration::from_secs(10);
 
 impl Queues {
     fn window(&self, key: (GroupId, Load), room: Room) -> Turns<Source> {
@@ -131,7 +128,7 @@ impl Seat {
                 };
                 let census = authority.replica.host.threads.bulk(count).await;
                 authority.queues.censuses.lock().insert(group, census);
-                tokio::time::sleep(CENSUS_AGE).await;
+                tokio::time::sleep(SWEEP_PERIOD).await;
                 authority.queues.censuses.lock().remove(&group);
             });
             HashMap::new()

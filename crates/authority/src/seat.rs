@@ -2,8 +2,8 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
-use std::time::Duration;
 
+use guildhall_flow::WAIT_LIMIT;
 use guildhall_machine::{Charge, Command, Outcome, Phase, TenureId, Write, Written};
 use guildhall_protocol::{
     Ask, Content, Frame, HandoffOutcome, Hash, Head, Problem, Refusal, Signed, Statement, Verdict,
@@ -11,9 +11,6 @@ use guildhall_protocol::{
 use guildhall_replica::{Answer, Early, Replica, Shard};
 
 use crate::{Authority, Cut};
-
-/// How long a request waits for a frozen group, or for one that is about to be activated.
-const PHASE_WAIT: Duration = Duration::from_secs(5);
 
 /// A tenure that this server may hold.
 #[derive(Clone)]
@@ -77,7 +74,7 @@ impl Seat {
             }
             // Subscribing is followed by one more look, so that no change slips between them.
             let Some((phases, until)) = &mut waiting else {
-                let until = tokio::time::Instant::now() + PHASE_WAIT;
+                let until = tokio::time::Instant::now() + WAIT_LIMIT;
                 waiting = Some((self.shard().holdings.phases.subscribe(), until));
                 continue;
             };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_flow::backoff;
+use guildhall_flow::{WAIT_LIMIT, backoff};
 use guildhall_host::{Clock, Host, Lane, Net, Random, Route};
 use guildhall_link::decode_frame;
 use guildhall_protocol::verify::{AuthorCheck, CheckAll, Lie};
@@ -18,8 +18,6 @@ use crate::{Error, Fault, Group, GroupState, Incident, Link, Session, View};
 
 /// Links that a client remembers the health of.
 const LINKS_MAX: usize = 256;
-/// The longest wait between tries, whatever a server asks for.
-const PAUSE_MAX: Duration = Duration::from_secs(5);
 
 /// What a client needs of its machine.
 #[allow(missing_docs)]
@@ -206,13 +204,13 @@ impl Client {
     /// The wait before another try, after so many `failures` in a row.
     pub(crate) fn pause(&self, fault: &Fault, failures: u32) -> Duration {
         // A request must get a few tries within its time limit, however long the outage.
-        let most = PAUSE_MAX.min(self.options().time_limit / 2);
+        let most = WAIT_LIMIT.min(self.options().time_limit / 2);
         let asked = match *fault {
             Fault::Problem(Problem::Busy { retry_after_ms }) => retry_after_ms.into(),
             _ => 0,
         };
         let random = u64::from_le_bytes(self.random().bytes());
-        Duration::from_millis(asked).min(PAUSE_MAX) + backoff(failures, most, random)
+        Duration::from_millis(asked).min(WAIT_LIMIT) + backoff(failures, most, random)
     }
 
     /// Sends a request that only one server can answer.

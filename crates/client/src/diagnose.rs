@@ -4,14 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use guildhall_flow::WAIT_LIMIT;
 use guildhall_protocol::{Chain, Hint, InviteLink, Tenure, Time};
 use tokio::time::{Instant, timeout};
 
 use crate::search::is_home;
 use crate::{Client, Error, Fault, Group};
-
-/// How long each source is given.
-const SOURCE_LIMIT: Duration = Duration::from_secs(5);
 
 /// Where an invite leads. Whether it still admits anyone shows only by using it.
 #[derive(Clone, Debug)]
@@ -54,7 +52,7 @@ impl Client {
 
     async fn examine(&self, link: &InviteLink, hint: &Hint, all: &Group) -> SourceReport {
         let (alone, source, began) = (self.invited(link), self.link(hint), Instant::now());
-        let part = timeout(SOURCE_LIMIT, alone.ask_chain(&source)).await.or(Err(Fault::Silent));
+        let part = timeout(WAIT_LIMIT, alone.ask_chain(&source)).await.or(Err(Fault::Silent));
         let tenure = part.flatten().and_then(|part| {
             alone.learn(&part, &source)?;
             all.learn(&part, &source)?;

@@ -2,11 +2,11 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use guildhall_flow::RETRY_MAX;
 use guildhall_host::{Frames, Lane, Route};
 use guildhall_link::decode_frame;
 use guildhall_protocol::verify::Lie;
@@ -16,10 +16,6 @@ use tokio::time::{Instant, sleep};
 
 use crate::progress::{Progress, Way};
 use crate::{CallError, Fault, Group, Link};
-
-/// The least wait before a source that is not merely busy or recovering is asked again. It
-/// grows with the time spent.
-const ASK_AGAIN: Duration = Duration::from_millis(500);
 
 pub(crate) type Called = Result<(Bytes, Frames), CallError>;
 
@@ -98,7 +94,7 @@ impl Search {
                 group.knowledge().directory.usable().map(drop).ok_or(Fault::Behind)
             });
             calling.end(false);
-            let later = sleep(ASK_AGAIN.max(began.elapsed() / 4));
+            let later = sleep(RETRY_MAX.max(began.elapsed() / 4));
             let is_passing = learned.as_ref().is_err_and(Fault::is_passing);
             match learned {
                 Ok(()) => progress.worked(way),

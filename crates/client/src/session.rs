@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use guildhall_flow::CALL_LIMIT;
 use guildhall_host::Task;
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::verify::{Commit, Follower, VerifiedSnapshot, VerifiedStream};
@@ -21,8 +22,6 @@ use crate::{Cursor, Error, Event, Fault, Group, Incident, Origin};
 const BRIEF: Duration = Duration::from_secs(1);
 /// Tails in a streak that are reopened at once.
 const STREAK_FREE: u32 = 3;
-/// A home whose tails keep ending for this long is gone around.
-const STREAK_MAX: Duration = Duration::from_secs(10);
 /// A direct tail tries the home again after this and up to as long again, or after an outage the
 /// authority would carry every tail for good. Each try that fails doubles it.
 const DETOUR: Duration = Duration::from_secs(30);
@@ -375,7 +374,7 @@ impl Session {
         };
         let server = connection.link.server();
         let (count, since) = self.streak;
-        let restless = count > STREAK_FREE && since.elapsed() > STREAK_MAX;
+        let restless = count > STREAK_FREE && since.elapsed() > CALL_LIMIT;
         if connection.via_home && restless {
             self.group.rest_home(&Fault::Silent);
         }

@@ -8,8 +8,12 @@ const FIRST: Duration = Duration::from_millis(20);
 /// The wait after `failures` in a row, which doubles up to `most`. It is drawn from the whole range
 /// by `random`, any uniform number, so that callers who failed together come back apart.
 pub fn backoff(failures: u32, most: Duration, random: u64) -> Duration {
-    let limit = FIRST.saturating_mul(1 << failures.saturating_sub(1).min(31)).min(most);
-    Duration::from_micros(random % (limit.as_micros() as u64 + 1))
+    Duration::from_micros(random % (backoff_limit(failures, most).as_micros() as u64 + 1))
+}
+
+/// The end of that range. It is the wait itself for a caller who is part of no crowd.
+pub fn backoff_limit(failures: u32, most: Duration) -> Duration {
+    FIRST.saturating_mul(1 << failures.saturating_sub(1).min(31)).min(most)
 }
 
 #[cfg(test)]

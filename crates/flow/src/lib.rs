@@ -1,12 +1,14 @@
 //! Flow control that clients and servers share. Nothing here does I/O or reads a clock.
 
 mod backoff;
+mod periods;
 mod rota;
 mod rtt;
 mod turns;
 mod window;
 
-pub use backoff::backoff;
-pub use rtt::Rtt;
+pub use backoff::{backoff, backoff_limit};
+pub use periods::{CALL_LIMIT, RETRY_MAX, SWEEP_PERIOD, UPKEEP_PERIOD, WAIT_LIMIT};
+pub use rtt::{Rtt, TIMEOUT_MIN};
 pub use turns::{Turn, Turns};
 pub use window::{Admitted, Flow, Room, Window};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 /// Scheduling alone can delay an answer by this much, however short the path.
-const TIMEOUT_MIN: Duration = Duration::from_millis(100);
+pub const TIMEOUT_MIN: Duration = Duration::from_millis(100);
 /// Before any sample. A first call pays for two handshakes: 240 ms in all on an 80 ms link.
 const TIMEOUT_FIRST: Duration = Duration::from_millis(350);
 /// One sample counts for at most this many timeouts, so that an outage is not taken for a path.

@@ -8,6 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use guildhall_flow::SWEEP_PERIOD;
 use guildhall_machine::TenureId;
 use guildhall_machine::history::BLOCK_SLOTS;
 use guildhall_protocol::tree::SIZE_MAX;
@@ -23,7 +24,6 @@ use tokio::time::Instant;
 const CACHE_BYTES: u64 = 128 << 20;
 /// A piece goes when the authority has not vouched for it for this long, and any purged text with it.
 const PIECE_AGE: Duration = Duration::from_secs(40);
-const SWEEP_PAUSE: Duration = Duration::from_secs(10);
 
 /// One whole block.
 pub struct Piece {
@@ -115,7 +115,7 @@ impl Cache {
 
     pub async fn sweep(&self) {
         loop {
-            tokio::time::sleep(SWEEP_PAUSE).await;
+            tokio::time::sleep(SWEEP_PERIOD).await;
             self.0.retain(|_, piece| piece.vouched.elapsed() < PIECE_AGE);
         }
     }

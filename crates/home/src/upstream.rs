@@ -2,11 +2,10 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
-use guildhall_flow::Turns;
+use guildhall_flow::{CALL_LIMIT, Turns};
 use guildhall_host::Net;
 use guildhall_protocol::{Card, Frame, GroupId, Problem, PublicKey, Signed};
 use guildhall_replica::Config;
@@ -25,8 +24,6 @@ const WAITING_MAX: usize = 1 << 15;
 const WAITING_PER_USER_MAX: usize = 1024;
 /// How often one request is sent on the trunk: once, and once more if the trunk moves.
 const SENDS_MAX: u32 = 2;
-/// The limit on a call that nothing else watches over.
-pub(crate) const CALL_LIMIT: Duration = Duration::from_secs(10);
 
 /// See the module. Its trunk stays open for as long as anyone holds it, and a little longer.
 pub struct Upstream {

@@ -6,16 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use guildhall_flow::{Rtt, backoff};
+use guildhall_flow::{CALL_LIMIT, Rtt, backoff};
 use guildhall_host::{Call, Frames, Lane, Net, NetError, Random, Route};
 use guildhall_protocol::limits::{ADDRESSES_MAX, FIRST_STATUS, FRAME_BYTES_MAX, STATUS_PERIOD};
 use guildhall_protocol::{DecodeError, Frame, Hint, Problem, PublicKey, decode_message};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-/// How long a page or a copy may stand still. Both are served at low priority, and the trouble is
-/// likely to be the caller's own link, which a second copy would have to share.
-const BULK_SILENCE: Duration = Duration::from_secs(10);
 /// Why no replica answered. The request may or may not have taken effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {
@@ -149,7 +146,9 @@ impl Link {
 
     /// How long after a frame the next may take to begin, if it was promised within `period`.
     pub fn silence_limit(&self, lane: Lane, period: Duration) -> Duration {
-        let least = if lane == Lane::Live { Duration::ZERO } else { BULK_SILENCE };
+        // Pages and copies are served at low priority, and the trouble is likely to be the caller's
+        // own link, which a second copy would have to share.
+        let least = if lane == Lane::Live { Duration::ZERO } else { CALL_LIMIT };
         least.max(period + self.health.lock().rtt.timeout())
     }
 
@@ -192,7 +191,7 @@ impl Link {
                     match lane {
                         // Two silent replicas point to load, which more copies would add to.
                         Lane::Live => self.silence_limit(lane, first) * (1 << silences.min(2)),
-                        _ => BULK_SILENCE / 2,
+                        _ => CALL_LIMIT / 2,
                     }
                 }
                 None if attempts.is_empty() => {

@@ -1,9 +1,9 @@
 //! Answers to peers' requests.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
+use guildhall_flow::TIMEOUT_MIN;
 use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, VoteRequest};
 use tokio::time::{Instant, timeout};
 
@@ -16,8 +16,6 @@ use crate::wal::Progress;
 use crate::wire::{Answer, Append, Letter, Purpose, Request, frame_prefix};
 use crate::{proposals, reads, votes};
 
-/// How long a request waits for one that it overtook.
-const OVERTAKEN_WAIT: Duration = Duration::from_millis(100);
 /// A replica with more entries than this left to apply would be a slow leader.
 const BACKLOG_ENTRIES_MAX: u64 = 256;
 
@@ -123,7 +121,7 @@ async fn append(replica: &Replica, leader: usize, append: Append) -> Option<Answ
     }
     if purpose == Purpose::Pipelined {
         let arrived = |held: &Progress| held.last >= previous;
-        let _ = timeout(OVERTAKEN_WAIT, replica.wal.until(arrived)).await;
+        let _ = timeout(TIMEOUT_MIN, replica.wal.until(arrived)).await;
     }
     let request = AppendEntriesRequest {
         vote: ballot.into(),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{FutureExt, TryFutureExt};
+use guildhall_flow::{RETRY_MAX, UPKEEP_PERIOD};
 use guildhall_host::Task;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
@@ -17,7 +18,6 @@ use crate::trims::{Trim, Trims};
 use crate::{Machine, refill, timing};
 
 const READ_WEIGHT: usize = 1 << 20;
-const TICK: Duration = Duration::from_secs(1);
 /// The applier gives way to other tasks after this much time, or this many commands.
 const TURN: Duration = Duration::from_millis(2);
 const TURN_COMMANDS: usize = 8192;
@@ -80,7 +80,7 @@ impl<M: Machine> Applier<M> {
 
     pub async fn run(mut self, mut orders: mpsc::UnboundedReceiver<Order>) {
         let replica = self.replica.clone();
-        let mut ticks = interval(TICK);
+        let mut ticks = interval(UPKEEP_PERIOD);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let next_index = count_through(self.applied.position);
@@ -243,7 +243,7 @@ impl<M: Machine> Applier<M> {
             }
             Err(error) => {
                 tracing::error!(log = self.replica.config.number, %error, "cannot save a checkpoint");
-                self.retry_at = Some(Instant::now() + TICK / 2);
+                self.retry_at = Some(Instant::now() + RETRY_MAX);
             }
         }
         self.replica.state.lock().checkpoint_error = result.err().map(|error| error.to_string());

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use guildhall_flow::CALL_LIMIT;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::entry::count_through;
@@ -19,7 +20,6 @@ const POLL: Duration = Duration::from_millis(10);
 const OVERSLEPT: Duration = Duration::from_millis(50);
 /// How long the preferred leader must have been well before it is handed the log.
 const STEADY_FOR: Duration = Duration::from_secs(3);
-const HAND_OVER_AGAIN: Duration = Duration::from_secs(10);
 const HAND_OVER_LAG_ENTRIES_MAX: u64 = 32;
 /// How long a replica that stepped down is not handed the log back.
 const RESIGNED_FOR: Duration = Duration::from_secs(30);
@@ -66,7 +66,7 @@ impl ElectionTimer {
                 votes::campaign(&replica, &raft).await;
             }
             if let Some(preferred) = self.better_leader() {
-                self.hand_over_after = now + HAND_OVER_AGAIN;
+                self.hand_over_after = now + CALL_LIMIT;
                 hand_over(&replica, &raft, preferred).await;
             }
             self.trim(&raft).await;

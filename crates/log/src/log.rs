@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
+use guildhall_flow::WAIT_LIMIT;
 use guildhall_host::{Host, Response, Task};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -21,9 +22,6 @@ use crate::{
     Config, Machine, OpenError, Status, answers, election_timer, proposals, reads, refill,
     rtt_probe, start, status, time, time_saver,
 };
-
-/// How long a shutdown waits for the disk.
-const SHUTDOWN_WAIT: Duration = Duration::from_secs(5);
 
 /// One replica of a log. Dropping the last clone stops it as a crash would.
 pub struct Log<M: Machine>(Arc<Inner<M>>);
@@ -187,7 +185,7 @@ impl<M: Machine> Log<M> {
                 replica.wal.sync().await;
             }
         };
-        let _ = timeout(SHUTDOWN_WAIT, finish).await;
+        let _ = timeout(WAIT_LIMIT, finish).await;
         disk_tasks.lock().clear();
     }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use guildhall_flow::CALL_LIMIT;
 use openraft::ReadPolicy;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -144,7 +145,7 @@ impl<Outcome> Proposals<Outcome> {
                 return commit_as_leader(replica, batch.clone()).await;
             }
             let request = Request::Propose(batch.clone());
-            let answer = replica.call(route.leader, request, timing::REQUEST).await;
+            let answer = replica.call(route.leader, request, CALL_LIMIT).await;
             matches!(answer, Ok(Answer::Done)).then_some(())
         };
         let applied = async {

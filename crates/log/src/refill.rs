@@ -6,8 +6,8 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
+use guildhall_flow::{CALL_LIMIT, RETRY_MAX, UPKEEP_PERIOD};
 use tokio::time::{Instant, sleep};
 
 use crate::entry::{Mark, count_through};
@@ -15,13 +15,6 @@ use crate::orders::{Order, Staged};
 use crate::replica::Replica;
 use crate::wire::Request;
 use crate::{raft, timing};
-
-const PING: Duration = Duration::from_secs(1);
-/// A replica that has been silent for this long is taken to have left the refill.
-const GONE_AFTER: Duration = Duration::from_secs(10);
-/// Or this long, once another leads: without this replica, that one has no quorum for a write.
-const REPLACED_GONE_AFTER: Duration = Duration::from_millis(1500);
-const RETRY: Duration = Duration::from_millis(500);
 
 pub async fn run(replica: Arc<Replica>) {
     let mut lacking = replica.lacking.subscribe();
@@ -34,7 +27,7 @@ pub async fn run(replica: Arc<Replica>) {
         replica.update(|state| state.refilling = true);
         if let Err(error) = round(&replica, source, count).await {
             tracing::warn!(log = replica.config.number, source, %error, "cannot fetch the state");
-            sleep(RETRY).await;
+            sleep(RETRY_MAX).await;
         }
         // What the leader said during the round is out of date, and it will say it again if not.
         lacking.mark_unchanged();
@@ -53,7 +46,7 @@ async fn round(replica: &Replica, source: usize, count: u64) -> io::Result<()> {
     };
     // Committed state is the same everywhere, so it can be installed under any later leader.
     let began = Instant::now();
-    while began.elapsed() < GONE_AFTER {
+    while began.elapsed() < CALL_LIMIT {
         let installing = replica.installing.lock().await;
         let ballot = replica.state.lock().ballot;
         let follows = ballot.leader().is_some_and(|leader| leader != replica.config.replica);
@@ -81,11 +74,12 @@ async fn fetch(replica: &Replica, source: usize) -> io::Result<(Mark, Staged)> {
 async fn until_gone(replica: &Replica, source: usize) {
     let patience = || {
         let is_replaced = replica.lacking.borrow().is_some_and(|(leader, _)| leader != source);
-        if is_replaced { REPLACED_GONE_AFTER } else { GONE_AFTER }
+        // Without this replica a new leader has no quorum for a write, so one missed ping is enough.
+        if is_replaced { UPKEEP_PERIOD * 3 / 2 } else { CALL_LIMIT }
     };
     while replica.time.lock().clocks.heard_within(source, patience()) {
-        sleep(PING).await;
-        let _ = replica.call(source, Request::Ping, PING).await;
+        sleep(UPKEEP_PERIOD).await;
+        let _ = replica.call(source, Request::Ping, UPKEEP_PERIOD).await;
     }
 }
 
@@ -93,6 +87,6 @@ async fn until_gone(replica: &Replica, source: usize) {
 pub fn awaits_refill(replica: &Replica) -> bool {
     let followers = replica.state.lock().followers;
     replica.config.peers().any(|peer| {
-        followers[peer].is_refilling() && replica.time.lock().clocks.heard_within(peer, GONE_AFTER)
+        followers[peer].is_refilling() && replica.time.lock().clocks.heard_within(peer, CALL_LIMIT)
     })
 }

@@ -10,7 +10,7 @@ use futures::future::select_ok;
 use tokio::time::{Instant, sleep_until};
 
 use crate::replica::Replica;
-use crate::timing::{REST_AFTER, ROUND_TRIP_MAX};
+use crate::timing::{REST, ROUND_TRIP_MAX};
 use crate::wire::Request;
 
 const EVERY: Duration = Duration::from_millis(250);
@@ -36,5 +36,5 @@ pub async fn run(replica: Arc<Replica>) {
 /// Nobody waits for an idle log, and a machine that runs late has no time for more calls.
 fn is_worth_asking(replica: &Replica) -> bool {
     let state = replica.state.lock();
-    state.wanted_at.elapsed() < REST_AFTER + ROUND_TRIP_MAX && !state.delays.is_late()
+    state.wanted_at.elapsed() < REST + ROUND_TRIP_MAX && !state.delays.is_late()
 }

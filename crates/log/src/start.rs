@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use guildhall_flow::{RETRY_MAX, TIMEOUT_MIN, WAIT_LIMIT, backoff_limit};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::entry::{Ballot, Mark};
@@ -13,11 +14,6 @@ use crate::orders::Order;
 use crate::replica::{Raft, Replica};
 use crate::wire::{Answer, Request};
 use crate::{answers, raft, timing};
-
-const ASK_PAUSE_FIRST: Duration = Duration::from_millis(20);
-const ASK_PAUSE_MAX: Duration = Duration::from_millis(500);
-/// Keeps a round that ends at once from spinning.
-const RESTART_PAUSE: Duration = Duration::from_millis(100);
 
 /// Each round is a start. There is another if the rule calls for one, or entries prove unreadable.
 pub async fn run(replica: Arc<Replica>) {
@@ -48,7 +44,8 @@ pub async fn run(replica: Arc<Replica>) {
         if let Err(error) = take_part(&replica, checkpoint, is_loss).await {
             return replica.fail(format!("Raft has stopped: {error}"));
         }
-        sleep(RESTART_PAUSE).await;
+        // Keeps a round that ends at once from spinning.
+        sleep(TIMEOUT_MIN).await;
     }
 }
 
@@ -93,16 +90,16 @@ async fn ask_both(replica: &Replica, suffices: impl Fn(Standing) -> bool) {
     let nonce = close_gate(replica);
     let peers = replica.state.lock().gate.waiting_for();
     let ask = async |peer| {
-        let mut pause = ASK_PAUSE_FIRST;
-        loop {
+        for failures in 1.. {
             if let Ok(Answer::Standing(standing)) =
-                replica.call(peer, Request::Standing, timing::DISK_CALL).await
+                replica.call(peer, Request::Standing, WAIT_LIMIT).await
                 && suffices(standing)
             {
                 return replica.state.lock().gate.hear(peer, nonce, standing);
             }
-            let _ = timeout(pause, replica.peer_started[peer].notified()).await;
-            pause = ASK_PAUSE_MAX.min(pause * 2);
+            let _ =
+                timeout(backoff_limit(failures, RETRY_MAX), replica.peer_started[peer].notified())
+                    .await;
         }
     };
     join_all(peers.into_iter().map(ask)).await;

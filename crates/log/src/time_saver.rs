@@ -1,19 +1,17 @@
 //! Saves the time now and then, so that a log with no entries to date it knows when it stopped.
 
 use std::sync::Arc;
-use std::time::Duration;
 
+use guildhall_flow::UPKEEP_PERIOD;
 use tokio::time::sleep;
 
 use crate::replica::Replica;
 use crate::time::SavedTime;
 
-const CHECK_PAUSE: Duration = Duration::from_secs(1);
-
 pub async fn run(replica: Arc<Replica>) {
     let mut last: Option<SavedTime> = None;
     loop {
-        sleep(CHECK_PAUSE).await;
+        sleep(UPKEEP_PERIOD).await;
         let wall = replica.host.clock.wall();
         let Some(next) = replica.time.lock().saved(wall) else { continue };
         if last.as_ref().is_none_or(|last| last.is_outdated_by(&next)) {

@@ -11,9 +11,8 @@ const fn ms(count: u64) -> Duration {
 }
 
 pub const HEARTBEAT: Duration = ms(75);
-/// The time between the heartbeats of a log that nobody has wanted for `REST_AFTER`.
+/// The time between the heartbeats of a log that nobody has wanted for as long.
 pub const REST: Duration = ms(1000);
-pub const REST_AFTER: Duration = ms(1000);
 /// For this long after hearing a leader, a replica helps nobody unseat it. Reads never rely on it.
 pub const LEASE: Duration = ms(240);
 /// A leader takes no write while its followers take longer than this to answer.
@@ -32,12 +31,8 @@ pub const ASK_AGAIN_AFTER: Duration = ms(1000);
 /// Longer than a failover. One heartbeat is in flight at a time, so a leader that can send but not
 /// hear falls silent for this long, and is replaced.
 pub const SHORT_CALL: Duration = ms(600);
-/// For calls that wait for the other side's disk.
-pub const DISK_CALL: Duration = ms(5000);
 /// A write that has taken this long counts as failed.
 pub const DISK_STALL: Duration = ms(5000);
-/// No proposal or read waits longer, even while a leader is heard.
-pub const REQUEST: Duration = ms(10_000);
 
 /// Entries outlive their checkpoint by this long, for a follower that is a moment behind.
 pub const TRIM_AFTER: Duration = ms(5000);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_machine::{Command, Group, Known, TenureId};
 use guildhall_protocol::{ChainPart, GroupId, Problem};
 
@@ -53,7 +54,7 @@ impl Replica {
                     tokio::time::sleep(UNFILED_FOR).await;
                     break;
                 }
-                tokio::time::sleep(Duration::from_secs(1)).await;
+                tokio::time::sleep(UPKEEP_PERIOD).await;
             }
             replica.learning.write().retain(|_, latest| !Arc::ptr_eq(latest, &better));
         });

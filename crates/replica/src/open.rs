@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_host::{Host, erase_set_aside};
 use guildhall_log::Log;
 use guildhall_machine::View;
@@ -19,7 +20,6 @@ use crate::shard::Shard;
 
 /// How many seconds a damaged replica looks for two whole peers.
 const PEER_WAIT_S: u32 = 60;
-const ERASE_RETRY: Duration = Duration::from_secs(1);
 
 /// Why a replica cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -109,7 +109,7 @@ pub async fn erase_damaged_store(shard: Shard) {
             Ok(()) => return,
             Err(error) => tracing::warn!(%error, "cannot erase the files of a damaged store"),
         }
-        tokio::time::sleep(ERASE_RETRY).await;
+        tokio::time::sleep(UPKEEP_PERIOD).await;
     }
 }
 

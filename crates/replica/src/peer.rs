@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
+use guildhall_flow::CALL_LIMIT;
 use guildhall_host::{Call, Frames, Host, Lane, Route};
 use guildhall_machine::history::{Block, ReadError, Reader};
 use guildhall_machine::{Refused, Run, TenureId, Then};
@@ -22,7 +22,6 @@ use crate::disk::Reading;
 const PEER_TAG: u8 = 0x7f;
 /// The first byte of a [`ReplicaRequest`]. Lower ones are the numbers of logs.
 pub const REPLICA_TAG: u8 = 0xff;
-const REPLICA_WAIT: Duration = Duration::from_secs(10);
 
 /// From one side of a handoff to the other, which knows the caller's key from TLS.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -171,7 +170,7 @@ pub async fn ask_replica(
             Heard::Client(_) => None,
         }
     };
-    tokio::time::timeout(REPLICA_WAIT, answer).await.ok()?
+    tokio::time::timeout(CALL_LIMIT, answer).await.ok()?
 }
 
 /// Whether every fellow replica answers `request` with a yes.

@@ -2,16 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
+use guildhall_flow::TIMEOUT_MIN;
 use guildhall_log::{Log, Phase, Status, Unavailable};
 use guildhall_machine::{Command, Outcome, View};
 use tokio::time::sleep;
 
 use crate::driver::Machine;
 use crate::holdings::Holdings;
-
-const CONFIRM_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct Shard {
@@ -33,7 +31,7 @@ impl Shard {
     /// Waits, however long it takes, until this replica could answer a read.
     pub async fn until_confirmed(&self) {
         while self.log.confirm().await.is_err() {
-            sleep(CONFIRM_PAUSE).await;
+            sleep(TIMEOUT_MIN).await;
         }
     }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use guildhall_machine::{Command, Outcome, Phase, SourceStep, TenureId};
+use guildhall_protocol::limits::STATUS_PERIOD;
 use guildhall_protocol::{Ask, Claim, HandoffOutcome, Operation, PublicKey, Refusal, Signed};
 use guildhall_replica::peer::PeerFrame;
 use guildhall_replica::{Answer, Load, bad_request};
@@ -65,8 +66,7 @@ pub async fn order(seat: Seat, ask: Signed<Ask>, relay: Option<PublicKey>) -> An
         }
         drop(cut);
         // A replica that is cut off hears of no change, and must let the owner ask another.
-        if tokio::time::timeout(std::time::Duration::from_secs(1), phases.changed()).await.is_err()
-        {
+        if tokio::time::timeout(STATUS_PERIOD, phases.changed()).await.is_err() {
             seat.shard().log.confirm().await?;
         }
     }

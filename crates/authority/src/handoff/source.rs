@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
+use guildhall_flow::{CALL_LIMIT, RETRY_MAX, backoff};
 use guildhall_host::{Lane, Route};
 use guildhall_link::Link;
 use guildhall_machine::{Attempt, Command, Group, Phase, Refusals, SourceStep, Then};
@@ -21,13 +22,10 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::copy::{CHUNK_BYTES, Pass, Sizes};
 use crate::Seat;
 
-/// An attempt is aborted after this long without progress: before the target accepts, while
-/// copying, and while frozen.
-const OFFER_WAIT: Duration = Duration::from_secs(10);
+/// An attempt is aborted after this long without progress: while copying, and while frozen. Until
+/// the target accepts, it gets the time of one call.
 const COPY_WAIT: Duration = Duration::from_secs(30);
 const FREEZE_WAIT: Duration = Duration::from_secs(3);
-/// One call's limit, after which the target is asked again what it has.
-pub(super) const CALL_WAIT: Duration = Duration::from_secs(10);
 /// Requests wait in the target's log as well as on the wire, and are answered in bursts. This many
 /// keep a long link full meanwhile, and fit in one connection's window.
 const CHUNKS_IN_FLIGHT: usize = 28;
@@ -76,7 +74,7 @@ pub async fn drive(seat: Seat, number: u64, attempt: Attempt) {
     let host = &seat.replica().host;
     let links = Link::to_each(&attempt.target, &host.net, &host.random);
     let frozen = seat.glance().is_some_and(|cut| !cut.group.charge.takes_writes());
-    let deadline = Mutex::new(Instant::now() + if frozen { FREEZE_WAIT } else { OFFER_WAIT });
+    let deadline = Mutex::new(Instant::now() + if frozen { FREEZE_WAIT } else { CALL_LIMIT });
     let mut driver = Driver {
         seat,
         number,
@@ -89,7 +87,7 @@ pub async fn drive(seat: Seat, number: u64, attempt: Attempt) {
         last_pass_bytes: usize::MAX,
         is_announced: false,
     };
-    let mut pause = Duration::ZERO;
+    let mut failures = 0;
     while let Some(group) = driver.group() {
         #[cfg(feature = "planted")]
         if group.charge.serves_released()
@@ -99,11 +97,11 @@ pub async fn drive(seat: Seat, number: u64, attempt: Attempt) {
         }
         let is_released = matches!(group.charge.phase, Phase::Released { .. });
         if is_released {
-            driver.allow(CALL_WAIT);
+            driver.allow(CALL_LIMIT);
         }
         let outcome = match driver.step(group).await {
             Ok(()) => {
-                pause = Duration::ZERO;
+                failures = 0;
                 continue;
             }
             Err(Failure::Final(outcome)) => Some(outcome),
@@ -117,8 +115,9 @@ pub async fn drive(seat: Seat, number: u64, attempt: Attempt) {
             let salt = driver.seat.replica().host.random.bytes();
             let _ = driver.propose(SourceStep::Abort { outcome, salt }).await;
         }
-        pause = (pause * 3 / 2).clamp(Duration::from_millis(10), Duration::from_millis(500));
-        sleep(pause).await;
+        failures += 1;
+        sleep(backoff(failures, RETRY_MAX, driver.seat.replica().host.random.below(u64::MAX)))
+            .await;
     }
 }
 
@@ -144,7 +143,7 @@ impl Driver {
 
     async fn call_by(&self, link: &Link, lane: Lane, request: Bytes) -> Result<PeerFrame, Failure> {
         let call = link.call(Route::Server, lane, request);
-        let deadline = (*self.deadline.lock()).min(Instant::now() + CALL_WAIT);
+        let deadline = (*self.deadline.lock()).min(Instant::now() + CALL_LIMIT);
         let (frame, _) =
             timeout_at(deadline, call).await.ok().and_then(Result::ok).ok_or(Failure::Again)?;
         let checked = self.seat.replica().versions.check_answer(link.server(), &frame);

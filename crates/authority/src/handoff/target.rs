@@ -4,6 +4,7 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
+use guildhall_flow::{UPKEEP_PERIOD, WAIT_LIMIT};
 use guildhall_host::{Lane, Route};
 use guildhall_link::Link;
 use guildhall_machine::{
@@ -24,13 +25,10 @@ use super::copy::weight;
 use super::source::CARDS_AT_ONCE;
 use crate::{Authority, Seat};
 
-/// How long a request waits for the ones before it, or for the disk to keep up.
-const TURN_WAIT: Duration = Duration::from_secs(5);
 /// A request this small is checked at once, and so waits for no other copy: about a millisecond.
 const INLINE_BYTES: usize = 16 << 10;
 /// What the source of a ready copy may put in the reserve, for each stream.
 const SEAL_ALLOWANCE_BYTES: i64 = 8 << 10;
-const FATE_PAUSE: Duration = Duration::from_secs(1);
 /// A copy that is not ready is dropped when its source has been silent for this long.
 const ABANDONED: Duration = Duration::from_secs(600);
 
@@ -142,7 +140,7 @@ async fn await_turn(
     let copy =
         |view: &View| incoming(view, seat.id, attempt, source).map(|(group, _)| group.clone());
     let turn = views.wait_for(|view| copy(view).is_none_or(|group| is_turn(view, &group)));
-    let view = timeout(TURN_WAIT, turn).await;
+    let view = timeout(WAIT_LIMIT, turn).await;
     let view = view.ok().and_then(Result::ok).ok_or(Problem::Unavailable)?;
     Ok(copy(&view))
 }
@@ -268,9 +266,9 @@ pub async fn await_fate(seat: Seat, attempt: u64, source: Hint) {
     );
     let mut heard = Instant::now();
     loop {
-        sleep(FATE_PAUSE).await;
+        sleep(UPKEEP_PERIOD).await;
         let request = PeerRequest::Fate { tenure: id, attempt }.to_bytes();
-        let answer = timeout(TURN_WAIT, link.call(Route::Server, Lane::Live, request)).await;
+        let answer = timeout(WAIT_LIMIT, link.call(Route::Server, Lane::Live, request)).await;
         let Some(charge) = seat.glance().map(|cut| cut.group.charge.clone()) else { return };
         let (mut is_dead, mut shown) = (false, None);
         match answer.ok().and_then(Result::ok).and_then(|(frame, _)| Heard::from_prefixed(&frame)) {

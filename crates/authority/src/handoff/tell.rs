@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use guildhall_flow::backoff;
+use guildhall_flow::{CALL_LIMIT, backoff};
 use guildhall_host::{Lane, Route, Task};
 use guildhall_link::Link;
 use guildhall_machine::{Command, HomeStep, TenureId};
@@ -18,7 +18,6 @@ use guildhall_replica::peer::Heard;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 
-use super::source::CALL_WAIT;
 use crate::{Authority, Seat};
 
 /// Homes that one log calls at once, and groups that one home is told of at once.
@@ -117,7 +116,7 @@ async fn tell(seat: Seat, hint: &Hint, link: &Link) -> Option<()> {
     let chain = seat.glance()?.group.charge.chain.part(0, Some(authority.replica.card()));
     let request = Request::Witness { group, chain, statement: None }.to_bytes();
     let call = link.call(Route::Client, Lane::Live, request);
-    let (frame, _) = timeout(CALL_WAIT, call).await.ok()?.ok()?;
+    let (frame, _) = timeout(CALL_LIMIT, call).await.ok()?.ok()?;
     authority.replica.versions.check_answer(hint.server, &frame).ok()?;
     let has_chain = match Heard::from_prefixed(&frame)? {
         Heard::Client(Frame::Done) => true,

@@ -9,13 +9,14 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use guildhall_flow::CALL_LIMIT;
 use guildhall_host::Frames;
 use guildhall_protocol::{Card, PublicKey, Signed};
 use guildhall_trunk::{Action, CHANGES_MAX, Change, Class, Down, Failover, Up};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Upstreams;
-use crate::upstream::{CALL_LIMIT, Outlook, State, Upstream};
+use crate::upstream::{Outlook, State, Upstream};
 use crate::way::Way;
 
 /// Changes gather for this long after the last were sent.

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use futures::future::{BoxFuture, ready};
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
+use guildhall_flow::WAIT_LIMIT;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -19,7 +20,7 @@ use tokio::time::{Instant, timeout};
 use super::{SnapshotData, Types};
 use crate::entry::{Position, count_through};
 use crate::replica::{CallError, Follower, Replica};
-use crate::timing::{DISK_CALL, SHORT_CALL};
+use crate::timing::SHORT_CALL;
 use crate::wire::{Answer, Append, Purpose, Request};
 
 /// So that new entries and news of a commit need not wait for the last request's round trip.
@@ -92,7 +93,7 @@ impl PeerClient {
             purpose,
         };
         let (ballot, sent_at) = (append.ballot, Instant::now());
-        let limit = if self.is_for_heartbeats { SHORT_CALL } else { DISK_CALL };
+        let limit = if self.is_for_heartbeats { SHORT_CALL } else { WAIT_LIMIT };
         let answer = replica.call(*peer, Request::Append(append), limit).await?;
         let note = |note: &dyn Fn(&mut Follower)| {
             let is_current = replica.state.lock().ballot == ballot;
@@ -112,7 +113,7 @@ impl PeerClient {
                 note(&|follower| follower.acknowledged(count_through(last), would_lead));
                 // Step 6 of the start rule. openraft would commit on the two followers' word alone.
                 let own_sync = replica.wal.until(|held| held.synced >= last);
-                timeout(DISK_CALL, own_sync).await.map_err(|_| CallError::OwnDisk)?;
+                timeout(WAIT_LIMIT, own_sync).await.map_err(|_| CallError::OwnDisk)?;
                 Ok(Ok(last.map(Into::into)))
             }
             _ => Err(CallError::Unfitting),
@@ -130,7 +131,7 @@ impl PeerClient {
             handed_by: request.leadership_transfer_from.map(Into::into),
             is_trial,
         };
-        let limit = if is_trial { SHORT_CALL } else { DISK_CALL };
+        let limit = if is_trial { SHORT_CALL } else { WAIT_LIMIT };
         match self.replica.call(self.peer, request, limit).await? {
             Answer::Vote { ballot, last, granted } => {
                 Ok(VoteResponse::new(VoteOf::<Types>::from(ballot), last.map(Into::into), granted))

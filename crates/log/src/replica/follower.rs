@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
+use guildhall_flow::CALL_LIMIT;
 use tokio::time::Instant;
 
 use crate::timing::CAMPAIGN_AFTER;
 
-/// Bounds on how long trims are put off for one round of a refill.
-const ROUND_MIN: Duration = Duration::from_secs(10);
+/// Trims are put off for at most this long, for one round of a refill.
 const ROUND_MAX: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Copy, Default)]
@@ -49,7 +49,7 @@ impl Follower {
     /// A round gets twice the time that the last one took, so that one of them is enough.
     pub fn begin_refill(&mut self, count: u64) {
         let last_took = self.refill.map_or(Duration::ZERO, |round| round.began.elapsed());
-        let allowed = (2 * last_took).clamp(ROUND_MIN, ROUND_MAX);
+        let allowed = (2 * last_took).clamp(CALL_LIMIT, ROUND_MAX);
         self.refill = Some(Round { count, began: Instant::now(), allowed });
     }
 

@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use guildhall_flow::CALL_LIMIT;
 use guildhall_host::Host;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
@@ -235,7 +236,7 @@ impl Replica {
         tokio::select! {
             biased;
             _ = self.until_service(|service| service == Service::Refusing) => None,
-            result = timeout(timing::REQUEST, work) => result.ok()?,
+            result = timeout(CALL_LIMIT, work) => result.ok()?,
         }
     }
 

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use crate::entry::count_through;
 use crate::replica::{Replica, State};
-use crate::timing::{CAMPAIGN_AFTER, REST, REST_AFTER};
+use crate::timing::{CAMPAIGN_AFTER, REST};
 
 impl Replica {
     /// Something is wanted of the log.
@@ -26,7 +26,7 @@ impl Replica {
     pub fn touch(&self, at: Instant, is_resting: bool) {
         self.update(|state| {
             // A leader that still rests has not received what this replica's callers asked of it.
-            if is_resting && state.wanted_at.elapsed() < REST_AFTER / 2 {
+            if is_resting && state.wanted_at.elapsed() < REST / 2 {
                 return;
             }
             let at = if is_resting { at + REST } else { at };
@@ -51,7 +51,7 @@ impl Replica {
         };
         *self.leads.borrow()
             && self.config.succession().next() == Some(self.config.replica)
-            && state.wanted_at.elapsed() >= REST_AFTER
+            && state.wanted_at.elapsed() >= REST
             && self.config.peers().all(is_level)
     }
 }

@@ -2,8 +2,8 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
+use guildhall_flow::{RETRY_MAX, UPKEEP_PERIOD, backoff_limit};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -13,9 +13,6 @@ use super::{Change, Wal};
 use crate::entry::count_through;
 
 const WRITE_WEIGHT_MAX: usize = 8 << 20;
-const RETRY_FIRST: Duration = Duration::from_millis(10);
-const RETRY_MAX: Duration = Duration::from_millis(250);
-const PIN_AFTER_IDLE: Duration = Duration::from_secs(1);
 
 struct Writer {
     wal: Arc<Wal>,
@@ -45,7 +42,7 @@ pub async fn run(wal: Arc<Wal>, files: Files, alone: bool) {
             Some(Change::Claim) => writer.persist(Files::claim).await,
             Some(Change::SetAside) => writer.persist(Files::set_aside).await,
             None if wants_pin => {
-                if timeout(PIN_AFTER_IDLE, writer.wal.work.notified()).await.is_err() {
+                if timeout(UPKEEP_PERIOD, writer.wal.work.notified()).await.is_err() {
                     writer.wal.pin();
                     wants_pin = false;
                 }
@@ -110,7 +107,7 @@ impl Writer {
         &self,
         job: impl Fn(&mut Files) -> io::Result<T> + Send + Sync + 'static,
     ) -> T {
-        let (job, mut pause) = (Arc::new(job), RETRY_FIRST);
+        let (job, mut failures) = (Arc::new(job), 0);
         self.wal.state.lock().writing_since = Some(Instant::now());
         loop {
             let (job, files) = (job.clone(), self.files.clone());
@@ -126,8 +123,8 @@ impl Writer {
                     }
                 }
             }
-            sleep(pause).await;
-            pause = RETRY_MAX.min(pause * 2);
+            failures += 1;
+            sleep(backoff_limit(failures, RETRY_MAX / 2)).await;
         }
     }
 }

@@ -8,10 +8,10 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use guildhall_flow::SWEEP_PERIOD;
 use guildhall_machine::{Changes, Command, Manifest, Outcome, Saved, TenureId, View, period};
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{StreamId, Time, encode};
@@ -22,8 +22,6 @@ use crate::holdings::Holdings;
 
 /// A checkpoint is due after about this much log, or four times the last one's states, if more.
 const CHECKPOINT_BYTES: usize = 32 << 20;
-/// Or this long after the last, when there is something to erase.
-const CHECKPOINT_PAUSE: Duration = Duration::from_secs(10);
 /// Or once a stream has this many purged ranges to store. One purge may have to merge them all.
 const PENDING_RANGES_MAX: usize = 1 << 16;
 
@@ -124,7 +122,7 @@ impl guildhall_log::Machine for Machine {
         self.bytes_since >= due_bytes - due_bytes / 8 * self.holdings.config.replica
             || self.has_many_ranges
             || has_waiting_copy
-            || (erasing || rewriting) && self.saved_at.elapsed() >= CHECKPOINT_PAUSE
+            || (erasing || rewriting) && self.saved_at.elapsed() >= SWEEP_PERIOD
     }
 
     fn awaits_erasure(&self) -> bool {

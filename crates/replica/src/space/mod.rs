@@ -10,8 +10,8 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
+use guildhall_flow::CALL_LIMIT;
 use guildhall_host::Host;
 use guildhall_machine::{Group, Write};
 use guildhall_protocol::{Content, GroupId, Problem, PublicKey, Role, Setting, encode};
@@ -24,8 +24,6 @@ use crate::Config;
 use crate::disk::{Floor, Peer, Reading, Volumes};
 use crate::shard::Shard;
 
-/// How long an addition waits for those before it, which happens only near the reserve.
-const TURN_WAIT: Duration = Duration::from_secs(10);
 /// What a command takes besides its text or its entries, and what any small one takes.
 pub const COMMAND_BYTES: usize = 512;
 
@@ -150,7 +148,7 @@ impl Space {
                 landed.await;
             }
         };
-        timeout(TURN_WAIT, turn).await.unwrap_or(Err(Problem::Unavailable))
+        timeout(CALL_LIMIT, turn).await.unwrap_or(Err(Problem::Unavailable))
     }
 
     /// Lets in a request's entries, whose signatures hold. The answer depends on their content and

@@ -2,9 +2,9 @@
 
 use std::io;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use futures::future::select_all;
+use guildhall_flow::UPKEEP_PERIOD;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Space;
@@ -13,8 +13,6 @@ use crate::holdings::Holdings;
 use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
 use crate::shard::Shard;
 
-const PAUSE: Duration = Duration::from_secs(1);
-const PEER_WAIT: Duration = Duration::from_secs(3);
 /// While checkpoints fail, for any reason, a replica is full once this much waits in memory.
 const FAILING_BYTES_MAX: i64 = 64 << 20;
 
@@ -40,7 +38,7 @@ pub fn measure(volumes: &Volumes, shards: &[Shard]) -> io::Result<(Reading, u64)
 
 impl Space {
     pub(crate) async fn keep_measuring(&self) {
-        let mut due = Instant::now() + PAUSE;
+        let mut due = Instant::now() + UPKEEP_PERIOD;
         loop {
             let changes =
                 self.shards.iter().map(|it| Box::pin(it.holdings.usage.changed.notified()));
@@ -53,7 +51,7 @@ impl Space {
                 Ok(own) => self.state.lock().own = own,
                 Err(error) => tracing::warn!(%error, "cannot measure the free space"),
             }
-            due = Instant::now() + PAUSE;
+            due = Instant::now() + UPKEEP_PERIOD;
             self.measured.send_replace(());
             self.react();
         }
@@ -68,7 +66,7 @@ impl Space {
             if own.is_low() || peers.iter().any(is_low) {
                 let request = ReplicaRequest::Space { from: self.config.replica, reading: own };
                 let answer = ask_replica(&self.host, &self.config, replica, &request);
-                peer = match timeout(PEER_WAIT, answer).await {
+                peer = match timeout(3 * UPKEEP_PERIOD, answer).await {
                     Ok(Some(PeerFrame::Space(reading))) => Peer::Heard(reading),
                     _ => Peer::Silent,
                 };

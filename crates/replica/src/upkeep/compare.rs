@@ -4,17 +4,16 @@
 //! on would sign other commits for the same positions.
 
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_machine::{Command, Digest, period};
 
 use crate::holdings::Holdings;
 use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
 use crate::shard::Shard;
 
-const PAUSE: Duration = Duration::from_secs(1);
 /// Enough for a peer that is a few minutes behind.
 const DIGESTS_KEPT: usize = 32;
 
@@ -55,7 +54,7 @@ async fn until_outvoted(shard: &Shard, log: u8) {
     // The latest digest, and whether a peer has been found to share it.
     let (mut digest, mut latest, mut is_shared) = (Digest::default(), None, true);
     loop {
-        tokio::time::sleep(PAUSE).await;
+        tokio::time::sleep(UPKEEP_PERIOD).await;
         // Following every view keeps an old one from holding on to blocks that have been stored.
         let (sample, view) = (comparison.sample.lock().take(), shard.view());
         let time = view.time;

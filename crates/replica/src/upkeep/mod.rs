@@ -9,6 +9,7 @@ mod sweep;
 use std::sync::Arc;
 use std::time::Duration;
 
+use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_machine::history::{BLOCK_SLOTS, Reader};
 
 use crate::Replica;
@@ -19,7 +20,6 @@ use crate::shard::Shard;
 
 /// Files are rewritten for purges at most this often.
 const ERASE_PAUSE: Duration = Duration::from_secs(20);
-const TIDY_PAUSE: Duration = Duration::from_secs(2);
 /// The slots in one answer to a replica that is catching up.
 const SLOTS_BYTES: usize = 1 << 20;
 
@@ -60,7 +60,7 @@ async fn tidy(holdings: Arc<Holdings>) {
         if let Err(error) = holdings.host.threads.background(move || store.tidy()).await {
             tracing::warn!(%error, "cannot tidy the store's files");
         }
-        tokio::time::sleep(TIDY_PAUSE).await;
+        tokio::time::sleep(2 * UPKEEP_PERIOD).await;
     }
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_machine::history::{BLOCK_SLOTS, ReadError};
 use guildhall_machine::{TenureId, View};
 use guildhall_protocol::StreamId;
@@ -16,7 +17,6 @@ use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
 /// Every stored byte is read this long after a start, and then once a day.
 const FIRST_PATROL: Duration = Duration::from_secs(600);
 const PATROL_PAUSE: Duration = Duration::from_secs(24 * 3600);
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub async fn patrol(holdings: Arc<Holdings>) {
     sleep(FIRST_PATROL).await;
@@ -39,7 +39,7 @@ pub async fn repair(holdings: Arc<Holdings>) {
                 archive.mended(key);
             }
         }
-        sleep(RETRY_PAUSE).await;
+        sleep(UPKEEP_PERIOD).await;
     }
 }
 

@@ -3,14 +3,11 @@
 mod schedule;
 mod search;
 
-use std::time::Duration;
-
 use futures::future::join_all;
+use guildhall_flow::UPKEEP_PERIOD;
 
 use self::schedule::Schedule;
 use crate::shard::Shard;
-
-const PAUSE: Duration = Duration::from_secs(1);
 
 /// Only the leader keeps a schedule. Its rounds run at the live priority, so no load starves them.
 pub async fn enforce(shard: Shard) {
@@ -33,7 +30,7 @@ pub async fn enforce(shard: Shard) {
                 join_all(commands.iter().map(|command| shard.propose(command))).await;
             }
             if !schedule.has_backlog() {
-                tokio::time::sleep(PAUSE).await;
+                tokio::time::sleep(UPKEEP_PERIOD).await;
             }
         }
     }

@@ -1,12 +1,9 @@
 //! Has the log erase the circles that have been empty for long enough.
 
-use std::time::Duration;
-
+use guildhall_flow::SWEEP_PERIOD;
 use guildhall_machine::{Command, Outcome};
 
 use crate::shard::Shard;
-
-const PAUSE: Duration = Duration::from_secs(10);
 
 pub async fn run(shard: Shard) {
     let mut leads = shard.log.leads();
@@ -29,6 +26,6 @@ pub async fn run(shard: Shard) {
                 }
             }
         }
-        tokio::time::sleep(PAUSE).await;
+        tokio::time::sleep(SWEEP_PERIOD).await;
     }
 }
