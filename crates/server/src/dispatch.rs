@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use guildhall_home::Inquiry;
 use guildhall_host::{Handler, Incoming, Response, Route};
 use guildhall_machine::TenureId;
 use guildhall_protocol::{DecodeError, Problem, PublicKey, Request, decode_versioned};
@@ -46,6 +47,12 @@ impl Handler for Server {
             (Route::Replica, _) if body.first() == Some(&guildhall_trunk::REPLICA_TAG) => {
                 respond(async move {
                     self.home.clone().answer_sibling(decode_versioned(&body[1..])?).await
+                })
+            }
+            (Route::Replica, _) if body.first() == Some(&Inquiry::REPLICA_TAG) => {
+                respond(async move {
+                    let inquiry = decode_versioned(&body[1..])?;
+                    Ok(one(self.home.inquire_for_sibling(inquiry).await.to_bytes()))
                 })
             }
             _ => one(bad_request("not a request for this route").0),

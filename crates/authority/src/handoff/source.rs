@@ -47,9 +47,13 @@ const REFUSALS_MAX: usize = 4096;
 pub(super) const CARDS_AT_ONCE: usize = 256;
 
 enum Failure {
-    /// Worth another try.
-    Again,
+    /// Worth another try. The cause is for the operator, if it turns out to be the last.
+    Again(String),
     Final(HandoffOutcome),
+}
+
+fn again(cause: impl ToString) -> Failure {
+    Failure::Again(cause.to_string())
 }
 
 struct Driver {
@@ -99,19 +103,20 @@ pub async fn drive(seat: Seat, number: u64, attempt: Attempt) {
         if is_released {
             driver.allow(CALL_LIMIT);
         }
-        let outcome = match driver.step(group).await {
+        let (outcome, cause) = match driver.step(group).await {
             Ok(()) => {
                 failures = 0;
                 continue;
             }
-            Err(Failure::Final(outcome)) => Some(outcome),
-            Err(Failure::Again) => {
-                (Instant::now() >= *driver.deadline.lock()).then_some(HandoffOutcome::Stalled)
+            Err(Failure::Final(outcome)) => (Some(outcome), None),
+            Err(Failure::Again(cause)) => {
+                let is_late = Instant::now() >= *driver.deadline.lock();
+                (is_late.then_some(HandoffOutcome::Stalled), Some(cause))
             }
         };
         (driver.sizes, driver.refusals) = (None, Refusals::default());
         if let Some(outcome) = outcome.filter(|_| !is_released) {
-            tracing::warn!(group = %driver.seat.id.group, %outcome, "aborting a handoff");
+            tracing::warn!(group = %driver.seat.id.group, %outcome, cause, "aborting a handoff");
             let salt = driver.seat.replica().host.random.bytes();
             let _ = driver.propose(SourceStep::Abort { outcome, salt }).await;
         }
@@ -134,7 +139,7 @@ impl Driver {
 
     async fn propose(&self, step: SourceStep) -> Result<(), Failure> {
         let command = Command::Source { tenure: self.seat.id, attempt: self.number, step };
-        self.seat.shard().propose(&command).await.map(drop).or(Err(Failure::Again))
+        self.seat.shard().propose(&command).await.map(drop).map_err(again)
     }
 
     async fn call(&self, request: PeerRequest) -> Result<PeerFrame, Failure> {
@@ -144,8 +149,10 @@ impl Driver {
     async fn call_by(&self, link: &Link, lane: Lane, request: Bytes) -> Result<PeerFrame, Failure> {
         let call = link.call(Route::Server, lane, request);
         let deadline = (*self.deadline.lock()).min(Instant::now() + CALL_LIMIT);
-        let (frame, _) =
-            timeout_at(deadline, call).await.ok().and_then(Result::ok).ok_or(Failure::Again)?;
+        let (frame, _) = timeout_at(deadline, call)
+            .await
+            .map_err(|_| again("the target is silent"))?
+            .map_err(again)?;
         let checked = self.seat.replica().versions.check_answer(link.server(), &frame);
         checked.map_err(|version| Failure::Final(HandoffOutcome::Incompatible(version)))?;
         match Heard::from_prefixed(&frame) {
@@ -156,7 +163,7 @@ impl Driver {
             Some(Heard::Client(Frame::Problem(Problem::Full))) => {
                 Err(Failure::Final(HandoffOutcome::NoRoom))
             }
-            _ => Err(Failure::Again),
+            _ => Err(again("the target cannot answer now")),
         }
     }
 
@@ -170,7 +177,7 @@ impl Driver {
                         self.send_cards(&group).await?;
                         self.propose(SourceStep::Erase).await
                     }
-                    _ => Err(Failure::Again),
+                    _ => Err(again("not all of the target's replicas have the group")),
                 }
             }
             _ if self.sizes.is_none() => self.offer(&group).await,
@@ -178,7 +185,13 @@ impl Driver {
             Phase::Frozen(attempt) => {
                 let (heads, key) = (
                     group.heads_digest(),
-                    attempt.accepted.as_ref().ok_or(Failure::Again)?.0.value.key,
+                    attempt
+                        .accepted
+                        .as_ref()
+                        .ok_or_else(|| again("the target has not accepted"))?
+                        .0
+                        .value
+                        .key,
                 );
                 match self.send(group, Then::Ready(heads)).await?.0 {
                     PeerFrame::Ready { heads: digest, signature }
@@ -196,7 +209,7 @@ impl Driver {
             _ => {
                 let Some(Record::Handoff(handoff)) = group.charge.chain.records().last().cloned()
                 else {
-                    return Err(Failure::Again);
+                    return Err(again("the chain does not end with a handoff"));
                 };
                 self.send(group, Then::Activate(handoff)).await?;
                 tracing::info!(group = %self.seat.id.group, "handed off");
@@ -239,7 +252,7 @@ impl Driver {
     /// copy would show as much, and of which the members will hear.
     async fn ask_for_room(&self, group: Arc<Group>) -> Result<(), Failure> {
         let size = move |archive: &_, _| Ok(group.size_bytes(archive));
-        let bytes = self.seat.shard().holdings.read_for_copy(size).await.or(Err(Failure::Again))?;
+        let bytes = self.seat.shard().holdings.read_for_copy(size).await.map_err(again)?;
         // The first request of a smaller copy asks the same.
         if bytes > CHUNK_BYTES as u64 {
             let (tenure, attempt) = (self.seat.id.next(), self.number);
@@ -299,25 +312,40 @@ impl Driver {
     }
 
     /// Sends the refusals that the target lacks. Only a copy that is not frozen earns time by it.
-    async fn send_refusals(&mut self, all: &Refusals, is_serving: bool) -> Result<(), Failure> {
+    async fn send_refusals(&self, all: &Refusals, then: &Then) -> Result<(), Failure> {
+        if matches!(then, Then::Activate(_)) {
+            return Ok(());
+        }
         let (tenure, attempt) = (self.seat.id.next(), self.number);
         for rows in Vec::from_iter(all.since(&self.refusals)).chunks(REFUSALS_MAX) {
             taken(self.call(PeerRequest::Refusals { tenure, attempt, rows: rows.to_vec() }).await)?;
-            if is_serving {
+            if matches!(then, Then::Wait) {
                 self.allow(COPY_WAIT);
             }
         }
-        self.refusals = all.clone();
         Ok(())
     }
 
     /// Sends all of `group` that the target lacks, with `then` on the last request. Returns the
     /// last answer, and the bytes sent.
     async fn send(&mut self, group: Arc<Group>, then: Then) -> Result<(PeerFrame, usize), Failure> {
-        if !matches!(then, Then::Activate(_)) {
-            self.send_refusals(&group.charge.refusals, matches!(then, Then::Wait)).await?;
-        }
-        let mut pass = Pass::new(group.clone(), self.sizes.as_ref().ok_or(Failure::Again)?);
+        // Side by side, so that a refusal adds no round trip to the pause.
+        let refusals = self.send_refusals(&group.charge.refusals, &then);
+        let ((), sent) = futures::try_join!(refusals, self.send_runs(&group, &then))?;
+        self.refusals = group.charge.refusals.clone();
+        self.sizes = Some(group.streams.iter().map(|(id, stream)| (*id, stream.size())).collect());
+        Ok(sent)
+    }
+
+    async fn send_runs(
+        &self,
+        group: &Arc<Group>,
+        then: &Then,
+    ) -> Result<(PeerFrame, usize), Failure> {
+        let mut pass = Pass::new(
+            group.clone(),
+            self.sizes.as_ref().ok_or_else(|| again("the target has not said what it has"))?,
+        );
         // Writers wait for the last passes, so those do not queue behind other copies.
         let is_bulk = matches!(then, Then::Wait) && self.last_pass_bytes > LAG_BYTES_MAX;
         let (lane, holdings) =
@@ -334,7 +362,7 @@ impl Driver {
                 } else {
                     holdings.read(next).await
                 };
-                (runs, pass) = read.or(Err(Failure::Again))?;
+                (runs, pass) = read.map_err(again)?;
                 bytes += runs.iter().map(|(run, _)| run.slots.0.len()).sum::<usize>();
                 sent_last = pass.is_done();
                 let then = if sent_last { then.clone() } else { Then::Wait };
@@ -363,8 +391,6 @@ impl Driver {
                 self.allow(COPY_WAIT);
             }
         }
-        drop(calls);
-        self.sizes = Some(group.streams.iter().map(|(id, stream)| (*id, stream.size())).collect());
         Ok((answer, bytes))
     }
 }
