@@ -93,12 +93,13 @@ impl Frame {
         }
     }
 
-    /// The unverified heads of a frame with its prefix, if it is a [`Frame::Snapshot`]. A relay
-    /// needs no more of it, and the rest is not decoded.
+    /// The unverified heads of a frame with its prefix, if it is a [`Frame::Snapshot`] of no
+    /// more streams than one may have. A relay needs no more of it, so the rest is not decoded.
     pub fn snapshot_heads(prefixed: &[u8]) -> Option<Vec<Head>> {
         type Start = (GroupId, u32, Time, Option<Hash>, Vec<Head>);
         let rest = prefixed.get(4..)?.strip_prefix(&[SNAPSHOT_TAG])?;
-        Some(Start::deserialize(&mut bcs::Deserializer::new(rest, 4)).ok()?.4)
+        let heads = Start::deserialize(&mut bcs::Deserializer::new(rest, 4)).ok()?.4;
+        (heads.len() <= crate::limits::SNAPSHOT_STREAMS_MAX).then_some(heads)
     }
 
     fn size_hint(&self) -> usize {

@@ -35,14 +35,16 @@ impl Handler for Server {
             _ if self.draining.load(Ordering::Relaxed) => one(Early::from(Problem::Unavailable).0),
             (Route::Client, _) => match Request::from_bytes(&body) {
                 Ok(request) => match request.awaited_group() {
-                    Some(group) => self.clone().with_status(group, self.client(request)),
-                    None => respond(self.client(request)),
+                    Some(group) => self
+                        .clone()
+                        .with_status(group, self.holding(body.len(), |it| it.client(request))),
+                    None => respond(self.holding(body.len(), |it| it.client(request))),
                 },
                 Err(error) => one(Early::from(error).0),
             },
-            (Route::Trunk, Some(home)) => {
-                respond(async move { self.answer_home(home, decode_versioned(&body)?).await })
-            }
+            (Route::Trunk, Some(home)) => respond(self.holding(body.len(), async move |it| {
+                it.answer_home(home, decode_versioned(&body)?).await
+            })),
             (Route::Server, Some(caller)) => respond(self.peer(caller, body)),
             (Route::Replica, _) if body.first() == Some(&guildhall_trunk::REPLICA_TAG) => {
                 respond(async move { self.answer_sibling(decode_versioned(&body[1..])?).await })
@@ -69,6 +71,16 @@ impl Seat {
 }
 
 impl Server {
+    /// Counts a request's `bytes` for as long as it waits for its `answer`.
+    async fn holding<F: Future<Output = Answer>>(
+        self: Arc<Self>,
+        bytes: usize,
+        answer: impl FnOnce(Arc<Self>) -> F,
+    ) -> Answer {
+        let _ticket = self.admission.hold_request(bytes)?;
+        answer(self).await
+    }
+
     async fn client(self: Arc<Self>, request: Request) -> Answer {
         let frame = match request {
             Request::Submit(submit) => {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use guildhall_host::Host;
 use guildhall_protocol::{Card, GroupId, Signed};
-use guildhall_tail::{Fanout, Trunks};
+use guildhall_tail::{Fanout, Ration, Trunks};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -36,6 +36,8 @@ pub struct Server {
     pub(crate) home: Home,
     pub(crate) draining: AtomicBool,
     pub(crate) fanout: Arc<Fanout>,
+    /// For the tails of groups that are governed here, which no home carries.
+    pub(crate) direct_tails: Ration,
     /// Those that homes have opened to this replica as an authority.
     pub(crate) trunks: Trunks,
     card: Mutex<Signed<Card>>,
@@ -96,6 +98,7 @@ impl Server {
             versions: Versions::new(),
             draining: AtomicBool::new(false),
             fanout,
+            direct_tails: Ration::new(live.metrics().num_workers()),
             trunks: Trunks::default(),
             card: Mutex::new(card),
             live,

@@ -10,6 +10,7 @@ mod fanout;
 mod feed;
 mod hub;
 mod listener;
+mod ration;
 mod subscriber;
 mod tail;
 mod trunk_group;
@@ -19,6 +20,7 @@ pub use batch::{BATCH_BYTES_MAX, Batch};
 pub use fanout::{Fanout, Wakes};
 pub use feed::Feed;
 pub use hub::{Access, Hub, Hubs, Source};
+pub use ration::Ration;
 pub use tail::Tail;
 pub use trunks::{Groups, Trunks};
 

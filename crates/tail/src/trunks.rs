@@ -149,6 +149,8 @@ impl Trunk {
         if change == Change::Close {
             self.groups.remove(&tenure);
             self.waiting.entry(tenure).and_modify(Vec::clear);
+        } else if let Change::Chain(_) = change {
+            // It means nothing here, and unlike the others it is large, so it must not wait.
         } else if let Some(group) = self.groups.get_mut(&tenure) {
             group.apply(change);
         } else {

@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use guildhall_host::Response;
 use guildhall_protocol::limits::READS_MAX;
 use guildhall_protocol::{Problem, PublicKey, StreamId};
 use parking_lot::Mutex;
@@ -15,6 +17,10 @@ use crate::answer::{Answer, Early};
 pub const COPY_PIECES_MAX: usize = 64;
 /// A snapshot of this size or more is large, and counts once for each such part that it begins.
 pub const SNAPSHOT_PART_BYTES: usize = 256 << 10;
+/// A request counts once for each whole such part of it, so a small one never does.
+const REQUEST_PART_BYTES: usize = 8 << 10;
+/// A tail counts once for each such number of streams that it begins.
+const TAIL_PART_STREAMS: usize = 64;
 
 /// What a limit counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -27,6 +33,14 @@ pub enum Load {
     Entries(StreamId),
     /// One reader's pages.
     Pages(PublicKey),
+    /// Pages that one home has passed on.
+    HomePages(PublicKey),
+    /// Parts of one reader's open tails.
+    Tails(PublicKey),
+    /// One user's lookups that make their home call out.
+    Lookups(PublicKey),
+    /// Parts of requests that have no answer yet.
+    Requests,
     /// Pages whose signature is not checked yet, or that wait for a history thread.
     History,
     /// Everything else that has a signature to check.
@@ -60,6 +74,11 @@ impl Load {
             Self::Checks => ("writes_per_group", usize::MAX, 1000),
             Self::Entries(_) => ("entries_per_stream", 4096, 200),
             Self::Pages(_) => ("pages_per_reader", READS_MAX, 20),
+            // A window from each of its replicas.
+            Self::HomePages(_) => ("pages_per_home", 384, 100),
+            Self::Tails(_) => ("tails_per_reader", 4096, 5000),
+            Self::Lookups(_) => ("lookups_per_user", 64, 500),
+            Self::Requests => ("request_bytes", (256 << 20) / REQUEST_PART_BYTES, 1000),
             Self::History => ("history_queue", 1024, 100),
             Self::Errands => ("errands", 4096, 500),
             Self::Replica => ("replica_in_flight", 1 << 16, 1000),
@@ -93,9 +112,17 @@ impl Admission {
     pub fn announce_counters() {
         let (stream, user) = (StreamId::ZERO, PublicKey::ZERO);
         let by_stream = [Load::Entries, Load::Copy].map(|load| load(stream));
-        let by_key = [Load::Pages, Load::Copies, Load::ReaderSnapshots].map(|load| load(user));
+        let by_key = [
+            Load::Pages,
+            Load::HomePages,
+            Load::Tails,
+            Load::Lookups,
+            Load::Copies,
+            Load::ReaderSnapshots,
+        ]
+        .map(|load| load(user));
         let queues = [Load::Opens, Load::Checks];
-        let shared = [Load::History, Load::Errands, Load::Replica, Load::Snapshots];
+        let shared = [Load::Requests, Load::History, Load::Errands, Load::Replica, Load::Snapshots];
         for load in by_stream.into_iter().chain(by_key).chain(queues).chain(shared) {
             load.refusals().increment(0);
         }
@@ -110,6 +137,16 @@ impl Admission {
     /// Refuses if any of `loads` is at its limit.
     pub fn check(&self, loads: &[Load]) -> Answer<()> {
         self.full(loads).first().map_or(Ok(()), |&index| Err(self.refuse(loads[index])))
+    }
+
+    /// Counts a request of `bytes`, which may have to wait.
+    pub fn hold_request(&self, bytes: usize) -> Answer<Ticket> {
+        self.admit(vec![Load::Requests; bytes / REQUEST_PART_BYTES])
+    }
+
+    /// Counts a tail of so many `streams`.
+    pub fn admit_tail(&self, reader: PublicKey, streams: usize) -> Answer<Ticket> {
+        self.admit(vec![Load::Tails(reader); streams.div_ceil(TAIL_PART_STREAMS)])
     }
 
     /// Counts a large snapshot against its limits until the transport has let go of it.
@@ -152,6 +189,15 @@ impl Admission {
 }
 
 impl Ticket {
+    /// The same response, which keeps the ticket until it is dropped.
+    pub fn keep_with(self, response: Response) -> Response {
+        response
+            .inspect(move |_| {
+                let _held = &self;
+            })
+            .boxed()
+    }
+
     /// The same bytes, which keep the ticket until the transport has let go of the last of them.
     fn attach(self, bytes: Bytes) -> Bytes {
         struct Counted {

@@ -64,6 +64,11 @@ impl Seat {
         let (joins, authentic) = self.check_signatures(open.joins.clone(), Some(claim)).await;
         self.check_ask(&recent, &ask, claim.digest, authentic).await?;
 
+        let tail = open.tail.filter(|_| relay.is_none());
+        if tail.is_some() {
+            admission.check(&[Load::Tails(user)])?;
+        }
+
         let (cut, written) = self.commit(&recent, joins).await?;
         cut.check_relay(user, relay).map_err(|refusal| cut.refuse(claim.digest, refusal))?;
 
@@ -95,9 +100,11 @@ impl Seat {
         let frame = Frame::Snapshot { statement, streams }.to_bytes();
         let snapshot = one(admission.hold_snapshot(user, frame).map_err(no_room)?);
         metrics::counter!("guildhall_snapshots_total").increment(1);
-        let Some(mode) = open.tail.filter(|_| relay.is_none()) else { return Ok(snapshot) };
-        let reader = (user, self.id.number);
-        Ok(snapshot.chain(Tail::frames(move || self.hub(), reader, heads, mode)).boxed())
+        let Some(mode) = tail else { return Ok(snapshot) };
+        let ticket = admission.admit_tail(user, heads.len()).map_err(no_room)?;
+        let (reader, ration) = ((user, self.id.number), self.server.direct_tails.clone());
+        let tail = ration.limit(Tail::frames(move || self.hub(), reader, heads, mode));
+        Ok(snapshot.chain(ticket.keep_with(tail)).boxed())
     }
 
     /// A spot check: the heads of the user's streams, and nothing else.
@@ -122,7 +129,8 @@ impl Seat {
     ) -> Answer {
         let (user, admission) = (ask.value.user, &self.server.admission);
         let recent = self.recent().await?;
-        let _queued = admission.admit(vec![Load::History])?;
+        let _queued = admission
+            .admit(relay.map(Load::HomePages).into_iter().chain([Load::History]).collect())?;
         let claim = ask.claim(user);
         self.check_ask(&recent, &ask, claim.digest, claim.holds()).await?;
         let share = admission.admit(vec![Load::Pages(user)])?;
@@ -163,10 +171,6 @@ impl Seat {
         };
         metrics::counter!("guildhall_pages_total").increment(1);
         // The share is held until the response is gone, so a reader who stalls uses up only their own.
-        Ok(one(frame)
-            .inspect(move |_| {
-                let _held = &share;
-            })
-            .boxed())
+        Ok(share.keep_with(one(frame)))
     }
 }

@@ -23,6 +23,8 @@ use crate::space::{COMMAND_BYTES, Floor};
 
 /// How long a lookup waits for a hint, and how long that hint's answer then stands for others.
 const LOOKUP_WAIT: Duration = Duration::from_secs(1);
+/// Groups that one user may bring to a replica's directory. Others can still bring theirs.
+const INTRODUCED_MAX: u32 = 2048;
 /// How long a full server keeps a chain in memory, so that its users can go on reading.
 const UNFILED_FOR: Duration = Duration::from_secs(60);
 
@@ -121,7 +123,13 @@ impl Server {
             return Ok(found());
         }
         let _ticket = self.admission.admit(vec![Load::Errands])?;
-        self.caller_of_lookup(lookup).await?;
+        let user = self.caller_of_lookup(lookup).await?.user();
+        let _share = self.admission.admit(vec![Load::Lookups(user)])?;
+        // Counted first, because the chain is filed even if the user goes away.
+        let is_new = self.known(group).is_none();
+        if is_new {
+            self.introduce(user, 1)?;
+        }
         let stored = self.known(group).and_then(|known| known.hint().cloned());
         // An authority that is down is already being probed, by its trunk.
         let is_probed =
@@ -130,7 +138,21 @@ impl Server {
         let mut answers =
             FuturesUnordered::from_iter(hints.map(|hint| self.ask_chain(hint, group, least)));
         while found().is_none() && answers.next().await.is_some() {}
+        if is_new && self.known(group).is_none() {
+            self.introduce(user, -1)?;
+        }
         Ok(found())
+    }
+
+    /// Changes the count of groups that `user` has had this replica file, unless that is too many.
+    fn introduce(&self, user: PublicKey, change: i32) -> Result<(), Problem> {
+        let mut introduced = self.home.introduced.lock();
+        match introduced.get(&user).copied().unwrap_or(0).saturating_add_signed(change) {
+            0 => introduced.remove(&user),
+            count @ ..=INTRODUCED_MAX => introduced.insert(user, count),
+            _ => return Err(Problem::NotAllowed),
+        };
+        Ok(())
     }
 
     pub(crate) async fn lookup(self: &Arc<Self>, lookup: Signed<Lookup>) -> Answer<Frame> {

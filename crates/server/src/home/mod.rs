@@ -12,7 +12,7 @@ use std::sync::{Arc, Weak};
 
 use guildhall_home::{Replicas, Upstreams};
 use guildhall_host::Host;
-use guildhall_protocol::{GroupId, Hash};
+use guildhall_protocol::{GroupId, Hash, PublicKey};
 use guildhall_tail::{Fanout, Trunks};
 use parking_lot::{Mutex, RwLock};
 use tokio_util::sync::CancellationToken;
@@ -28,6 +28,8 @@ pub struct Home {
     learning: RwLock<BTreeMap<GroupId, Arc<Known>>>,
     /// Hints that are being asked for a chain, or just were, by the hash of the question.
     asking: Mutex<BTreeMap<Hash, directory::Asking>>,
+    /// How many groups each user has been the first to look up here, since the start.
+    introduced: Mutex<BTreeMap<PublicKey, u32>>,
     pub cache: cache::Cache,
     pub upstreams: Arc<Upstreams>,
     /// Those that the server's other replicas have opened to this one.
@@ -45,7 +47,7 @@ impl Home {
         let (addresses, index) = (config.replicas.clone(), config.replica);
         let own = Replicas { server: config.key.public(), addresses, index };
         let upstreams = Upstreams::new(host, own, directory::Filed(server), fanout, stop);
-        let (learning, asking, cache, sibling_trunks) = Default::default();
-        Self { learning, asking, cache, upstreams, sibling_trunks }
+        let (learning, asking, introduced, cache, sibling_trunks) = Default::default();
+        Self { learning, asking, introduced, cache, upstreams, sibling_trunks }
     }
 }

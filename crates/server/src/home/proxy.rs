@@ -6,7 +6,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::StreamExt;
 use guildhall_home::Upstream;
-use guildhall_host::Response;
 use guildhall_protocol::limits::STATUS_PERIOD;
 use guildhall_protocol::{
     Ask, Frame, Lookup, Operation, Positions, Problem, PublicKey, Relayed, Request, Signed, Submit,
@@ -18,6 +17,7 @@ use guildhall_trunk::{Class, Down, Up};
 use super::{OwnAsk, cache};
 use crate::Server;
 use crate::answer::{Answer, Early, one};
+use crate::authority::Load;
 use crate::machine::{Known, TenureId};
 
 /// A request that is known to be for this home.
@@ -143,22 +143,22 @@ impl Server {
         let (ask, request) = (&signed.value, Request::Ask(signed.clone()));
         match &ask.operation {
             Operation::Open(open) => {
+                if open.tail.is_some() {
+                    self.admission.check(&[Load::Tails(user)])?;
+                }
                 let answer = pass(Class::Live(user), request, Vec::new()).await?;
                 // Not `Busy`, which would say that nothing was done.
                 let answer =
                     self.admission.hold_snapshot(user, answer).or(Err(Problem::Unavailable))?;
                 let (id, upstreams) = (known.tenure(), self.home.upstreams.clone());
                 // The snapshot is this tenure's grant of each stream, from its head on.
-                let tail = open.tail.and_then(|mode| {
-                    let heads = Frame::snapshot_heads(&answer)?;
-                    Some(Tail::frames(
-                        move || upstreams.hub(id.group),
-                        (user, id.number),
-                        heads,
-                        mode,
-                    ))
-                });
-                Ok(one(answer).chain(futures::stream::iter(tail).flatten()).boxed() as Response)
+                let heads = open.tail.and_then(|_| Frame::snapshot_heads(&answer));
+                let Some((mode, heads)) = open.tail.zip(heads) else { return Ok(one(answer)) };
+                let ticket =
+                    self.admission.admit_tail(user, heads.len()).or(Err(Problem::Unavailable))?;
+                let tail =
+                    Tail::frames(move || upstreams.hub(id.group), (user, id.number), heads, mode);
+                Ok(one(answer).chain(ticket.keep_with(tail)).boxed())
             }
             Operation::Heads => pass(Class::Live(user), request, Vec::new()).await.map(one),
             Operation::HandOff { .. } => pass(Class::Control, request, Vec::new()).await.map(one),

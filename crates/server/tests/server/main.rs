@@ -10,6 +10,7 @@ mod erasure;
 mod false_peers;
 mod former_authority;
 mod full_disks;
+mod greed;
 mod handoffs;
 mod harness;
 mod homes;

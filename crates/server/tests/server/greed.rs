@@ -1,0 +1,169 @@
+//! What one user, home or authority can make a server hold is bounded, and leaves room for others.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use guildhall_host::{Handler, Incoming, Response, Route};
+use guildhall_protocol::limits::SNAPSHOT_STREAMS_MAX;
+use guildhall_protocol::{
+    Card, Chain, Charter, Frame, Genesis, GroupId, Hint, Lookup, Operation, Policy, Problem,
+    Request, TailMode, decode, encode_versioned,
+};
+use guildhall_trunk::Up;
+
+use crate::harness::*;
+
+#[test]
+fn a_home_has_four_trunks_and_a_fifth_closes_the_oldest() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (wire, at) = (scene.wire(Some(key_of("fresh").public())), (&scene.first, 0));
+        let mut trunks = Vec::new();
+        for trunk in 0..20 {
+            trunks.push(wire.trunk(at, trunk, []).await);
+        }
+        let ended = join_all(trunks.iter_mut().map(|trunk| drain(trunk, ms(100)))).await;
+        assert_eq!(ended.iter().position(|(_, has_ended)| !has_ended), Some(16));
+        assert_eq!(scene.first.status(0).open_trunks, 4);
+    });
+}
+
+#[test]
+fn a_home_has_only_its_share_of_the_pages_in_progress() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, at) = (key_of("fresh").public(), (&scene.first, 0));
+        let mut wire = scene.wire(Some(home));
+        (wire.via, wire.is_server) = (Some(home), true);
+        let read = async |number| {
+            let page = Operation::Read(whole(scene.stream));
+            wire.call(at, &wire.ask(&key_of(&format!("reader-{number}")), page)).await
+        };
+        scene.world.set_delay(ms(20), ms(20));
+        let answers = join_all((0..2000).map(read)).await;
+        assert_eq!(answers.iter().filter(|answer| !is_busy(answer)).count(), 384);
+        assert_eq!(scene.first.fired("history_queue"), 0);
+    });
+}
+
+#[test]
+fn large_requests_that_wait_are_capped_and_hold_up_no_small_one() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (wire, at) = (scene.wire(Some(key_of("fresh").public())), (&scene.first, 0));
+        let (owner, body) = (key_of("owner"), "x".repeat(60_000));
+        let entries = |count| (0..count).map(|_| wire.entry(&owner, scene.stream, text(&body)));
+        let large = wire.submit(entries(17).collect()).to_bytes();
+        let large = encode_versioned(&Up::Pass { tenure: 0, request: large, held: Vec::new() });
+        // With no quorum, a request for a group that this replica does not hold waits.
+        let mut unknown = scene.wire(None);
+        unknown.group = GroupId([7; 32]);
+        let waits = unknown.submit(entries(17).collect());
+        scene.world.cut(scene.first.node(0).address(), scene.first.node(1).address());
+        scene.world.cut(scene.first.node(0).address(), scene.first.node(2).address());
+        let _waiting = join_all((0..300).map(|_| unknown.begin(at, &waits))).await;
+        sleep(ms(20)).await;
+        assert!(is_busy(&decode(&wire.raw(at, Route::Trunk, large).await[4..]).unwrap()));
+        let small = Request::Chain { group: wire.group, known: 0 };
+        assert!(matches!(wire.call(at, &small).await, Frame::Chain(_)));
+    });
+}
+
+#[test]
+fn one_user_has_only_so_many_tails_direct_or_at_their_home() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        let (greedy, other) = (scene.resident(&home).await, scene.resident(&home).await);
+        drop((scene.join(&greedy).await, scene.join(&other).await));
+        for (site, via) in [(&scene.first, None), (&home, Some(home.key()))] {
+            let (mut wire, at) = (scene.wire(None), (site, 0));
+            wire.via = via;
+            let tail = |user: &User| wire.ask(&user.key, open(Vec::new(), Some(TailMode::Full)));
+            let (request, mut tails) = (tail(&greedy), Vec::new());
+            for _ in 0..9 {
+                tails.extend(join_all((0..500).map(|_| wire.begin(at, &request))).await);
+                sleep(ms(100)).await;
+            }
+            assert_eq!(site.status(0).open_tails, 4096);
+            assert!(matches!(wire.call(at, &tail(&other)).await, Frame::Snapshot { .. }));
+            drop(tails);
+            sleep(ms(100)).await;
+            assert!(matches!(wire.call(at, &request).await, Frame::Snapshot { .. }));
+        }
+    });
+}
+
+#[test]
+fn an_answer_with_more_heads_than_a_snapshot_may_have_starts_no_follows() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let wire = scene.wire(None);
+        let ask = wire.ask(&key_of("owner"), open(Vec::new(), None));
+        let Frame::Snapshot { mut statement, streams } = wire.call((&scene.first, 0), &ask).await
+        else {
+            panic!("no snapshot")
+        };
+        let mut followed = |count| {
+            statement.value.heads = vec![statement.value.heads[0]; count];
+            let answer = Frame::Snapshot { statement: statement.clone(), streams: streams.clone() };
+            Frame::snapshot_heads(&answer.to_bytes()).map(|heads| heads.len())
+        };
+        assert_eq!(followed(SNAPSHOT_STREAMS_MAX), Some(SNAPSHOT_STREAMS_MAX));
+        assert_eq!(followed(SNAPSHOT_STREAMS_MAX + 1), None);
+    });
+}
+
+/// Shows any of a list of chains, and is silent about other groups.
+struct Founder(Hint, Vec<Chain>);
+
+impl Handler for Founder {
+    fn handle(self: Arc<Self>, request: Incoming) -> Response {
+        let Ok(Request::Chain { group, .. }) = Request::from_bytes(&request.body) else { panic!() };
+        let card = Card { hint: self.0.clone(), serial: 1, name: "founder".into(), web: None };
+        let part = |chain: &Chain| chain.part(0, Some(key_of("founder").sign(card)));
+        match self.1.iter().find(|chain| chain.group() == group).map(part) {
+            Some(part) => stream::iter([Frame::Chain(part).to_bytes()]).boxed(),
+            None => stream::pending().boxed(),
+        }
+    }
+}
+
+#[test]
+fn one_user_has_a_home_look_up_and_file_only_so_many_chains() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, key) = (scene.home("home").await, key_of("founder"));
+        let (greedy, other) = (scene.resident(&home).await, scene.resident(&home).await);
+        let charter = scene.owner.locate().await.unwrap().charter().clone();
+        let found = |number: usize| {
+            let charter = key_of("owner").sign(Charter { server: key.public(), ..charter.clone() });
+            let tenure = key_of(&format!("tenure-{number}")).public();
+            Chain::found(Genesis::sign(charter, tenure, &key)).unwrap()
+        };
+        let hint = Hint { server: key.public(), addresses: vec!["founder:1".into()] };
+        let founder = Arc::new(Founder(hint.clone(), (0..=2048).map(found).collect()));
+        let node = scene.world.node("founder:1");
+        node.start(Some(key.public().0));
+        node.serve(founder.clone());
+        let wire = scene.wire(None);
+        let look_up = async |user: &User, group| {
+            let (known, tenure, hints) = (0, 0, vec![hint.clone()]);
+            let lookup = Lookup { user: user.id, home: home.key(), group, known, tenure, hints };
+            wire.call((&home, 0), &Request::Lookup(user.key.sign(lookup))).await
+        };
+
+        let unknown = join_all((0..200).map(|byte| look_up(&greedy, GroupId([byte; 32])))).await;
+        assert_eq!(unknown.iter().filter(|answer| !is_busy(answer)).count(), 64);
+
+        let (last, chains) = founder.1.split_last().unwrap();
+        for chains in chains.chunks(64) {
+            let answers = join_all(chains.iter().map(|it| look_up(&greedy, it.group()))).await;
+            assert!(answers.iter().all(|answer| matches!(answer, Frame::Chain(_))));
+        }
+        assert_eq!(look_up(&greedy, last.group()).await, Frame::Problem(Problem::NotAllowed));
+        assert!(matches!(look_up(&other, last.group()).await, Frame::Chain(_)));
+        assert!(matches!(look_up(&greedy, last.group()).await, Frame::Chain(_)));
+    });
+}

@@ -1,0 +1,93 @@
+//! One budget of bytes for many tails, so that they cannot fill the link that trunks and the log need.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream, StreamExt};
+use guildhall_protocol::limits::STATUS_PERIOD;
+use guildhall_protocol::{Frame, Status};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+const BYTES_PER_CORE_S: usize = 32 << 20;
+/// So much of the budget may be saved up.
+const BURST: Duration = Duration::from_millis(500);
+
+/// Frames go in the order in which they became ready. Each tail has one waiting, so tails take turns.
+#[derive(Clone)]
+pub struct Ration {
+    bytes_per_s: f64,
+    /// When the frames so far would have been sent, with nothing saved up.
+    spent_until: Arc<Mutex<Instant>>,
+}
+
+impl Ration {
+    /// For a replica with so many `cores`.
+    pub fn new(cores: usize) -> Self {
+        let spent_until = Arc::new(Mutex::new(Instant::now()));
+        Self { bytes_per_s: (BYTES_PER_CORE_S * cores) as f64, spent_until }
+    }
+
+    /// When `bytes` more may go, unless that is now.
+    fn spend(&self, bytes: usize) -> Option<Instant> {
+        let (now, mut spent_until) = (Instant::now(), self.spent_until.lock());
+        let wait = spent_until.saturating_duration_since(now + BURST);
+        *spent_until =
+            now.max(*spent_until) + Duration::from_secs_f64(bytes as f64 / self.bytes_per_s);
+        (!wait.is_zero()).then(|| now + wait)
+    }
+
+    /// The same frames, within the budget. A long wait follows a status, so it is not taken for silence.
+    pub fn limit(self, frames: BoxStream<'static, Bytes>) -> BoxStream<'static, Bytes> {
+        let next =
+            async |(ration, mut frames, held): (Self, BoxStream<'static, Bytes>, Option<_>)| {
+                let (due, frame) = match held {
+                    Some(held) => held,
+                    None => {
+                        let frame = frames.next().await?;
+                        let due = (!Frame::is_status(&frame))
+                            .then(|| ration.spend(frame.len()))
+                            .flatten();
+                        if due.is_some_and(|due| due > Instant::now() + STATUS_PERIOD / 16) {
+                            let status = Frame::Status(Status::Idle).to_bytes();
+                            return Some((status, (ration, frames, Some((due, frame)))));
+                        }
+                        (due, frame)
+                    }
+                };
+                if let Some(due) = due {
+                    Box::pin(sleep_until(due)).await;
+                }
+                Some((frame, (ration, frames, None)))
+            };
+        stream::unfold((self, frames, None), next).boxed()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[test]
+    fn tails_share_the_budget_evenly_and_are_told_that_they_wait() {
+        guildhall_testhost::run(async {
+            let (ration, frame) = (Ration::new(1), Bytes::from(vec![0xff; 1 << 20]));
+            let read = async |_| {
+                let frames = ration.clone().limit(stream::repeat(frame.clone()).boxed());
+                let frames = frames.take_until(tokio::time::sleep(Duration::from_secs(100)));
+                let count = async |(statuses, others), frame: Bytes| match Frame::is_status(&frame)
+                {
+                    true => (statuses + 1, others),
+                    false => (statuses, others + 1),
+                };
+                frames.fold((0, 0), count).await
+            };
+            for (statuses, mebibytes) in &join_all((0..32).map(read)).await[1..] {
+                assert!((99..=101).contains(mebibytes) && statuses >= mebibytes);
+            }
+        });
+    }
+}
