@@ -3,7 +3,7 @@
 //! | Table | Header | Rows |
 //! |---|---|---|
 //! | Root | The format, the log's mark and the time | Tenures, the directory, offers, accounts |
-//! | Tenure | The charge, with the key | Its streams, its refusals |
+//! | Tenure | The charge, with the key | Its streams, its refusals, its homes' cards |
 //! | Stream | The head, the settings and the open block | Roster, bans, invites, purged ranges |
 
 mod save;
@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::save::{Saved, save};
 use self::table::{Rows, fold};
+use super::homes::HomeCard;
 use super::{Charge, FORMAT, Group, Known, Refused, TenureId, View, format1};
 use crate::history::{Archive, SavedStream, Stream};
 
@@ -41,8 +42,9 @@ type RootChanges = (
     Rows<GroupId, (u32, u64)>,
     Rows<String, PublicKey>,
 );
-/// The streams, and the refusals.
-type TenureChanges = (Rows<StreamId, ()>, Rows<(Time, Hash), (Refusal, PublicKey)>);
+/// The streams, the refusals, and the homes' cards.
+type TenureChanges =
+    (Rows<StreamId, ()>, Rows<(Time, Hash), (Refusal, PublicKey)>, Rows<PublicKey, HomeCard>);
 /// The roster, the bans, the invites, and the ends of purged ranges.
 type StreamChanges =
     (Rows<PublicKey, Member>, Rows<PublicKey, u64>, Rows<PublicKey, Invite>, Rows<u64, u64>);
@@ -138,13 +140,13 @@ fn load_group(
 ) -> Result<Group, StoreError> {
     let (mut charge, changes): (Charge, Vec<TenureChanges>) =
         table::load(&*archive.store, tenure_table(id, arrival))?;
-    let (streams, refusals): (Vec<_>, Vec<_>) = changes.into_iter().unzip();
+    let (streams, refusals, cards): (Vec<_>, Vec<_>, Vec<_>) = changes.into_iter().collect();
     for ((deadline, entry), (refusal, account)) in fold(refusals) {
         charge.refusals.insert(Refused { deadline, entry, refusal, account });
     }
     let stream = |(id, ())| Ok((id, Arc::new(load_stream(archive, &charge, id, time)?)));
     let streams = fold(streams).map(stream).collect::<Result<_, StoreError>>()?;
-    Ok(Group::with_streams(Arc::new(charge), streams))
+    Ok(Group::with_streams(Arc::new(charge), streams).with_cards(fold(cards).collect()))
 }
 
 /// The head's state root vouches for the rows that the table adds up to.

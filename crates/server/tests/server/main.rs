@@ -25,6 +25,7 @@ mod privacy;
 mod queues;
 mod recovery;
 mod refusals;
+mod retiring;
 mod slowness;
 mod timing;
 mod versions;

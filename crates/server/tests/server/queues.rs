@@ -220,9 +220,6 @@ fn homes_take_turns_by_their_members_and_fresh_keys_share_one() {
             joined_and_head(&wire.call(at, &request).await).0
         };
         join_all([&large; 30].into_iter().chain([&small; 10]).map(&join)).await;
-        // The roster is counted once someone has had to wait.
-        let resume = large.ask(&key_of("rush-0"), open(Vec::new(), None));
-        join_all((0..2 * OPENS_PER_GROUP).map(|_| large.call(at, &resume))).await;
         scene.first.each(|node| node.set_disk_delay(ms(200), ms(200)));
         let crowd = async |wires: Vec<&Wire>, after_ms| {
             sleep(ms(after_ms)).await;

@@ -52,6 +52,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         PeerRequest::Offer { order, .. } => Some(order.value.group),
         PeerRequest::Copy { tenure, .. }
         | PeerRequest::Refusals { tenure, .. }
+        | PeerRequest::Cards { tenure, .. }
         | PeerRequest::Settled { tenure }
         | PeerRequest::Fits { tenure, .. }
         | PeerRequest::Fate { tenure, .. } => Some(tenure.group),
