@@ -225,7 +225,7 @@ fn homes_take_turns_by_their_members_and_fresh_keys_share_one() {
             sleep(ms(after_ms)).await;
             join_all(wires.into_iter().cycle().take(1000).map(&join)).await
         };
-        let (first, large, small, fresh, direct) = tokio::join!(
+        let (_, large, small, fresh, direct) = tokio::join!(
             join_all([&direct; OPENS_PER_GROUP].map(&join)),
             crowd(vec![&large], 20),
             crowd(vec![&small], 20),
@@ -233,7 +233,8 @@ fn homes_take_turns_by_their_members_and_fresh_keys_share_one() {
             crowd(vec![&direct], 20),
         );
         // Of the next 1,400: three sevenths, and the rest as 30 to 10 to 1.
-        let end = first.into_iter().max().unwrap() + 1400;
+        let mut all = [&direct[..], &large, &small, &fresh].concat();
+        let end = *all.select_nth_unstable(1399).1;
         let count = |joined: Vec<u64>| joined.into_iter().filter(|at| *at <= end).count();
         let counts = [direct, large, small, fresh].map(count);
         let is_near = |(count, due): (&usize, usize)| count.abs_diff(due) <= 10;
