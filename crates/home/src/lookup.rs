@@ -5,10 +5,13 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use guildhall_machine::Known;
-use guildhall_protocol::{Frame, GroupId, Hint, Lookup, Problem, Signed};
+use guildhall_protocol::{Frame, GroupId, Hint, Lookup, Problem, PublicKey, Signed};
 use guildhall_replica::{Answer, Load};
 
 use crate::{Home, Inquiry};
+
+/// Groups that one user may bring to a replica's directory. Others can still bring theirs.
+const INTRODUCED_MAX: u32 = 2048;
 
 impl Home {
     /// The records of `group` after the first `had`, for anyone who knows its id.
@@ -51,7 +54,13 @@ impl Home {
             return Ok(found());
         }
         let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
-        self.caller_of_lookup(lookup).await?;
+        let user = self.caller_of_lookup(lookup).await?.user();
+        let _share = self.replica.admission.admit(vec![Load::Lookups(user)])?;
+        // Counted first, because the chain is filed even if the user goes away.
+        let is_new = self.replica.known(group).is_none();
+        if is_new {
+            self.introduce(user, 1)?;
+        }
         let stored = self.replica.known(group).and_then(|known| known.hint().cloned());
         // An authority that is down is already being probed, by its trunk.
         let is_probed =
@@ -61,7 +70,21 @@ impl Home {
             hints.map(|hint| self.inquire(Inquiry { hint: hint.clone(), group, least })),
         );
         while found().is_none() && answers.next().await.is_some() {}
+        if is_new && self.replica.known(group).is_none() {
+            self.introduce(user, -1)?;
+        }
         Ok(found())
+    }
+
+    /// Changes the count of groups that `user` has had this replica file, unless that is too many.
+    fn introduce(&self, user: PublicKey, change: i32) -> Result<(), Problem> {
+        let mut introduced = self.introduced.lock();
+        match introduced.get(&user).copied().unwrap_or(0).saturating_add_signed(change) {
+            0 => introduced.remove(&user),
+            count @ ..=INTRODUCED_MAX => introduced.insert(user, count),
+            _ => return Err(Problem::NotAllowed),
+        };
+        Ok(())
     }
 
     /// The chain that a user of this home asks for, which may take a call to their hints.
