@@ -110,6 +110,7 @@ export class Replica {
 
 export interface Server {
   name: string;
+  directory: string;
   /** `KEY@ADDRESSES` */
   hint: string;
   replicas: Replica[];
@@ -135,5 +136,5 @@ export async function startServer(root: string, name: string, size: 1 | 3, note:
   const replicas = numbers.map((at) => new Replica(directory, `${name} ${at}`, at, first + size + at, note));
   for (const replica of replicas) replica.start();
   await Promise.all(replicas.map((replica) => replica.serving()));
-  return { name, hint, replicas };
+  return { name, directory, hint, replicas };
 }

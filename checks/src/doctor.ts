@@ -36,6 +36,28 @@ function mistrial(facts: Fact[], setting: string, outcome = "served"): void {
 }
 
 export const DOCTORS: Record<RuleName, Doctor> = {
+  nothingFalseIsAccepted(facts) {
+    const { got } = some(only(facts, "ordeal").find(({ act, error }) => act === "history" && error === null));
+    const at = got.findIndex((commit) => commit.endsWith("withheld"));
+    got[at] = some(got[at]).replace("withheld", "mark-0000000000000000");
+  },
+  usersGetAroundALyingHome(facts) {
+    some(only(facts, "ordeal")[0]).error = "Unreachable";
+  },
+  aHomeReadsOnlyAsItsMembers(facts) {
+    mistrial(facts, "past a kick", "read");
+  },
+  replaysChangeNothing(facts) {
+    mistrial(facts, "every request again", "1 more commits");
+  },
+  aFormerAuthorityIsPowerless(facts) {
+    mistrial(facts, "a circle made later", "read");
+  },
+  lootIsItsMembersOwn(facts, { streams }) {
+    // The creation of a circle that it did get commits of, which lies below every member's floor.
+    const loot = some(only(facts, "loot").find(({ runs }) => streams.get(runs[0]?.stream ?? "")?.isCircle));
+    loot.runs = [{ ...some(loot.runs[0]), start: 0, count: 1 }];
+  },
   receiptsKept(facts) {
     const { stream, receipt } = receipted(facts);
     some(only(facts, "history").find((history) => history.stream === stream)).slots.length = some(receipt).position;

@@ -62,6 +62,11 @@ export class Founder {
     return new Founder(profile, (await command("invite", "create", group)).link);
   }
 
+  /** The same owner, who finds the group by another link. */
+  at(link: string): Founder {
+    return new Founder(this.profile, link);
+  }
+
   seenBy(key: SecretKey, transport: Transport = new PinnedTransport()): Group {
     return new Client({ key, transport }).group(this.id, parseLink(this.link).hints);
   }

@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { SecretKey } from "guildhall";
 import { Dice } from "./dice.js";
+import { Besieger, type Dishonest } from "./dishonest/besieger.js";
 import { type Habits, memberHabits, ownerHabits } from "./habits.js";
 import { noteEveryLie, slotOf } from "./observe.js";
 import { must, run } from "./program.js";
@@ -20,6 +21,8 @@ export interface Orders {
   /** The first authority, which is some members' home as well. */
   first: string;
   home: string;
+  /** If set, the first authority lies to some of its users, and pries. */
+  dishonest?: Dishonest;
 }
 
 const RETENTION_S = 8;
@@ -61,7 +64,7 @@ async function readEverything({ group, circles, note }: World, owner: User, prof
 
 const orders: Orders = JSON.parse(process.argv[2] ?? "");
 const note = recorder(orders.record);
-noteEveryLie(note);
+if (!orders.dishonest) noteEveryLie(note);
 const { world, key, scarceLink } = await found(orders, note);
 const owner = new User(world, { key });
 const members: User[] = [];
@@ -70,6 +73,13 @@ for (const home of [orders.home, orders.home, orders.first, undefined, undefined
   if (home) await member.client.register(member.id.slice(0, 12));
   members.push(member);
 }
+const besieger = orders.dishonest && (await Besieger.of(orders.dishonest, world, orders.seed));
+const lodgers = besieger
+  ? [0, 1, 2].map(() => new User(world, { home: besieger.liar.hint, spotCheckAfterMs: 2000 }))
+  : [];
+for (const lodger of lodgers) await lodger.client.register(lodger.id.slice(0, 12));
+members.push(...lodgers);
+besieger?.beginLying(new Dice(`${orders.seed} lies`));
 const ids = members.map(({ id }) => id);
 const send = await shellUser(world, `${orders.profile}-shell`, orders.home);
 const witnesses = [0, 1, 2].map((replica) => new User(world, { key, replica }));
@@ -94,7 +104,13 @@ async function visit(link: string): Promise<void> {
 
 const lives = [
   live(owner, "owner", 100, (dice) => ownerHabits(owner, ids, world, dice)),
-  ...members.map((user, at) => live(user, `member ${at}`, 500, (dice) => memberHabits(user, ids, world, dice))),
+  ...members.map((user, at) =>
+    live(user, `member ${at}`, 500, (dice) => [
+      ...memberHabits(user, ids, world, dice),
+      ...(besieger && lodgers.includes(user) ? besieger.lodgerHabits(user, dice) : []),
+    ]),
+  ),
+  ...(besieger ? [live(owner, "spy", 80, (dice) => besieger.spyHabits(owner, [owner.id, ...ids], dice))] : []),
   // Each asks one replica only, so that a stale replica cannot hide behind a quicker one.
   ...witnesses.map((user, at) => live(user, `witness ${at}`, 600, () => [[1, () => user.snapshot()]])),
   live(owner, "newcomers", 3000, (dice) => [[1, () => visit(dice.pick([world.link, scarceLink]))]]),

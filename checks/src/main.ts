@@ -1,38 +1,24 @@
 // Runs real servers under load and faults, then judges the record. See "A check from outside" in docs/promises.md.
 
-import { fork } from "node:child_process";
-import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { basename, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import { parseHint } from "guildhall";
 import { startServer } from "./cluster.js";
 import { Dice } from "./dice.js";
+import { STORIES, siege, tellStories } from "./dishonest/all.js";
 import { Saboteur } from "./faults.js";
 import type { Orders } from "./load.js";
-import { owned } from "./program.js";
+import { start, startLoad } from "./processes.js";
 import { now, readRecord, recorder } from "./record.js";
 import { report } from "./report.js";
-import { UPGRADE_RULES, upgrade } from "./upgrade.js";
+import { RULES_OF } from "./rules.js";
+import { upgrade } from "./upgrade.js";
 
 /** The promised 35 s, after the last retention purge, with time to rewrite files. */
 const ERASURE_MS = 52_000;
-
-function start(file: string, orders: unknown) {
-  const child = owned(fork(new URL(file, import.meta.url), [JSON.stringify(orders)]));
-  const ended = once(child, "exit").then(([code]) => {
-    if (code !== 0) throw new Error(`${file} ended with ${code}`);
-  });
-  return { child, ended };
-}
-
-async function startLoad(file: string, orders: Orders) {
-  const { child, ended } = start(file, orders);
-  const [group] = await once(child, "message");
-  return { group: group as string, profile: orders.profile, ended, stop: () => child.send("stop") };
-}
 
 async function exercise(root: string, record: string, seed: string, seconds: number): Promise<void> {
   const note = recorder(record);
@@ -57,25 +43,50 @@ async function exercise(root: string, record: string, seed: string, seconds: num
   }
 }
 
-const { values } = parseArgs({
+const PARTS = ["faults", "stories", "siege"];
+
+const { values, positionals } = parseArgs({
+  allowPositionals: true,
   options: {
     seed: { type: "string", default: `${Date.now() % 100_000}` },
     seconds: { type: "string", default: "60" },
+    story: { type: "string", multiple: true },
     record: { type: "string" },
     "upgrade-from": { type: "string" },
   },
 });
-const older = values["upgrade-from"];
-const rules = older ? UPGRADE_RULES : undefined;
-if (values.record) process.exit(report(readRecord(values.record), rules) ? 0 : 1);
+const { seed, "upgrade-from": older } = values;
 const seconds = Number(values.seconds);
 if (!(seconds >= 30 && seconds <= 600)) throw new RangeError("--seconds takes 30 to 600");
+const unknown = [
+  ...positionals.filter((name) => !PARTS.includes(name)),
+  ...(values.story ?? []).filter((name) => !(name in STORIES)),
+];
+if (unknown.length > 0)
+  throw new RangeError(`${unknown} is no part (${PARTS.join(", ")}) or story (${Object.keys(STORIES).join(", ")})`);
 
-const root = mkdtempSync(join(tmpdir(), "guildhall-check-"));
-const record = join(root, "record.jsonl");
-console.log(`Seed ${values.seed}. The record and the servers' logs stay in ${root} unless all is well.`);
-if (older) await upgrade(root, recorder(record), new Dice(values.seed), older);
-else await exercise(root, record, values.seed, seconds);
-const passed = report(readRecord(record), rules);
-if (passed) rmSync(root, { recursive: true });
+const PLANS: Record<string, (root: string, record: string) => Promise<void>> = {
+  faults: (root, record) => exercise(root, record, seed, seconds),
+  stories: (root, record) => tellStories(root, record, seed, values.story ?? Object.keys(STORIES)),
+  siege: (root, record) => siege(root, record, seed, seconds),
+  upgrade: (root, record) => upgrade(root, recorder(record), new Dice(seed), older ?? ""),
+};
+
+/** The record's name tells which part made it. */
+function passes(record: string): boolean {
+  const rules = RULES_OF[basename(record, ".jsonl")];
+  if (!rules) throw new RangeError("a record must keep the name of its part");
+  return report(readRecord(record), rules);
+}
+
+if (values.record) process.exit(passes(values.record) ? 0 : 1);
+let passed = true;
+for (const part of older ? ["upgrade"] : positionals.length > 0 ? positionals : PARTS) {
+  const root = mkdtempSync(join(tmpdir(), "guildhall-check-"));
+  const record = join(root, `${part}.jsonl`);
+  console.log(`\n== ${part}, seed ${seed}. The record and the servers' logs stay in ${root} unless all is well.`);
+  await PLANS[part]?.(root, record);
+  if (passes(record)) rmSync(root, { recursive: true });
+  else passed = false;
+}
 process.exit(passed ? 0 : 1);

@@ -20,7 +20,7 @@ const EMPTY: State = {
   retentionS: null,
 };
 const RANKS = ["Member", "Moderator", "Owner"];
-const LEAST_RANK: Record<string, number> = { Message: 0, Leave: 0, Retract: 0, SetRole: 2 };
+const LEAST_RANK: Record<string, number> = { Message: 0, Leave: 0, Retract: 0, SetProfile: 0, SetRole: 2 };
 export const BY_TENURE = ["Removal", "Expire", "Seal", "HandoffAborted", "Upgrade", "Close"];
 
 /** Why a user's entry would be refused in this state, or null. */
@@ -41,6 +41,7 @@ export function refusal(
   if (kind === "Accept") return roster.has(author) ? "AlreadyMember" : invites.has(author) ? null : "InviteInvalid";
   if (!roster.has(author)) return "NoAccess";
   if (rank(author) < (LEAST_RANK[kind] ?? 1)) return "NotAllowed";
+  if (kind === "SetProfile") return inCircle ? "Misplaced" : null;
   if (kind === "Offer") return roster.has(user) ? "AlreadyMember" : bans.has(user) ? "Banned" : null;
   if (kind === "Unban") return bans.has(user) ? null : "NoSuchTarget";
   if ((kind === "Kick" || kind === "SetRole") && !roster.has(user)) return "NoSuchTarget";

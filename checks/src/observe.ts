@@ -13,7 +13,9 @@ export function deedOf(content: Content): Deed {
     case "Create":
       return { kind, full: content.history === "Full" };
     case "Join":
-      return { kind, invite: content.invite };
+      return { kind, invite: content.invite, home: content.profile.home };
+    case "SetProfile":
+      return { kind, home: content.value.home };
     case "Invite":
       return { kind, invite: content.key, uses: content.terms.uses };
     case "Seal":

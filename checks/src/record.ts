@@ -9,6 +9,8 @@ export interface Deed {
   mark?: string;
   user?: string;
   server?: string;
+  /** The home that the author names from here on. */
+  home?: string | null;
   role?: string;
   invite?: string;
   uses?: number | null;
@@ -84,13 +86,48 @@ interface EdgeKinds {
   /** What each of one reader's requests for a snapshot of `bytes` got, while none of them was read. */
   hoard: { bytes: number; answers: string[] };
   trial: {
-    story: "restore" | "door" | "entry" | "heir" | "hoard" | "restart" | "status" | "secret";
+    story:
+      | "restore"
+      | "door"
+      | "entry"
+      | "heir"
+      | "hoard"
+      | "restart"
+      | "status"
+      | "secret"
+      | "prying"
+      | "replay"
+      | "former";
     setting: string;
     outcome: string;
   };
 }
 
-interface Kinds extends LargeKinds, EdgeKinds {
+/** What dishonest servers did and got. */
+interface DishonestKinds {
+  /** One act of a user whose home `played` a trick so many times, and what the owner reads of the same. */
+  ordeal: {
+    trick: string;
+    client: string;
+    act: string;
+    played: number;
+    got: string[];
+    error: string | null;
+    truth: string[];
+  };
+  lie: { what: string };
+  /** One frame that an honest server sent to a dishonest one. */
+  loot: {
+    server: string;
+    end: number;
+    marks: string[];
+    circles: string[];
+    runs: { stream: string; start: number; count: number }[];
+    grants: { user: string; stream: string; floor: number }[];
+  };
+}
+
+interface Kinds extends LargeKinds, EdgeKinds, DishonestKinds {
   /** With neither receipt nor refusal, the outcome is unknown. */
   write: Asked & { stream: string; salt: string | null; deed: Deed; receipt?: Place; refusal?: string };
   snapshot: Asked & { group: string; streams: StreamValues[] };

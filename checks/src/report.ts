@@ -1,7 +1,7 @@
 import { DOCTORS, NoCase } from "./doctor.js";
 import { Model } from "./model.js";
 import { type Fact, only } from "./record.js";
-import { judge, RULES, type RuleName } from "./rules.js";
+import { judge, type RuleName } from "./rules.js";
 
 function tally(words: readonly string[]): string {
   const counts = new Map<string, number>();
@@ -21,12 +21,13 @@ function verdictOnceDoctored(name: RuleName, model: Model): string {
 }
 
 /** Prints what happened and each rule's verdict. A rule passes only if it also fails on its doctored record. */
-export function report(facts: readonly Fact[], names = Object.keys(RULES) as RuleName[]): boolean {
+export function report(facts: readonly Fact[], names: readonly RuleName[]): boolean {
   const slots = only(facts, "history").flatMap((history) => history.slots);
   console.log(`Faults: ${tally(only(facts, "fault").map(({ what }) => what))}`);
   console.log(`Commits: ${tally(slots.map(({ entry }) => entry?.deed.kind ?? "withheld"))}`);
   console.log(`Refusals: ${tally(only(facts, "write").flatMap(({ refusal }) => refusal ?? []))}`);
   console.log(`Problems: ${tally(only(facts, "problem").map(({ problem }) => problem))}`);
+  console.log(`Lies: ${tally(only(facts, "lie").map(({ what }) => what))}`);
   console.log(`Record: ${tally(facts.map(({ kind }) => kind))}\n`);
   const model = new Model(facts);
   let passed = true;

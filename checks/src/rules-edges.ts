@@ -6,7 +6,7 @@ import { only } from "./record.js";
 const SNAPSHOT_BYTES_MAX = 12 << 20;
 const UNSENT_BYTES_MAX = 24 << 20;
 
-function outcomes(story: string, promised: Record<string, readonly string[]>): Rule {
+export function outcomes(story: string, promised: Record<string, readonly string[]>): Rule {
   return ({ facts }, expect) => {
     for (const fact of only(facts, "trial"))
       if (fact.story === story) expect(promised[fact.setting]?.includes(fact.outcome), fact);

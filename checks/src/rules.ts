@@ -1,6 +1,7 @@
 // The promises, as rules over a record. Those of sessions, of the large group and of the edges have files of their own.
 
 import { isDeepStrictEqual as equal } from "node:util";
+import { DISHONEST_RULES, SIEGE_RULES } from "./dishonest/rules.js";
 import { BY_TENURE, covers, entryName, type Model, type Rule, refusal, type State } from "./model.js";
 import { type Fact, only, type Slot } from "./record.js";
 import { EDGE_RULES } from "./rules-edges.js";
@@ -336,8 +337,28 @@ export const RULES = {
   ...secret,
   ...oneHistory,
   ...EDGE_RULES,
+  ...DISHONEST_RULES,
+  ...SIEGE_RULES,
 };
 export type RuleName = keyof typeof RULES;
+
+const names = (...sets: object[]) => sets.flatMap(Object.keys) as RuleName[];
+/** These look at disks, or at bytes and timing that a lying home is free to choose. */
+const NOT_UNDER_SIEGE = ["wiresCarryNoSecrets", "purgedIsNotSent", "disksHoldOnlyLiveMessages", "noGroupIsStopped"];
+
+/** By which each part of the check is judged. */
+export const RULES_OF: Record<string, RuleName[]> = {
+  faults: names(saved, whole, OPENING_RULES, TAIL_RULES, LARGE_RULES, secret, oneHistory, EDGE_RULES),
+  stories: [...names(DISHONEST_RULES), "noLiesOrCrashes"],
+  siege: [
+    ...names(saved, whole, OPENING_RULES, secret, oneHistory, SIEGE_RULES).filter(
+      (it) => !NOT_UNDER_SIEGE.includes(it),
+    ),
+    "removalsAreTrue",
+    "skimsMissNoMessage",
+  ],
+  upgrade: [...names(LARGE_RULES), "noGroupIsStopped", "noLiesOrCrashes"],
+};
 
 export function judge(name: RuleName, model: Model): { cases: number; failures: unknown[] } {
   const verdict = { cases: 0, failures: [] as unknown[] };

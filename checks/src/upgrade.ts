@@ -11,10 +11,6 @@ import { LargeGroup } from "./large.js";
 import { noteEveryLie } from "./observe.js";
 import { must, run, useProgram } from "./program.js";
 import { type Note, now } from "./record.js";
-import type { RuleName } from "./rules.js";
-import { LARGE_RULES } from "./rules-large.js";
-
-export const UPGRADE_RULES = [...Object.keys(LARGE_RULES), "noGroupIsStopped", "noLiesOrCrashes"] as RuleName[];
 
 const SETTLE_LIMIT_MS = 45_000;
 

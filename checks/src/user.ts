@@ -37,6 +37,13 @@ export function message(padding = 0): Content {
   return { kind: "Message", content_type: "text/plain", body: Buffer.from(newMark() + " ".repeat(padding)) };
 }
 
+interface Traits {
+  key?: SecretKey;
+  home?: string | undefined;
+  replica?: number;
+  spotCheckAfterMs?: number;
+}
+
 export class User {
   readonly id: string;
   readonly client: Client;
@@ -48,11 +55,17 @@ export class User {
 
   constructor(
     private readonly world: World,
-    { key = new SecretKey(), home, replica }: { key?: SecretKey; home?: string | undefined; replica?: number } = {},
+    { key = new SecretKey(), home, replica, spotCheckAfterMs = 60_000 }: Traits = {},
   ) {
     this.id = key.public;
     const transport = tapped(this.id, world.circles, world.note, replica);
-    this.client = new Client({ key, transport, timeLimitMs: 8000, ...(home ? { home: parseHint(home) } : {}) });
+    this.client = new Client({
+      key,
+      transport,
+      timeLimitMs: 8000,
+      spotCheckAfterMs,
+      ...(home ? { home: parseHint(home) } : {}),
+    });
     this.group = this.client.group(world.group, parseLink(world.link).hints);
   }
 

@@ -1,0 +1,58 @@
+// The stories of dishonest servers, and the load that one of them besieges.
+
+import { join } from "node:path";
+import { parseHint } from "guildhall";
+import { type Server, startServer } from "../cluster.js";
+import { Dice } from "../dice.js";
+import { Saboteur } from "../faults.js";
+import { start, startLoad } from "../processes.js";
+import { must } from "../program.js";
+import { now, recorder } from "../record.js";
+import { formerAuthority } from "./former.js";
+import { LYING_HOME } from "./lying-home.js";
+import { NOSY_HOME } from "./nosy-home.js";
+import type { Orders } from "./story.js";
+
+export const STORIES = { ...LYING_HOME, ...NOSY_HOME, formerAuthority };
+export type StoryName = keyof typeof STORIES;
+
+const placeOf = ({ directory, hint }: Server) => ({ directory, hint });
+
+export async function tellStories(root: string, record: string, seed: string, names: readonly string[]) {
+  const note = recorder(record);
+  const [keep, den] = [await startServer(root, "keep", 3, note), await startServer(root, "den", 1, note)];
+  const tell = async (story: StoryName) => {
+    const began = now();
+    const orders: Orders = { story, root, record, seed, keep: placeOf(keep), den: placeOf(den) };
+    await start("dishonest/story.ts", orders).ended.catch((error) =>
+      note({ kind: "trouble", what: `${story}: ${error}` }),
+    );
+    note({ kind: "fault", what: story, start: began, end: now() });
+  };
+  await Promise.all((names as StoryName[]).map(tell));
+  await Promise.all([...keep.replicas, ...den.replicas].map((replica) => replica.stop()));
+}
+
+/** Two groups begin at `ash`, which hands them on and then turns dishonest. It stays the home of some members. */
+export async function siege(root: string, record: string, seed: string, seconds: number): Promise<void> {
+  const note = recorder(record);
+  const [ember, frost] = [await startServer(root, "ember", 3, note), await startServer(root, "frost", 3, note)];
+  const [ash, hearth] = [await startServer(root, "ash", 3, note), await startServer(root, "hearth", 1, note)];
+  const dishonest = { directory: ash.directory, hint: ash.hint, targets: [ember.hint, frost.hint] };
+  const loads = await Promise.all(
+    [ember, frost].map(async ({ name, hint }) => {
+      const profile = join(root, `owner-${name}`);
+      const orders = { seed: seed + name, record, profile, first: ash.hint, home: hearth.hint, dishonest };
+      const load = await startLoad("load.ts", orders);
+      await must("--profile", profile, "handoff", load.group, hint);
+      note({ kind: "order", group: load.group, server: parseHint(hint).server, code: 0 });
+      return load;
+    }),
+  );
+  const saboteur = new Saboteur(new Dice(seed), note, now() + seconds * 1000);
+  await saboteur.prepare([ember, frost]);
+  await Promise.all([saboteur.harass([ember, frost], loads), saboteur.harassHome(hearth)]);
+  for (const load of loads) load.stop();
+  await Promise.all(loads.map(({ ended }) => ended));
+  await Promise.all([ember, frost, ash, hearth].flatMap(({ replicas }) => replicas.map((replica) => replica.stop())));
+}

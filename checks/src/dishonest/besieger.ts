@@ -1,0 +1,80 @@
+// What the dishonest server does to one group's load: it lies to its own users, and pries at both honest servers.
+
+import { type Hint, parseHint } from "guildhall";
+import { Dice } from "../dice.js";
+import type { Habits } from "../habits.js";
+import type { User, World } from "../user.js";
+import { Liar } from "./liar.js";
+import { bare, Spy } from "./spy.js";
+import { FALSE_ANSWERS, FALSE_TAILS, STALLED_TAILS, STALLS, type Trick } from "./tricks.js";
+
+export interface Dishonest {
+  directory: string;
+  hint: string;
+  /** The servers that the group goes to and fro between. */
+  targets: string[];
+}
+
+export class Besieger {
+  private spies: Spy[] = [];
+
+  private constructor(
+    readonly liar: Liar,
+    private readonly targets: readonly Hint[],
+    private readonly world: World,
+  ) {}
+
+  static async of({ targets, ...server }: Dishonest, world: World, seed: string): Promise<Besieger> {
+    return new Besieger(await Liar.before(server, new Dice(`${seed} liar`)), targets.map(parseHint), world);
+  }
+
+  /** It lies on about one call in five, and on every other tail. It goes on after the load has stopped. */
+  beginLying(dice: Dice): void {
+    const tails = Object.entries<Trick>({ ...FALSE_TAILS, ...STALLED_TAILS });
+    const others = Object.entries<Trick>({ ...FALSE_ANSWERS, ...STALLS });
+    this.liar.trickFor = (_, asked) => {
+      if (dice.below(asked === "Tail" ? 2 : 5) > 0) return undefined;
+      const [what, trick] = dice.pick(asked === "Tail" ? tails : others);
+      this.world.note({ kind: "lie", what });
+      return trick;
+    };
+  }
+
+  /** A user who has caught it goes direct until they start again. They also move away from it, and back. */
+  lodgerHabits(user: User, dice: Dice): Habits {
+    const move = () => {
+      const home = dice.below(3) === 0 ? null : this.liar.mock.key.public;
+      return user.write(this.world.group, { kind: "SetProfile", value: { name: "", home } });
+    };
+    return [
+      [14, () => user.resume()],
+      [5, move],
+    ];
+  }
+
+  /** The owner's knowledge stands in for good guesses at tenures and positions. */
+  spyHabits(owner: User, users: readonly string[], dice: Dice): Habits {
+    const { group, circles, note } = this.world;
+    const addresses = this.targets.flatMap(({ addresses }) => addresses);
+    this.spies = addresses.map((address) => new Spy(this.liar.mock, address, group, circles, note));
+    const tenure = () => Math.max(0, (owner.group.chain?.current.number ?? 0) - dice.pick([0, 0, 0, 0, 1]));
+    const near = (stream: string) =>
+      Math.max(0, (owner.heads.get(stream) ?? 0) + 2 - dice.pick([0, 1, 3, 10, 40, 9999]));
+    const anywhere = (act: (spy: Spy) => Promise<unknown>) => async () => {
+      for (const spy of this.spies) if (dice.below(2) === 0) void act(spy);
+    };
+    const backfill = (spy: Spy) => {
+      const stream = dice.pick([group, ...circles]);
+      return spy.backfill(tenure(), stream, dice.pick(users), near(stream));
+    };
+    const replay = async (spy: Spy) => {
+      const { requests } = this.liar;
+      if (requests.length > 0) await spy.pass(tenure(), bare(dice.pick(requests)));
+    };
+    return [
+      [2, anywhere((spy) => spy.follow(tenure(), users, near))],
+      [8, anywhere(backfill)],
+      [6, anywhere(replay)],
+    ];
+  }
+}

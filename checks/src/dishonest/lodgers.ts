@@ -1,0 +1,132 @@
+// The same acts by a user of the TypeScript client and by one of the command line. Each act starts from stored state.
+
+import { spawn } from "node:child_process";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { Client, type Commit, type Group, parseHint } from "guildhall";
+import { PinnedTransport } from "guildhall/node";
+import { QuickKey } from "../founder.js";
+import { must, owned, program, run } from "../program.js";
+import { marksIn } from "../record.js";
+
+/** A home that says "wait" may use 85% of this. */
+export const TIME_LIMIT_S = 12;
+
+/** A commit as an application would show it. */
+export function shown({ position, id, entry }: Commit): string {
+  const content = entry?.content;
+  const text = content?.kind === "Message" ? (marksIn(Buffer.from(content.body))[0] ?? "false text") : "-";
+  return `${position} ${id} ${content ? text : "withheld"}`;
+}
+
+function shownLine({ position, id, kind, text }: Record<string, string>): string {
+  return `${position} ${id} ${kind === "withheld" ? kind : (text ?? "-")}`;
+}
+
+/** An act that fails throws. */
+export interface Lodger {
+  readonly client: "TypeScript" | "the command line";
+  readonly id: string;
+  join(link: string): Promise<unknown>;
+  /** Gives the receipt's position and id. */
+  send(group: string, stream: string, text: string): Promise<string>;
+  history(group: string, stream: string): Promise<string[]>;
+  roster(group: string): Promise<string[]>;
+  circles(group: string): Promise<string[]>;
+  /** Returns once it has caught up. Later commits go to `hear`, and so does an error that ends the tail. */
+  tail(group: string, hear: (stream: string | null, commit: string) => void, signal: AbortSignal): Promise<void>;
+}
+
+export async function libraryLodger(_root: string, home: string): Promise<Lodger> {
+  const [key, saved] = [new QuickKey(), new Map<string, string>()];
+  const options = { key, home: parseHint(home), timeLimitMs: TIME_LIMIT_S * 1000, spotCheckAfterMs: 1000 };
+  const transport = new PinnedTransport();
+  const client = () => new Client({ ...options, transport });
+  const open = (group: string): Group => client().restore(saved.get(group) ?? "");
+  await client().register(key.public.slice(0, 12));
+  return {
+    client: "TypeScript",
+    id: key.public,
+    async join(link) {
+      const { group, session } = await client().join(link, { screen: 2 });
+      session.close();
+      saved.set(group.id, group.save());
+    },
+    async send(group, stream, text) {
+      const { position, id } = await open(group).sendText(stream, text);
+      return `${position} ${id}`;
+    },
+    async history(group, stream) {
+      const commits: string[] = [];
+      for await (const page of open(group).pages(stream)) commits.push(...page.map(shown));
+      return commits;
+    },
+    async roster(group) {
+      const users: string[] = [];
+      for await (const [user] of open(group).list(group, "Roster")) users.push(user);
+      return users.sort();
+    },
+    async circles(group) {
+      const { streams } = await open(group).snapshot();
+      return streams.flatMap(({ state: { head } }) => (head.stream === group ? [] : head.stream)).sort();
+    },
+    async tail(group, hear, signal) {
+      const session = await open(group).resume({ screen: 0, signal });
+      await new Promise<void>((caughtUp) => {
+        const listen = async () => {
+          for await (const event of session) {
+            if (event.kind === "CaughtUp") caughtUp();
+            if (event.kind === "Commits") for (const commit of event.commits) hear(event.stream, shown(commit));
+          }
+        };
+        listen()
+          .catch((error: Error) => hear(null, `${error.constructor.name}: ${error.message}`))
+          .finally(caughtUp);
+      });
+    },
+  };
+}
+
+let profiles = 0;
+
+export async function shellLodger(root: string, home: string): Promise<Lodger> {
+  const profile = join(root, `lodger-${process.pid}-${profiles++}`);
+  const common = ["--json", "--profile", profile, "--timeout", `${TIME_LIMIT_S}s`];
+  const command = async (...words: string[]): Promise<Record<string, string>[]> => {
+    const { code, output, errors } = await run(...common, ...words);
+    if (code !== 0) throw new Error(`exit ${code}: ${errors}`);
+    return output.split("\n").flatMap((line) => (line ? JSON.parse(line) : []));
+  };
+  const place = (group: string, stream: string) => (stream === group ? group : `${group}/${stream}`);
+  await command("register", home, `shell-${process.pid}-${profiles}-${Math.random()}`);
+  return {
+    client: "the command line",
+    id: await must("--profile", profile, "key", "show"),
+    join: (link) => command("join", link),
+    async send(group, stream, text) {
+      const [receipt] = await command("send", place(group, stream), text);
+      return `${receipt?.position} ${receipt?.id}`;
+    },
+    history: async (group, stream) => (await command("history", place(group, stream))).map(shownLine),
+    roster: async (group) => (await command("roster", group)).map(({ user }) => `${user}`).sort(),
+    circles: async (group) => (await command("circle", "list", group)).map((it) => `${it.stream ?? it.circle}`).sort(),
+    tail: (group, hear, signal) =>
+      new Promise((caughtUp) => {
+        const tail = owned(spawn(program, [...common, "tail", group, "-n", "0"]));
+        let errors = "";
+        signal.addEventListener("abort", () => tail.kill());
+        tail.stderr.on("data", (text) => {
+          errors += text;
+        });
+        tail.once("close", (code) => {
+          if (!signal.aborted) hear(null, `exit ${code}: ${errors}`);
+          caughtUp();
+        });
+        createInterface(tail.stdout).on("line", (text) => {
+          const line = JSON.parse(text);
+          if (line.event === "caught_up") caughtUp();
+          if (line.kind) hear(line.stream, shownLine(line));
+        });
+      }),
+  };
+}

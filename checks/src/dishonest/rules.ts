@@ -1,0 +1,112 @@
+// The rules for dishonest servers.
+
+import { isDeepStrictEqual as equal } from "node:util";
+import type { Rule, Stream } from "../model.js";
+import { only } from "../record.js";
+import { outcomes } from "../rules-edges.js";
+
+/** The times between which the state after `first..last` can have been the stream's. */
+function span({ notBefore, knownBy }: Stream, first: number, last = first) {
+  return { start: notBefore[first] ?? Infinity, end: knownBy[last + 1] ?? Infinity };
+}
+
+/** Each user's stays at `server`: from the entry that names it to the one that names another, or removes them. */
+function stays(hall: Stream, server: string) {
+  const [open, all] = [new Map<string, number>(), [] as { user: string; start: number; end: number }[]];
+  for (const { position, entry } of hall.history.slots) {
+    const home = entry?.deed.home;
+    for (const [user, first] of open) {
+      if (hall.at(position).roster.has(user) && (entry?.author !== user || home === undefined || home === server))
+        continue;
+      all.push({ user, ...span(hall, first, position - 1) });
+      open.delete(user);
+    }
+    if (entry && home === server && !open.has(entry.author)) open.set(entry.author, position);
+  }
+  return [...all, ...[...open].map(([user, first]) => ({ user, ...span(hall, first, Infinity) }))];
+}
+
+export const DISHONEST_RULES = {
+  nothingFalseIsAccepted({ facts }, expect) {
+    for (const fact of only(facts, "ordeal")) {
+      const { got, truth, error } = fact;
+      expect(error === null ? equal(got, truth) : got.every((it) => truth.includes(it)), fact);
+    }
+  },
+  usersGetAroundALyingHome({ facts }, expect) {
+    for (const { got, truth, ...fact } of only(facts, "ordeal")) expect(fact.error === null && fact.played > 0, fact);
+  },
+  aHomeReadsOnlyAsItsMembers: outcomes("prying", {
+    "its own member's circle": ["read"],
+    "below its member's floor": ["not read"],
+    "a circle of others' members": ["not read"],
+    "past a kick": ["not read"],
+    "past a ban from the group": ["not read"],
+    "past a move to another home": ["not read"],
+    "past a return with no home": ["not read"],
+    "a hidden circle and an absent one, for its own member": ["the same"],
+    "a hidden circle and an absent one, for another's member": ["the same"],
+  }),
+  replaysChangeNothing: outcomes("replay", {
+    "every request again": ["0 more commits"],
+    "every request again, in the next tenure": ["0 more commits"],
+    // 7 leaves the outcome open, and 6 says that nothing changed.
+    "the home's copy of a failed order": [
+      "exit 6, then it stays",
+      "exit 7, then it stays",
+      "exit 7, then it is handed off",
+    ],
+    "the home's copy of a failed order, which it never got": ["exit 6, then it stays"],
+    "a failed order, after another": ["exit 6, then it stays"],
+  }),
+  aFormerAuthorityIsPowerless: outcomes("former", {
+    "what its own members may read": ["read"],
+    "a circle that it once held": ["not read"],
+    "a circle made later": ["not read"],
+    "a user of an honest home": ["the true history"],
+    "a newcomer with an old link and an honest home": ["the true history"],
+    "its own user, who knows of the handoff": ["the true history"],
+    "its own newcomer, with a new link": ["the true history"],
+    "a refusal by its old key": ["the true history"],
+    "its own user, who was away and has a second source": ["it finds the new tenure"],
+  }),
+} satisfies Record<string, Rule>;
+
+export const SIEGE_RULES = {
+  /** A server may be sent a commit only if, at one moment, some user both had it as their home and could read that. */
+  lootIsItsMembersOwn({ facts, streams, marks }, expect) {
+    const known = new Map<string, ReturnType<typeof stays>>();
+    for (const { server, end, ...loot } of only(facts, "loot")) {
+      const lodgers = ({ history: { group } }: Stream) => {
+        const hall = streams.get(group);
+        if (!known.has(group + server)) known.set(group + server, hall ? stays(hall, server) : []);
+        return (known.get(group + server) ?? []).map((stay) => ({ ...stay, end: Math.min(stay.end, end) }));
+      };
+      const mayRead = (stream: Stream | undefined, position: number) =>
+        stream &&
+        lodgers(stream).some(
+          (stay) => (stream.notBefore[position] ?? Infinity) <= stay.end && stream.mayRead(stay, position),
+        );
+      for (const { stream, start, count } of loot.runs)
+        for (let at = start; at < start + count; at++) expect(mayRead(streams.get(stream), at), { stream, at, end });
+      for (const mark of loot.marks) {
+        const place = marks.get(mark);
+        if (place) expect(mayRead(place.stream, place.position), { mark, position: place.position, end });
+      }
+      for (const grant of loot.grants) {
+        const stream = streams.get(grant.stream);
+        const held = (stay: ReturnType<typeof stays>[number]) =>
+          stay.user === grant.user &&
+          stream?.during(stay).some(({ roster }) => roster.get(grant.user)?.floor === grant.floor);
+        expect(stream && lodgers(stream).some(held), { grant, end });
+      }
+      for (const circle of loot.circles) {
+        const stream = streams.get(circle);
+        // An offer shows the circle too.
+        const knows = (stay: ReturnType<typeof stays>[number]) =>
+          stream?.during({ ...stay, start: 0 }).some((it) => it.roster.has(stay.user) || it.invites.has(stay.user));
+        expect(stream && lodgers(stream).some(knows), { circle, end });
+      }
+    }
+  },
+} satisfies Record<string, Rule>;

@@ -1,0 +1,123 @@
+// A server that asks an authority, on a trunk of its own, for everything in everybody's name.
+
+import { randomBytes } from "node:crypto";
+import type { Note } from "../record.js";
+import { marksIn, now } from "../record.js";
+import type { Relayed } from "./liar.js";
+import type { Mock } from "./mock.js";
+import { type Batch, type Change, downOf, Request, splitSlots, Up, versioned } from "./wire.js";
+
+const CALL_LIMIT_MS = 3000;
+
+/** A relayed request as the authority sees it. */
+export function bare(request: Relayed): Buffer {
+  return versioned(Request, request.kind === "Ask" ? { kind: "Ask", value: request.ask } : request);
+}
+
+export class Spy {
+  /** The marks and the `circles` in all that it was sent. */
+  readonly loot = new Set<string>();
+  private trunk: { id: string; closing: AbortController } | null = null;
+
+  constructor(
+    private readonly mock: Mock,
+    private readonly address: string,
+    private readonly group: string,
+    private readonly circles: readonly string[],
+    private readonly note: Note = () => {},
+  ) {}
+
+  /** Names each user as a reader, and follows each stream from `from`. */
+  async follow(tenure: number, users: readonly string[], from: (stream: string) => number): Promise<void> {
+    const { group } = this;
+    const wishes = [
+      ...users.map((user): Change => ({ kind: "AddReader", user })),
+      ...[group, ...this.circles].map((stream): Change => ({ kind: "Follow", stream, from: BigInt(from(stream)) })),
+    ];
+    const trunk = await this.open();
+    await this.ask({ kind: "Change", trunk, changes: wishes.map((change) => ({ group, tenure, change })) });
+  }
+
+  backfill(tenure: number, stream: string, user: string, from: number): Promise<string> {
+    return this.ask({ kind: "Backfill", group: this.group, tenure, stream, user, from: BigInt(from) });
+  }
+
+  pass(tenure: number, request: Uint8Array): Promise<string> {
+    return this.ask({ kind: "Pass", tenure, request, held: [] });
+  }
+
+  /** Gives the first frame in hex, or nothing if the call failed. */
+  ask(up: Up): Promise<string> {
+    return this.first("trunk", versioned(Up, up));
+  }
+
+  /** As a client would send it. */
+  send(request: Uint8Array): Promise<string> {
+    return this.first("client", request);
+  }
+
+  hangUp(): void {
+    this.trunk?.closing.abort();
+  }
+
+  private async first(route: "client" | "trunk", body: Uint8Array): Promise<string> {
+    const closing = new AbortController();
+    const timer = setTimeout(() => closing.abort(), CALL_LIMIT_MS);
+    const frames: string[] = [];
+    for await (const frame of unbroken(this.mock.call(this.address, route, body, closing.signal))) {
+      this.take(frame);
+      // A status or a chain may come before the answer.
+      if (frame[0] !== 8) frames.push(frame.toString("hex"));
+      if (frame[0] !== 8 && frame[0] !== 0) break;
+    }
+    clearTimeout(timer);
+    closing.abort();
+    return frames.at(-1) ?? "";
+  }
+
+  private async open(): Promise<string> {
+    if (this.trunk) return this.trunk.id;
+    const trunk = { id: randomBytes(8).toString("hex"), closing: new AbortController() };
+    const body = versioned(Up, { kind: "Open", trunk: trunk.id, card: null, seen: [] });
+    this.trunk = trunk;
+    await new Promise<void>((accepted) => {
+      const listen = async () => {
+        for await (const frame of unbroken(this.mock.call(this.address, "trunk", body, trunk.closing.signal))) {
+          accepted();
+          this.take(frame);
+        }
+        this.trunk = null;
+        accepted();
+      };
+      void listen();
+    });
+    return trunk.id;
+  }
+
+  private take(frame: Buffer): void {
+    const [marks, circles] = [marksIn(frame), this.circles.filter((circle) => frame.includes(circle, 0, "hex"))];
+    for (const found of [...marks, ...circles]) this.loot.add(found);
+    const down = downOf(frame);
+    const sections = down?.kind === "Flush" ? down.sections : [];
+    const run = ({ stream, start, slots }: Batch) => ({
+      stream,
+      start: Number(start),
+      count: splitSlots(slots).length,
+    });
+    const runs = [...(down?.kind === "Batch" ? [down.value] : []), ...sections.flatMap((it) => it.batches)].map(run);
+    const grants = sections.flatMap((section) =>
+      section.grants.flatMap(([user, all]) => all.map(({ stream, floor }) => ({ user, stream, floor: Number(floor) }))),
+    );
+    if (marks.length + circles.length + runs.length + grants.length > 0)
+      this.note({ kind: "loot", server: this.mock.key.public, end: now(), marks, circles, runs, grants });
+  }
+}
+
+/** Ends quietly where the call breaks. */
+async function* unbroken(frames: AsyncIterable<Buffer>): AsyncGenerator<Buffer> {
+  try {
+    yield* frames;
+  } catch {
+    // A replica may be dead or paused, and the next call finds out again.
+  }
+}

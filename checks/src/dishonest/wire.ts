@@ -1,0 +1,114 @@
+// The formats that a dishonest server speaks. A client's are the TypeScript client's own, which it does not export.
+
+import {
+  bool,
+  bytes,
+  type Codec,
+  decodeMessage,
+  encode,
+  fixed,
+  type Infer,
+  list,
+  option,
+  pair,
+  struct,
+  u32,
+  u64,
+  variants,
+} from "../../../clients/typescript/dist/wire/bcs.js";
+import { Opening, Slot } from "../../../clients/typescript/dist/wire/entries.js";
+import { Frame, Statement } from "../../../clients/typescript/dist/wire/frames.js";
+import { Card, ChainPart } from "../../../clients/typescript/dist/wire/records.js";
+import { Request } from "../../../clients/typescript/dist/wire/requests.js";
+import { Hash, Key, Signature, signed } from "../../../clients/typescript/dist/wire/state.js";
+
+export { Frame, Request, Slot };
+
+const WIRE_VERSION = 2;
+const DOWN_TAG = 0x7e;
+
+const Change = variants({
+  AddReader: { user: Key },
+  RemoveReader: { user: Key },
+  Follow: { stream: Hash, from: u64 },
+  Unfollow: { stream: Hash },
+  Close: {},
+});
+export type Change = Infer<typeof Change>;
+
+/** From a home, on its trunk. */
+export const Up = variants({
+  Open: { trunk: fixed(8), card: option(signed(Card)), seen: list(signed(Statement)) },
+  Change: { trunk: fixed(8), changes: list(struct({ group: Hash, tenure: u32, change: Change })) },
+  Ping: {},
+  Pass: { tenure: u32, request: bytes, held: list(pair(u64, u64)) },
+  Backfill: { group: Hash, tenure: u32, stream: Hash, user: Key, from: u64 },
+});
+export type Up = Infer<typeof Up>;
+
+const Batch = struct({ stream: Hash, start: u64, opening: option(Opening), slots: bytes, signature: Signature });
+export type Batch = Infer<typeof Batch>;
+
+const Section = struct({
+  group: Hash,
+  tenure: u32,
+  grants: list(pair(Key, list(struct({ stream: Hash, floor: u64, joined: u64 })))),
+  batches: list(Batch),
+  successor: option(signed(Card)),
+  end: option(variants({ Moved: { value: ChainPart }, Renew: {} })),
+});
+
+const Down = variants({
+  Accepted: { value: signed(Card) },
+  Flush: { sections: list(Section) },
+  Reachable: { value: bool },
+  Done: {},
+  Batch: { value: Batch },
+});
+export type Down = Infer<typeof Down>;
+
+export function versioned<T>(codec: Codec<T>, request: T): Buffer<ArrayBuffer> {
+  return Buffer.concat([Uint8Array.of(WIRE_VERSION), encode(codec, request)]);
+}
+
+export function requestOf(body: Uint8Array): Request {
+  return decodeMessage(Request, body.subarray(1));
+}
+
+/** A frame, without its length. */
+export function frameOf(body: Uint8Array): Frame {
+  return decodeMessage(Frame, body);
+}
+
+export function downOf(body: Uint8Array): Down | null {
+  return body[0] === DOWN_TAG ? decodeMessage(Down, body.subarray(1)) : null;
+}
+
+export function prefixed(frame: Frame | Uint8Array): Buffer {
+  const body = frame instanceof Uint8Array ? frame : encode(Frame, frame);
+  return Buffer.concat([encode(u32, body.length), body]);
+}
+
+export async function* bodiesOf(chunks: AsyncIterable<Uint8Array>): AsyncGenerator<Buffer> {
+  let rest = Buffer.alloc(0);
+  for await (const chunk of chunks) {
+    rest = Buffer.concat([rest, chunk]);
+    while (rest.length >= 4 && rest.length >= 4 + rest.readUInt32LE()) {
+      const end = 4 + rest.readUInt32LE();
+      yield rest.subarray(4, end);
+      rest = rest.subarray(end);
+    }
+  }
+}
+
+export function splitSlots(packed: Uint8Array): Slot[] {
+  const slots: Slot[] = [];
+  for (let rest = Buffer.from(packed); rest.length > 0; rest = rest.subarray(2 + rest.readUInt16LE()))
+    slots.push(decodeMessage(Slot, rest.subarray(2, 2 + rest.readUInt16LE())));
+  return slots;
+}
+
+export function packSlots(slots: readonly Slot[]): Uint8Array {
+  const bodies = slots.map((slot) => encode(Slot, slot));
+  return Buffer.concat(bodies.flatMap((body) => [Uint8Array.of(body.length, body.length >> 8), body]));
+}
