@@ -7,13 +7,15 @@ use guildhall_flow::Turns;
 use guildhall_machine::TenureId;
 use guildhall_protocol::{Card, GroupId, PublicKey, Signed};
 use guildhall_replica::{Load, Replica};
-use guildhall_tail::Trunks;
+use guildhall_tail::{Ration, Trunks};
 use parking_lot::Mutex;
 
 /// One replica, as the authority of the groups that its server governs.
 pub struct Authority {
     pub(crate) replica: Arc<Replica>,
     pub(crate) queues: Queues,
+    /// For the tails that no home carries.
+    pub(crate) direct_tails: Ration,
     /// Those that homes have opened to this replica.
     pub trunks: Trunks,
     pub(crate) trunk_cards: TrunkCards,
@@ -23,7 +25,8 @@ impl Authority {
     /// It does nothing of its own accord until [`Self::start`].
     pub fn new(replica: Arc<Replica>) -> Arc<Self> {
         let (queues, trunks, trunk_cards) = Default::default();
-        Arc::new(Self { replica, queues, trunks, trunk_cards })
+        let direct_tails = Ration::new(tokio::runtime::Handle::current().metrics().num_workers());
+        Arc::new(Self { replica, queues, direct_tails, trunks, trunk_cards })
     }
 }
 
@@ -39,8 +42,6 @@ pub enum Source {
 pub struct Queues {
     /// Those in use, and at most as many more.
     pub windows: Mutex<(HashMap<(GroupId, Load), Turns<Source>>, usize)>,
-    /// Members by home, of groups at which requests have waited lately. Empty while it is taken.
-    pub censuses: Mutex<BTreeMap<GroupId, HashMap<PublicKey, u64>>>,
 }
 
 /// The cards of the homes that have a trunk open at this replica.

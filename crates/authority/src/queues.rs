@@ -2,10 +2,6 @@
 //!
 //! The order depends on the request and the group-wide stream alone, never on a circle.
 
-use std::collections::HashMap;
-use std::sync::Arc;
-use std::time::Duration;
-
 use guildhall_flow::{Flow, Room, Turn, Turns};
 use guildhall_protocol::{Addressed, Ask, GroupId, PublicKey, Signed};
 use guildhall_replica::{Answer, Load};
@@ -29,8 +25,6 @@ const STRANGERS: (u8, u32) = (3, 1);
 /// A home weighs as if it also had one in this many of all members, so a small one waits for at
 /// most about so many requests of the others.
 const WEIGHT_FLOOR_DIVISOR: u64 = 256;
-/// How long a count of members by home is used.
-const CENSUS_AGE: Duration = Duration::from_secs(10);
 
 impl Queues {
     fn window(&self, key: (GroupId, Load), room: Room) -> Turns<Source> {
@@ -55,7 +49,7 @@ impl Seat {
             // Only links and members show a live invite's key.
             let is_invited = joins.iter().any(|join| cut.is_invited(join));
             match home {
-                Some(home) => self.flow_of_home(cut, home, user, is_invited),
+                Some(home) => flow_of_home(cut, home, is_invited),
                 None if is_invited => unweighted(DIRECT, Source::Joiners),
                 // By a member's name alone, the wait would tell anyone who is in the group.
                 None if ask.claim(user).holds() && cut.group.member(&user).is_some() => {
@@ -74,9 +68,7 @@ impl Seat {
         home: Option<PublicKey>,
     ) -> Answer<Turn<Source>> {
         let flow = |cut: &Cut| match (home, entries.first()) {
-            (Some(home), Some(first)) => {
-                self.flow_of_home(cut, home, first.entry.author, cut.is_invited(first))
-            }
+            (Some(home), Some(first)) => flow_of_home(cut, home, cut.is_invited(first)),
             _ => unweighted(DIRECT, Source::Others),
         };
         self.turn((Load::Checks, CHECKS), flow, entries.len().max(1) as u32).await
@@ -94,49 +86,17 @@ impl Seat {
         let turn = window.take_in(move || flow(&cut), cost).await;
         turn.ok_or_else(|| self.replica().admission.refuse(load))
     }
+}
 
-    fn flow_of_home(
-        &self,
-        cut: &Cut,
-        home: PublicKey,
-        user: PublicKey,
-        is_invited: bool,
-    ) -> Flow<Source> {
-        let is_own = cut.group.member(&user).is_some_and(|it| it.profile.home == Some(home));
-        let members = self.members_at(cut, home).max(is_own.into());
-        let all = cut.group.group_wide().map_or(0, |stream| stream.state().roster.len());
-        let weight = u32::try_from(members + all / WEIGHT_FLOOR_DIVISOR).unwrap_or(u32::MAX);
-        match (members, is_invited) {
-            (0, false) => unweighted(STRANGERS, Source::Others),
-            (0, true) => Flow { share: JOINS_BY_HOME, key: Source::Joiners, weight },
-            (_, true) => Flow { share: JOINS_BY_HOME, key: Source::Home(home), weight },
-            (_, false) => Flow { share: MEMBERS_BY_HOME, key: Source::Home(home), weight },
-        }
-    }
-
-    /// How many members lately named `home`. Zero until the roster has been counted, which takes
-    /// too long for a live thread.
-    fn members_at(&self, cut: &Cut, home: PublicKey) -> u64 {
-        let (group, mut censuses) = (self.id.group, self.authority.queues.censuses.lock());
-        let census = censuses.entry(group).or_insert_with(|| {
-            let (authority, stream) =
-                (Arc::clone(&self.authority), cut.group.group_wide().cloned());
-            self.replica().spawn(async move {
-                let count = move || {
-                    let members = stream.iter().flat_map(|stream| stream.state().roster.iter());
-                    let (homes, mut census) =
-                        (members.filter_map(|(_, member)| member.profile.home), HashMap::new());
-                    homes.for_each(|home| *census.entry(home).or_default() += 1);
-                    census
-                };
-                let census = authority.replica.host.threads.bulk(count).await;
-                authority.queues.censuses.lock().insert(group, census);
-                tokio::time::sleep(CENSUS_AGE).await;
-                authority.queues.censuses.lock().remove(&group);
-            });
-            HashMap::new()
-        });
-        census.get(&home).copied().unwrap_or(0)
+fn flow_of_home(cut: &Cut, home: PublicKey, is_invited: bool) -> Flow<Source> {
+    let members = cut.group.homes.members_at(&home);
+    let all = cut.group.group_wide().map_or(0, |stream| stream.state().roster.len());
+    let weight = u32::try_from(members + all / WEIGHT_FLOOR_DIVISOR).unwrap_or(u32::MAX);
+    match (members, is_invited) {
+        (0, false) => unweighted(STRANGERS, Source::Others),
+        (0, true) => Flow { share: JOINS_BY_HOME, key: Source::Joiners, weight },
+        (_, true) => Flow { share: JOINS_BY_HOME, key: Source::Home(home), weight },
+        (_, false) => Flow { share: MEMBERS_BY_HOME, key: Source::Home(home), weight },
     }
 }
 

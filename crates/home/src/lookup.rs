@@ -1,24 +1,18 @@
 //! Gives out the chains that this server knows, and asks a user's hints for those that it lacks.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::channel::oneshot;
+use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
-use guildhall_host::{Lane, Route};
-use guildhall_link::Link;
 use guildhall_machine::Known;
-use guildhall_protocol::{Frame, GroupId, Hint, Lookup, Problem, Request, Signed, Tag, hash};
-use guildhall_replica::peer::Heard;
+use guildhall_protocol::{Frame, GroupId, Hint, Lookup, Problem, PublicKey, Signed};
 use guildhall_replica::{Answer, Load};
-use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::Home;
-use crate::home::Asking;
+use crate::{Home, Inquiry};
 
-/// How long a lookup waits for a hint, and how long that hint's answer then stands for others.
-const LOOKUP_WAIT: Duration = Duration::from_secs(1);
+/// Groups that one user may bring to a replica's directory. Others can still bring theirs.
+const INTRODUCED_MAX: u32 = 2048;
+
 impl Home {
     /// The records of `group` after the first `had`, for anyone who knows its id.
     pub async fn chain(&self, group: GroupId, had: u32) -> Answer<Frame> {
@@ -60,16 +54,37 @@ impl Home {
             return Ok(found());
         }
         let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
-        self.caller_of_lookup(lookup).await?;
+        let user = self.caller_of_lookup(lookup).await?.user();
+        let _share = self.replica.admission.admit(vec![Load::Lookups(user)])?;
+        // Counted first, because the chain is filed even if the user goes away.
+        let is_new = self.replica.known(group).is_none();
+        if is_new {
+            self.introduce(user, 1)?;
+        }
         let stored = self.replica.known(group).and_then(|known| known.hint().cloned());
         // An authority that is down is already being probed, by its trunk.
         let is_probed =
             |hint: &Hint| Some(hint) == stored.as_ref() && self.upstreams.is_down(hint.server);
         let hints = hints.iter().chain(&stored).filter(|hint| !is_probed(hint));
-        let mut answers =
-            FuturesUnordered::from_iter(hints.map(|hint| self.ask_chain(hint, group, least)));
+        let mut answers = FuturesUnordered::from_iter(
+            hints.map(|hint| self.inquire(Inquiry { hint: hint.clone(), group, least })),
+        );
         while found().is_none() && answers.next().await.is_some() {}
+        if is_new && self.replica.known(group).is_none() {
+            self.introduce(user, -1)?;
+        }
         Ok(found())
+    }
+
+    /// Changes the count of groups that `user` has had this replica file, unless that is too many.
+    fn introduce(&self, user: PublicKey, change: i32) -> Result<(), Problem> {
+        let mut introduced = self.introduced.lock();
+        match introduced.get(&user).copied().unwrap_or(0).saturating_add_signed(change) {
+            0 => introduced.remove(&user),
+            count @ ..=INTRODUCED_MAX => introduced.insert(user, count),
+            _ => return Err(Problem::NotAllowed),
+        };
+        Ok(())
     }
 
     /// The chain that a user of this home asks for, which may take a call to their hints.
@@ -83,36 +98,5 @@ impl Home {
         Ok(Frame::Chain(
             self.replica.chain_part(&*self.replica.known(group).ok_or(Problem::UnknownGroup)?, had),
         ))
-    }
-
-    /// Learns what `hint` has of the chain. A crowd that asks the same thing shares one call.
-    fn ask_chain(self: &Arc<Self>, hint: &Hint, group: GroupId, least: u32) -> Asking {
-        let question = hash(Tag::Server, &("lookup", hint, group, least));
-        let mut asking = self.asking.lock();
-        let ask = || {
-            let link =
-                Link::new(hint, self.replica.host.net.clone(), self.replica.host.random.clone());
-            let ((done, answered), home) = (oneshot::channel(), self.clone());
-            let known =
-                self.replica.known(group).map_or(0, |known| known.chain.records().len() as u32);
-            self.replica.spawn(async move {
-                let until = Instant::now() + LOOKUP_WAIT;
-                let call = link.call(
-                    Route::Client,
-                    Lane::Live,
-                    Request::Chain { group, known }.to_bytes(),
-                );
-                if let Ok(Ok((frame, _))) = timeout_at(until, call).await
-                    && let Some(Heard::Client(Frame::Chain(part))) = Heard::from_prefixed(&frame)
-                {
-                    home.replica.learn(group, &part);
-                }
-                drop(done);
-                sleep_until(until).await;
-                home.asking.lock().remove(&question);
-            });
-            answered.shared()
-        };
-        asking.entry(question).or_insert_with(ask).clone()
     }
 }

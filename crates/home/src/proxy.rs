@@ -5,14 +5,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use guildhall_host::Response;
 use guildhall_machine::{Known, TenureId};
 use guildhall_protocol::limits::STATUS_PERIOD;
 use guildhall_protocol::{
     Ask, Frame, Lookup, Operation, Positions, Problem, PublicKey, Relayed, Request, Signed, Submit,
     Want, decode_message,
 };
-use guildhall_replica::{Answer, Early, one};
+use guildhall_replica::{Answer, Early, Load, one};
 use guildhall_tail::Tail;
 use guildhall_trunk::{Class, Down, Up};
 
@@ -140,6 +139,9 @@ impl Home {
         let (ask, request) = (&signed.value, Request::Ask(signed.clone()));
         match &ask.operation {
             Operation::Open(open) => {
+                if open.tail.is_some() {
+                    self.replica.admission.check(&[Load::Tails(user)])?;
+                }
                 let answer = pass(Class::Live(user), request, Vec::new()).await?;
                 // Not `Busy`, which would say that nothing was done.
                 let answer = self
@@ -149,16 +151,16 @@ impl Home {
                     .or(Err(Problem::Unavailable))?;
                 let (id, upstreams) = (known.tenure(), self.upstreams.clone());
                 // The snapshot is this tenure's grant of each stream, from its head on.
-                let tail = open.tail.and_then(|mode| {
-                    let heads = Frame::snapshot_heads(&answer)?;
-                    Some(Tail::frames(
-                        move || upstreams.hub(id.group),
-                        (user, id.number),
-                        heads,
-                        mode,
-                    ))
-                });
-                Ok(one(answer).chain(futures::stream::iter(tail).flatten()).boxed() as Response)
+                let heads = open.tail.and_then(|_| Frame::snapshot_heads(&answer));
+                let Some((mode, heads)) = open.tail.zip(heads) else { return Ok(one(answer)) };
+                let ticket = self
+                    .replica
+                    .admission
+                    .admit_tail(user, heads.len())
+                    .or(Err(Problem::Unavailable))?;
+                let tail =
+                    Tail::frames(move || upstreams.hub(id.group), (user, id.number), heads, mode);
+                Ok(one(answer).chain(ticket.keep_with(tail)).boxed())
             }
             Operation::Heads | Operation::Homes => {
                 pass(Class::Live(user), request, Vec::new()).await.map(one)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use guildhall_host::{Call, Frames, Lane, Net, NetError, Route, ServerKey};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
-use guildhall_protocol::{Card, Signed, encode_versioned};
+use guildhall_protocol::{Card, Hint, Signed, encode_versioned};
 use guildhall_replica::Config;
 use guildhall_trunk::{Class, REPLICA_TAG, Up, ViaReplica};
 
@@ -28,19 +28,17 @@ impl Way {
     /// The ways to `authority`, best first.
     ///
     /// A home's replicas are ranked for each authority. Each goes through those ranked before it
-    /// if it can, so that one of them has the trunk and none goes in a circle. Homes spread over
-    /// the authority's replicas by their keys.
+    /// if it can, so that one of them has the trunk and none goes in a circle.
     pub fn all(own: &Config, authority: &Signed<Card>) -> Vec<Self> {
         let (hint, beyond) = (&authority.value.hint, Some(Arc::new(authority.clone())));
-        let spread = usize::from(own.key.public().0[0] ^ hint.server.0[1]);
-        let ranked = rotated(&own.replicas, spread).take_while(|(index, _)| *index != own.replica);
+        let (owner, first) = ends_of_trunk(own, hint);
+        let ranked = rotated(&own.replicas, owner).take_while(|(index, _)| *index != own.replica);
         let through = ranked.map(|(_, address)| Self {
             server: own.key.public().0,
             address: address.as_str().into(),
             beyond: beyond.clone(),
         });
-        let spread = usize::from(own.key.public().0[2] ^ hint.server.0[3]);
-        let direct = rotated(&hint.addresses, spread).map(|(_, address)| Self {
+        let direct = rotated(&hint.addresses, first).map(|(_, address)| Self {
             server: hint.server.0,
             address: address.as_str().into(),
             beyond: None,
@@ -81,8 +79,17 @@ impl Way {
     }
 }
 
+/// Which replica of this home has the trunk to `authority` while all is well, and to which of its
+/// replicas. Both follow from the two keys, so trunks spread evenly and nobody need agree on them.
+pub(crate) fn ends_of_trunk(own: &Config, authority: &Hint) -> (usize, usize) {
+    let pick = |ours: usize, theirs: usize, count: usize| {
+        usize::from(own.key.public().0[ours] ^ authority.server.0[theirs]) % count.max(1)
+    };
+    (pick(0, 1, own.replicas.len()), pick(2, 3, authority.addresses.len()))
+}
+
 /// Each item with its index, in turn from the one at `first`.
 fn rotated<T>(items: &[T], first: usize) -> impl Iterator<Item = (usize, &T)> {
     let all = items.iter().enumerate().cycle();
-    all.skip(first.checked_rem(items.len()).unwrap_or(0)).take(items.len())
+    all.skip(first).take(items.len())
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use guildhall_home::Inquiry;
 use guildhall_host::{Handler, Incoming, Response, Route};
 use guildhall_machine::TenureId;
 use guildhall_protocol::{DecodeError, Problem, PublicKey, Request, decode_versioned};
@@ -32,14 +33,16 @@ impl Handler for Server {
             _ if self.draining.load(Ordering::Relaxed) => one(Early::from(Problem::Unavailable).0),
             (Route::Client, _) => match Request::from_bytes(&body) {
                 Ok(request) => match request.awaited_group() {
-                    Some(group) => self.clone().with_status(group, self.client(request)),
-                    None => respond(self.client(request)),
+                    Some(group) => self
+                        .clone()
+                        .with_status(group, self.holding(body.len(), |it| it.client(request))),
+                    None => respond(self.holding(body.len(), |it| it.client(request))),
                 },
                 Err(error) => one(Early::from(error).0),
             },
-            (Route::Trunk, Some(home)) => respond(async move {
-                self.authority.clone().answer_home(home, decode_versioned(&body)?).await
-            }),
+            (Route::Trunk, Some(home)) => respond(self.holding(body.len(), async move |it| {
+                it.authority.clone().answer_home(home, decode_versioned(&body)?).await
+            })),
             (Route::Server, Some(caller)) => {
                 respond(self.authority.clone().answer_peer(caller, body))
             }
@@ -48,12 +51,28 @@ impl Handler for Server {
                     self.home.clone().answer_sibling(decode_versioned(&body[1..])?).await
                 })
             }
+            (Route::Replica, _) if body.first() == Some(&Inquiry::REPLICA_TAG) => {
+                respond(async move {
+                    let inquiry = decode_versioned(&body[1..])?;
+                    Ok(one(self.home.inquire_for_sibling(inquiry).await.to_bytes()))
+                })
+            }
             _ => one(bad_request("not a request for this route").0),
         }
     }
 }
 
 impl Server {
+    /// Counts a request's `bytes` for as long as it waits for its `answer`.
+    async fn holding<F: Future<Output = Answer>>(
+        self: Arc<Self>,
+        bytes: usize,
+        answer: impl FnOnce(Arc<Self>) -> F,
+    ) -> Answer {
+        let _ticket = self.replica.admission.hold_request(bytes)?;
+        answer(self).await
+    }
+
     async fn client(self: Arc<Self>, request: Request) -> Answer {
         let frame = match request {
             Request::Submit(submit) => {

@@ -1,0 +1,92 @@
+//! Asks a hint for a group's chain.
+//!
+//! A hint is most often the group's authority. So the call is made by the replica that would own
+//! the trunk to it, and the request that waits for the answer needs no second handshake.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::channel::oneshot;
+use guildhall_host::{Lane, Route};
+use guildhall_link::Link;
+use guildhall_protocol::{Frame, GroupId, Hint, Problem, Request, Tag, encode_versioned, hash};
+use guildhall_replica::peer::Heard;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use crate::Home;
+use crate::home::Asking;
+use crate::way::ends_of_trunk;
+
+/// How long a lookup waits for a hint, and how long that hint's answer then stands for others.
+const LOOKUP_WAIT: Duration = Duration::from_secs(1);
+
+/// A question to a server that may know a group's chain as far as the tenure `least`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inquiry {
+    pub(crate) hint: Hint,
+    pub(crate) group: GroupId,
+    pub(crate) least: u32,
+}
+
+impl Inquiry {
+    /// The first byte of one that is passed to another replica.
+    pub const REPLICA_TAG: u8 = 0xfd;
+}
+
+impl Home {
+    /// Learns what the hint has of the chain.
+    pub(crate) fn inquire(self: &Arc<Self>, inquiry: Inquiry) -> Asking {
+        let own = &*self.replica.config;
+        let (owner, _) = ends_of_trunk(own, &inquiry.hint);
+        self.inquire_by(Some(owner).filter(|owner| *owner != own.replica), inquiry)
+    }
+
+    /// All that is known of the chain afterwards. The inquiry is passed to no third replica.
+    pub async fn inquire_for_sibling(self: &Arc<Self>, inquiry: Inquiry) -> Frame {
+        let group = inquiry.group;
+        let _ = self.inquire_by(None, inquiry).await;
+        let part = self.replica.known(group).map(|known| self.replica.chain_part(&known, 0));
+        part.map_or(Frame::Problem(Problem::UnknownGroup), Frame::Chain)
+    }
+
+    /// A crowd that asks the same thing shares one call.
+    fn inquire_by(self: &Arc<Self>, sibling: Option<usize>, inquiry: Inquiry) -> Asking {
+        let question = hash(Tag::Server, &("lookup", &inquiry, sibling.is_some()));
+        let ask = || {
+            let (group, own) = (inquiry.group, &*self.replica.config);
+            let (hint, first, route, body) = match sibling {
+                Some(owner) => {
+                    let siblings =
+                        Hint { server: own.key.public(), addresses: own.replicas.clone() };
+                    let body = [&[Inquiry::REPLICA_TAG], &encode_versioned(&inquiry)[..]].concat();
+                    (siblings, owner, Route::Replica, body.into())
+                }
+                None => {
+                    let known =
+                        self.replica.known(group).map_or(0, |it| it.chain.records().len() as u32);
+                    let (_, first) = ends_of_trunk(own, &inquiry.hint);
+                    (inquiry.hint, first, Route::Client, Request::Chain { group, known }.to_bytes())
+                }
+            };
+            let (net, random) = (self.replica.host.net.clone(), self.replica.host.random.clone());
+            let link = Link::starting_at(&hint, net, random, first);
+            let ((done, answered), home) = (oneshot::channel(), self.clone());
+            self.replica.spawn(async move {
+                let until = Instant::now() + LOOKUP_WAIT;
+                if let Ok(Ok((frame, _))) =
+                    timeout_at(until, link.call(route, Lane::Live, body)).await
+                    && let Some(Heard::Client(Frame::Chain(part))) = Heard::from_prefixed(&frame)
+                {
+                    home.replica.learn(group, &part);
+                }
+                drop(done);
+                sleep_until(until).await;
+                home.asking.lock().remove(&question);
+            });
+            answered.shared()
+        };
+        self.asking.lock().entry(question).or_insert_with(ask).clone()
+    }
+}
