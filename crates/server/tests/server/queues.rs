@@ -220,15 +220,12 @@ fn homes_take_turns_by_their_members_and_fresh_keys_share_one() {
             joined_and_head(&wire.call(at, &request).await).0
         };
         join_all([&large; 30].into_iter().chain([&small; 10]).map(&join)).await;
-        // The roster is counted once someone has had to wait.
-        let resume = large.ask(&key_of("rush-0"), open(Vec::new(), None));
-        join_all((0..2 * OPENS_PER_GROUP).map(|_| large.call(at, &resume))).await;
         scene.first.each(|node| node.set_disk_delay(ms(200), ms(200)));
         let crowd = async |wires: Vec<&Wire>, after_ms| {
             sleep(ms(after_ms)).await;
             join_all(wires.into_iter().cycle().take(1000).map(&join)).await
         };
-        let (first, large, small, fresh, direct) = tokio::join!(
+        let (_, large, small, fresh, direct) = tokio::join!(
             join_all([&direct; OPENS_PER_GROUP].map(&join)),
             crowd(vec![&large], 20),
             crowd(vec![&small], 20),
@@ -236,7 +233,8 @@ fn homes_take_turns_by_their_members_and_fresh_keys_share_one() {
             crowd(vec![&direct], 20),
         );
         // Of the next 1,400: three sevenths, and the rest as 30 to 10 to 1.
-        let end = first.into_iter().max().unwrap() + 1400;
+        let mut all = [&direct[..], &large, &small, &fresh].concat();
+        let end = *all.select_nth_unstable(1399).1;
         let count = |joined: Vec<u64>| joined.into_iter().filter(|at| *at <= end).count();
         let counts = [direct, large, small, fresh].map(count);
         let is_near = |(count, due): (&usize, usize)| count.abs_diff(due) <= 10;
