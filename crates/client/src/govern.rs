@@ -6,7 +6,7 @@ use bytes::Bytes;
 use guildhall_protocol::verify::{Lie, Receipt, Verifier};
 use guildhall_protocol::{
     Ask, Chain, Content, Frame, Hint, Operation, Order, PublicKey, Refusal, Request, Signed,
-    StreamId, Tenure,
+    StreamId, Tenure, Verdict,
 };
 
 use crate::ask::Asker;
@@ -49,6 +49,8 @@ impl Question for Locate {
 struct HandOff<'a> {
     order: Signed<Order>,
     target: &'a Hint,
+    /// Once the authority has named it, it stays: every request is for the one attempt.
+    attempt: Option<u64>,
     asker: Asker,
 }
 
@@ -69,8 +71,8 @@ impl Question for HandOff<'_> {
         if tenure >= self.order.value.tenure {
             return Err(Refusal::StaleChain.into());
         }
-        let (order, target) = (self.order.clone(), self.target.clone());
-        Ok(self.asker.sign(group, tenure, via, Operation::HandOff { order, target }))
+        let (order, target, attempt) = (self.order.clone(), self.target.clone(), self.attempt);
+        Ok(self.asker.sign(group, tenure, via, Operation::HandOff { order, target, attempt }))
     }
 
     fn check(
@@ -80,6 +82,14 @@ impl Question for HandOff<'_> {
         ask: Ask,
         frame: Frame,
     ) -> Result<Self::Answer, Setback> {
+        if let (Operation::HandOff { attempt: None, .. }, Frame::Verdicts(signed)) =
+            (&ask.operation, &frame)
+            && let (Verdict::Attempt(attempt), time) = verifier.verdict(&ask, signed)?
+        {
+            group.knowledge().set_time(time);
+            self.attempt.get_or_insert(attempt);
+            return Err(Setback::Again);
+        }
         Err(self.asker.other(group, verifier, &ask, frame))
     }
 }
@@ -95,10 +105,9 @@ impl Group {
     pub async fn hand_off(&self, target: &Hint) -> Result<Tenure, Error> {
         let order = self.client().key().sign(self.locate().await?.order(target.server));
         let number = order.value.tenure;
-        // An order that expired by a fast clock could be sent again once that time came.
-        self.time().await?;
-        let Err(error) =
-            self.exchange(&mut HandOff { order, target, asker: Asker::default() }).await;
+        let Err(error) = self
+            .exchange(&mut HandOff { order, target, attempt: None, asker: Asker::default() })
+            .await;
         let begun = self.chain().and_then(|chain| chain.tenure(number).copied());
         let tenure = begun.filter(|tenure| tenure.server == target.server).ok_or(error)?;
         self.add_hint(target.clone());

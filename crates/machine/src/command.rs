@@ -72,7 +72,7 @@ pub struct Write {
 /// The outgoing server's steps. `tenure` is the one that ends.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum SourceStep {
-    Begin { order: Signed<Order>, target: Hint, request: Hash },
+    Begin { order: Signed<Order>, target: Hint },
     Accepted { succession: Signed<Succession>, card: Signed<Card> },
     Freeze,
     Release { heads: Hash, salt: Salt },

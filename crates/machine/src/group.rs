@@ -47,8 +47,6 @@ pub struct Charge {
     pub phase: Phase,
     /// The latest attempt to hand the group on.
     pub attempt: u64,
-    /// The digest of the request that began it.
-    pub requested_by: Option<Hash>,
     /// Why that attempt was aborted, if it was.
     pub aborted: Option<HandoffOutcome>,
     pub refusals: Refusals,
@@ -112,7 +110,6 @@ impl Charge {
             key,
             phase,
             attempt: 0,
-            requested_by: None,
             aborted: None,
             refusals: Refusals::default(),
         }

@@ -22,7 +22,7 @@ impl View {
             return None;
         }
         let phase = match (step, charge.phase.clone()) {
-            (SourceStep::Begin { order, target, request }, Phase::Serving) => {
+            (SourceStep::Begin { order, target }, Phase::Serving) => {
                 if order.value != charge.chain.order(target.server) {
                     return Some(Outcome::Refused(Refusal::StaleChain));
                 }
@@ -30,8 +30,7 @@ impl View {
                     return Some(Outcome::Refused(Refusal::TooLarge));
                 }
                 let charge = Arc::make_mut(&mut self.group_mut(id)?.charge);
-                (charge.attempt, charge.requested_by, charge.aborted) =
-                    (attempt, Some(request), None);
+                (charge.attempt, charge.aborted) = (attempt, None);
                 Phase::Copying(Attempt { order, target, accepted: None })
             }
             (SourceStep::Accepted { succession, card }, Phase::Copying(now))

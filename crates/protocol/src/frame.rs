@@ -226,6 +226,8 @@ pub enum Verdict {
     Offers(#[serde(deserialize_with = "bounded::list::<OFFERS_MAX, _, _>")] Vec<Offer>),
     /// The answer to [`crate::Operation::Homes`], those with the most members first.
     Homes(#[serde(deserialize_with = "bounded::list::<LINK_HOMES_MAX, _, _>")] Vec<Hint>),
+    /// The attempt that an order to hand off must name: the one under way, or else the next.
+    Attempt(u64),
 }
 
 /// A place in a circle, which the member can accept or decline.

@@ -122,7 +122,9 @@ pub enum Operation {
     /// Up to `rows` rows of a map, from the hashed key `from`. Served in the history lane.
     List { stream: StreamId, map: MapName, from: Hash, rows: u32 },
     /// By the owner: hand the group to the server at `target`. Answered when the attempt ends.
-    HandOff { order: Signed<Order>, target: Hint },
+    /// It is good for one `attempt` only, so no copy of it can begin another. With none it begins
+    /// nothing, and is answered with the number to name.
+    HandOff { order: Signed<Order>, target: Hint, attempt: Option<u64> },
     /// A spot check: the heads of all the user's streams.
     Heads,
     /// The user's offers from the circles whose ids come after `after`. Served in the history lane.

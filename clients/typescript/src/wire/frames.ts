@@ -2,7 +2,7 @@
 
 import { bytes, choice, type Infer, list, option, string, struct, u8, u32, u64, variants } from "./bcs.js";
 import { Addressed, Head, Header, Opening } from "./entries.js";
-import { ChainPart, ChainRecord } from "./records.js";
+import { ChainPart, ChainRecord, Hint } from "./records.js";
 import { Hash, Invite, Key, Member, Roots, Settings, signed, token } from "./state.js";
 
 export const Refusal = choice(
@@ -37,6 +37,8 @@ export const Verdict = variants({
   Handoff: { value: variants({ Declined: {}, Stalled: {}, CopyFailed: {}, Incompatible: { value: u8 }, NoRoom: {} }) },
   Pages: { value: Hash },
   Offers: { value: list(Offer, 256) },
+  Homes: { value: list(Hint, 3) },
+  Attempt: { value: u64 },
 });
 export type Verdict = Infer<typeof Verdict>;
 

@@ -30,7 +30,7 @@ export const Operation = variants({
   Open: { joins: list(Addressed), wants: list(Want), tail: option(TailMode) },
   Read: { value: Want },
   List: { stream: Hash, map: MapName, from: Hash, rows: u32 },
-  HandOff: { order: signed(Order), target: Hint },
+  HandOff: { order: signed(Order), target: Hint, attempt: option(u64) },
   Heads: {},
   Offers: { after: Hash },
 });

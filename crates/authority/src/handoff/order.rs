@@ -16,7 +16,7 @@ const ATTEMPT_BYTES: usize = 4 << 10;
 
 /// Begins an attempt, or finds the same one under way, and answers when it has ended.
 pub async fn order(seat: Seat, ask: Signed<Ask>, relay: Option<PublicKey>) -> Answer {
-    let Operation::HandOff { order, target } = &ask.value.operation else {
+    let Operation::HandOff { order, target, attempt: named } = &ask.value.operation else {
         return Err(bad_request("not an order"));
     };
     let (user, cut) = (ask.value.user, seat.current().await?);
@@ -31,23 +31,20 @@ pub async fn order(seat: Seat, ask: Signed<Ask>, relay: Option<PublicKey>) -> An
     let mut cut = cut.clone();
     let attempt = loop {
         let charge = &cut.group.charge;
-        match charge.outgoing() {
+        let number = match charge.outgoing() {
             _ if charge.chain.owner() != user => return Err(refuse(Refusal::NotAllowed)),
-            // A late copy of a request must not begin again what the owner was told had failed.
-            _ if charge.requested_by == Some(claim.digest) => break charge.attempt,
-            Some(attempt) if attempt.order == *order => break charge.attempt,
+            Some(attempt) if attempt.order == *order => charge.attempt,
             Some(_) => return Err(refuse(Refusal::HandoffUnderWay)),
-            None => {}
-        }
+            None => charge.attempt + 1,
+        };
+        let attempt = match *named {
+            // A late copy of a request must not begin again what the owner was told had failed.
+            Some(attempt) if attempt <= charge.attempt => break attempt,
+            Some(attempt) if attempt == number => attempt,
+            _ => return Err(cut.verdict(claim.digest, Verdict::Attempt(number))),
+        };
         seat.replica().space.admit_member(&cut.group, user, ATTEMPT_BYTES)?;
-        let (attempt, step) = (
-            charge.attempt + 1,
-            SourceStep::Begin {
-                order: order.clone(),
-                target: target.clone(),
-                request: claim.digest,
-            },
-        );
+        let step = SourceStep::Begin { order: order.clone(), target: target.clone() };
         match seat.shard().propose(&Command::Source { tenure: seat.id, attempt, step }).await? {
             Outcome::Done => break attempt,
             Outcome::Refused(refusal) => return Err(refuse(refusal)),

@@ -86,7 +86,7 @@ struct Charge {
     key: SecretKey,
     phase: Phase,
     attempt: u64,
-    requested_by: Option<Hash>,
+    _requested_by: Option<Hash>,
     aborted: Option<HandoffOutcome>,
     /// By deadline and entry hash.
     refusals: BTreeMap<(Time, Hash), Refusal>,
@@ -100,7 +100,6 @@ impl From<Charge> for now::Charge {
         }
         Self {
             attempt: old.attempt,
-            requested_by: old.requested_by,
             aborted: old.aborted,
             refusals,
             ..Self::new(old.id, old.arrival, old.chain, old.key, old.phase.into())

@@ -65,7 +65,7 @@ impl From<Write> for now::Write {
 
 #[derive(Deserialize)]
 enum SourceStep {
-    Begin { order: Signed<Order>, target: Hint, request: Hash },
+    Begin { order: Signed<Order>, target: Hint, _request: Hash },
     Accepted { succession: Signed<Succession>, card: Signed<Card> },
     Freeze,
     Release { heads: Hash, salt: Salt },
@@ -77,7 +77,7 @@ enum SourceStep {
 impl From<SourceStep> for now::SourceStep {
     fn from(step: SourceStep) -> Self {
         match step {
-            SourceStep::Begin { order, target, request } => Self::Begin { order, target, request },
+            SourceStep::Begin { order, target, .. } => Self::Begin { order, target },
             SourceStep::Accepted { succession, card } => Self::Accepted { succession, card },
             SourceStep::Freeze => Self::Freeze,
             SourceStep::Release { heads, salt } => Self::Release { heads, salt },

@@ -107,7 +107,7 @@ impl Verifier<'_> {
     pub fn verdict(&self, ask: &Ask, signed: &Signed<Statement>) -> Result<(Verdict, Time), Lie> {
         let statement = self.answer(ask.digest(), signed)?;
         match (&statement.heads[..], &statement.verdicts[..]) {
-            ([], [verdict @ (Verdict::Refused(_) | Verdict::Handoff(_))]) => {
+            ([], [verdict @ (Verdict::Refused(_) | Verdict::Handoff(_) | Verdict::Attempt(_))]) => {
                 Ok((verdict.clone(), statement.time))
             }
             _ => Err(Lie::Shape),

@@ -73,7 +73,7 @@ fn no_changed_byte_in_a_request_goes_unanswered_or_commits_anything() {
             client.ask(&owner, Operation::Read(whole(scene.stream))),
             client.ask(
                 &resident.key,
-                Operation::HandOff { order: order.clone(), target: home.hint() },
+                Operation::HandOff { order: order.clone(), target: home.hint(), attempt: Some(1) },
             ),
             Request::Chain { group: client.group, known: 0 },
             Request::Witness { group: client.group, chain: chain.part(0, None), statement },

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 
 use guildhall_client::Error;
-use guildhall_protocol::{Content, HandoffOutcome, Policy};
+use guildhall_protocol::{Content, HandoffOutcome, Policy, Refusal};
 use guildhall_server::{Allow, Config};
 
 use crate::harness::*;
@@ -145,8 +145,14 @@ fn a_late_copy_of_an_order_does_not_begin_again_after_its_abort() {
         let scene = Scene::new(Policy::Full).await;
         let (target, wire, owner) = (scene.site("second").await, scene.wire(None), key_of("owner"));
         let order = owner.sign(scene.owner.locate().await.unwrap().order(target.key()));
-        let request = wire
-            .ask(&owner, guildhall_protocol::Operation::HandOff { order, target: target.hint() });
+        let request = wire.ask(
+            &owner,
+            guildhall_protocol::Operation::HandOff {
+                order,
+                target: target.hint(),
+                attempt: Some(1),
+            },
+        );
         target.each(|node| scene.world.isolate(node.address()));
         let aborted = [guildhall_protocol::Verdict::Handoff(HandoffOutcome::Stalled)];
         assert_eq!(verdicts(&wire.call((&scene.first, 0), &request).await), aborted);
@@ -155,4 +161,40 @@ fn a_late_copy_of_an_order_does_not_begin_again_after_its_abort() {
         assert_eq!(verdicts(&wire.call((&scene.first, 1), &request).await), aborted);
         assert_eq!(scene.owner.hand_off(&target.hint()).await.unwrap().number, 1);
     });
+}
+
+#[test]
+fn no_request_of_an_order_that_has_ended_begins_another_attempt_by_any_clock() {
+    for is_fast in [false, true] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (second, third) = (scene.site("second").await, scene.site("third").await);
+            let owner = scene.device(&key_of("owner"), Default::default());
+            owner.node.set_clock_offset(if is_fast { 400 } else { 0 });
+            for site in [&second, &third] {
+                site.each(|node| scene.world.isolate(node.address()));
+            }
+            // Two attempts fail, and an order is refused during the first.
+            let (second, third) = (second.hint(), third.hint());
+            let meanwhile = async {
+                sleep(seconds(1)).await;
+                owner.group.hand_off(&third).await
+            };
+            let (first, refused) = tokio::join!(owner.group.hand_off(&second), meanwhile);
+            let stalled = Err(Error::HandoffFailed(HandoffOutcome::Stalled));
+            assert_eq!((&first, refused), (&stalled, Err(Refusal::HandoffUnderWay.into())));
+            assert_eq!(owner.group.hand_off(&second).await, stalled);
+
+            scene.world.heal();
+            let wire = scene.wire(None);
+            for wait_s in [0, 300] {
+                sleep(seconds(wait_s)).await;
+                for request in owner.tap.requests() {
+                    wire.call((&scene.first, 0), &request).await;
+                }
+            }
+            assert_eq!(owner.group.locate().await.unwrap().current().number, 0);
+            assert_eq!(owner.group.hand_off(&third).await.unwrap().number, 1);
+        });
+    }
 }

@@ -83,7 +83,7 @@ fn verdicts(cases: &mut Cases) {
     let contents = vec![message("one"), Content::Kick { user: id("ben") }, message("two")];
     cases.honest("submit: receipts and a refusal", group.submit(contents));
     let order = key("olga").sign(group.chain.order(hint().server));
-    let hand_off = Operation::HandOff { order, target: hint() };
+    let hand_off = Operation::HandOff { order, target: hint(), attempt: Some(1) };
     cases.honest("hand off: declined", group.exchange("olga", hand_off));
 
     let check = group.exchange("olga", Operation::Heads);

@@ -71,7 +71,7 @@ impl Twin {
     /// An order that follows the genesis.
     pub fn order(&self, signer: &SecretKey, target: &Site) -> Request {
         let order = signer.sign(self.scene.owner.chain().unwrap().order(target.key()));
-        self.wire.ask(signer, Operation::HandOff { order, target: target.hint() })
+        self.wire.ask(signer, Operation::HandOff { order, target: target.hint(), attempt: Some(1) })
     }
 
     fn wire_as(&self, server: Option<&Site>, via: Option<&Site>) -> Wire {
@@ -187,7 +187,10 @@ impl Twin {
             Request::Witness { group, chain: chain.part(0, None), statement: Some(statement) },
             wire.ask(&key, Operation::Offers { after: StreamId::ZERO }),
             wire.ask(&key, Operation::Homes),
-            wire.ask(&key, Operation::HandOff { order: stale, target: at.0.hint() }),
+            wire.ask(
+                &key,
+                Operation::HandOff { order: stale, target: at.0.hint(), attempt: Some(1) },
+            ),
         ];
         for (index, request) in requests.iter().enumerate() {
             self.record(&format!("{name}: errand {index}"), at, wire, request).await;
