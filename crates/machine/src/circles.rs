@@ -67,12 +67,17 @@ impl Circles {
         self.empty.iter()
     }
 
-    /// Whether `user` may enter another circle. One that they were the last to leave counts for as
-    /// long as it must be kept, and no longer: when it is really erased depends on other circles.
-    pub fn has_room(&self, user: PublicKey, now: Time) -> bool {
+    /// The circles that `user` was the last to leave. One counts for as long as it must be kept, and
+    /// no longer: when it is really erased depends on other circles.
+    pub fn closed_by(&self, user: PublicKey, now: Time) -> impl Iterator<Item = StreamId> {
         let since = now.saturating_sub(DEADLINE_S_MAX);
         let kept = self.closed.range((user, since, StreamId::ZERO)..=(user, Time::MAX, LAST));
-        self.of(&user).len() + kept.count() < CIRCLES_MAX
+        kept.map(|(_, _, circle)| *circle)
+    }
+
+    /// Whether `user` may enter another circle.
+    pub fn has_room(&self, user: PublicKey, now: Time) -> bool {
+        self.of(&user).len() + self.closed_by(user, now).count() < CIRCLES_MAX
     }
 
     /// Follows a commit in the circle `id` that may have changed the place of `user` there.

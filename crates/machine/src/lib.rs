@@ -26,6 +26,7 @@ mod manifest;
 #[cfg(feature = "planted")]
 pub mod planted;
 mod refusals;
+mod rows;
 mod sequence;
 mod source;
 mod sweep;

@@ -149,6 +149,9 @@ impl Sequencer<'_> {
         if entry.version != self.format {
             return Err(Refusal::Misplaced);
         }
+        if self.format > FORMAT_1 && !self.group.has_room_for_row(*stream, entry, self.time) {
+            return Err(Refusal::TooLarge);
+        }
         if *stream != self.group.id().group.stream() {
             self.check_circle_entry(*stream, entry)?;
             self.upgrade(*stream, entry)?;

@@ -21,6 +21,9 @@ const UNSAVED_BYTES_MAX: usize = 128 << 20;
 /// ahead of another a user can seem to be in twice as many as they are.
 const COPIED_CIRCLES_MAX: usize = 4 * CIRCLES_MAX;
 
+/// Incoming copies in one log. A ready one is kept for as long as its source says nothing.
+pub(super) const COPIES_MAX: usize = 1024;
+
 /// Why a copy is refused in its turn.
 #[derive(Debug, thiserror::Error)]
 enum Fault {
@@ -150,6 +153,10 @@ impl View {
             copy.ready.is_none() || extends(&charge.chain)
         };
         if !later || !is_ours || self.has_activated(id) || !copies.iter().copied().all(may_go) {
+            return None;
+        }
+        let all_copies = || self.groups.values().filter(|held| held.charge.incoming().is_some());
+        if copies.is_empty() && !self.replays_format1 && all_copies().count() >= COPIES_MAX {
             return None;
         }
         let superseded: Vec<_> = copies.iter().map(|(charge, _)| charge.id).collect();

@@ -49,3 +49,26 @@ fn a_circle_whose_time_is_ahead_of_its_group_takes_a_removal_and_a_seal() {
     let sealed = view.sequencer(id, [0; 16], &mut changes).unwrap().author(circle, seal, None);
     assert_eq!(sealed.map(|header| (header.position, header.time)), Ok((3, ahead)));
 }
+
+#[test]
+fn a_log_holds_only_so_many_copies_and_still_takes_a_later_attempt_of_one() {
+    use guildhall_protocol::{Charter, Genesis, Hint, RECORD_VERSION, Succession};
+
+    let mut view = View::default();
+    let (owner, server, tenure) = (key(OWNER), key(SERVER), key(TENURE));
+    let mut is_accepted = |number: usize, attempt| {
+        let (version, salt) = (RECORD_VERSION, (number as u128).to_le_bytes());
+        let charter = Charter { version, owner: owner.public(), server: server.public(), salt };
+        let chain = Chain::found(Genesis::sign(owner.sign(charter), tenure.public(), &server));
+        let known = Known { chain: Arc::new(chain.unwrap()), card: None };
+        let order = owner.sign(known.chain.order(server.public()));
+        let succession = server.sign(Succession { order, key: tenure.public() });
+        let source = Hint { server: server.public(), addresses: Vec::new() };
+        let (id, incoming) = (known.tenure().next(), Incoming { source, succession, ready: None });
+        let step = TargetStep::Accept { known, key: tenure.clone(), incoming };
+        let command = Command::Target { tenure: id, attempt, step };
+        matches!(view.apply(NOW, command, &mut Changes::default()), Outcome::Done)
+    };
+    assert!((0..target::COPIES_MAX).all(|number| is_accepted(number, 1)));
+    assert_eq!([is_accepted(target::COPIES_MAX, 1), is_accepted(0, 2)], [false, true]);
+}

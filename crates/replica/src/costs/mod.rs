@@ -5,6 +5,7 @@ mod checkpoints;
 mod purges;
 mod requests;
 pub mod rig;
+mod rows;
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;

@@ -10,7 +10,7 @@ use guildhall_machine::{Command, Known, Outcome, TenureId, View, Write, Written}
 use guildhall_protocol::limits::ENTRIES_MAX;
 use guildhall_protocol::{
     Addressed, Chain, Charter, Content, Entry, Genesis, InviteTerms, Policy, Positions, Profile,
-    PublicKey, RECORD_VERSION, Signature, Slot, StreamId, Time,
+    PublicKey, RECORD_VERSION, Refusal, Signature, Slot, StreamId, Time,
 };
 use guildhall_store::PackStore;
 use guildhall_testhost::World;
@@ -161,6 +161,20 @@ impl Rig {
         let entries = (0..count).map(|_| (self.group_wide(), self.entry(author, content.clone())));
         let entries = entries.collect();
         assert!(self.send(entries).iter().all(|it| matches!(it, Written::Refused(_))));
+    }
+
+    /// Why one entry is refused, if it is.
+    pub fn refusal(
+        &mut self,
+        id: StreamId,
+        author: PublicKey,
+        content: Content,
+    ) -> Option<Refusal> {
+        let entry = self.entry(author, content);
+        match self.send(vec![(id, entry)])[0] {
+            Written::Refused(refusal) => Some(refusal),
+            _ => None,
+        }
     }
 
     fn commit(&mut self, entries: Vec<(StreamId, Entry)>) {
