@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { Forked, type Group, SecretKey, type TailMode } from "../src/index.js";
+import { Forked, type Group, type Lie, SecretKey, type TailMode, type Unreachable } from "../src/index.js";
 import { type Fixture, startFixture } from "./fixture.js";
 
 const limit = { timeout: 120_000 };
@@ -35,6 +35,8 @@ test("a lost receipt is caught after others write past it", limit, async (contex
   context.after(original.stop);
   const writer = await tess(original);
   await writer.sendText(writer.id, "saved");
+  const reader = await tess(original);
+  await reader.snapshot();
   await original.stop();
 
   const restored = await startFixture();
@@ -49,6 +51,10 @@ test("a lost receipt is caught after others write past it", limit, async (contex
     (group) => group.read(group.id, { kind: "From", start: 0n, count: 1 }),
   ];
   for (const call of calls) await assert.rejects(call(await tess(restored, writer.save())), Forked);
+  const listing = (await tess(restored, reader.save())).list(reader.id, "Bans")[Symbol.asyncIterator]().next();
+  await assert.rejects(listing, ({ errors }: Unreachable) =>
+    errors.some(({ cause }) => (cause as Lie).failure === "Fork"),
+  );
 });
 
 test("a member who only writes keeps a bounded state", limit, async () => {
@@ -80,6 +86,8 @@ for (const modes of MODES.flatMap((first) => MODES.map((second): TailMode[] => [
         assert.ok(mode === "Heads" || posted.every((position) => delivered.includes(position)));
         const { group: newcomer } = await member();
         for (let count = 0; count < 5; count++) posted.push((await newcomer.sendText(group.id, "hello")).position);
+        await member();
+        posted.push((await newcomer.sendText(group.id, "again")).position);
         last = posted.at(-1);
       }
       saved = reader.save();
@@ -89,5 +97,6 @@ for (const modes of MODES.flatMap((first) => MODES.map((second): TailMode[] => [
       posted,
     );
     assert.equal(BigInt(new Set(delivered).size), (posted.at(-1) ?? 0n) - joined);
+    assert.equal(delivered.length, new Set(delivered).size);
   });
 }

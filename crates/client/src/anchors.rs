@@ -94,12 +94,11 @@ impl Anchors {
                 return Err(Setback::Disowned(Lie::Fork, vec![lost.statement.clone()]));
             }
         }
-        for &head in &kept.value.heads {
-            knowledge.heads.prove(verifier.chain, SignedHead { head, statement: kept.clone() })?;
-        }
         for stream in snapshot.streams() {
             let (id, floor) = (stream.id(), stream.member().floor);
-            knowledge.heads.receipts.confirm(id, stream.page());
+            let new = SignedHead { head: stream.head(), statement: kept.clone() };
+            let from = known.binary_search_by_key(&id, |head| head.stream).ok().map(|at| known[at]);
+            knowledge.heads.prove(verifier.chain, new, from, stream.page())?;
             // The user left and came back, and may no longer see those commits.
             knowledge.heads.receipts.remove(id, |receipt| receipt.position < floor);
         }
@@ -121,18 +120,10 @@ impl Anchors {
         parts: &[StreamSnapshot],
     ) -> Setback {
         for old in self.all() {
-            let Head { stream, position, .. } = old.head;
+            let position = old.head.position;
             let Some((head, part)) = part_for(old, &statement.value, parts) else { continue };
             if let Some(evidence) = beyond_seal(chain, old, part) {
-                // The seal outranks the head, so the next snapshot is accepted from there.
-                let mut knowledge = group.knowledge();
-                knowledge.heads.forget(stream);
-                if let Some((_, seal)) = seal_passed(&evidence)
-                    && let Some(cursor) = knowledge.cursors.0.get_mut(&stream)
-                {
-                    *cursor = cursor.map(|next| next.min(seal));
-                }
-                return Error::Forked(Box::new(evidence)).into();
+                return group.yield_to_seal(evidence).into();
             }
             let rival = head.position == position && head.id != old.head.id;
             let evidence = rival.then(|| fork(chain, old, statement));
@@ -145,6 +136,18 @@ impl Anchors {
         statements.dedup_by(|one, other| Arc::ptr_eq(one, other));
         statements.truncate(WITNESSES_MAX);
         Setback::Disowned(lie, statements)
+    }
+}
+
+impl Group {
+    /// A seal outranks a head beyond it, so the next snapshot is accepted from there.
+    pub(crate) fn yield_to_seal(&self, evidence: Evidence) -> Error {
+        if let Some((stream, seal)) = seal_passed(&evidence) {
+            let mut knowledge = self.knowledge();
+            knowledge.heads.forget(stream);
+            knowledge.cursors.0.entry(stream).and_modify(|it| *it = it.map(|next| next.min(seal)));
+        }
+        Error::Forked(Box::new(evidence))
     }
 }
 

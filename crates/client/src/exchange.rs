@@ -95,8 +95,11 @@ impl<'a, Q: Question> Exchange<'a, Q> {
             }
         };
         let answer = timeout(self.limit, ways).await.ok().flatten();
-        let answer =
-            answer.ok_or_else(|| self.progress.failure(self.group.chain().is_some()))??;
+        let Some(answer) = answer else {
+            let failure = self.progress.failure(self.group.chain().is_some());
+            return Err(self.group.blame(failure).await);
+        };
+        let answer = answer?;
         self.group.knowledge().failures = 0;
         if let (false, Some(incident)) = (answer.1.via_home, self.progress.incident(Way::Home)) {
             self.group.note_incident(incident.server, &incident.fault);

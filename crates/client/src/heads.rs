@@ -36,18 +36,34 @@ impl Heads {
         self.proven.get(&stream).into_iter().chain(self.receipts.of(stream))
     }
 
+    pub fn all(&self) -> impl Iterator<Item = &SignedHead> {
+        self.proven.values().chain(self.receipts.all())
+    }
+
     /// The furthest that the authority has said `stream` goes, by a head or a receipt.
     pub fn latest(&self, stream: StreamId) -> Option<Head> {
         self.of(stream).map(|kept| kept.head).max_by_key(|head| head.position)
     }
 
-    /// Keeps a head that is proven to descend from the one kept when it was asked for.
-    pub fn prove(&mut self, chain: &Chain, new: SignedHead) -> Result<(), Error> {
+    /// Keeps a head that is proven to descend from the head `from`, and from `commits`. If another
+    /// answer has replaced `from` meanwhile, nothing links the two, so this one waits as a receipt.
+    pub fn prove(
+        &mut self,
+        chain: &Chain,
+        new: SignedHead,
+        from: Option<Head>,
+        commits: &[Commit],
+    ) -> Result<(), Error> {
         self.agree(chain, &new)?;
-        let Head { stream, position, .. } = new.head;
-        self.receipts.remove(stream, |old| *old == new.head);
-        if self.proven.get(&stream).is_none_or(|old| old.head.position < position) {
-            self.proven.insert(stream, new);
+        let stream = new.head.stream;
+        self.receipts.confirm(stream, commits);
+        self.receipts.remove(stream, |old| *old == new.head || Some(*old) == from);
+        match self.proven.get(&stream).map(|old| old.head) {
+            Some(old) if old == new.head => {}
+            Some(old) if Some(old) != from && is_among(&old, commits) != Some(true) => {
+                self.receipts.insert(new)
+            }
+            _ => drop(self.proven.insert(stream, new)),
         }
         Ok(())
     }
@@ -88,11 +104,21 @@ impl Heads {
         self.receipts.remove(stream, |_| true);
     }
 
-    pub fn merge(&mut self, other: Self) {
-        other.receipts.all().for_each(|receipt| self.receipts.insert(receipt.clone()));
-        for (stream, new) in other.proven {
-            if self.proven.get(&stream).is_none_or(|old| old.head.position < new.head.position) {
-                self.proven.insert(stream, new);
+    /// Adds the heads of `other`, except those of `base`, which these have already been held to.
+    /// Nothing links two heads of a stream, so the earlier one waits as a receipt.
+    pub fn merge(&mut self, other: Self, base: &Self) {
+        let is_new = |new: &SignedHead| base.of(new.head.stream).all(|old| old.head != new.head);
+        let mut unlinked = Vec::from_iter(other.receipts.all().filter(|it| is_new(it)).cloned());
+        for mut new in other.proven.into_values().filter(is_new) {
+            let kept = self.proven.entry(new.head.stream).or_insert_with(|| new.clone());
+            if kept.head.position < new.head.position {
+                std::mem::swap(kept, &mut new);
+            }
+            unlinked.push(new);
+        }
+        for head in unlinked {
+            if self.proven.get(&head.head.stream).is_none_or(|kept| kept.head != head.head) {
+                self.receipts.insert(head);
             }
         }
     }

@@ -28,6 +28,7 @@ mod anchors;
 mod ask;
 mod audit;
 mod authors;
+mod blame;
 mod client;
 mod cursor;
 mod diagnose;

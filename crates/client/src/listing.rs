@@ -1,6 +1,7 @@
 //! Rosters, bans and invites.
 
 use std::pin::pin;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -23,7 +24,8 @@ const PART_ROWS_SPARE: u64 = 200;
 /// The count of members is only the authority's word. Past this, parts take several pages.
 const PARTS_MAX: u64 = 4096;
 
-/// A walk through one of a stream's maps. Each page is proven at the head of its own moment.
+/// A walk through one of a stream's maps. Each page is proven at the head of its own moment,
+/// and that head to be part of the verified history.
 pub struct Listings {
     group: Group,
     stream: StreamId,
@@ -49,6 +51,7 @@ impl Listings {
         let operation = Operation::List { stream, map, from, rows };
         let mut list = List { operation, known, asker: Asker::default() };
         let listing = self.group.exchange(&mut list).await?;
+        self.group.check_receipts_before(stream, listing.head().position + 1).await?;
         self.from = listing.next();
         Ok(Some(listing))
     }
@@ -84,17 +87,16 @@ impl Question for List {
         ask: Ask,
         frame: Frame,
     ) -> Result<VerifiedListing, Setback> {
-        if !matches!(frame, Frame::Listing { .. }) {
+        let Frame::Listing { statement, header, .. } = &frame else {
             return Err(self.asker.other(group, verifier, &ask, frame));
-        }
+        };
         let listing = verifier.listing(&ask, &frame)?;
-        match (self.known, listing.head()) {
-            (Some(known), head) if head.position < known.position => Err(Lie::Rollback.into()),
-            (Some(known), head) if head.position == known.position && head != known => {
-                Err(Lie::Fork.into())
-            }
-            _ => Ok(listing),
+        if self.known.is_some_and(|known| header.position < known.position) {
+            return Err(Lie::Rollback.into());
         }
+        // A listing has no proof of descent, so its head is checked as a receipt is.
+        group.knowledge().heads.receive(verifier.chain, header, Arc::new(statement.clone()))?;
+        Ok(listing)
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! A receipt comes with no proof of descent, and a later head says nothing about it either. Only
 //! a verified commit at its position does. A tail or a gap usually brings that commit, and
-//! otherwise it is read.
+//! otherwise it is read. Every other head that nothing links to the proven one is kept the same
+//! way: a listing's, one of two calls at once, and one that another process stored.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -78,10 +79,13 @@ pub(crate) fn is_among(head: &Head, commits: &[Commit]) -> Option<bool> {
 }
 
 impl Group {
-    /// Fails unless every receipt up to `head` is part of the verified history.
+    /// Fails unless every receipt before `head` is part of the verified history.
     pub(crate) async fn check_receipts(&self, head: Head) -> Result<(), Error> {
-        let next = |receipts: &Receipts| receipts.oldest_window(head.stream, head.position + 1);
-        self.read_receipts(head.stream, next).await
+        self.check_receipts_before(head.stream, head.position).await
+    }
+
+    pub(crate) async fn check_receipts_before(&self, id: StreamId, end: u64) -> Result<(), Error> {
+        self.read_receipts(id, |receipts| receipts.oldest_window(id, end)).await
     }
 
     /// Checks receipts of `stream` until there is room for another.

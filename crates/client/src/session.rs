@@ -208,7 +208,12 @@ impl Session {
             Event::Commits { stream, head, commits, .. } => {
                 let cursor = cursors.entry(*stream).or_insert(Cursor::at(start));
                 let mode = self.mode.unwrap_or(TailMode::Full);
-                cursor.deliver(mode, (start, head.position + 1), commits);
+                cursor.deliver(
+                    mode,
+                    (start, head.position + 1),
+                    commits,
+                    self.group.client().user(),
+                );
             }
             Event::StreamRemoved(stream) => drop(cursors.remove(stream)),
             _ => {}

@@ -43,15 +43,22 @@ impl GroupState {
         check_statement(chain, &statement).map_err(lied)?;
         let (statement, mut heads) = (Arc::new(statement), Heads::from(self.heads.clone()));
         for &head in &statement.value.heads {
-            heads.prove(chain, SignedHead { head, statement: statement.clone() })?;
+            heads.prove(chain, SignedHead { head, statement: statement.clone() }, None, &[])?;
         }
         self.heads = heads.store();
         Ok(())
     }
 
     /// Adds what another process has stored of the same group since this one loaded its state:
-    /// the longer chain, and in each stream the later head and read position, and all receipts.
+    /// the longer chain, and in each stream the later read position and the heads of both, which
+    /// the next snapshot checks against each other.
     pub fn merge(&mut self, other: Self) {
+        self.merge_since(&Self::new(self.id, 0, &[]), other);
+    }
+
+    /// The same for a process that saves again and again. `base` is its own state when it last
+    /// loaded or saved. Those heads are not taken back from `other`, where they would pile up.
+    pub fn merge_since(&mut self, base: &Self, other: Self) {
         if other.id != self.id {
             return;
         }
@@ -65,7 +72,7 @@ impl GroupState {
         let unseen = other.hints.into_iter().filter(|hint| !self.hints.contains(hint));
         self.hints.extend(unseen.collect::<Vec<_>>());
         let mut heads = Heads::from(std::mem::take(&mut self.heads));
-        heads.merge(other.heads.into());
+        heads.merge(other.heads.into(), &base.heads.clone().into());
         self.heads = heads.store();
         self.cursors.merge(other.cursors);
     }

@@ -166,6 +166,7 @@ impl Tail {
             return Err(End::Renew);
         }
         let verifier = Verifier { chain: &chain, authors: &*group.client().options().authors };
+        let from = follower.head();
         let update = follower.advance(verifier, &checked)?;
         let knowledge = &mut *group.knowledge();
         let contradicted = knowledge.heads.contradicted(head.stream, update.commits()).is_some();
@@ -174,8 +175,7 @@ impl Tail {
             knowledge.heads.agree(&chain, &signed).map_err(End::Final)?;
             return Err(Lie::Fork.into());
         }
-        knowledge.heads.prove(&chain, signed).map_err(End::Final)?;
-        knowledge.heads.receipts.confirm(head.stream, update.commits());
+        knowledge.heads.prove(&chain, signed, Some(from), update.commits()).map_err(End::Final)?;
         Ok(Some(News::Advanced(head, update.into_commits())))
     }
 }

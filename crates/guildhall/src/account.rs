@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use guildhall_client::{Client, Cursor, Environment, Fault, Group, Options};
+use guildhall_client::{Client, Cursor, Environment, Fault, Group, GroupState, Options};
 use guildhall_host::{SystemClock, SystemRandom};
 use guildhall_net::{HttpNet, NetOptions};
 use guildhall_protocol::verify::VerifiedSnapshot;
@@ -24,7 +24,7 @@ struct Opened {
     /// How far this run's `tail` has got.
     unread: BTreeMap<StreamId, Cursor>,
     /// The saved state that this run builds on, to tell whether another has saved since.
-    basis: Option<Vec<u8>>,
+    basis: Option<GroupState>,
 }
 
 /// See the module.
@@ -89,7 +89,7 @@ impl Account {
         fresh: impl FnOnce() -> Group,
     ) -> Outcome<Group> {
         let state = self.store.group(id)?.map(|saved| saved.state);
-        let basis = state.as_ref().map(encode);
+        let basis = state.clone();
         let group = state.map_or_else(fresh, |state| client.restore(state));
         // Read positions are kept in `unread`, because a session moves those of every stream.
         group.clear_cursors();
@@ -187,10 +187,12 @@ impl Opened {
     fn merge(&mut self, saved: Option<SavedGroup>) -> SavedGroup {
         let mut state = self.group.state();
         let (mut name, mut unread, mut skipped) = Default::default();
-        let own = encode(&state);
+        let own = state.clone();
         if let Some(saved) = saved {
-            if self.basis != Some(encode(&saved.state)) {
-                state.merge(saved.state);
+            match &self.basis {
+                Some(basis) if encode(basis) == encode(&saved.state) => {}
+                Some(basis) => state.merge_since(basis, saved.state),
+                None => state.merge(saved.state),
             }
             (name, unread, skipped) = (saved.name, saved.unread, saved.skipped);
         }

@@ -173,4 +173,33 @@ mod tests {
         assert_eq!(fill(&mut span.clone(), &gaps, &pieces[..2]), None);
         assert_eq!((fill(&mut span, &gaps, &pieces), span), (Some(()), whole));
     }
+
+    #[test]
+    fn a_page_that_does_not_verify_is_not_kept() {
+        use guildhall_machine::fixture::{OWNER, TENURE, chain, key};
+        use guildhall_protocol::{MapProof, Operation, Page, Tagged, Window};
+
+        let (chain, cache) = (chain(), Cache::default());
+        let (group, stream) = (chain.group(), chain.group().stream());
+        let want = Want { stream, known: None, window: Window::From { start: 0, count: 64 } };
+        let (user, operation) = (key(OWNER).public(), Operation::Read(want));
+        let ask = Ask { group, tenure: 0, user, via: None, nonce: [0; 16], expires: 0, operation };
+        let (request, heads, verdicts) = (Some(ask.digest()), Vec::new(), Vec::new());
+        let statement = Statement { group, tenure: 0, time: 0, request, heads, verdicts };
+        let entry = Entry::sign(&key(OWNER), group, stream, [0; 16], 0, Content::Leave);
+        let slots = Slots::from_iter(&vec![Slot::Full { time: 0, entry, changes: Vec::new() }; 64]);
+        let opening = Tip::start(group, stream, 0).opening();
+        let span = Span { opening, slots, closing: Vec::new() };
+        assert_eq!(whole_blocks(&span).count(), 1);
+        let part = StreamSnapshot {
+            head: None,
+            settings: Arc::default(),
+            membership: MapProof(Vec::new()),
+            seal: None,
+            known: None,
+            page: Some(Page { span, purges: Vec::new() }),
+        };
+        cache.keep(&chain, (&ask, stream), &key(TENURE).sign(statement), &[part]);
+        assert!(cache.pieces_for(TenureId::current(&chain), &want).is_empty());
+    }
 }

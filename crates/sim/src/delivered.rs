@@ -13,7 +13,7 @@ pub struct Delivered {
     first_missing: u64,
     /// The position before which no message or purge is missing.
     messages_end: u64,
-    /// The messages and purges after `first_missing`, which must not come again.
+    /// The commits delivered after `first_missing`, which must not come again.
     early: BTreeSet<u64>,
 }
 
@@ -70,10 +70,7 @@ impl Delivered {
     }
 
     fn keep_early(&mut self, commits: &[Commit]) {
-        let early = self.first_missing..self.messages_end;
-        let is_early = |commit: &&Commit| {
-            commit.header().class.is_counted() && early.contains(&commit.position())
-        };
+        let is_early = |commit: &&Commit| commit.position() >= self.first_missing;
         self.early.extend(commits.iter().filter(is_early).map(Commit::position));
     }
 }

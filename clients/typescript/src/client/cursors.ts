@@ -37,9 +37,13 @@ export function cursorAfter(
   }
 }
 
-/** Whether a light session delivered this message or purge, after skipping something before it. */
-export function wasDelivered({ commits, messages }: Cursor, { position, header }: Commit): boolean {
-  return commits <= position && position < messages && (header.class === "Message" || header.class === "Purge");
+/**
+ * Whether the session that moved a cursor from `before` to `after` delivers `commit`. It leaves out the messages and
+ * purges that came before, and whatever the cursor cannot record, which a later full session delivers.
+ */
+export function isDue(before: Cursor, after: Cursor, { position, header }: Commit): boolean {
+  if (header.class !== "Message" && header.class !== "Purge") return position < after.commits;
+  return position < after.messages && !(before.commits <= position && position < before.messages);
 }
 
 function larger(one: bigint, other: bigint): bigint {

@@ -79,14 +79,14 @@ export class Full extends Error {
   }
 }
 
-/** The authority was restored from a backup, and stopped the group rather than fork it. */
+/** The authority was restored from a backup or lost two disks, and holds the group rather than fork it. */
 export class Stopped extends Error {
   override readonly name = "Stopped";
 
   constructor() {
     super(
-      "the group is stopped: its authority was restored from a backup and lost part of its history. " +
-        "Its operator can look for a later backup, and otherwise the owner must found a new group",
+      "the group is stopped: its authority was restored from a backup or lost two disks, and may lack part of its " +
+        "history, so trying again will not help; ask its operator, or have the owner found a new group",
     );
   }
 }

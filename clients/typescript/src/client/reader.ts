@@ -35,15 +35,24 @@ export type Opening = Omit<Extract<Operation, { kind: "Open" }>, "kind" | "wants
 export class GroupReader {
   /** Each stream's last verified head. Every later one must descend from it. */
   readonly heads = new Map<Hash, Head>();
-  /** While a tail is followed, a read moves the heads only to vouch for a receipt that it has checked. */
+  /** Whether a session is open. */
   tailing = false;
   /** The read that is checking a stream's receipts, so that concurrent calls do not all ask for the same page. */
   private readonly checks = new Map<Hash, Promise<unknown>>();
 
   constructor(private readonly requester: Requester) {}
 
-  hold(head: Head): void {
-    if (head.position > (this.heads.get(head.stream)?.position ?? -1n)) this.heads.set(head.stream, head);
+  /**
+   * Keeps a head that is proven to descend from the head `from`, and from `commits`. If another answer has replaced
+   * `from` meanwhile, nothing links the two, so this one waits as a receipt.
+   */
+  hold(head: Head, from?: Head, commits: readonly Head[] = []): void {
+    const { receipts } = this.requester.ledger;
+    const old = this.heads.get(head.stream);
+    const isLinked = ({ id }: Head) => id === head.id || id === from?.id || commits.some((commit) => commit.id === id);
+    receipts.remove(head.stream, isLinked);
+    if (!old || isLinked(old)) this.heads.set(head.stream, head);
+    else receipts.add(head);
   }
 
   async open({ expected, windowOf, joins, tail }: Opening, signal: AbortSignal): Promise<Won<Reply<Snapshot>>> {
@@ -72,9 +81,9 @@ export class GroupReader {
     return this.readReceipts(stream, next, signal);
   }
 
-  /** Throws unless every receipt up to the head is part of the verified history. */
-  private checkReceipts({ stream, position }: Head, signal: AbortSignal): Promise<void> {
-    return this.readReceipts(stream, () => this.requester.ledger.receipts.oldestWindow(stream, position), signal);
+  /** Throws unless every receipt up to `last`, or else before the head, is part of the verified history. */
+  private checkReceipts({ stream, position }: Head, signal: AbortSignal, last = position - 1n): Promise<void> {
+    return this.readReceipts(stream, () => this.requester.ledger.receipts.oldestWindow(stream, last), signal);
   }
 
   /** A page starts where it was asked to, or at the floor, so each read throws or settles the oldest receipt. */
@@ -133,6 +142,10 @@ export class GroupReader {
       };
       const { value, hangUp }: Won<Reply<Listing<Name>>> = await this.requester.ask(operation, verify, signal);
       hangUp();
+      // A listing has no proof of descent, so its head is checked as a receipt is.
+      const { head } = value.answer;
+      if (head.id !== this.heads.get(stream)?.id) this.requester.ledger.receipts.add(head);
+      await this.checkReceipts(head, signal, head.position);
       yield* value.answer.rows;
       next = value.answer.next;
     }
@@ -176,9 +189,8 @@ export class GroupReader {
       won.hangUp();
       throw forked;
     }
-    const holdsAll = !this.tailing || (operation.kind === "Open" && operation.tail);
     for (const { state, member, page } of answer.streams) {
-      if (receipts.confirm(state.head, page) || holdsAll) this.hold(state.head);
+      this.hold(state.head, held.get(state.head.stream), page);
       // The user left and came back, and may no longer see those commits.
       receipts.remove(state.head.stream, ({ position }) => position < member.floor);
     }

@@ -1,7 +1,8 @@
 // The user's receipts, kept until each is shown to be part of the history that they follow.
 //
 // A receipt comes with no proof of descent, and a later head says nothing about it either. Only a verified commit at
-// its position does. A tail or a gap usually brings that commit, and otherwise it is read.
+// its position does. A tail or a gap usually brings that commit, and otherwise it is read. Every other head that
+// nothing links to the held one is kept the same way: a listing's, and one of two calls at once.
 
 import type { Head } from "../wire/entries.js";
 import type { Window } from "../wire/requests.js";
@@ -33,18 +34,11 @@ export class Receipts {
     );
   }
 
-  /** Drops the receipts of `stream` that are `done` with, and tells whether there were any. */
-  remove(stream: Hash, done: (receipt: Head) => boolean): boolean {
-    const before = this.of(stream);
-    const kept = before.filter((receipt) => !done(receipt));
+  /** Drops the receipts of `stream` that are `done` with. */
+  remove(stream: Hash, done: (receipt: Head) => boolean): void {
+    const kept = this.of(stream).filter((receipt) => !done(receipt));
     if (kept.length > 0) this.streams.set(stream, kept);
     else this.streams.delete(stream);
-    return kept.length < before.length;
-  }
-
-  /** Drops the receipts that are `head` or among its `commits`, and tells whether there were any. */
-  confirm(head: Head, commits: readonly Head[]): boolean {
-    return this.remove(head.stream, ({ id }) => id === head.id || commits.some((commit) => commit.id === id));
   }
 
   /** A window that starts at the oldest receipt, unless that is after `last`. */

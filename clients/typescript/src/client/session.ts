@@ -5,12 +5,12 @@ import { LIMITS } from "../rules/limits.js";
 import type { Chain } from "../verify/chain.js";
 import type { Commit } from "../verify/slots.js";
 import { type Snapshot, type StreamState, type StreamView, windowRange } from "../verify/snapshot.js";
-import { type TailUpdate, verifyTail } from "../verify/tail.js";
+import { verifyTail } from "../verify/tail.js";
 import type { Addressed } from "../wire/entries.js";
 import type { Frame } from "../wire/frames.js";
 import type { TailMode, Window } from "../wire/requests.js";
 import type { Hash, Key } from "../wire/state.js";
-import { type Cursor, cursorAfter, cursorAt, wasDelivered } from "./cursors.js";
+import { type Cursor, cursorAfter, cursorAt, isDue } from "./cursors.js";
 import type { Directory, User } from "./directory.js";
 import { Declined, Forked, Full, Incompatible, Refused, Stopped, Withheld } from "./errors.js";
 import { type GroupReader, NO_SLOTS, newest, PAGE_SLOTS } from "./reader.js";
@@ -258,8 +258,11 @@ export class Follower {
   private deliver(commits: readonly Commit[], state: StreamState, start: bigint, through = state.head): Event {
     const { stream, position } = through;
     const before = this.parts.cursors.get(stream) ?? cursorAt(start);
-    this.parts.cursors.set(stream, cursorAfter(before, this.mode, start, position + 1n, commits));
-    return { kind: "Commits", stream, commits: commits.filter((commit) => !wasDelivered(before, commit)), state };
+    const after = cursorAfter(before, this.mode, start, position + 1n, commits);
+    this.parts.cursors.set(stream, after);
+    // The user's removal ends the cursor, so nothing can repeat it.
+    const due = commits.filter((commit) => isDue(before, after, commit) || removes(commit, this.parts.user.key.public));
+    return { kind: "Commits", stream, commits: due, state };
   }
 
   private remove(stream: Hash): Event {
@@ -311,26 +314,21 @@ export class Follower {
       // Such a frame may lie beyond a seal, and a direct tail would end at the seals anyway.
       if (!opened.isViaHome && frame.kind === "Tail" && frame.statement.value.tenure < chain.current.number) return;
 
-      const update = verifyTail(chain, this.mode, this.followed, frame);
-      const { statement, commits, state } = update;
+      const { statement, commits, state } = verifyTail(chain, this.mode, this.followed, frame);
       const { stream } = state.head;
       requester.ledger.record(chain, statement, commits);
-      const start = (this.followed.get(stream) ?? state).head.position + 1n;
+      const from = (this.followed.get(stream) ?? state).head;
+      const start = from.position + 1n;
       this.followed.set(stream, state);
-      reader.hold(state.head);
-      requester.ledger.receipts.confirm(state.head, commits);
+      reader.hold(state.head, from, commits);
       if (start <= state.head.position) yield this.deliver(commits, state, start);
-      if (removes(update, user.key.public)) yield this.remove(stream);
+      if (commits.some((commit) => removes(commit, user.key.public))) yield this.remove(stream);
     }
   }
 }
 
-function removes({ commits }: TailUpdate, user: Key): boolean {
-  return commits.some(({ entry }) => {
-    const content = entry?.content;
-    if (content?.kind === "Leave") return entry?.author === user;
-    return (
-      (content?.kind === "Kick" || content?.kind === "Ban" || content?.kind === "Removal") && content.user === user
-    );
-  });
+function removes({ entry }: Commit, user: Key): boolean {
+  const content = entry?.content;
+  if (content?.kind === "Leave") return entry?.author === user;
+  return (content?.kind === "Kick" || content?.kind === "Ban" || content?.kind === "Removal") && content.user === user;
 }

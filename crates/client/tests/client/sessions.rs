@@ -235,6 +235,7 @@ fn only_delivery_moves_a_cursor_for_every_pair_of_modes() {
                 }
                 for _ in 0..5 {
                     world.member(false).await;
+                    world.owner.set(world.stream, Setting::Topic("raid".into())).await.unwrap();
                     posted.push(world.post(1).await);
                 }
                 events.extend(reach(&mut session, world.stream, posted[posted.len() - 1]).await);
@@ -244,7 +245,6 @@ fn only_delivery_moves_a_cursor_for_every_pair_of_modes() {
             let messages: Vec<_> = delivered.iter().filter(|at| posted.contains(at)).collect();
             assert_eq!(messages, Vec::from_iter(&posted), "{first:?}, {second:?}");
             delivered.sort();
-            delivered.dedup();
             assert_eq!(delivered, span(start..=posted[14]), "{first:?}, {second:?}");
         });
     }

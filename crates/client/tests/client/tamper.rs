@@ -21,11 +21,18 @@ pub struct Tamper {
     rewrites: Arc<Mutex<BTreeMap<PublicKey, Rewrite>>>,
     requests: Mutex<Vec<(PublicKey, Request)>>,
     is_slow: AtomicBool,
+    lateness: Mutex<BTreeMap<PublicKey, Duration>>,
 }
 
 impl Tamper {
     pub fn new(net: Arc<dyn Net>) -> Self {
-        Self { net, rewrites: Arc::default(), requests: Mutex::default(), is_slow: false.into() }
+        Self {
+            net,
+            rewrites: Arc::default(),
+            requests: Mutex::default(),
+            is_slow: false.into(),
+            lateness: Mutex::default(),
+        }
     }
 
     /// From now on, also in replies that are open.
@@ -51,6 +58,11 @@ impl Tamper {
     /// From now on each frame comes in ten parts, a second apart, and stalls for four halfway.
     pub fn slow_down(&self) {
         self.is_slow.store(true, Ordering::Relaxed);
+    }
+
+    /// The replies to all asks of `server` but the first come so much later.
+    pub fn delay_retries(&self, server: &Hint, lateness: Duration) {
+        self.lateness.lock().insert(server.server, lateness);
     }
 
     pub fn mend(&self) {
@@ -80,11 +92,17 @@ fn drip(frame: Bytes) -> Reply {
 impl Net for Tamper {
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
         let (server, request) = (PublicKey(call.server), Request::from_bytes(&call.body).unwrap());
+        let is_retry =
+            self.requests.lock().iter().any(|(to, it)| *to == server && it.ask().is_some());
+        let lateness = self.lateness.lock().get(&server).copied().filter(|_| is_retry);
         self.requests.lock().push((server, request.clone()));
         let (reply, rewrites) = (self.net.call(call), self.rewrites.clone());
         let is_slow = self.is_slow.load(Ordering::Relaxed);
         Box::pin(async move {
             let frames = Frames::new(reply.await?, FRAME_BYTES_MAX);
+            if let Some(lateness) = lateness {
+                tokio::time::sleep(lateness).await;
+            }
             let frames = stream::unfold(frames, |mut frames| async {
                 frames.next().await.transpose().map(|frame| (frame, frames))
             });

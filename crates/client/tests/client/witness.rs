@@ -10,11 +10,11 @@ use tokio::time::sleep;
 
 use crate::federation::*;
 
-fn back_up(world: &Federation) -> Vec<Image> {
+pub fn back_up(world: &Federation) -> Vec<Image> {
     world.first.addresses.iter().map(|address| world.world.node(address).disk().image()).collect()
 }
 
-async fn restore(world: &Federation, images: &[Image]) {
+pub async fn restore(world: &Federation, images: &[Image]) {
     world.each_replica(&world.first, Node::kill);
     for (address, image) in world.first.addresses.iter().zip(images) {
         world.world.node(address).disk().restore(image);
