@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
+use guildhall_flow::{CALL_LIMIT, RETRY_MAX, backoff};
 use guildhall_host::{Lane, Route};
 use guildhall_link::Link;
 use guildhall_machine::{Attempt, Command, Group, Phase, Refusals, SourceStep, Then};
@@ -21,13 +22,10 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::copy::{CHUNK_BYTES, Pass, Sizes};
 use crate::Seat;
 
-/// An attempt is aborted after this long without progress: before the target accepts, while
-/// copying, and while frozen.
-const OFFER_WAIT: Duration = Duration::from_secs(10);
+/// An attempt is aborted after this long without progress: while copying, and while frozen. Until
+/// the target accepts, it gets the time of one call.
 const COPY_WAIT: Duration = Duration::from_secs(30);
 const FREEZE_WAIT: Duration = Duration::from_secs(3);
-/// One call's limit, after which the target is asked again what it has.
-pub(super) const CALL_WAIT: Duration = Duration::from_secs(10);
 /// Requests wait in the target's log as well as on the wire, and are answered in bursts. This many
 /// keep a long link full meanwhile, and fit in one connection's window.
 const CHUNKS_IN_FLIGHT: usize = 28;
@@ -49,9 +47,13 @@ const REFUSALS_MAX: usize = 4096;
 pub(super) const CARDS_AT_ONCE: usize = 256;
 
 enum Failure {
-    /// Worth another try.
-    Again,
+    /// Worth another try. The cause is for the operator, if it turns out to be the last.
+    Again(String),
     Final(HandoffOutcome),
+}
+
+fn again(cause: impl ToString) -> Failure {
+    Failure::Again(cause.to_string())
 }
 
 struct Driver {
@@ -76,7 +78,7 @@ pub async fn drive(seat: Seat, number: u64, attempt: Attempt) {
     let host = &seat.replica().host;
     let links = Link::to_each(&attempt.target, &host.net, &host.random);
     let frozen = seat.glance().is_some_and(|cut| !cut.group.charge.takes_writes());
-    let deadline = Mutex::new(Instant::now() + if frozen { FREEZE_WAIT } else { OFFER_WAIT });
+    let deadline = Mutex::new(Instant::now() + if frozen { FREEZE_WAIT } else { CALL_LIMIT });
     let mut driver = Driver {
         seat,
         number,
@@ -89,34 +91,38 @@ pub async fn drive(seat: Seat, number: u64, attempt: Attempt) {
         last_pass_bytes: usize::MAX,
         is_announced: false,
     };
-    let mut pause = Duration::ZERO;
+    let mut failures = 0;
     while let Some(group) = driver.group() {
         #[cfg(feature = "planted")]
-        if guildhall_machine::planted::keeps_copy(&group.charge) {
+        if group.charge.serves_released()
+            && matches!(group.charge.phase, Phase::Released { activated: true, .. })
+        {
             return;
         }
         let is_released = matches!(group.charge.phase, Phase::Released { .. });
         if is_released {
-            driver.allow(CALL_WAIT);
+            driver.allow(CALL_LIMIT);
         }
-        let outcome = match driver.step(group).await {
+        let (outcome, cause) = match driver.step(group).await {
             Ok(()) => {
-                pause = Duration::ZERO;
+                failures = 0;
                 continue;
             }
-            Err(Failure::Final(outcome)) => Some(outcome),
-            Err(Failure::Again) => {
-                (Instant::now() >= *driver.deadline.lock()).then_some(HandoffOutcome::Stalled)
+            Err(Failure::Final(outcome)) => (Some(outcome), None),
+            Err(Failure::Again(cause)) => {
+                let is_late = Instant::now() >= *driver.deadline.lock();
+                (is_late.then_some(HandoffOutcome::Stalled), Some(cause))
             }
         };
         (driver.sizes, driver.refusals) = (None, Refusals::default());
         if let Some(outcome) = outcome.filter(|_| !is_released) {
-            tracing::warn!(group = %driver.seat.id.group, %outcome, "aborting a handoff");
+            tracing::warn!(group = %driver.seat.id.group, %outcome, cause, "aborting a handoff");
             let salt = driver.seat.replica().host.random.bytes();
             let _ = driver.propose(SourceStep::Abort { outcome, salt }).await;
         }
-        pause = (pause * 3 / 2).clamp(Duration::from_millis(10), Duration::from_millis(500));
-        sleep(pause).await;
+        failures += 1;
+        sleep(backoff(failures, RETRY_MAX, driver.seat.replica().host.random.below(u64::MAX)))
+            .await;
     }
 }
 
@@ -133,7 +139,7 @@ impl Driver {
 
     async fn propose(&self, step: SourceStep) -> Result<(), Failure> {
         let command = Command::Source { tenure: self.seat.id, attempt: self.number, step };
-        self.seat.shard().propose(&command).await.map(drop).or(Err(Failure::Again))
+        self.seat.shard().propose(&command).await.map(drop).map_err(again)
     }
 
     async fn call(&self, request: PeerRequest) -> Result<PeerFrame, Failure> {
@@ -142,9 +148,11 @@ impl Driver {
 
     async fn call_by(&self, link: &Link, lane: Lane, request: Bytes) -> Result<PeerFrame, Failure> {
         let call = link.call(Route::Server, lane, request);
-        let deadline = (*self.deadline.lock()).min(Instant::now() + CALL_WAIT);
-        let (frame, _) =
-            timeout_at(deadline, call).await.ok().and_then(Result::ok).ok_or(Failure::Again)?;
+        let deadline = (*self.deadline.lock()).min(Instant::now() + CALL_LIMIT);
+        let (frame, _) = timeout_at(deadline, call)
+            .await
+            .map_err(|_| again("the target is silent"))?
+            .map_err(again)?;
         let checked = self.seat.replica().versions.check_answer(link.server(), &frame);
         checked.map_err(|version| Failure::Final(HandoffOutcome::Incompatible(version)))?;
         match Heard::from_prefixed(&frame) {
@@ -155,7 +163,7 @@ impl Driver {
             Some(Heard::Client(Frame::Problem(Problem::Full))) => {
                 Err(Failure::Final(HandoffOutcome::NoRoom))
             }
-            _ => Err(Failure::Again),
+            _ => Err(again("the target cannot answer now")),
         }
     }
 
@@ -169,7 +177,7 @@ impl Driver {
                         self.send_cards(&group).await?;
                         self.propose(SourceStep::Erase).await
                     }
-                    _ => Err(Failure::Again),
+                    _ => Err(again("not all of the target's replicas have the group")),
                 }
             }
             _ if self.sizes.is_none() => self.offer(&group).await,
@@ -177,7 +185,13 @@ impl Driver {
             Phase::Frozen(attempt) => {
                 let (heads, key) = (
                     group.heads_digest(),
-                    attempt.accepted.as_ref().ok_or(Failure::Again)?.0.value.key,
+                    attempt
+                        .accepted
+                        .as_ref()
+                        .ok_or_else(|| again("the target has not accepted"))?
+                        .0
+                        .value
+                        .key,
                 );
                 match self.send(group, Then::Ready(heads)).await?.0 {
                     PeerFrame::Ready { heads: digest, signature }
@@ -195,7 +209,7 @@ impl Driver {
             _ => {
                 let Some(Record::Handoff(handoff)) = group.charge.chain.records().last().cloned()
                 else {
-                    return Err(Failure::Again);
+                    return Err(again("the chain does not end with a handoff"));
                 };
                 self.send(group, Then::Activate(handoff)).await?;
                 tracing::info!(group = %self.seat.id.group, "handed off");
@@ -238,7 +252,7 @@ impl Driver {
     /// copy would show as much, and of which the members will hear.
     async fn ask_for_room(&self, group: Arc<Group>) -> Result<(), Failure> {
         let size = move |archive: &_, _| Ok(group.size_bytes(archive));
-        let bytes = self.seat.shard().holdings.read_for_copy(size).await.or(Err(Failure::Again))?;
+        let bytes = self.seat.shard().holdings.read_for_copy(size).await.map_err(again)?;
         // The first request of a smaller copy asks the same.
         if bytes > CHUNK_BYTES as u64 {
             let (tenure, attempt) = (self.seat.id.next(), self.number);
@@ -328,7 +342,10 @@ impl Driver {
         group: &Arc<Group>,
         then: &Then,
     ) -> Result<(PeerFrame, usize), Failure> {
-        let mut pass = Pass::new(group.clone(), self.sizes.as_ref().ok_or(Failure::Again)?);
+        let mut pass = Pass::new(
+            group.clone(),
+            self.sizes.as_ref().ok_or_else(|| again("the target has not said what it has"))?,
+        );
         // Writers wait for the last passes, so those do not queue behind other copies.
         let is_bulk = matches!(then, Then::Wait) && self.last_pass_bytes > LAG_BYTES_MAX;
         let (lane, holdings) =
@@ -345,7 +362,7 @@ impl Driver {
                 } else {
                     holdings.read(next).await
                 };
-                (runs, pass) = read.or(Err(Failure::Again))?;
+                (runs, pass) = read.map_err(again)?;
                 bytes += runs.iter().map(|(run, _)| run.slots.0.len()).sum::<usize>();
                 sent_last = pass.is_done();
                 let then = if sent_last { then.clone() } else { Then::Wait };

@@ -154,6 +154,9 @@ impl Stream {
         self.memo = Memo::default();
         self.head = Some(header);
         self.open.push(packed, self.ledger.tip().previous().into());
+        // A restore checks the same of what was stored.
+        let held = self.open.ids.len() as u64;
+        assert_eq!(held, header.position % BLOCK_SLOTS + 1, "the open block ends at the head");
         self.retries.note(slot, header.position, now, || header.entry);
         note_purge(slot, header.position, &mut self.purges, &mut self.expired);
         let (group, open) = (self.tip().group(), header.position / BLOCK_SLOTS * BLOCK_SLOTS);
