@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use guildhall_machine::{Command, Outcome, Phase, SourceStep, TenureId};
 use guildhall_protocol::limits::STATUS_PERIOD;
-use guildhall_protocol::{Ask, Claim, HandoffOutcome, Operation, PublicKey, Refusal, Signed};
+use guildhall_protocol::{
+    Ask, Claim, HandoffOutcome, Operation, PublicKey, Refusal, Signed, Verdict,
+};
 use guildhall_replica::peer::PeerFrame;
 use guildhall_replica::{Answer, Load, bad_request};
 
