@@ -160,7 +160,7 @@ impl Federation {
 }
 
 pub async fn next(session: &mut Session) -> Event {
-    timeout(Duration::from_secs(140), session.next()).await.expect("an event").unwrap().unwrap()
+    timeout(Duration::from_secs(60), session.next()).await.expect("an event").unwrap().unwrap()
 }
 
 /// Events up to and including the first that is `last`.

@@ -111,3 +111,39 @@ fn the_switch_is_warm_and_a_join_across_it_is_one_request() {
         assert!(calls[1..].iter().all(|it| !is_opening(it) && it.replica == calls[0].replica));
     });
 }
+
+#[test]
+fn a_tail_whose_replica_freezes_goes_on_within_two_seconds_if_it_is_busy_or_is_told_to() {
+    for (via_home, is_busy) in [(false, true), (true, true), (false, false)] {
+        for victim in 0..3 {
+            run(async {
+                let scene = Scene::new(Policy::Full).await;
+                let home = scene.home("home").await;
+                let user = if via_home { scene.resident(&home).await } else { scene.user() };
+                let mut session = scene.join(&user).await;
+                let writer = scene.through(&scene.first, (victim + 1) % 3);
+                writer.send_text(scene.stream, "warm").await.unwrap();
+                reach(&mut session, scene.stream, scene.say("before").await).await;
+                if !is_busy {
+                    assert!(timeout(seconds(5), session.next()).await.is_err());
+                }
+                scene.first.node(victim).pause();
+                let began = Instant::now();
+                if !is_busy {
+                    session.reconnect();
+                }
+                let write = writer.send_text(scene.stream, "after");
+                let (receipt, _) = tokio::join!(write, async {
+                    let is_there = |event: &Event| match event {
+                        Event::Commits { commits, .. } => texts(commits).contains(&"after".into()),
+                        _ => false,
+                    };
+                    until(&mut session, is_there).await
+                });
+                receipt.unwrap();
+                let took = began.elapsed();
+                assert!(took < seconds(2), "{via_home}, {is_busy}, {victim}: {took:?}");
+            });
+        }
+    }
+}
