@@ -5,7 +5,7 @@
 //! |---|---|
 //! | `home` | What it keeps in memory |
 //! | `accounts`, `caller` | Who its users are, and which of them is calling |
-//! | `lookup` | Finds a group's chain |
+//! | `lookup`, `inquiry` | Finds a group's chain |
 //! | `proxy`, `cache` | Carries a request to the authority, and keeps the pages that come back |
 //! | `upstreams` | The authorities that this replica has a trunk to, and which groups cross each |
 //! | `upstream` | One authority: the window of requests, and where they go |
@@ -16,6 +16,7 @@ mod accounts;
 mod cache;
 mod caller;
 mod home;
+mod inquiry;
 mod lookup;
 mod proxy;
 mod siblings;
@@ -24,3 +25,4 @@ mod upstreams;
 mod way;
 
 pub use home::{Home, LocalAuthority};
+pub use inquiry::Inquiry;

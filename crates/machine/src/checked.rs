@@ -51,11 +51,15 @@ impl Hashed {
     /// are checked too: readers would blame this server for one that is forged.
     pub fn verified(
         group: GroupId,
-        (run, opening): (Run, Option<Opening>),
+        parts: Vec<(Run, Option<Opening>)>,
         time_limit: Time,
-    ) -> Result<Self, Flaw> {
+    ) -> Result<Vec<Self>, Flaw> {
+        // One batch for all, since writers wait for the last requests, which hold many short runs.
         let mut claims = Vec::new();
-        for (index, slot) in run.slots.iter().enumerate() {
+        for (run, (index, slot)) in parts
+            .iter()
+            .flat_map(|(run, _)| std::iter::repeat(run).zip(run.slots.iter().enumerate()))
+        {
             let slot = slot?;
             if slot.time() > time_limit {
                 return Err(Flaw::Ahead(slot.time() - time_limit));
@@ -70,7 +74,8 @@ impl Hashed {
                 claims.extend(entry.claims(group, run.stream, &entry.hashes(group, run.stream)));
             }
         }
-        Claim::all_hold(&claims).then(|| Self::trusted(group, run, opening)).ok_or(Flaw::Forged)
+        let hashed = parts.into_iter().map(|(run, opening)| Self::trusted(group, run, opening));
+        Claim::all_hold(&claims).then(|| hashed.collect()).ok_or(Flaw::Forged)
     }
 
     pub fn run(&self) -> &Run {
