@@ -27,7 +27,7 @@ pub type Cards = OrdMap<PublicKey, HomeCard>;
 /// See [`super::Command::Homes`].
 #[derive(Debug, Serialize, Deserialize)]
 pub enum HomeStep {
-    /// Keeps those of these cards that the group [wants](Homes::wants).
+    /// Keeps those of these cards that the group wants.
     Keep(Vec<Arc<Signed<Card>>>),
     /// The home answered at `hint`. One that does not know the group loses its card.
     Called { hint: Hint, has_chain: bool },
