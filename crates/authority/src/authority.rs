@@ -10,6 +10,8 @@ use guildhall_replica::{Load, Replica};
 use guildhall_tail::{Ration, Trunks};
 use parking_lot::Mutex;
 
+type Windows = HashMap<(GroupId, Load), Turns<Source>>;
+
 /// One replica, as the authority of the groups that its server governs.
 pub struct Authority {
     pub(crate) replica: Arc<Replica>,
@@ -41,7 +43,7 @@ pub enum Source {
 #[derive(Default)]
 pub struct Queues {
     /// Those in use, and at most as many more.
-    pub windows: Mutex<(HashMap<(GroupId, Load), Turns<Source>>, usize)>,
+    pub windows: Mutex<(Windows, usize)>,
 }
 
 /// The cards of the homes that have a trunk open at this replica.
