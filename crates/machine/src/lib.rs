@@ -29,6 +29,7 @@ mod manifest;
 pub mod planted;
 mod refusals;
 mod restore;
+mod rows;
 mod sequence;
 mod source;
 mod stored_chain;
