@@ -5,8 +5,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
 use guildhall_client::{Client, Environment, Options, View};
-use guildhall_host::{SystemClock, SystemRandom};
+use guildhall_host::{Frames, SystemClock, SystemRandom};
+use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
     CommitId, Frame, Hint, InviteLink, SecretKey, StreamSnapshot, decode, encode,
 };
@@ -78,24 +81,44 @@ async fn join(Task { key, link, home }: Task) -> anyhow::Result<Joined> {
     let client = Client::new(key, Environment { net, clock, random }, options);
     let mut session = client.join(&link, &View::default()).await?;
     let screen = catch_up(&mut session).await?;
-    let (ended, readings) = (Instant::now(), readings.lock());
+    let (ended, readings) = (Instant::now(), std::mem::take(&mut *readings.lock()));
 
     ensure!(session.snapshot().streams().len() == link.invites.len(), "a circle is missing");
     ensure!(session.is_connected() && session.is_via_home() == via_home, "it took another way");
     let (Some(chain), Some(open)) = (readings.calls.first(), readings.calls.last()) else {
         bail!("it made no call");
     };
-    let times = [
-        ("", ended - began),
-        (": connect, get chain", chain.answered - began),
-        (": check chain, sign", open.began - chain.answered),
-        (": wait for snapshot", open.answered - open.began),
-        (": check snapshot", ended - open.answered),
-    ];
-    let times = times.map(|(name, time)| (name.into(), "ms".into(), milliseconds(time)));
+    let mut times = vec![("", ended - began)];
+    // A home sends the chain and the snapshot in one response.
+    times.extend(match via_home {
+        true => vec![
+            (": sign", open.began - began),
+            (": connect, wait for snapshot", open.answered - open.began),
+        ],
+        false => vec![
+            (": connect, get chain", chain.answered - began),
+            (": check chain, sign", open.began - chain.answered),
+            (": wait for snapshot", open.answered - open.began),
+        ],
+    });
+    times.push((": check snapshot", ended - open.answered));
+    let times =
+        times.into_iter().map(|(name, time)| (name.into(), "ms".into(), milliseconds(time)));
     let size = |(name, bytes): (&str, usize)| (name.into(), "B".into(), bytes as f64);
-    let sizes = sizes(&readings, &open.reply)?.into_iter().map(size);
-    Ok(Joined { screen, figures: times.into_iter().chain(sizes).collect() })
+    let sizes = sizes(&readings, &snapshot_in(&open.reply).await?)?.into_iter().map(size);
+    Ok(Joined { screen, figures: times.chain(sizes).collect() })
+}
+
+/// The snapshot's frame, with its prefix. A chain and status frames may come before it.
+async fn snapshot_in(reply: &[u8]) -> anyhow::Result<Bytes> {
+    let reply = stream::iter([Ok(Bytes::copy_from_slice(reply))]);
+    let mut frames = Frames::new(reply.boxed(), FRAME_BYTES_MAX);
+    loop {
+        let frame = frames.next_prefixed().await?.context("the last response has no snapshot")?;
+        if !Frame::is_chain(&frame) && !Frame::is_status(&frame) {
+            return Ok(frame);
+        }
+    }
 }
 
 fn sizes(readings: &Readings, snapshot: &[u8]) -> anyhow::Result<Vec<(&'static str, usize)>> {
