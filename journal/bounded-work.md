@@ -3,7 +3,7 @@
 ## The problem
 
 Four reports had one cause: something was kept as a list, or saved whole, and so cost what the server
-held and not what had happened. `crates/server/src/costs` reproduces them on one machine with a real
+held and not what had happened. `crates/replica/src/costs` reproduces them on one machine with a real
 store, counting memory in the allocator and the bytes of new files. The test profile was used, on a
 32-core machine that was busy with other builds. Counts of bytes are from one run each.
 

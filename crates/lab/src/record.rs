@@ -156,9 +156,10 @@ pub struct Delay {
 pub struct Observation {
     /// Names the request alike in both runs.
     pub request: String,
-    /// Each frame but the heartbeats, with its size.
+    /// Each frame but the statuses, with its size.
     pub frames: Vec<String>,
-    pub heartbeats: Vec<String>,
+    /// Kept apart, because a tail's first status is due just as the observer stops watching.
+    pub statuses: Vec<String>,
     pub took: Micros,
     /// For a request that names a hidden stream: the same request for an absent one.
     pub absent: Option<Box<Observation>>,

@@ -37,18 +37,10 @@ pub fn compare_twins(a: &[Observation], b: &[Observation]) -> Verdict {
 }
 
 fn difference(a: &Observation, b: &Observation) -> Option<String> {
-    let count =
-        |seen: &Observation, beat| seen.heartbeats.iter().filter(|one| *one == beat).count();
-    if a.heartbeats
-        .iter()
-        .chain(&b.heartbeats)
-        .any(|beat| count(a, beat).abs_diff(count(b, beat)) > 1)
-    {
-        return Some(format!(
-            "differ: {} and {} heartbeats",
-            a.heartbeats.len(),
-            b.heartbeats.len()
-        ));
+    let count = |seen: &Observation, kind| seen.statuses.iter().filter(|one| *one == kind).count();
+    let mut kinds = a.statuses.iter().chain(&b.statuses);
+    if kinds.any(|kind| count(a, kind).abs_diff(count(b, kind)) > 1) {
+        return Some(format!("differ: the statuses {:?} and {:?}", a.statuses, b.statuses));
     }
     let (a, b) = (a.frames.join("\n"), b.frames.join("\n"));
     let same = a.chars().zip(b.chars()).take_while(|(left, right)| left == right).count();

@@ -206,8 +206,8 @@ impl Observer<'_> {
         };
         loop {
             match raw::frame(&bytes) {
-                Some(Frame::Tail(tail)) if tail.steps.is_empty() => {
-                    seen.heartbeats.push(mask(&Frame::Tail(tail), bytes.len(), &name));
+                Some(status @ Frame::Status(_)) => {
+                    seen.statuses.push(mask(&status, bytes.len(), &name));
                 }
                 Some(frame) => seen.frames.push(mask(&frame, bytes.len(), &name)),
                 None => seen.frames.push(hex::encode(&bytes)),

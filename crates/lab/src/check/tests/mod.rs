@@ -170,11 +170,11 @@ fn hidden_catches_a_circle_named_to_an_outsider() {
 }
 
 #[test]
-fn hidden_catches_a_shared_counter_a_telling_refusal_and_busy_heartbeats() {
+fn hidden_catches_a_shared_counter_a_telling_refusal_and_extra_statuses() {
     use crate::record::Observation;
-    let seen = |frame: &str, heartbeats| Observation {
+    let seen = |frame: &str, statuses| Observation {
         frames: vec![frame.into()],
-        heartbeats: vec!["beat".into(); heartbeats],
+        statuses: vec!["idle".into(); statuses],
         ..Observation::default()
     };
     let compare = |a: &[Observation], b: &[Observation]| {

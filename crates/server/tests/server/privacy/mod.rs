@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use futures::StreamExt;
 use guildhall_host::{Handler, Incoming, Response, Route};
-use guildhall_protocol::{Frame, Policy, Request, decode};
+use guildhall_protocol::{Frame, Policy, Request, Status, decode};
 use guildhall_server::Server;
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -82,6 +82,11 @@ fn a_group_with_250_busy_hidden_circles_looks_like_one_with_none() {
             label.starts_with(tail) && contains(bytes, b"hello")
         };
         assert!(with.iter().any(has_commits), "{tail}");
+    }
+    let idle = Frame::Status(Status::Idle).to_bytes();
+    for tail in ["outsider, from", "a tail via the home, from", "the neighbour, from"] {
+        let (_, bytes) = with.iter().rfind(|(label, _)| label.starts_with(tail)).unwrap();
+        assert_eq!(bytes.windows(idle.len()).filter(|it| *it == idle).count(), 2, "{tail}");
     }
     assert_eq!(first_difference(&with, &without), None);
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use guildhall_host::{Handler, Reply};
+use guildhall_protocol::limits::IDLE_STATUS_PERIOD;
 use guildhall_protocol::{
     Addressed, Content, Entry, Frame, InviteTerms, Policy, Profile, Role, SecretKey, Setting,
     StreamId, Verdict, decode, encode,
@@ -98,7 +99,8 @@ pub async fn transcript(
         twin.at(second + 3).await;
         twin.probe(second as usize % 3).await;
     }
-    twin.at(15 + 4 * steps.len() as u64 + 4).await;
+    // Every tail stays for its idle statuses.
+    twin.at(15 + 4 * steps.len() as u64 + 4 + IDLE_STATUS_PERIOD.as_secs()).await;
     twin.transcript.lock().clone()
 }
 
