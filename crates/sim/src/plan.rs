@@ -84,6 +84,10 @@ impl Plan {
         self.dishonesty.servers.clear();
         if let Some(&(action, _)) = ACTIONS.iter().find(|(action, _)| is_it(action)) {
             self.actions.push((action, 40));
+            if matches!(action, Action::Zigzag) {
+                // Two writes in turn must fit between a snapshot's first stream and its last.
+                self.circles = 24;
+            }
         } else if let Some(&(fault, _)) = FAULTS.iter().find(|(fault, _)| is_it(fault)) {
             self.faults.push((fault, 20));
         } else {
