@@ -107,7 +107,7 @@ async fn append(replica: &Replica, leader: usize, append: Append) -> Option<Answ
     if ballot.term >= replica.wal.ballot().term {
         replica.touch(Instant::now(), purpose == Purpose::Resting);
     }
-    // Kept from Raft, which would refuse votes for a while though a caller may be waiting.
+    // A resting heartbeat bypasses Raft, where it would renew the lease and so delay an election.
     if purpose == Purpose::Resting
         && entries.is_empty()
         && ballot == replica.wal.ballot()

@@ -170,7 +170,7 @@ pub async fn step_down(replica: &Replica) {
     }
     let successor = replica.update(|state| {
         state.resigned_until = Some(Instant::now() + RESIGNED_FOR);
-        // One that runs late is unwilling, but is better than an election that waits for it.
+        // A follower that runs late declines to lead. It is still a quicker successor than an election.
         let silence = state.delays.stretch(CAMPAIGN_AFTER);
         let followers = replica.config.peers().map(|peer| (peer, &state.followers[peer]));
         followers

@@ -29,7 +29,7 @@ pub async fn run(replica: Arc<Replica>) {
             tracing::warn!(log = replica.config.number, source, %error, "cannot fetch the state");
             sleep(RETRY_MAX).await;
         }
-        // What the leader said during the round is out of date, and it will say it again if not.
+        // Notices of trimmed entries from during the round are stale. The leader repeats one that holds.
         lacking.mark_unchanged();
         replica.update(|state| state.refilling = false);
     }

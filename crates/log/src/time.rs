@@ -204,7 +204,7 @@ impl AgreedTime {
         if earliest.saturating_sub(self.time) <= leap_max {
             self.leap(earliest);
         }
-        // Clocks that are further behind were reset, and there would be no meeting them.
+        // Clocks that are further behind than that were reset, so time does not slow down to meet them.
         let excess = self.time.saturating_sub(latest);
         self.excess = if excess <= OUTAGE_MAX { excess } else { Duration::ZERO };
         let agree = latest - earliest <= LEAP_MAX;

@@ -86,7 +86,7 @@ impl Segment {
         let places = records.iter().map(|record| next.push(&mut buffer, record)).collect();
         self.write(&buffer, next)?;
         let mark = format::sync_mark(self.salt.expect("format 1 is not appended to"), self.size);
-        // The records are safe without it, and the next mark covers them too.
+        // The sync mark may fail: the records are already safe, and the next mark covers them too.
         self.tail = if self.file.append(&mark).is_ok() { Tail::SyncMark } else { Tail::Unknown };
         Ok(places)
     }
