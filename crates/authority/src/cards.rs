@@ -6,7 +6,7 @@ use guildhall_machine::{Command, HomeStep};
 use guildhall_protocol::{Card, PublicKey, Signed};
 use guildhall_replica::{Answer, Floor, Load, bad_request};
 
-use crate::{Authority, Seat};
+use crate::{Authority, LocalTenure};
 
 impl Authority {
     /// The card stands for `home` until the result is dropped. Groups that hold its former
@@ -35,7 +35,7 @@ impl Authority {
                 Vec::from_iter(holding.filter(|it| it.homes.wants(&card.value)).map(|it| it.id()))
             };
             for id in authority.replica.host.threads.background(outdated).await {
-                authority.seat(id).propose_card(shown.clone()).await;
+                authority.tenure(id).propose_card(shown.clone()).await;
             }
             drop(ticket);
         });
@@ -43,17 +43,17 @@ impl Authority {
     }
 }
 
-impl Seat {
+impl LocalTenure {
     /// Notes that `home` knows this group. If the proposal is lost, its next request makes another.
     pub(crate) fn keep_card_of(&self, home: PublicKey) {
         let cards = &self.authority.trunk_cards;
         let Some(card) = cards.open.lock().get(&home).and_then(Weak::upgrade) else { return };
         let is_wanted = self.glance().is_some_and(|cut| cut.group.homes.wants(&card.value));
         if is_wanted && cards.proposed.lock().insert((self.id, home)) {
-            let seat = self.clone();
+            let local = self.clone();
             self.replica().spawn(async move {
-                seat.propose_card(card).await;
-                seat.authority.trunk_cards.proposed.lock().remove(&(seat.id, home));
+                local.propose_card(card).await;
+                local.authority.trunk_cards.proposed.lock().remove(&(local.id, home));
             });
         }
     }

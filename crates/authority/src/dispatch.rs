@@ -9,7 +9,7 @@ use guildhall_replica::peer::PeerRequest;
 use guildhall_replica::{Answer, Shard, bad_request, one};
 
 use crate::trunks::watch_quorum;
-use crate::{Authority, Seat, handoff};
+use crate::{Authority, LocalTenure, handoff};
 
 impl Authority {
     /// Starts the work that no request asks for, for the groups of one log.
@@ -21,13 +21,13 @@ impl Authority {
 
     /// Commits entries that came on no trunk.
     pub async fn submit(self: Arc<Self>, id: TenureId, submit: Submit) -> Answer {
-        self.seat(id).reached_by(submit.entries.len()).submit(submit, None).await
+        self.tenure(id).reached_by(submit.entries.len()).submit(submit, None).await
     }
 
     /// Answers a user who has called without a home.
     pub async fn ask_direct(self: Arc<Self>, ask: Signed<Ask>) -> Answer {
         let id = TenureId { group: ask.value.group, number: ask.value.tenure };
-        self.seat(id).redirect()?;
+        self.tenure(id).redirect()?;
         if ask.value.via.is_some() {
             return Err(bad_request("an ask that names a home is taken only from it"));
         }
@@ -36,7 +36,7 @@ impl Authority {
 
     /// Answers an ask that came on no trunk. If it names a home, that must be this server.
     pub async fn ask(self: Arc<Self>, id: TenureId, ask: Signed<Ask>) -> Answer {
-        self.seat(id).reached_by(1).answer(ask, None, Vec::new()).await
+        self.tenure(id).reached_by(1).answer(ask, None, Vec::new()).await
     }
 
     /// Answers the other side of a handoff.
@@ -46,18 +46,18 @@ impl Authority {
                 handoff::offer(&self, caller, attempt, (records, order, source)).await?
             }
             PeerRequest::Copy { tenure, attempt, runs, then } => {
-                handoff::copy(&self.seat(tenure), caller, attempt, runs, then).await?
+                handoff::copy(&self.tenure(tenure), caller, attempt, runs, then).await?
             }
             PeerRequest::Refusals { tenure, attempt, rows } => {
-                handoff::refusals(&self.seat(tenure), caller, attempt, rows).await?
+                handoff::refusals(&self.tenure(tenure), caller, attempt, rows).await?
             }
             PeerRequest::Fits { tenure, attempt, bytes } => {
-                handoff::fits(&self.seat(tenure), caller, attempt, bytes).await?
+                handoff::fits(&self.tenure(tenure), caller, attempt, bytes).await?
             }
             PeerRequest::Cards { tenure, attempt, cards } => {
-                handoff::cards(&self.seat(tenure), caller, attempt, cards).await?
+                handoff::cards(&self.tenure(tenure), caller, attempt, cards).await?
             }
-            PeerRequest::Settled { tenure } => handoff::settled(&self.seat(tenure)).await?,
+            PeerRequest::Settled { tenure } => handoff::settled(&self.tenure(tenure)).await?,
             PeerRequest::Fate { tenure, attempt } => {
                 handoff::fate(&self, caller, tenure, attempt).await?
             }
@@ -66,7 +66,7 @@ impl Authority {
     }
 }
 
-impl Seat {
+impl LocalTenure {
     pub(crate) async fn answer(
         self,
         ask: Signed<Ask>,

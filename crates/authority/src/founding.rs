@@ -96,14 +96,14 @@ impl Authority {
         }
         let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
         // A log that is still being replayed may not have come to the group yet.
-        let unheld = seen.iter().filter(|it| self.seat(tenure_of(&it.value)).glance().is_none());
+        let unheld = seen.iter().filter(|it| self.tenure(tenure_of(&it.value)).glance().is_none());
         let logs = BTreeSet::from_iter(unheld.map(|it| self.replica.config.log_of(it.value.group)));
         try_join_all(logs.into_iter().map(|log| self.replica.shards[log].log.confirm())).await?;
         let mut claims = Vec::new();
         seen.retain(|signed| {
-            let cut = self.seat(tenure_of(&signed.value)).glance();
-            let cut = cut.filter(|cut| cut.group.charge.governs());
-            cut.map(|cut| claims.push(signed.claim(cut.group.charge.key.public()))).is_some()
+            let cut = self.tenure(tenure_of(&signed.value)).glance();
+            let cut = cut.filter(|cut| cut.group.tenure.governs());
+            cut.map(|cut| claims.push(signed.claim(cut.group.tenure.key.public()))).is_some()
         });
         let checks = claims.chunks(BATCH_CLAIMS);
         let checks =
@@ -134,8 +134,8 @@ impl Authority {
     /// Whether, by the local view, the tenure governs without a commit that `shown` vouches for.
     /// Unless live requests wait for the answer, it gives way to all other work.
     async fn lacks(self: &Arc<Self>, shown: &Statement, is_live: bool) -> Result<bool, ReadError> {
-        let cut = self.seat(tenure_of(shown)).glance();
-        let Some(cut) = cut.filter(|cut| cut.group.charge.governs()) else { return Ok(false) };
+        let cut = self.tenure(tenure_of(shown)).glance();
+        let Some(cut) = cut.filter(|cut| cut.group.tenure.governs()) else { return Ok(false) };
         let heads = Vec::from_iter(
             shown.commits().filter(|head| !cut.group.may_have_erased(head, shown, cut.time)),
         );
@@ -153,10 +153,10 @@ impl Authority {
             }
             Ok(false)
         };
-        let holdings = &self.replica.shard(shown.group).holdings;
+        let state = &self.replica.shard(shown.group).state;
         match is_live {
-            true => holdings.read(lacks_any).await,
-            false => holdings.read_at_leisure(lacks_any).await,
+            true => state.read(lacks_any).await,
+            false => state.read_at_leisure(lacks_any).await,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Answers for the groups that this server governs.
 //!
-//! A `Seat` turns a request into a `ConfirmedCut`, a cut gives a member a `Grant` for each
+//! A `LocalTenure` turns a request into a `ConfirmedCut`, a cut gives a member a `Grant` for each
 //! stream that they may see, and history is read only through a grant.
 
 mod access;
@@ -9,11 +9,11 @@ mod cards;
 mod dispatch;
 mod founding;
 mod handoff;
+mod local_tenure;
 #[cfg(feature = "planted")]
 mod planted;
 mod publish;
 mod queues;
-mod seat;
 mod snapshot;
 mod submit;
 mod trunks;
@@ -22,4 +22,4 @@ mod upgrade_tests;
 
 use access::{Cut, Grant};
 pub use authority::Authority;
-use seat::{ConfirmedCut, Seat};
+use local_tenure::{ConfirmedCut, LocalTenure};

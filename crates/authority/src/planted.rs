@@ -4,16 +4,16 @@ use guildhall_machine::planted::{Fault, has};
 use guildhall_protocol::PublicKey;
 use guildhall_replica::Answer;
 
-use crate::{Grant, Seat};
+use crate::{Grant, LocalTenure};
 
 pub(crate) async fn tear(
-    seat: &Seat,
+    local: &LocalTenure,
     user: PublicKey,
     mut grants: Vec<Grant>,
 ) -> Answer<Vec<Grant>> {
     if has(Fault::HeadsStreamByStream) {
         for grant in grants.iter_mut().skip(1) {
-            *grant = seat.current().await?.grant(user, grant.stream()).unwrap_or(grant.clone());
+            *grant = local.current().await?.grant(user, grant.stream()).unwrap_or(grant.clone());
         }
     }
     Ok(grants)

@@ -12,7 +12,7 @@ use guildhall_tail::{
 };
 use guildhall_trunk::{End, Ending};
 
-use crate::{Cut, Grant, Seat};
+use crate::{Cut, Grant, LocalTenure};
 
 /// The batch that starts at `tip`, of at most about `bytes_max`.
 ///
@@ -40,14 +40,14 @@ fn build(
     let Some((position, slot)) = last else { return Ok(None) };
     let head = Head { stream: tip.stream(), position, id: reader.id(position)? };
     let (id, time) = (cut.group.id(), stored_slot(slot).time());
-    let statement = cut.group.charge.key.sign(Statement::of_tail(id.group, id.number, time, head));
+    let statement = cut.group.tenure.key.sign(Statement::of_tail(id.group, id.number, time, head));
     Ok(Some(Batch::new(tip.clone(), slots.slice(0, position + 1 - from), statement)))
 }
 
-impl Seat {
+impl LocalTenure {
     pub fn hub(&self) -> Arc<Hub> {
-        let holdings = &self.shard().holdings;
-        holdings.hubs.get_or_make(self.id, || Hub::new(self.clone(), holdings.fanout.clone()))
+        let state = &self.shard().state;
+        state.hubs.get_or_make(self.id, || Hub::new(self.clone(), state.fanout.clone()))
     }
 
     /// One batch from `from`, if `user` may have it.
@@ -85,27 +85,27 @@ impl Seat {
                 batch => Ok(batch),
             }
         };
-        self.shard().holdings.read(read).await.ok()?
+        self.shard().state.read(read).await.ok()?
     }
 
     /// The local view, while its tenure may sign what it holds: until it is erased, unless it stopped.
     fn signing(&self) -> Option<Cut> {
         self.glance().filter(|cut| {
-            let charge = &cut.group.charge;
-            charge.governs() || matches!(charge.phase, Phase::Released { .. })
+            let tenure = &cut.group.tenure;
+            tenure.governs() || matches!(tenure.phase, Phase::Released { .. })
         })
     }
 }
 
-impl Source for Seat {
+impl Source for LocalTenure {
     fn backfill(
         &self,
         stream: StreamId,
         user: PublicKey,
         from: u64,
     ) -> BoxFuture<'static, Option<Arc<Batch>>> {
-        let seat = self.clone();
-        Box::pin(async move { seat.batch_for(&seat.signing()?, (stream, user), from).await })
+        let local = self.clone();
+        Box::pin(async move { local.batch_for(&local.signing()?, (stream, user), from).await })
     }
 
     fn size(&self, stream: StreamId) -> Option<u64> {
@@ -129,7 +129,7 @@ impl Source for Seat {
     }
 
     fn ending(&self) -> Option<Ending> {
-        let governs = self.glance().is_some_and(|cut| cut.group.charge.governs());
+        let governs = self.glance().is_some_and(|cut| cut.group.tenure.governs());
         let end = || self.replica().chain_after(self.id).map_or(End::Renew, End::Moved);
         (!governs).then(|| Ending::Group(end()))
     }

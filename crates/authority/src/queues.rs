@@ -7,7 +7,7 @@ use guildhall_protocol::{Addressed, Ask, GroupId, PublicKey, Signed};
 use guildhall_replica::{Answer, Load};
 
 use crate::authority::{Queues, Source};
-use crate::{Cut, Seat};
+use crate::{Cut, LocalTenure};
 
 /// Joins, snapshots and spot checks hold a place until they are answered.
 const OPENS: Room =
@@ -37,7 +37,7 @@ impl Queues {
     }
 }
 
-impl Seat {
+impl LocalTenure {
     /// Waits until `ask`, which carries `joins`, may be worked on. `home` passed it on.
     pub(crate) async fn turn_to_open(
         &self,

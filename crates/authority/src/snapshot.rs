@@ -15,7 +15,7 @@ use guildhall_replica::{Answer, Load, SNAPSHOT_PART_BYTES, bad_request, one};
 use guildhall_tail::Tail;
 use guildhall_trunk::{Down, thin};
 
-use crate::Seat;
+use crate::LocalTenure;
 use crate::access::Grant;
 
 /// From this many pages in progress, which is more than one reader may have, they wait for a beat.
@@ -48,7 +48,7 @@ fn read_frame(statement: Signed<Statement>, mut part: StreamSnapshot, held: &[Po
     }
 }
 
-impl Seat {
+impl LocalTenure {
     /// Join, snapshot and tail. `relay` is the home that passed it on, which carries the tail itself.
     pub async fn open(self, ask: Signed<Ask>, relay: Option<PublicKey>) -> Answer {
         let Operation::Open(open) = &ask.value.operation else {
@@ -86,7 +86,7 @@ impl Seat {
         let wants = open.wants.iter().map(|want| (want.stream, *want)).collect();
         let streams = self
             .shard()
-            .holdings
+            .state
             .read(move |archive, reach| parts(&grants, &wants, archive, reach))
             .await?;
         let verdict = |written| match written {
@@ -138,7 +138,7 @@ impl Seat {
         let share = admission.admit(vec![Load::Pages(user)])?;
 
         if admission.in_flight(Load::History) >= CROWD_PAGES {
-            self.shard().holdings.page_beat().await;
+            self.shard().state.page_beat().await;
         }
         let cut = self.current().await?;
         let grant = |stream| {
@@ -151,7 +151,7 @@ impl Seat {
         };
         let frame = match ask.value.operation {
             Operation::Read(want) => {
-                let (grant, archive) = (grant(want.stream)?, &self.shard().holdings.archive);
+                let (grant, archive) = (grant(want.stream)?, &self.shard().state.archive);
                 let part =
                     grant.snapshot(archive, Reach::Bulk, Some(&want), false, PAGE_BYTES_MAX)?;
                 read_frame(

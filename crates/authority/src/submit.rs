@@ -7,7 +7,7 @@ use guildhall_protocol::{
 };
 use guildhall_replica::{Answer, Load, one};
 
-use crate::{ConfirmedCut, Cut, Seat};
+use crate::{ConfirmedCut, Cut, LocalTenure};
 
 /// A removal from the group also commits in each of the member's circles, so one command carries
 /// only this many. Going by their real number of circles would show it.
@@ -16,7 +16,7 @@ const REMOVALS_MAX: usize = 4;
 /// Entries with their hashes, and whether each one's signatures hold.
 pub struct CheckedWrites(Vec<(Write, bool)>);
 
-impl Seat {
+impl LocalTenure {
     /// `home` is the one that passed it on.
     pub async fn submit(self, submit: Submit, home: Option<PublicKey>) -> Answer {
         let turn = self.turn_to_check(&submit.entries, home).await?;
@@ -33,7 +33,7 @@ impl Seat {
         let _counted = admission.force(streams.iter().copied().map(Load::Entries).collect());
         let (cut, written) = self.commit(&cut, checked).await?;
         let group = cut.group.clone();
-        let verdicts = self.shard().holdings.read(move |archive, reach| {
+        let verdicts = self.shard().state.read(move |archive, reach| {
             let verdict = |(written, stream): (&Written, &StreamId)| match *written {
                 Written::New(header) => Ok(Verdict::Committed(header)),
                 Written::Refused(refusal) => Ok(Verdict::Refused(refusal)),
@@ -153,7 +153,7 @@ impl Seat {
                 let stream = cut.group.streams[stream].clone();
                 let facts =
                     move |archive: &_, reach| Reader::new(&stream, archive, reach).facts(position);
-                write.cited = self.shard().holdings.read(facts).await?;
+                write.cited = self.shard().state.read(facts).await?;
             }
         }
         Ok(())

@@ -21,18 +21,18 @@ struct Governed(Arc<Authority>, Option<Arc<Signed<Card>>>);
 
 impl Groups for Governed {
     fn hub(&self, group: GroupId, number: u32) -> BoxFuture<'static, Result<Arc<Hub>, Ending>> {
-        let seat = self.0.seat(TenureId { group, number });
+        let local = self.0.tenure(TenureId { group, number });
         let home = self.1.as_ref().map(|card| card.value.hint.server);
         Box::pin(async move {
-            let Err(early) = seat.current().await else {
-                home.inspect(|home| seat.keep_card_of(*home));
-                return Ok(seat.hub());
+            let Err(reply) = local.current().await else {
+                home.inspect(|home| local.keep_card_of(*home));
+                return Ok(local.hub());
             };
             // A group that this replica could not confirm may be fine at the next. One that is
             // stuck at all of them must not keep the whole trunk moving.
-            let is_unconfirmed = Frame::problem(&early.0) == Some(Problem::Unavailable)
-                && seat.authority.confirm_any().await.is_err();
-            Err(match seat.replica().chain_after(seat.id) {
+            let is_unconfirmed = Frame::problem(&reply.0) == Some(Problem::Unavailable)
+                && local.authority.confirm_any().await.is_err();
+            Err(match local.replica().chain_after(local.id) {
                 Some(part) => Ending::Group(End::Moved(part)),
                 None if is_unconfirmed => Ending::Replica,
                 None => Ending::Group(End::Renew),
@@ -64,11 +64,11 @@ impl Authority {
                 return self.answer_passed(home, tenure, request, held).await;
             }
             Up::Backfill { group, tenure, stream, user, from } => {
-                let seat = self.seat(TenureId { group, number: tenure }).reached_by(1);
+                let local = self.tenure(TenureId { group, number: tenure }).reached_by(1);
                 let _turn = self.replica.admission.admit(vec![guildhall_replica::Load::Replica])?;
-                let cut = seat.current().await?;
+                let cut = local.current().await?;
                 cut.check_relay(user, Some(home)).or(Err(Frame::Renew))?;
-                let batch = seat.batch_for(&cut, (stream, user), from).await;
+                let batch = local.batch_for(&cut, (stream, user), from).await;
                 Down::Batch(batch.ok_or(Frame::Renew)?.for_trunk(true))
             }
         };
@@ -83,7 +83,7 @@ impl Authority {
         request: Bytes,
         held: Vec<Positions>,
     ) -> Answer {
-        let seat = |group| self.seat(TenureId { group, number });
+        let local = |group| self.tenure(TenureId { group, number });
         let (group, is_group_wide, answer) = match Request::from_bytes(&request)? {
             Request::Submit(submit) => {
                 let (group, entries) = (submit.group, &submit.entries);
@@ -91,19 +91,19 @@ impl Authority {
                 (
                     group,
                     is_group_wide,
-                    seat(group).reached_by(entries.len()).submit(submit, Some(home)).await,
+                    local(group).reached_by(entries.len()).submit(submit, Some(home)).await,
                 )
             }
             Request::Ask(ask) if ask.value.via == Some(home) && ask.value.tenure <= number => {
                 let (group, is_open) =
                     (ask.value.group, matches!(ask.value.operation, Operation::Open(_)));
-                (group, is_open, seat(group).reached_by(1).answer(ask, Some(home), held).await)
+                (group, is_open, local(group).reached_by(1).answer(ask, Some(home), held).await)
             }
             _ => return Err(bad_request("not a request that this home may pass on")),
         };
         // Every member can ask which homes have cards, so no request for a circle may bring one.
         if is_group_wide {
-            seat(group).keep_card_of(home);
+            local(group).keep_card_of(home);
         }
         answer
     }
@@ -119,8 +119,8 @@ impl Authority {
 pub async fn watch_quorum(shard: Shard) {
     loop {
         tokio::time::sleep(STATUS_PERIOD).await;
-        if !shard.holdings.hubs.is_idle() && shard.log.confirm().await.is_err() {
-            shard.holdings.hubs.end_all();
+        if !shard.state.hubs.is_idle() && shard.log.confirm().await.is_err() {
+            shard.state.hubs.end_all();
         }
     }
 }

@@ -29,8 +29,8 @@ impl Log {
     fn new() -> Self {
         let (chain, mut view) = (chain(), View::default());
         let id = TenureId::current(&chain);
-        let charge = Charge::new(id, 0, chain, key(TENURE), Phase::Serving);
-        view.groups.insert(id, Arc::new(Group::new(charge)));
+        let tenure = TenureState::new(id, 0, chain, key(TENURE), Phase::Serving);
+        view.groups.insert(id, Arc::new(Group::new(tenure)));
         let mut log = Self { view, id, format: 1, time: 1_000_000, salts: 0 };
         log.write(OWNER, log.main(), create()).unwrap();
         log.write(OWNER, log.main(), invite(INVITE)).unwrap();

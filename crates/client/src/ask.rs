@@ -6,7 +6,7 @@ use guildhall_protocol::{
     Ask, Frame, Open, Operation, PublicKey, Refusal, Relayed, Request, Time, Verdict,
 };
 
-use crate::question::{Manner, Question, Setback};
+use crate::question::{Question, Routing, Setback};
 use crate::{Error, Fault, Group};
 
 /// How long a request or an entry stays good. The authority allows 300 s, so a guess at its time
@@ -97,8 +97,8 @@ impl Question for TimeProbe {
     type Sent = Ask;
     type Answer = ();
 
-    fn manner(&self) -> Manner {
-        Manner::Live
+    fn routing(&self) -> Routing {
+        Routing::Live
     }
 
     fn request(

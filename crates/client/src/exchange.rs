@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::progress::{Progress, Way};
-use crate::question::{Connection, Manner, Question, Setback};
+use crate::question::{Connection, Question, Routing, Setback};
 use crate::search::{Search, first_frame};
 use crate::{CallError, Error, Fault, Group, Link};
 
@@ -34,7 +34,7 @@ type Answered<Q> = (<Q as Question>::Answer, Connection);
 pub(crate) struct Exchange<'a, Q: Question> {
     group: &'a Group,
     question: Mutex<&'a mut Q>,
-    manner: Manner,
+    routing: Routing,
     limit: Duration,
     pub progress: Progress,
 }
@@ -47,16 +47,22 @@ impl Group {
 
 impl<'a, Q: Question> Exchange<'a, Q> {
     pub fn new(group: &'a Group, question: &'a mut Q) -> Self {
-        let (manner, limit) = (question.manner(), group.client().options().time_limit);
-        let limit = if manner == Manner::Patient { FOREVER } else { limit.min(FOREVER) };
-        Self { group, question: Mutex::new(question), manner, limit, progress: Progress::default() }
+        let (routing, limit) = (question.routing(), group.client().options().time_limit);
+        let limit = if routing == Routing::Patient { FOREVER } else { limit.min(FOREVER) };
+        Self {
+            group,
+            question: Mutex::new(question),
+            routing,
+            limit,
+            progress: Progress::default(),
+        }
     }
 
     pub async fn run(&self) -> Result<Answered<Q>, Error> {
         let client = self.group.client();
         let home_first = client.home().is_some()
             && !self.group.is_home_resting()
-            && matches!(self.manner, Manner::Live | Manner::History);
+            && matches!(self.routing, Routing::Live | Routing::History);
         let (search, pulses) = (Search::default(), [Pulse::default(), Pulse::default()]);
         let by_home = async {
             let Some(home) = client.home() else { return pending().await };
@@ -110,7 +116,7 @@ impl<'a, Q: Question> Exchange<'a, Q> {
     }
 
     fn lane(&self) -> Lane {
-        if self.manner == Manner::History { Lane::History } else { Lane::Live }
+        if self.routing == Routing::History { Lane::History } else { Lane::Live }
     }
 
     /// Returns when `way` has a fault that waiting will not mend, which it returns, or has given

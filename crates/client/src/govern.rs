@@ -10,7 +10,7 @@ use guildhall_protocol::{
 };
 
 use crate::ask::Asker;
-use crate::question::{Manner, Question, Setback};
+use crate::question::{Question, Routing, Setback};
 use crate::{Error, Group};
 
 /// Follows redirects until a tenure's own server knows of no later one.
@@ -20,8 +20,8 @@ impl Question for Locate {
     type Sent = ();
     type Answer = Arc<Chain>;
 
-    fn manner(&self) -> Manner {
-        Manner::Direct
+    fn routing(&self) -> Routing {
+        Routing::Direct
     }
 
     fn request(
@@ -58,8 +58,8 @@ impl Question for HandOff<'_> {
     type Sent = Ask;
     type Answer = std::convert::Infallible;
 
-    fn manner(&self) -> Manner {
-        Manner::Patient
+    fn routing(&self) -> Routing {
+        Routing::Patient
     }
 
     fn request(

@@ -11,7 +11,7 @@ use guildhall_protocol::{
 use crate::anchors::Anchors;
 use crate::ask::Asker;
 use crate::parallel::in_parallel;
-use crate::question::{Manner, Question, Setback};
+use crate::question::{Question, Routing, Setback};
 use crate::{Error, Group};
 
 /// Commits in one task's part of an export.
@@ -99,8 +99,8 @@ impl Question for Read<'_> {
     type Sent = (Ask, Anchors);
     type Answer = Reading;
 
-    fn manner(&self) -> Manner {
-        Manner::History
+    fn routing(&self) -> Routing {
+        Routing::History
     }
 
     fn request(

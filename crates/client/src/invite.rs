@@ -12,7 +12,7 @@ use guildhall_protocol::{
 };
 
 use crate::ask::Asker;
-use crate::question::{Manner, Question, Setback};
+use crate::question::{Question, Routing, Setback};
 use crate::write::refused;
 use crate::{Error, Group};
 
@@ -22,8 +22,8 @@ impl Question for Homes {
     type Sent = Ask;
     type Answer = Vec<Hint>;
 
-    fn manner(&self) -> Manner {
-        Manner::Live
+    fn routing(&self) -> Routing {
+        Routing::Live
     }
 
     fn request(

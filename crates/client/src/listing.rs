@@ -14,7 +14,7 @@ use guildhall_protocol::{
 
 use crate::ask::Asker;
 use crate::parallel::in_parallel;
-use crate::question::{Manner, Question, Setback};
+use crate::question::{Question, Routing, Setback};
 use crate::{Direction, Error, Group};
 
 /// A whole roster is read in parts of about this many rows, side by side.
@@ -67,8 +67,8 @@ impl Question for List {
     type Sent = Ask;
     type Answer = VerifiedListing;
 
-    fn manner(&self) -> Manner {
-        Manner::History
+    fn routing(&self) -> Routing {
+        Routing::History
     }
 
     fn request(

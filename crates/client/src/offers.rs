@@ -5,7 +5,7 @@ use guildhall_protocol::verify::{Receipt, VerifiedOffers, Verifier};
 use guildhall_protocol::{Ask, Content, Frame, Offer, Operation, PublicKey, StreamId, Verdict};
 
 use crate::ask::Asker;
-use crate::question::{Manner, Question, Setback};
+use crate::question::{Question, Routing, Setback};
 use crate::{Error, Group};
 
 struct Offers {
@@ -17,8 +17,8 @@ impl Question for Offers {
     type Sent = Ask;
     type Answer = VerifiedOffers;
 
-    fn manner(&self) -> Manner {
-        Manner::History
+    fn routing(&self) -> Routing {
+        Routing::History
     }
 
     fn request(

@@ -13,7 +13,7 @@ use guildhall_protocol::{
 use crate::anchors::Anchors;
 use crate::ask::{Asker, LIFETIME_S, is_about_time};
 use crate::exchange::Exchange;
-use crate::question::{Connection, Manner, Question, Setback};
+use crate::question::{Connection, Question, Routing, Setback};
 use crate::write::refused;
 use crate::{Direction, Error, Group, Session};
 
@@ -120,8 +120,8 @@ impl Question for Opener {
     type Sent = (Ask, Anchors);
     type Answer = VerifiedSnapshot;
 
-    fn manner(&self) -> Manner {
-        Manner::Live
+    fn routing(&self) -> Routing {
+        Routing::Live
     }
 
     fn request(

@@ -12,7 +12,7 @@ use crate::{Error, Fault, Group, Link};
 
 /// How a question travels.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Manner {
+pub(crate) enum Routing {
     Live,
     History,
     /// Direct if possible, because a home's copy may be old.
@@ -26,7 +26,7 @@ pub(crate) trait Question {
     type Sent;
     type Answer;
 
-    fn manner(&self) -> Manner;
+    fn routing(&self) -> Routing;
 
     fn request(
         &mut self,

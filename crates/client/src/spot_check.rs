@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::Group;
 use crate::ask::Asker;
-use crate::question::{Manner, Question, Setback};
+use crate::question::{Question, Routing, Setback};
 use crate::search::is_home;
 
 /// How long a tail has to bring what a spot check showed. Time in which the application is not
@@ -28,8 +28,8 @@ impl Question for Heads {
     type Sent = Ask;
     type Answer = Vec<Head>;
 
-    fn manner(&self) -> Manner {
-        Manner::Live
+    fn routing(&self) -> Routing {
+        Routing::Live
     }
 
     fn request(

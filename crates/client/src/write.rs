@@ -12,7 +12,7 @@ use guildhall_protocol::{
 
 use crate::ask::{LIFETIME_S, unexpected};
 use crate::exchange::Exchange;
-use crate::question::{Manner, Question, Setback};
+use crate::question::{Question, Routing, Setback};
 use crate::{Error, Group};
 
 /// Every copy that is sent holds the same entries. Only the tenure changes.
@@ -22,8 +22,8 @@ impl Question for Submission {
     type Sent = Submit;
     type Answer = VerifiedVerdicts;
 
-    fn manner(&self) -> Manner {
-        Manner::Live
+    fn routing(&self) -> Routing {
+        Routing::Live
     }
 
     fn request(

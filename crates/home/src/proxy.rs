@@ -11,7 +11,7 @@ use guildhall_protocol::{
     Ask, Frame, Lookup, Operation, Positions, Problem, PublicKey, Relayed, Request, Signed, Submit,
     Want, decode_message,
 };
-use guildhall_replica::{Answer, Early, Load, one};
+use guildhall_replica::{Answer, Load, Reply, one};
 use guildhall_tail::Tail;
 use guildhall_trunk::{Class, Down, Up};
 
@@ -43,7 +43,7 @@ impl Home {
             }
         };
         let Lookup { group, known: had, tenure: mut least, .. } = lookup.value;
-        let (mut user, mut failure) = (None, Early::from(Problem::UnknownGroup));
+        let (mut user, mut failure) = (None, Reply::from(Problem::UnknownGroup));
         // Each round asks a later tenure than the last, so the chain's length bounds them.
         loop {
             let Some(known) = Box::pin(self.find(&lookup, least)).await? else {
@@ -69,14 +69,14 @@ impl Home {
                 }
             };
             let answer = match answer {
-                Err(early) if is_elsewhere(&early.0) && !request.is_order() => {
-                    if let Ok(Frame::Chain(part)) = decode_message(&early.0[4..]) {
+                Err(reply) if is_elsewhere(&reply.0) && !request.is_order() => {
+                    if let Ok(Frame::Chain(part)) = decode_message(&reply.0[4..]) {
                         self.replica.learn(group, &part);
                     }
-                    (least, failure) = (id.number + 1, early);
+                    (least, failure) = (id.number + 1, reply);
                     continue;
                 }
-                answer => answer.unwrap_or_else(|early| one(early.0)),
+                answer => answer.unwrap_or_else(|reply| one(reply.0)),
             };
             let is_news = known.chain.records().len() > had as usize;
             let chain =
@@ -126,7 +126,7 @@ impl Home {
             let up = Up::Pass { tenure: known.tenure().number, request: request.to_bytes(), held };
             let answer = upstream.call(class, &up).await?;
             let version = self.replica.versions.check_answer(known.chain.current().server, &answer);
-            if version.is_err() || is_elsewhere(&answer) { Err(Early(answer)) } else { Ok(answer) }
+            if version.is_err() || is_elsewhere(&answer) { Err(Reply(answer)) } else { Ok(answer) }
         };
         let signed = match request {
             Carried::Ask(ask) => ask.as_ask(),

@@ -6,7 +6,7 @@ use guildhall_protocol::{PublicKey, SecretKey, Time};
 
 use crate::homes::HomeCard;
 use crate::{
-    Changes, Charge, Command, Group, Halt, HomeStep, Known, Outcome, Phase, TenureId, View,
+    Changes, Command, Group, Halt, HomeStep, Known, Outcome, Phase, TenureId, TenureState, View,
 };
 
 /// Groups in one log's directory. Beyond this, new ones are looked up each time.
@@ -50,8 +50,8 @@ impl View {
         if self.directory.founded_by(known.chain.charter()).is_some() {
             return None;
         }
-        let charge = Charge::new(id, 0, known.chain.clone(), key, Phase::Serving);
-        self.groups.insert(id, Arc::new(Group::new(charge)));
+        let tenure = TenureState::new(id, 0, known.chain.clone(), key, Phase::Serving);
+        self.groups.insert(id, Arc::new(Group::new(tenure)));
         self.directory.insert(id.group, Arc::new(known));
         Some(Outcome::Done)
     }
@@ -77,7 +77,7 @@ impl View {
         };
         let Some(known) = known else { return Outcome::Done };
         let held =
-            self.groups.range(TenureId { group, number: 0 }..=last).map(|(_, held)| &held.charge);
+            self.groups.range(TenureId { group, number: 0 }..=last).map(|(_, held)| &held.tenure);
         let behind = held.filter(|held| {
             held.governs() && held.chain.records().len() < known.chain.records().len()
         });

@@ -3,7 +3,7 @@
 //! | Table | Header | Rows |
 //! |---|---|---|
 //! | Root | The format, the log's mark and the time | Tenures, the directory, offers, accounts |
-//! | Tenure | The charge, with the key | Its streams, its refusals, its homes' cards |
+//! | Tenure | Its state, with the key | Its streams, its refusals, its homes' cards |
 //! | Stream | The head, the settings and the open block | Roster, bans, invites, purged ranges |
 
 mod save;
@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use self::save::{Saved, save};
 use self::table::{Rows, fold};
 use super::homes::HomeCard;
-use super::{Charge, FORMAT, Group, Known, Refused, TenureId, View, format1};
+use super::{FORMAT, Group, Known, Refused, TenureId, TenureState, View, format1};
 use crate::history::{Archive, SavedStream, Stream};
 use crate::restore::{damaged, restore};
 
@@ -60,7 +60,7 @@ fn stream_table(blocks: Space) -> Space {
 }
 
 fn spaces(view: &View) -> BTreeSet<Space> {
-    let tenures = view.groups.values().map(|group| tenure_table(group.id(), group.charge.arrival));
+    let tenures = view.groups.values().map(|group| tenure_table(group.id(), group.tenure.arrival));
     let streams = view.groups.values().flat_map(|group| group.streams.values());
     let streams = streams.flat_map(|stream| [stream.space, stream_table(stream.space)]);
     streams.chain(tenures).chain([ROOT.space]).collect()
@@ -121,31 +121,31 @@ fn load_group(
     arrival: u64,
     time: Time,
 ) -> Result<Group, StoreError> {
-    let (mut charge, changes): (Charge, Vec<TenureChanges>) =
+    let (mut tenure, changes): (TenureState, Vec<TenureChanges>) =
         table::load(&*archive.store, tenure_table(id, arrival))?;
     let (streams, refusals, cards): (Vec<_>, Vec<_>, Vec<_>) = changes.into_iter().collect();
     for ((deadline, entry), (refusal, account)) in fold(refusals) {
-        charge.refusals.insert(Refused { deadline, entry, refusal, account });
+        tenure.refusals.insert(Refused { deadline, entry, refusal, account });
     }
-    let stream = |(id, ())| Ok((id, Arc::new(load_stream(archive, &charge, id, time)?)));
+    let stream = |(id, ())| Ok((id, Arc::new(load_stream(archive, &tenure, id, time)?)));
     let streams = fold(streams).map(stream).collect::<Result<_, StoreError>>()?;
-    Ok(Group::with_streams(Arc::new(charge), streams).with_cards(fold(cards).collect()))
+    Ok(Group::with_streams(Arc::new(tenure), streams).with_cards(fold(cards).collect()))
 }
 
 /// The head's state root vouches for the rows that the table adds up to.
 fn load_stream(
     archive: &Archive,
-    charge: &Charge,
+    tenure: &TenureState,
     id: StreamId,
     time: Time,
 ) -> Result<Stream, StoreError> {
     let (mut saved, changes): (SavedStream, Vec<StreamChanges>) =
-        table::load(&*archive.store, stream_table(charge.space(id)))?;
+        table::load(&*archive.store, stream_table(tenure.space(id)))?;
     let (roster, bans, invites, purged): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
         changes.into_iter().collect();
     saved.state.roster = fold(roster).collect();
     saved.state.bans = fold(bans).collect();
     saved.state.invites = fold(invites).collect();
     saved.purged = fold(purged).collect();
-    restore(archive, charge, saved, time)
+    restore(archive, tenure, saved, time)
 }

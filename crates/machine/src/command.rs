@@ -95,7 +95,7 @@ pub enum TargetStep {
     },
     Import {
         runs: Vec<Checked>,
-        then: Then,
+        then: NextStep,
     },
     /// What earlier tenures refused, and this one must refuse too.
     Refusals(Vec<Refused>),
@@ -104,7 +104,7 @@ pub enum TargetStep {
 /// What the target does after importing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[doc(hidden)]
-pub enum Then {
+pub enum NextStep {
     Wait,
     /// Its heads must have this digest.
     Ready(Hash),

@@ -45,9 +45,9 @@ impl Digest {
         let (old, mut rows) = (std::mem::replace(&mut self.view, new.clone()), Vec::new());
         let (no_streams, no_cards) = (OrdMap::new(), OrdMap::new());
         for (id, old, new) in diff(&old.groups, &new.groups) {
-            for charge in old.into_iter().chain(new).map(|group| &group.charge) {
-                let progress = (charge.arrival, charge.attempt, charge.chain.records().len());
-                rows.push(row("tenure", id, (progress, charge.key.public(), &charge.phase)));
+            for tenure in old.into_iter().chain(new).map(|group| &group.tenure) {
+                let progress = (tenure.arrival, tenure.attempt, tenure.chain.records().len());
+                rows.push(row("tenure", id, (progress, tenure.key.public(), &tenure.phase)));
             }
             let cards = [old, new].map(|group| group.map_or(&no_cards, |it| &it.homes.cards));
             changed(&mut rows, cards[0], cards[1], |home, card| row("home", (id, home), card));

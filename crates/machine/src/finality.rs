@@ -45,7 +45,7 @@ impl Sender {
     pub fn finality(self, group: &Group) -> Finality {
         let invites = group.group_wide().map(|stream| &stream.state().invites);
         let is_member =
-            group.member(&self.author).is_some() || self.author == group.charge.chain.owner();
+            group.member(&self.author).is_some() || self.author == group.tenure.chain.owner();
         match self.invite {
             _ if is_member && self.is_misaddressed => Finality::Inherent,
             _ if is_member => Finality::Kept(self.author, MEMBER_REFUSALS_MAX),

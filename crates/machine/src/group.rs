@@ -36,7 +36,7 @@ impl TenureId {
 
 /// All that is known of a tenure beside its streams.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Charge {
+pub struct TenureState {
     pub id: TenureId,
     /// The attempt that brought this copy here.
     pub arrival: u64,
@@ -95,7 +95,7 @@ pub enum Halt {
     Held(Box<Phase>),
 }
 
-impl Charge {
+impl TenureState {
     #[cfg(feature = "planted")]
     pub fn serves_released(&self) -> bool {
         crate::planted::has(crate::planted::Fault::ServeAfterRelease)
@@ -160,7 +160,7 @@ impl Charge {
 
 #[derive(Clone, Debug)]
 pub struct Group {
-    pub charge: Arc<Charge>,
+    pub tenure: Arc<TenureState>,
     pub streams: OrdMap<StreamId, Arc<Stream>>,
     pub circles: Circles,
     pub homes: Homes,
@@ -173,19 +173,19 @@ pub struct Group {
 }
 
 impl Group {
-    pub fn new(charge: Charge) -> Self {
-        Self::with_streams(Arc::new(charge), OrdMap::new())
+    pub fn new(tenure: TenureState) -> Self {
+        Self::with_streams(Arc::new(tenure), OrdMap::new())
     }
 
-    pub fn with_streams(charge: Arc<Charge>, streams: OrdMap<StreamId, Arc<Stream>>) -> Self {
+    pub fn with_streams(tenure: Arc<TenureState>, streams: OrdMap<StreamId, Arc<Stream>>) -> Self {
         let circles = streams.iter().filter(|(_, stream)| !stream.tip().is_group_wide());
         let circles = Circles::new(circles.map(|(id, stream)| (*id, stream.state())));
         let outsiders = HashSet::new();
-        let sealed = streams.values().filter(|it| it.tip().tenure() == charge.id.number).count();
-        let roster = streams.get(&charge.id.group.stream()).map(|stream| &stream.state().roster);
+        let sealed = streams.values().filter(|it| it.tip().tenure() == tenure.id.number).count();
+        let roster = streams.get(&tenure.id.group.stream()).map(|stream| &stream.state().roster);
         let homes = roster.map(Homes::new).unwrap_or_default();
-        let mut group = Self { charge, streams, circles, homes, outsiders, sealed };
-        if group.charge.incoming().is_some() {
+        let mut group = Self { tenure, streams, circles, homes, outsiders, sealed };
+        if group.tenure.incoming().is_some() {
             group.circles.clone().users().for_each(|user| group.note_standing(*user));
         }
         group
@@ -198,7 +198,7 @@ impl Group {
     }
 
     pub fn id(&self) -> TenureId {
-        self.charge.id
+        self.tenure.id
     }
 
     /// `None` between the founding and the owner's first entry.
@@ -212,7 +212,7 @@ impl Group {
 
     /// Whether this is an incoming copy that may still be dropped.
     pub fn is_unfinished_copy(&self) -> bool {
-        self.charge.incoming().is_some_and(|copy| copy.ready.is_none())
+        self.tenure.incoming().is_some_and(|copy| copy.ready.is_none())
     }
 
     /// About what a copy of the group takes on disk. It looks at every block's entry in the index.

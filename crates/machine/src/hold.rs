@@ -1,9 +1,9 @@
 //! Holds a log's groups once commits may have been lost, since going on could reuse a position or
 //! undo a purge or a ban.
 
-use super::{Changes, Charge, Halt, Phase, View};
+use super::{Changes, Halt, Phase, TenureState, View};
 
-impl Charge {
+impl TenureState {
     /// Whether its key may have signed more than this data shows. A copy that was ready may have
     /// been activated since. A released tenure has signed its last, and must still send the seals.
     fn may_have_gone_on(&self) -> bool {
@@ -21,10 +21,10 @@ impl Charge {
 
 impl View {
     pub fn hold(&mut self, changes: &mut Changes) {
-        let charges = self.groups.values().map(|group| group.charge.clone());
-        for charge in charges.filter(|charge| charge.may_have_gone_on()).collect::<Vec<_>>() {
-            let held = Halt::Held(Box::new(charge.phase.clone()));
-            self.set_phase(charge.id, Phase::Halted(held), changes);
+        let tenures = self.groups.values().map(|group| group.tenure.clone());
+        for tenure in tenures.filter(|tenure| tenure.may_have_gone_on()).collect::<Vec<_>>() {
+            let held = Halt::Held(Box::new(tenure.phase.clone()));
+            self.set_phase(tenure.id, Phase::Halted(held), changes);
         }
     }
 }

@@ -41,14 +41,14 @@ mod view;
 
 pub use checked::{Checked, Hashed, Run};
 pub use checkpoint::{Saved, load, remove_unused, save, unused};
-pub use command::{Command, Outcome, SourceStep, TargetStep, Then, Write, Written};
+pub use command::{Command, NextStep, Outcome, SourceStep, TargetStep, Write, Written};
 pub use diff::diff;
 pub use digest::{Digest, period};
 pub use directory::{Accounts, Directory, Known};
 pub use finality::{Finality, Sender};
 pub use format::FORMAT;
 pub use format::FORMAT as DATA_FORMAT;
-pub use group::{Attempt, Charge, Group, Halt, Incoming, Phase, TenureId};
+pub use group::{Attempt, Group, Halt, Incoming, Phase, TenureId, TenureState};
 pub use homes::HomeStep;
 pub use manifest::Manifest;
 pub use refusals::{Refusals, Refused};

@@ -7,14 +7,14 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::homes::Cards;
-use super::{Accounts, Charge, Directory, Group, View};
+use super::{Accounts, Directory, Group, TenureState, View};
 use crate::history::Stream;
 
 /// A view without its streams' contents.
 #[derive(Serialize, Deserialize)]
 pub struct Outline {
     pub time: Time,
-    pub groups: Vec<(Arc<Charge>, Vec<Head>, Cards)>,
+    pub groups: Vec<(Arc<TenureState>, Vec<Head>, Cards)>,
     pub directory: Directory,
     pub offers: OrdMap<GroupId, (u32, u64)>,
 }
@@ -23,7 +23,7 @@ impl Outline {
     fn of(view: &View) -> Self {
         let group = |group: &Arc<Group>| {
             (
-                group.charge.clone(),
+                group.tenure.clone(),
                 group.streams.values().map(|stream| stream.head().head()).collect(),
                 group.homes.cards.clone(),
             )
@@ -40,9 +40,9 @@ impl Outline {
     /// The view, given its accounts and each of its streams in order.
     pub fn filled(self, accounts: Arc<Accounts>, streams: Vec<Stream>) -> View {
         let mut streams = streams.into_iter().map(Arc::new);
-        let group = |(charge, heads, cards): (Arc<Charge>, Vec<Head>, Cards)| {
+        let group = |(tenure, heads, cards): (Arc<TenureState>, Vec<Head>, Cards)| {
             let streams = heads.iter().map(|head| head.stream).zip(&mut streams).collect();
-            (charge.id, Arc::new(Group::with_streams(charge, streams).with_cards(cards)))
+            (tenure.id, Arc::new(Group::with_streams(tenure, streams).with_cards(cards)))
         };
         let groups = self.groups.into_iter().map(group).collect();
         View {
@@ -56,10 +56,10 @@ impl Outline {
     }
 
     /// Each stream's tenure and head, in order.
-    pub fn streams(&self) -> impl Iterator<Item = (&Arc<Charge>, &Head)> {
+    pub fn streams(&self) -> impl Iterator<Item = (&Arc<TenureState>, &Head)> {
         self.groups
             .iter()
-            .flat_map(|(charge, heads, _)| heads.iter().map(move |head| (charge, head)))
+            .flat_map(|(tenure, heads, _)| heads.iter().map(move |head| (tenure, head)))
     }
 }
 

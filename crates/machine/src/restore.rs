@@ -3,7 +3,7 @@
 use guildhall_protocol::Time;
 use guildhall_store::StoreError;
 
-use crate::Charge;
+use crate::TenureState;
 use crate::history::{Archive, SavedStream, Stream};
 
 pub fn damaged(error: impl ToString) -> StoreError {
@@ -13,12 +13,12 @@ pub fn damaged(error: impl ToString) -> StoreError {
 /// A saved stream, with the retries that are live at `time`.
 pub fn restore(
     archive: &Archive,
-    charge: &Charge,
+    tenure: &TenureState,
     saved: SavedStream,
     time: Time,
 ) -> Result<Stream, StoreError> {
-    let (space, retries_from) = (charge.space(saved.head.stream), saved.retries_from);
-    let mut stream = Stream::restore((archive, space), charge.id.group, saved).map_err(damaged)?;
+    let (space, retries_from) = (tenure.space(saved.head.stream), saved.retries_from);
+    let mut stream = Stream::restore((archive, space), tenure.id.group, saved).map_err(damaged)?;
     stream.recall_makers(archive).map_err(damaged)?;
     stream.recall_retries(archive, retries_from, time).map_err(damaged)?;
     Ok(stream)

@@ -63,8 +63,8 @@ impl View {
         changes: &mut Changes,
     ) -> Option<Outcome> {
         let mut sequencer =
-            self.sequencer(id, salt, changes).filter(|it| it.group.charge.takes_writes())?;
-        let records = sequencer.group.charge.chain.records().len();
+            self.sequencer(id, salt, changes).filter(|it| it.group.tenure.takes_writes())?;
+        let records = sequencer.group.tenure.chain.records().len();
         let (is_large, mut writes) = (writes.len() > WARM_WRITES, writes.into_iter());
         let mut written = Vec::with_capacity(writes.len());
         while writes.len() > 0 {
@@ -73,8 +73,8 @@ impl View {
             }
             written.extend(writes.by_ref().take(WARM_WRITES).map(|write| sequencer.write(write)));
         }
-        if sequencer.group.charge.chain.records().len() > records {
-            let chain = sequencer.group.charge.chain.clone();
+        if sequencer.group.tenure.chain.records().len() > records {
+            let chain = sequencer.group.tenure.chain.clone();
             self.learn(Known { chain, card: None }, changes);
         }
         Some(Outcome::Written(written))
@@ -89,7 +89,7 @@ impl View {
         changes: &mut Changes,
     ) -> Option<Outcome> {
         let mut sequencer =
-            self.sequencer(id, salt, changes).filter(|it| it.group.charge.takes_writes())?;
+            self.sequencer(id, salt, changes).filter(|it| it.group.tenure.takes_writes())?;
         let held = sequencer.group.streams.get(&stream).filter(|held| held.expired() < before)?;
         let content = Content::Expire { before, retention_s: held.state().settings.retention_s? };
         Some(
@@ -112,7 +112,7 @@ impl Sequencer<'_> {
         // A deadline that is too far off comes near in time. Other faults of form stay.
         let lasting =
             form.err().filter(|&it| it != Refusal::DeadlineTooFar || self.format == FORMAT_1);
-        if let Some(refusal) = lasting.or(self.group.charge.refusals.find(deadline, entry)) {
+        if let Some(refusal) = lasting.or(self.group.tenure.refusals.find(deadline, entry)) {
             return Written::Refused(refusal);
         }
         if let Some((_, position)) = earlier {
@@ -138,7 +138,7 @@ impl Sequencer<'_> {
             Finality::Inherent => return refusal,
             Finality::None => return Refusal::NotMember,
         };
-        let refusals = &mut Arc::make_mut(&mut self.group.charge).refusals;
+        let refusals = &mut Arc::make_mut(&mut self.group.tenure).refusals;
         refusals.note(Refused { deadline, entry, refusal, account }, most, self.time)
     }
 
@@ -171,7 +171,7 @@ impl Sequencer<'_> {
         self.newcomer = entry.admits().filter(|user| self.group.member(user).is_none());
         let header = self.commit(write).inspect_err(|_| self.newcomer = None)?;
         if let Some(chain) = chain {
-            Arc::make_mut(&mut self.group.charge).chain = Arc::new(chain);
+            Arc::make_mut(&mut self.group.tenure).chain = Arc::new(chain);
         }
         if let Some(user) = removed {
             for &circle in self.group.circles.take(&user).iter() {
@@ -236,18 +236,18 @@ impl Sequencer<'_> {
 
     /// The chain with the record that `entry` carries, if its author is the owner.
     fn chain_after(&self, entry: &Entry) -> Result<Option<guildhall_protocol::Chain>, Refusal> {
-        let charge = &self.group.charge;
+        let tenure = &self.group.tenure;
         let Content::PassOwnership { record: Some(change), .. } = &entry.content else {
             return Ok(None);
         };
-        if entry.author != charge.chain.owner() {
+        if entry.author != tenure.chain.owner() {
             return Ok(None);
         }
-        if charge.outgoing().is_some() {
+        if tenure.outgoing().is_some() {
             return Err(Refusal::HandoffUnderWay);
         }
-        let record = Record::owner(change.clone(), &charge.key);
-        (*charge.chain).clone().appended(&[record]).map(Some).or(Err(Refusal::StaleChain))
+        let record = Record::owner(change.clone(), &tenure.key);
+        (*tenure.chain).clone().appended(&[record]).map(Some).or(Err(Refusal::StaleChain))
     }
 
     /// Commits an entry of the tenure's own.
@@ -266,18 +266,18 @@ impl Sequencer<'_> {
         let salt = hash(Tag::Server, &("salt", self.salt, stream, size));
         let salt = std::array::from_fn(|index| salt.0[index]);
         let entry =
-            Entry::sign_in(format, &self.group.charge.key, group, stream, salt, time, content);
+            Entry::sign_in(format, &self.group.tenure.key, group, stream, salt, time, content);
         let hashes = entry.hashes(group, stream);
         self.commit(Write { addressed: Addressed { stream, entry }, hashes, cited })
     }
 
     fn commit(&mut self, write: Write) -> Result<Header, Refusal> {
         let Write { addressed: Addressed { stream: id, entry }, hashes, cited } = write;
-        let (charge, change) = (&self.group.charge, RosterChange::of(&entry));
+        let (tenure, change) = (&self.group.tenure, RosterChange::of(&entry));
         let admitted = entry.admits().filter(|user| self.newcomer != Some(*user));
         let is_profile = matches!(entry.content, Content::SetProfile(_));
         let mover = entry.admits().or(entry.removes()).or(is_profile.then_some(entry.author));
-        let mover = mover.filter(|_| id == charge.id.group.stream());
+        let mover = mover.filter(|_| id == tenure.id.group.stream());
         let home_of_mover = |group: &Group| group.member(&mover?)?.profile.home;
         // Only a live offer counts, or what a hidden circle does about a user would reach their home.
         let time = self.time;
@@ -288,13 +288,13 @@ impl Sequencer<'_> {
         let former_offer = offer(self.group);
         let former_home = home_of_mover(self.group);
         let commit =
-            |stream: &mut Stream| stream.commit(&charge.chain, entry, &hashes, self.time, cited);
+            |stream: &mut Stream| stream.commit(&tenure.chain, entry, &hashes, self.time, cited);
         let header = match self.group.streams.get_mut(&id) {
             Some(stream) => commit(Arc::make_mut(stream))?,
             None => {
                 // An absent stream is an empty one, and the fold refuses all but its creation.
                 let mut stream =
-                    Stream::new(charge.space(id), charge.id.group, id, charge.id.number);
+                    Stream::new(tenure.space(id), tenure.id.group, id, tenure.id.number);
                 let header = commit(&mut stream)?;
                 self.group.streams.insert(id, Arc::new(stream));
                 header

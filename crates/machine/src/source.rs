@@ -16,21 +16,21 @@ impl View {
         step: SourceStep,
         changes: &mut Changes,
     ) -> Option<Outcome> {
-        let charge = self.groups.get(&id)?.charge.clone();
+        let tenure = self.groups.get(&id)?.tenure.clone();
         let beginning = matches!(step, SourceStep::Begin { .. });
-        if attempt != charge.attempt + u64::from(beginning) {
+        if attempt != tenure.attempt + u64::from(beginning) {
             return None;
         }
-        let phase = match (step, charge.phase.clone()) {
+        let phase = match (step, tenure.phase.clone()) {
             (SourceStep::Begin { order, target }, Phase::Serving) => {
-                if order.value != charge.chain.order(target.server) {
+                if order.value != tenure.chain.order(target.server) {
                     return Some(Outcome::Refused(Refusal::StaleChain));
                 }
-                if charge.chain.records().len() >= CHAIN_RECORDS_MAX {
+                if tenure.chain.records().len() >= CHAIN_RECORDS_MAX {
                     return Some(Outcome::Refused(Refusal::TooLarge));
                 }
-                let charge = Arc::make_mut(&mut self.group_mut(id)?.charge);
-                (charge.attempt, charge.aborted) = (attempt, None);
+                let tenure = Arc::make_mut(&mut self.group_mut(id)?.tenure);
+                (tenure.attempt, tenure.aborted) = (attempt, None);
                 Phase::Copying(Attempt { order, target, accepted: None })
             }
             (SourceStep::Accepted { succession, card }, Phase::Copying(now))
@@ -72,8 +72,8 @@ impl View {
     ) -> Option<Outcome> {
         let (succession, card) = attempt.accepted.clone()?;
         let mut sequencer = self.sequencer(id, salt, changes)?;
-        let record = Record::Handoff(Handoff::release(succession, &sequencer.group.charge.key));
-        let chain = Arc::new((*sequencer.group.charge.chain).clone().appended(&[record]).ok()?);
+        let record = Record::Handoff(Handoff::release(succession, &sequencer.group.tenure.key));
+        let chain = Arc::new((*sequencer.group.tenure.chain).clone().appended(&[record]).ok()?);
         let ends = sequencer
             .group
             .streams
@@ -83,7 +83,7 @@ impl View {
             let seal = Content::Seal { position, previous, server: attempt.target.server };
             sequencer.author(stream, seal, None).expect("a seal at the tip is valid");
         }
-        Arc::make_mut(&mut sequencer.group.charge).chain = chain.clone();
+        Arc::make_mut(&mut sequencer.group.tenure).chain = chain.clone();
         self.set_phase(id, Phase::Released { attempt, activated: false }, changes);
         Some(self.learn(Known { chain, card: Some(card) }, changes))
     }
@@ -103,7 +103,7 @@ impl View {
                 .author(id.group.stream(), notice, None)
                 .expect("an owner has made the stream");
         }
-        Arc::make_mut(&mut sequencer.group.charge).aborted = Some(outcome);
+        Arc::make_mut(&mut sequencer.group.tenure).aborted = Some(outcome);
         Some(())
     }
 }

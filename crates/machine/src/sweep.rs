@@ -22,7 +22,7 @@ fn is_spent(circle: &Stream, now: Time) -> bool {
 impl Group {
     /// A handoff's target may hold a circle already, and both sides must end with the same ones.
     fn may_sweep(&self) -> bool {
-        matches!(self.charge.phase, Phase::Serving)
+        matches!(self.tenure.phase, Phase::Serving)
     }
 
     /// Whether `head`, from `statement`, is of a circle that can have been erased by `now`. Only a

@@ -9,8 +9,8 @@ use guildhall_protocol::{
 
 use super::group::RosterChange;
 use super::{
-    Changes, Charge, Checked, Group, Incoming, Known, Outcome, Phase, Run, TargetStep, TenureId,
-    Then, View,
+    Changes, Checked, Group, Incoming, Known, NextStep, Outcome, Phase, Run, TargetStep, TenureId,
+    TenureState, View,
 };
 use crate::history::Stream;
 
@@ -43,7 +43,7 @@ impl View {
     /// Whether the tenure began here. Once it has been handed on and erased, only the chain shows it.
     pub fn has_activated(&self, id: TenureId) -> bool {
         match self.groups.get(&id) {
-            Some(held) => !held.charge.is_copy(),
+            Some(held) => !held.tenure.is_copy(),
             None => self.directory.get(&id.group).is_some_and(|known| known.tenure() > id),
         }
     }
@@ -73,16 +73,16 @@ impl View {
         if let TargetStep::Accept { known, key, incoming } = step {
             return self.accept(id, attempt, (known, key, incoming), changes);
         }
-        let held = self.groups.get(&id).filter(|held| held.charge.arrival == attempt)?;
-        let incoming = held.charge.incoming()?.clone();
+        let held = self.groups.get(&id).filter(|held| held.tenure.arrival == attempt)?;
+        let incoming = held.tenure.incoming()?.clone();
         match step {
             TargetStep::Discard { even_ready } if even_ready || incoming.ready.is_none() => {
                 self.erase(id, changes);
                 Some(Outcome::Done)
             }
             TargetStep::Refusals(rows) => {
-                let charge = Arc::make_mut(&mut Arc::make_mut(self.groups.get_mut(&id)?).charge);
-                rows.into_iter().for_each(|row| charge.refusals.insert(row));
+                let tenure = Arc::make_mut(&mut Arc::make_mut(self.groups.get_mut(&id)?).tenure);
+                rows.into_iter().for_each(|row| tenure.refusals.insert(row));
                 Some(Outcome::Done)
             }
             TargetStep::Import { runs, then } => {
@@ -122,7 +122,7 @@ impl View {
         let imported =
             group.import(checked, &new, self.time, &mut self.erasures).and_then(|users| {
                 let head = group.streams[&stream].head();
-                let is_ready = group.charge.incoming().is_some_and(|copy| copy.ready.is_some());
+                let is_ready = group.tenure.incoming().is_some_and(|copy| copy.ready.is_some());
                 let is_crowded = |user| group.circles_of(user).len() > COPIED_CIRCLES_MAX;
                 match (head.class, head.position) {
                     _ if self.replays_format1 => Ok(()),
@@ -146,24 +146,25 @@ impl View {
         let extends = |ours: &Chain| known.chain.records().starts_with(ours.records());
         let is_ours = self.directory.get(&id.group).is_none_or(|ours| extends(&ours.chain));
         let held = self.groups.range(TenureId { number: 0, ..id }..=id);
-        let copies = held.filter_map(|(_, held)| Some((&held.charge, held.charge.incoming()?)));
+        let copies = held.filter_map(|(_, held)| Some((&held.tenure, held.tenure.incoming()?)));
         let copies: Vec<_> = copies.collect();
         // The source of a ready copy may have released it. Only that source's chain can say not.
-        let may_go = |(charge, copy): (&Arc<Charge>, &Incoming)| {
-            copy.ready.is_none() || extends(&charge.chain)
+        let may_go = |(tenure, copy): (&Arc<TenureState>, &Incoming)| {
+            copy.ready.is_none() || extends(&tenure.chain)
         };
         if !later || !is_ours || self.has_activated(id) || !copies.iter().copied().all(may_go) {
             return None;
         }
-        let all_copies = || self.groups.values().filter(|held| held.charge.incoming().is_some());
+        let all_copies = || self.groups.values().filter(|held| held.tenure.incoming().is_some());
         if copies.is_empty() && !self.replays_format1 && all_copies().count() >= COPIES_MAX {
             return None;
         }
-        let superseded: Vec<_> = copies.iter().map(|(charge, _)| charge.id).collect();
+        let superseded: Vec<_> = copies.iter().map(|(tenure, _)| tenure.id).collect();
         superseded.into_iter().for_each(|id| self.erase(id, changes));
         self.offers.insert(id.group, (id.number, attempt));
-        let charge = Charge::new(id, attempt, known.chain.clone(), key, Phase::Incoming(incoming));
-        self.groups.insert(id, Arc::new(Group::new(charge)));
+        let tenure =
+            TenureState::new(id, attempt, known.chain.clone(), key, Phase::Incoming(incoming));
+        self.groups.insert(id, Arc::new(Group::new(tenure)));
         changes.phases.insert(id);
         // The directory is public, and would show that a copy has begun. But a tenure that a
         // restored server still believes in must stand down.
@@ -176,7 +177,7 @@ impl View {
         tracing::warn!(group = %failed.id().group, %fault, "a handoff's copy does not verify");
         #[cfg(feature = "planted")]
         leak_retries(self, &failed);
-        if failed.charge.incoming().is_some_and(|incoming| incoming.ready.is_none()) {
+        if failed.tenure.incoming().is_some_and(|incoming| incoming.ready.is_none()) {
             self.erase(failed.id(), changes);
         }
         Outcome::Rejected
@@ -186,30 +187,30 @@ impl View {
         &mut self,
         mut group: Group,
         incoming: Incoming,
-        then: Then,
+        then: NextStep,
         changes: &mut Changes,
     ) -> Option<Outcome> {
         let id = group.id();
         let fits = match &then {
-            Then::Wait => true,
-            Then::Ready(heads) => {
+            NextStep::Wait => true,
+            NextStep::Ready(heads) => {
                 incoming.ready.map_or_else(|| group.is_whole(heads), |ready| ready == *heads)
             }
-            Then::Activate(handoff) => group.activate(handoff, &incoming),
+            NextStep::Activate(handoff) => group.activate(handoff, &incoming),
         };
         if !fits {
             return Some(self.reject(group, Fault::Unfinished, changes));
         }
-        let chain = group.charge.chain.clone();
+        let chain = group.tenure.chain.clone();
         self.groups.insert(id, Arc::new(group));
         match then {
-            Then::Wait => Some(Outcome::Done),
-            Then::Ready(heads) => self.set_phase(
+            NextStep::Wait => Some(Outcome::Done),
+            NextStep::Ready(heads) => self.set_phase(
                 id,
                 Phase::Incoming(Incoming { ready: Some(heads), ..incoming }),
                 changes,
             ),
-            Then::Activate(_) => {
+            NextStep::Activate(_) => {
                 self.set_phase(id, Phase::Serving, changes);
                 changes.homes.insert(id);
                 // A fork that was filed during the copy must not speak for a tenure served here.
@@ -232,7 +233,7 @@ impl View {
     }
 }
 
-impl Charge {
+impl TenureState {
     /// The server of a tenure in the chain, or of this one while it is incoming.
     fn server_of(&self, tenure: u32) -> Option<PublicKey> {
         match self.incoming().filter(|_| tenure == self.id.number) {
@@ -252,25 +253,25 @@ impl Group {
         now: Time,
         erasures: &mut u64,
     ) -> Result<Vec<PublicKey>, Fault> {
-        let charge = self.charge.clone();
+        let tenure = self.tenure.clone();
         let new = || {
-            Arc::new(Stream::new(charge.space(run.stream), charge.id.group, run.stream, run.born))
+            Arc::new(Stream::new(tenure.space(run.stream), tenure.id.group, run.stream, run.born))
         };
         let stream = Arc::make_mut(self.streams.entry(run.stream).or_insert_with(new));
         let old_roster = stream.tip().is_group_wide().then(|| stream.state().roster.clone());
-        let was_open = stream.tip().tenure() != charge.id.number;
-        let (mut roster, mut tenure, mut seals_fit) = (Vec::new(), stream.tip().tenure(), true);
+        let was_open = stream.tip().tenure() != tenure.id.number;
+        let (mut roster, mut number, mut seals_fit) = (Vec::new(), stream.tip().tenure(), true);
         stream
-            .import(&charge.chain, (slots, links), cited, now, |entry| {
+            .import(&tenure.chain, (slots, links), cited, now, |entry| {
                 roster.extend(RosterChange::of(entry));
                 if let Content::Seal { server, .. } = entry.content {
-                    tenure = tenure.saturating_add(1);
-                    seals_fit &= charge.server_of(tenure) == Some(server);
+                    number = number.saturating_add(1);
+                    seals_fit &= tenure.server_of(number) == Some(server);
                 }
             })
             .map_err(|error| Fault::Import(error.into()))?;
         *erasures += u64::from(stream.has_purges());
-        self.sealed += usize::from(was_open && stream.tip().tenure() == charge.id.number);
+        self.sealed += usize::from(was_open && stream.tip().tenure() == tenure.id.number);
         if let Some(old) = old_roster {
             self.homes.follow(&old, &stream.state().roster);
         }
@@ -287,7 +288,7 @@ impl Group {
         let whole = |stream: &Arc<Stream>| {
             stream.is_settled() && stream.tip().tenure() + 1 == self.id().number
         };
-        self.member(&self.charge.chain.owner()).is_some_and(|owner| owner.role == Role::Owner)
+        self.member(&self.tenure.chain.owner()).is_some_and(|owner| owner.role == Role::Owner)
             && !self.has_outsiders()
             && self.heads_digest() == *heads
             && self.streams.values().all(whole)
@@ -300,7 +301,7 @@ impl Group {
         let sealed = |stream: &Arc<Stream>| {
             stream.head().class == Class::Seal && stream.tip().tenure() == number
         };
-        let chain = (*self.charge.chain).clone().appended(&[Record::Handoff(handoff.clone())]);
+        let chain = (*self.tenure.chain).clone().appended(&[Record::Handoff(handoff.clone())]);
         match chain {
             Ok(chain)
                 if handoff.succession == incoming.succession
@@ -308,7 +309,7 @@ impl Group {
                     && incoming.ready == Some(self.digest_of(|stream| stream.head().previous))
                     && self.streams.values().all(sealed) =>
             {
-                Arc::make_mut(&mut self.charge).chain = Arc::new(chain);
+                Arc::make_mut(&mut self.tenure).chain = Arc::new(chain);
                 true
             }
             _ => false,

@@ -32,8 +32,8 @@ fn a_circle_whose_time_is_ahead_of_its_group_takes_a_removal_and_a_seal() {
     let (id, streams) = (TenureId::current(&chain), [(OWNER, NOW), (GUEST, ahead)]);
     let streams = streams.map(|(who, time)| created(&chain, who, time));
     let (stream, circle) = (streams[0].0, streams[1].0);
-    let charge = Charge::new(id, 0, chain, key(TENURE), Phase::Serving);
-    let mut view = view_of(Group::with_streams(Arc::new(charge), streams.into_iter().collect()));
+    let tenure = TenureState::new(id, 0, chain, key(TENURE), Phase::Serving);
+    let mut view = view_of(Group::with_streams(Arc::new(tenure), streams.into_iter().collect()));
 
     let ban = Content::Ban { user: key(GUEST).public() };
     let entry = Entry::sign(&key(OWNER), id.group, stream, [1; 16], NOW, ban);

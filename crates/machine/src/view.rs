@@ -56,7 +56,7 @@ impl View {
         phase: Phase,
         changes: &mut Changes,
     ) -> Option<Outcome> {
-        Arc::make_mut(&mut self.group_mut(id)?.charge).phase = phase;
+        Arc::make_mut(&mut self.group_mut(id)?.tenure).phase = phase;
         changes.phases.insert(id);
         Some(Outcome::Done)
     }

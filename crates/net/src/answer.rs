@@ -64,7 +64,7 @@ async fn relay(
     let mut batch = next_batch(response, |context| respond.poll_reset(context).map(drop)).await?;
     let stream = &mut respond.send_response(head(StatusCode::OK), false).or(Err(Gone))?;
     loop {
-        let Batch { joined, last, ends } = batch;
+        let ReadyChunks { joined, last, ends } = batch;
         send(stream, joined, false, stall_timeout).await?;
         send(stream, last, ends, stall_timeout).await?;
         if ends {
@@ -78,7 +78,7 @@ async fn relay(
 async fn next_batch(
     response: &mut Response,
     mut poll_reset: impl FnMut(&mut Context) -> Poll<()>,
-) -> Result<Batch, Gone> {
+) -> Result<ReadyChunks, Gone> {
     poll_fn(|context| match poll_reset(context) {
         Poll::Ready(()) => Poll::Ready(Err(Gone)),
         Poll::Pending => poll_batch(response, context).map(Ok),
@@ -88,14 +88,14 @@ async fn next_batch(
 
 /// The chunks that were ready together.
 #[derive(Default)]
-struct Batch {
+struct ReadyChunks {
     joined: Bytes,
     last: Bytes,
     ends: bool,
 }
 
-fn poll_batch(response: &mut Response, context: &mut Context) -> Poll<Batch> {
-    let (mut joined, mut batch) = (Vec::new(), Batch::default());
+fn poll_batch(response: &mut Response, context: &mut Context) -> Poll<ReadyChunks> {
+    let (mut joined, mut batch) = (Vec::new(), ReadyChunks::default());
     for count in 0..BATCH_CHUNKS_MAX {
         match response.poll_next_unpin(context) {
             Poll::Ready(Some(chunk)) => {

@@ -23,7 +23,7 @@ use tokio::time::Instant;
 
 use crate::connect::{Dial, Target, connect};
 use crate::drive::{Endpoint, drive};
-use crate::link::Link;
+use crate::link::SharedSession;
 use crate::path::Path;
 use crate::watch::{Patience, Usage};
 use crate::{Identity, Resolver, lane_name, path};
@@ -300,7 +300,7 @@ async fn run(
 }
 
 struct Calling<'a> {
-    http: &'a mut h2::client::Connection<Link>,
+    http: &'a mut h2::client::Connection<SharedSession>,
     place: &'a Place,
 }
 

@@ -16,7 +16,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Duration, Instant, sleep, timeout};
 
 use crate::drive::{FRAME_BYTES_MAX, HEADER_BYTES_MAX, SERVER_CALLS_MAX, STREAM_ERRORS_MAX};
-use crate::link::{ByteStream, Link, Session};
+use crate::link::{ByteStream, Session, SharedSession};
 use crate::listen::socket_for;
 use crate::path::Path;
 use crate::{Identity, NetOptions, SERVER_PREFIX, address, lane_name};
@@ -83,7 +83,7 @@ pub(crate) async fn connect(
     (target, path): (&Target, &Path),
     is_replica: bool,
     options: &NetOptions,
-) -> Result<(SendRequest<Bytes>, Connection<Link>, Link, Place), NetError> {
+) -> Result<(SendRequest<Bytes>, Connection<SharedSession>, SharedSession, Place), NetError> {
     let (found, _) =
         step((path, options), options.resolver.find(&target.address, is_replica)).await?;
     let candidates = address::allowed(found, target.allow_private, options.allow_loopback)?;
@@ -101,7 +101,7 @@ pub(crate) async fn connect(
     if session.peer_key() != Some(target.server) {
         return Err(NetError::WrongKey);
     }
-    let link = Link::new(session, socket);
+    let link = SharedSession::new(session, socket);
     let (sender, connection) = h2::client::Builder::new()
         .enable_push(false)
         .initial_window_size(reply_window_bytes(target.lane))

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use futures::task::AtomicWaker;
 use h2::PingPong;
 
-use crate::link::Link;
+use crate::link::SharedSession;
 use crate::watch::{Patience, Usage, Watch};
 
 /// A connection that keeps finding work lets other tasks run after this many rounds.
@@ -32,7 +32,7 @@ pub(crate) trait Endpoint {
 /// Runs `endpoint` until it ends, fails or outlasts `patience`.
 pub(crate) async fn drive(
     endpoint: &mut impl Endpoint,
-    link: Link,
+    link: SharedSession,
     pings: Option<PingPong>,
     patience: Patience,
 ) {

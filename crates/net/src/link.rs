@@ -1,6 +1,6 @@
 //! A TLS session that gathers writes, so that whatever is ready together costs one system call.
 //!
-//! The HTTP/2 library flushes after nearly every data frame. A [`Link`] ignores those flushes,
+//! The HTTP/2 library flushes after nearly every data frame. A [`SharedSession`] ignores those flushes,
 //! and sends when its driver has nothing more to add. It holds no buffer of its own while idle.
 
 use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
@@ -164,9 +164,9 @@ impl Write for Polled<'_, '_> {
 /// A session on its socket, shared by the HTTP/2 connection and its driver. Both run in one
 /// task, so the lock is never contended.
 #[derive(Clone)]
-pub(crate) struct Link(Arc<Mutex<(Session, Box<dyn ByteStream>)>>);
+pub(crate) struct SharedSession(Arc<Mutex<(Session, Box<dyn ByteStream>)>>);
 
-impl Link {
+impl SharedSession {
     pub(crate) fn new(session: Session, socket: Box<dyn ByteStream>) -> Self {
         Self(Arc::new(Mutex::new((session, socket))))
     }
@@ -183,7 +183,7 @@ impl Link {
     }
 }
 
-impl AsyncRead for Link {
+impl AsyncRead for SharedSession {
     fn poll_read(
         self: Pin<&mut Self>,
         context: &mut Context,
@@ -207,7 +207,7 @@ impl AsyncRead for Link {
     }
 }
 
-impl AsyncWrite for Link {
+impl AsyncWrite for SharedSession {
     fn poll_write(
         self: Pin<&mut Self>,
         context: &mut Context,

@@ -16,7 +16,7 @@ use crate::answer::answer;
 use crate::drive::{self, Endpoint, drive};
 use crate::gate::{Gate, Limits, Peer};
 use crate::handshakes::{Claim, Handshakes, hello};
-use crate::link::{Link, Session};
+use crate::link::{Session, SharedSession};
 use crate::listen::{Connections, Refusals, accept_all};
 use crate::path::Path;
 use crate::watch::{Patience, Usage};
@@ -116,13 +116,17 @@ impl Server {
             check_room(gate.limits.kept_for_replicas())?;
         }
         if !is_history {
-            return Ok(Box::pin(converse(gate, caller, Link::new(session, Box::new(socket)))));
+            return Ok(Box::pin(converse(
+                gate,
+                caller,
+                SharedSession::new(session, Box::new(socket)),
+            )));
         }
         // The socket moves too, or live threads would still handle its readiness.
         let (socket, session) = (socket.into_std()?, Box::new(session));
         let mut task = Task(self.threads.spawn_history(Box::pin(async move {
             if let Ok(socket) = TcpStream::from_std(socket) {
-                converse(gate, caller, Link::new(*session, Box::new(socket))).await;
+                converse(gate, caller, SharedSession::new(*session, Box::new(socket))).await;
             }
         })));
         Ok(Box::pin(async move { drop((&mut task.0).await) }))
@@ -139,7 +143,7 @@ fn read_name(name: &str) -> (Claim, bool) {
     (claim, lane == lane_name(Lane::History))
 }
 
-async fn converse(gate: Arc<Gate>, caller: Option<ServerKey>, link: Link) {
+async fn converse(gate: Arc<Gate>, caller: Option<ServerKey>, link: SharedSession) {
     let limits = gate.limits;
     let mut answering = {
         let start = settings(caller, &limits).handshake(link.clone());
@@ -177,7 +181,7 @@ fn settings(caller: Option<ServerKey>, limits: &Limits) -> h2::server::Builder {
 }
 
 struct Answering {
-    http: h2::server::Connection<Link, Bytes>,
+    http: h2::server::Connection<SharedSession, Bytes>,
     gate: Arc<Gate>,
     peer: Peer,
     /// A user's few calls run inside the connection's task, so their frames cross no threads.

@@ -10,7 +10,7 @@ use guildhall_protocol::limits::READS_MAX;
 use guildhall_protocol::{Problem, PublicKey, StreamId};
 use parking_lot::Mutex;
 
-use crate::answer::{Answer, Early};
+use crate::answer::{Answer, Reply};
 
 /// Pieces of one copy. More than twice what a source sends, since those that it has given up on
 /// may still be here.
@@ -177,7 +177,7 @@ impl Admission {
     }
 
     /// Tells the caller when to come back, and the operator which limit fired.
-    pub fn refuse(&self, load: Load) -> Early {
+    pub fn refuse(&self, load: Load) -> Reply {
         *self.0.lock().fired.entry(load.limit().0).or_default() += 1;
         load.refusals().increment(1);
         Problem::Busy { retry_after_ms: load.limit().2 }.into()

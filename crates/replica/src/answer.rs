@@ -8,41 +8,41 @@ use guildhall_protocol::{DecodeError, Frame, Problem};
 
 /// The one frame that answers a request which goes no further: a redirect, refusal or problem.
 #[derive(Clone, Debug)]
-pub struct Early(pub Bytes);
+pub struct Reply(pub Bytes);
 
-pub type Answer<T = Response> = Result<T, Early>;
+pub type Answer<T = Response> = Result<T, Reply>;
 
-impl From<Frame> for Early {
+impl From<Frame> for Reply {
     fn from(frame: Frame) -> Self {
         Self(frame.to_bytes())
     }
 }
 
-impl From<Problem> for Early {
+impl From<Problem> for Reply {
     fn from(problem: Problem) -> Self {
         Frame::Problem(problem).into()
     }
 }
 
-impl From<DecodeError> for Early {
+impl From<DecodeError> for Reply {
     fn from(error: DecodeError) -> Self {
         Problem::BadRequest(error.to_string()).into()
     }
 }
 
-impl From<guildhall_log::Unavailable> for Early {
+impl From<guildhall_log::Unavailable> for Reply {
     fn from(_: guildhall_log::Unavailable) -> Self {
         Problem::Unavailable.into()
     }
 }
 
-impl From<ReadError> for Early {
+impl From<ReadError> for Reply {
     fn from(_: ReadError) -> Self {
         Problem::Unavailable.into()
     }
 }
 
-pub fn bad_request(why: &str) -> Early {
+pub fn bad_request(why: &str) -> Reply {
     Problem::BadRequest(why.into()).into()
 }
 
@@ -52,5 +52,5 @@ pub fn one(frame: Bytes) -> Response {
 
 /// The response that `answer` resolves to.
 pub fn respond(answer: impl Future<Output = Answer> + Send + 'static) -> Response {
-    stream::once(answer).flat_map(|answer| answer.unwrap_or_else(|early| one(early.0))).boxed()
+    stream::once(answer).flat_map(|answer| answer.unwrap_or_else(|reply| one(reply.0))).boxed()
 }

@@ -64,7 +64,7 @@ impl Replica {
     pub async fn file(&self, known: &Known) -> Result<(), Problem> {
         let (group, records) = (known.chain.group(), known.chain.records().len());
         let (shard, tenure) = (self.shard(group), |number| TenureId { group, number });
-        let is_behind = |held: &Arc<Group>| held.charge.chain.records().len() < records;
+        let is_behind = |held: &Arc<Group>| held.tenure.chain.records().len() < records;
         let tenures = tenure(0)..=tenure(u32::MAX);
         let may_end = shard.view().groups.range(tenures).any(|(_, held)| is_behind(held));
         let _booking = match self.space.book(Floor::Additions, records * COMMAND_BYTES).await {

@@ -5,7 +5,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `config`, `open`, `replica` | What an operator sets, and starting and stopping |
-//! | `shard`, `driver`, `holdings` | One log, what applies it, and the result |
+//! | `shard`, `driver`, `shard_state` | One log, what applies it, and the result |
 //! | `checkpoints` | Saving that result, and erasing what it replaced |
 //! | `directory` | The chains that this server knows |
 //! | `admission`, `signatures` | Limits on work in progress, and signatures checked in batches |
@@ -29,19 +29,19 @@ mod driver;
 mod fixture;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
-mod holdings;
 mod open;
 pub mod peer;
 mod replica;
 pub mod seed;
 mod shard;
+mod shard_state;
 mod signatures;
 mod space;
 pub mod upkeep;
 mod versions;
 
 pub use admission::{COPY_PIECES_MAX, Load, SNAPSHOT_PART_BYTES, Ticket};
-pub use answer::{Answer, Early, bad_request, one, respond};
+pub use answer::{Answer, Reply, bad_request, one, respond};
 pub use config::{Allow, Config};
 pub use disk::Floor;
 pub use open::OpenError;

@@ -14,9 +14,9 @@ use guildhall_tail::Fanout;
 use crate::Config;
 use crate::disk::Volumes;
 use crate::driver::Machine;
-use crate::holdings::Holdings;
 use crate::peer::{ReplicaRequest, all_replicas_say};
 use crate::shard::Shard;
+use crate::shard_state::ShardState;
 
 /// How many seconds a damaged replica looks for two whole peers.
 const PEER_WAIT_S: u32 = 60;
@@ -99,7 +99,7 @@ async fn peers_are_whole(host: &Host, config: &Config) -> bool {
 
 /// Erases what was set aside of a store, once this replica has all that its log has committed.
 pub async fn erase_damaged_store(shard: Shard) {
-    let Holdings { host, config, .. } = &*shard.holdings;
+    let ShardState { host, config, .. } = &*shard.state;
     loop {
         shard.until_confirmed().await;
         let disk = host.disk.clone();
@@ -133,8 +133,8 @@ pub async fn open_shard(
         }
         loaded => loaded?,
     };
-    let holdings =
-        Arc::new(Holdings::new(host.clone(), config.clone(), fanout.clone(), archive, view));
+    let state =
+        Arc::new(ShardState::new(host.clone(), config.clone(), fanout.clone(), archive, view));
     let settings = guildhall_log::Config {
         number,
         server: config.key.public().0,
@@ -142,6 +142,6 @@ pub async fn open_shard(
         addresses: config.replicas.iter().map(|address| address.as_str().into()).collect(),
         directory: config.log_directory(number),
     };
-    let log = Log::open(host.clone(), settings, Machine::new(holdings.clone(), mark)).await?;
-    Ok(Shard { holdings, log })
+    let log = Log::open(host.clone(), settings, Machine::new(state.clone(), mark)).await?;
+    Ok(Shard { state, log })
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use guildhall_flow::CALL_LIMIT;
 use guildhall_host::{Call, Frames, Host, Lane, Route};
 use guildhall_machine::history::{Block, ReadError, Reader};
-use guildhall_machine::{Refused, Run, TenureId, Then};
+use guildhall_machine::{NextStep, Refused, Run, TenureId};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
     Card, DecodeError, Frame, Hash, Hint, Opening, Order, Positions, Record, Signature, Signed,
@@ -30,7 +30,7 @@ pub enum PeerRequest {
     /// By a handoff's source, as often as it likes: take the group.
     Offer { attempt: u64, records: Vec<Record>, order: Signed<Order>, source: Hint },
     /// By a handoff's source: more history, and perhaps the next step.
-    Copy { tenure: TenureId, attempt: u64, runs: Vec<Part>, then: Then },
+    Copy { tenure: TenureId, attempt: u64, runs: Vec<Part>, then: NextStep },
     /// By a handoff's source: is the tenure active on all three replicas?
     Settled { tenure: TenureId },
     /// By a handoff's target: what became of the attempt to begin this tenure?
@@ -126,7 +126,7 @@ impl PeerFrame {
     }
 }
 
-impl From<PeerFrame> for crate::answer::Early {
+impl From<PeerFrame> for crate::answer::Reply {
     fn from(frame: PeerFrame) -> Self {
         Self(frame.to_bytes())
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use guildhall_host::Disk;
 use guildhall_machine::history::{Archive, Reach, Reader, Stream};
-use guildhall_machine::{Changes, Charge, Group, Known, Outcome, Phase, TenureId, View};
+use guildhall_machine::{Changes, Group, Known, Outcome, Phase, TenureId, TenureState, View};
 use guildhall_protocol::{
     Card, Chain, Entry, Header, PublicKey, Refusal, SecretKey, Signed, StreamId, Tip,
 };
@@ -49,7 +49,7 @@ pub struct Seed {
 /// A group that the server will govern.
 #[derive(Clone)]
 pub struct GroupSeed {
-    charge: Arc<Charge>,
+    tenure: Arc<TenureState>,
     archive: Arc<Archive>,
     finished: Arc<Mutex<Vec<Stream>>>,
 }
@@ -90,9 +90,9 @@ impl Seed {
     pub fn group(&self, chain: Chain, key: SecretKey) -> GroupSeed {
         self.learn(chain.clone(), None);
         let archive = self.archives[self.config.log_of(chain.group())].clone();
-        let charge =
-            Charge::new(TenureId::current(&chain), 0, Arc::new(chain), key, Phase::Serving);
-        let group = GroupSeed { charge: Arc::new(charge), archive, finished: Arc::default() };
+        let tenure =
+            TenureState::new(TenureId::current(&chain), 0, Arc::new(chain), key, Phase::Serving);
+        let group = GroupSeed { tenure: Arc::new(tenure), archive, finished: Arc::default() };
         self.groups.lock().push(group.clone());
         group
     }
@@ -100,13 +100,13 @@ impl Seed {
     /// Writes the checkpoints and the logs. Streams that were not finished are left out.
     pub fn finish(self) -> Result<(), SeedError> {
         let mut views = self.views.into_inner();
-        for GroupSeed { charge, finished, .. } in self.groups.into_inner() {
-            let view = &mut views[self.config.log_of(charge.id.group)];
+        for GroupSeed { tenure, finished, .. } in self.groups.into_inner() {
+            let view = &mut views[self.config.log_of(tenure.id.group)];
             let streams = std::mem::take(&mut *finished.lock());
             view.time = streams.iter().map(|stream| stream.tip().time()).fold(view.time, u32::max);
             let streams =
                 streams.into_iter().map(|stream| (stream.tip().stream(), Arc::new(stream)));
-            view.groups.insert(charge.id, Arc::new(Group::with_streams(charge, streams.collect())));
+            view.groups.insert(tenure.id, Arc::new(Group::with_streams(tenure, streams.collect())));
         }
         for (log, (view, archive)) in (0..).zip(views.iter().zip(&self.archives)) {
             let (directory, replicas) =
@@ -128,7 +128,7 @@ impl Seed {
 impl GroupSeed {
     /// Starts a stream whose first commit is in `tenure`.
     pub fn stream(&self, id: StreamId, tenure: u32) -> StreamSeed {
-        let stream = Stream::new(self.charge.space(id), self.charge.id.group, id, tenure);
+        let stream = Stream::new(self.tenure.space(id), self.tenure.id.group, id, tenure);
         StreamSeed { group: self.clone(), stream }
     }
 }
@@ -141,12 +141,12 @@ impl StreamSeed {
 
     /// Commits `entry` at `time`. Seals and purges are entries like any other.
     pub fn commit(&mut self, entry: Entry, time: u32) -> Result<Header, SeedError> {
-        let GroupSeed { charge, archive, .. } = &self.group;
+        let GroupSeed { tenure, archive, .. } = &self.group;
         let facts = |position| Reader::new(&self.stream, archive, Reach::Bulk).facts(position);
         let cited = entry.content.cites().map(facts).transpose();
         let cited = cited.map_err(|error| StoreError::Damaged(error.to_string()))?.flatten();
-        let hashes = entry.hashes(charge.id.group, self.tip().stream());
-        let header = self.stream.commit(&charge.chain, entry, &hashes, time, cited)?;
+        let hashes = entry.hashes(tenure.id.group, self.tip().stream());
+        let header = self.stream.commit(&tenure.chain, entry, &hashes, time, cited)?;
         self.flush(FLUSH_BLOCKS)?;
         Ok(header)
     }

@@ -9,17 +9,17 @@ use guildhall_machine::{Command, Outcome, View};
 use tokio::time::sleep;
 
 use crate::driver::Machine;
-use crate::holdings::Holdings;
+use crate::shard_state::ShardState;
 
 #[derive(Clone)]
 pub struct Shard {
-    pub holdings: Arc<Holdings>,
+    pub state: Arc<ShardState>,
     pub log: Log<Machine>,
 }
 
 impl Shard {
     pub fn view(&self) -> Arc<View> {
-        self.holdings.view()
+        self.state.view()
     }
 
     /// A view that holds everything committed before the call.
@@ -38,7 +38,7 @@ impl Shard {
     /// The log's status, in which a replica that is still applying entries is catching up.
     pub fn status(&self) -> Status {
         let mut status = self.log.status();
-        if status.available && !self.holdings.keeps_up.load(Ordering::Relaxed) {
+        if status.available && !self.state.keeps_up.load(Ordering::Relaxed) {
             status.available = false;
             if status.phase == Phase::Ready {
                 status.phase = Phase::CatchingUp;

@@ -8,14 +8,14 @@ use guildhall_host::{Handler, Incoming, Response, Route};
 use guildhall_machine::TenureId;
 use guildhall_protocol::{DecodeError, Problem, PublicKey, Request, decode_versioned};
 use guildhall_replica::peer::REPLICA_TAG;
-use guildhall_replica::{Answer, Early, bad_request, one, respond, upkeep};
+use guildhall_replica::{Answer, Reply, bad_request, one, respond, upkeep};
 
 use crate::Server;
 
 impl Handler for Server {
     fn handle(self: Arc<Self>, request: Incoming) -> Response {
         if let Err(mismatch) = self.replica.versions.check_call(&request) {
-            return one(Early::from(DecodeError::Wire(mismatch)).0);
+            return one(Reply::from(DecodeError::Wire(mismatch)).0);
         }
         let Incoming { caller, route, body } = request;
         let log = body.first().and_then(|&number| self.replica.shards.get(usize::from(number)));
@@ -30,7 +30,7 @@ impl Handler for Server {
             });
         }
         match (route, caller.map(PublicKey)) {
-            _ if self.draining.load(Ordering::Relaxed) => one(Early::from(Problem::Unavailable).0),
+            _ if self.draining.load(Ordering::Relaxed) => one(Reply::from(Problem::Unavailable).0),
             (Route::Client, _) => match Request::from_bytes(&body) {
                 Ok(request) => match request.awaited_group() {
                     Some(group) => self
@@ -38,7 +38,7 @@ impl Handler for Server {
                         .with_status(group, self.holding(body.len(), |it| it.client(request))),
                     None => respond(self.holding(body.len(), |it| it.client(request))),
                 },
-                Err(error) => one(Early::from(error).0),
+                Err(error) => one(Reply::from(error).0),
             },
             (Route::Trunk, Some(home)) => respond(self.holding(body.len(), async move |it| {
                 it.authority.clone().answer_home(home, decode_versioned(&body)?).await

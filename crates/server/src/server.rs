@@ -64,7 +64,7 @@ impl Server {
         join_all(shards.iter().map(|shard| shard.log.step_down())).await;
         self.authority.trunks.close_all();
         self.home.close_all();
-        shards.iter().for_each(|shard| shard.holdings.hubs.end_all());
+        shards.iter().for_each(|shard| shard.state.hubs.end_all());
         tokio::time::sleep(DRAIN).await;
         self.replica.stop().await;
     }

@@ -62,8 +62,8 @@ pub struct GroupStatus {
 
 impl GroupStatus {
     fn of(group: &Arc<Group>) -> Option<Self> {
-        let charge = &group.charge;
-        let phase = match &charge.phase {
+        let tenure = &group.tenure;
+        let phase = match &tenure.phase {
             Phase::Serving => return None,
             Phase::Incoming(incoming) if incoming.ready.is_some() => {
                 "ready, waiting for the release"
@@ -84,11 +84,11 @@ impl GroupStatus {
             }
             Phase::Halted(Halt::LostCommits) => "stopped: shown a head that it signed and has lost",
         };
-        let target = charge.outgoing().map(|attempt| &attempt.target);
-        let other = target.or(charge.incoming().map(|incoming| &incoming.source));
+        let target = tenure.outgoing().map(|attempt| &attempt.target);
+        let other = target.or(tenure.incoming().map(|incoming| &incoming.source));
         Some(Self {
-            group: charge.id.group,
-            tenure: charge.id.number,
+            group: tenure.id.group,
+            tenure: tenure.id.number,
             phase: phase.into(),
             other_server: other.map(|hint| hint.server),
             commits: group.streams.values().map(|stream| stream.size()).sum(),
@@ -112,7 +112,7 @@ impl Server {
             serving: logs.iter().all(is_healthy) && !self.draining.load(Ordering::Relaxed),
             logs,
             disk: self.replica.space.status(),
-            groups: groups().filter(|group| group.charge.governs()).count(),
+            groups: groups().filter(|group| group.tenure.governs()).count(),
             accounts: views[0].accounts.len(),
             open_tails: self.replica.fanout.open_tails(),
             open_trunks: self.authority.trunks.count(),
@@ -120,11 +120,11 @@ impl Server {
                 .replica
                 .shards
                 .iter()
-                .map(|shard| shard.holdings.archive.damaged().len())
+                .map(|shard| shard.state.archive.damaged().len())
                 .sum(),
             diverged_logs: (0..)
                 .zip(&self.replica.shards)
-                .filter(|(_, shard)| shard.holdings.comparison.has_diverged.load(Ordering::Relaxed))
+                .filter(|(_, shard)| shard.state.comparison.has_diverged.load(Ordering::Relaxed))
                 .map(|(log, _)| log)
                 .collect(),
             limits_fired: self.replica.admission.fired(),

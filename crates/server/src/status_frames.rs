@@ -34,7 +34,7 @@ impl Server {
                         Err(problem) => Err(problem.into()),
                     },
                 };
-                Some((answer.unwrap_or_else(|early| one(early.0)), None))
+                Some((answer.unwrap_or_else(|reply| one(reply.0)), None))
             }
         };
         stream::unfold(Some((answer.boxed(), FIRST_STATUS)), next).flatten().boxed()

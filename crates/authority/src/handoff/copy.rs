@@ -40,7 +40,7 @@ pub struct Pass {
 impl Pass {
     pub fn new(group: Arc<Group>, sizes: &Sizes) -> Self {
         // A target that was ready holds all but the seals, whatever it says now.
-        let most = if matches!(group.charge.phase, Phase::Released { .. }) { 1 } else { u64::MAX };
+        let most = if matches!(group.tenure.phase, Phase::Released { .. }) { 1 } else { u64::MAX };
         let left = group.streams.iter().map(|(id, stream)| {
             (stream.size().saturating_sub(sizes.get(id).copied().unwrap_or(0)).min(most), *id)
         });

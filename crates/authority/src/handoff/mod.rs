@@ -19,23 +19,25 @@ pub use tell::tell_homes;
 
 /// On the leader, keeps one task running for each handoff that the log is part of.
 pub async fn supervise(authority: Arc<Authority>, shard: Shard) {
-    let (mut leads, mut phases) = (shard.log.leads(), shard.holdings.phases.subscribe());
+    let (mut leads, mut phases) = (shard.log.leads(), shard.state.phases.subscribe());
     let mut tasks = BTreeMap::new();
     loop {
         let mut running = std::mem::take(&mut tasks);
         let leading = *leads.borrow_and_update();
-        for charge in shard.view().groups.values().map(|group| &group.charge).filter(|_| leading) {
-            let seat = || authority.seat(charge.id);
-            let key = (charge.id, charge.arrival, charge.attempt);
-            let task = match (running.remove(&key), charge.outgoing(), charge.incoming()) {
+        for tenure in shard.view().groups.values().map(|group| &group.tenure).filter(|_| leading) {
+            let local = || authority.tenure(tenure.id);
+            let key = (tenure.id, tenure.arrival, tenure.attempt);
+            let task = match (running.remove(&key), tenure.outgoing(), tenure.incoming()) {
                 (_, None, None) => continue,
                 (Some(task), ..) => task,
                 (_, Some(attempt), _) => {
-                    Task::spawn(source::drive(seat(), charge.attempt, attempt.clone()))
+                    Task::spawn(source::drive(local(), tenure.attempt, attempt.clone()))
                 }
-                (.., Some(incoming)) => {
-                    Task::spawn(target::await_fate(seat(), charge.arrival, incoming.source.clone()))
-                }
+                (.., Some(incoming)) => Task::spawn(target::await_fate(
+                    local(),
+                    tenure.arrival,
+                    incoming.source.clone(),
+                )),
             };
             tasks.insert(key, task);
         }

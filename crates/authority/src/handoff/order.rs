@@ -10,66 +10,66 @@ use guildhall_protocol::{
 use guildhall_replica::peer::PeerFrame;
 use guildhall_replica::{Answer, Load, bad_request};
 
-use crate::{Authority, ConfirmedCut, Seat};
+use crate::{Authority, ConfirmedCut, LocalTenure};
 
 /// What the steps of one attempt and its notice take of the reserve.
 const ATTEMPT_BYTES: usize = 4 << 10;
 
 /// Begins an attempt, or finds the same one under way, and answers when it has ended.
-pub async fn order(seat: Seat, ask: Signed<Ask>, relay: Option<PublicKey>) -> Answer {
+pub async fn order(local: LocalTenure, ask: Signed<Ask>, relay: Option<PublicKey>) -> Answer {
     let Operation::HandOff { order, target, attempt: named } = &ask.value.operation else {
         return Err(bad_request("not an order"));
     };
-    let (user, cut) = (ask.value.user, seat.current().await?);
-    let _ticket = seat.replica().admission.admit(vec![Load::Errands])?;
+    let (user, cut) = (ask.value.user, local.current().await?);
+    let _ticket = local.replica().admission.admit(vec![Load::Errands])?;
     let claim = ask.claim(user);
-    seat.check_ask(&cut, &ask, claim.digest, Claim::all_hold(&[claim, order.claim(user)])).await?;
+    local.check_ask(&cut, &ask, claim.digest, Claim::all_hold(&[claim, order.claim(user)])).await?;
     let refuse = |refusal| cut.refuse(claim.digest, refusal);
     cut.check_relay(user, relay).map_err(refuse)?;
     cut.group.member(&user).ok_or_else(|| refuse(Refusal::NoAccess))?;
 
-    let mut phases = seat.shard().holdings.phases.subscribe();
+    let mut phases = local.shard().state.phases.subscribe();
     let mut cut = cut.clone();
     let attempt = loop {
-        let charge = &cut.group.charge;
-        let number = match charge.outgoing() {
-            _ if charge.chain.owner() != user => return Err(refuse(Refusal::NotAllowed)),
-            Some(attempt) if attempt.order == *order => charge.attempt,
+        let tenure = &cut.group.tenure;
+        let number = match tenure.outgoing() {
+            _ if tenure.chain.owner() != user => return Err(refuse(Refusal::NotAllowed)),
+            Some(attempt) if attempt.order == *order => tenure.attempt,
             Some(_) => return Err(refuse(Refusal::HandoffUnderWay)),
-            None => charge.attempt + 1,
+            None => tenure.attempt + 1,
         };
         let attempt = match *named {
             // A late copy of a request must not begin again what the owner was told had failed.
-            Some(attempt) if attempt <= charge.attempt => break attempt,
+            Some(attempt) if attempt <= tenure.attempt => break attempt,
             Some(attempt) if attempt == number => attempt,
             _ => return Err(cut.verdict(claim.digest, Verdict::Attempt(number))),
         };
-        seat.replica().space.admit_member(&cut.group, user, ATTEMPT_BYTES)?;
+        local.replica().space.admit_member(&cut.group, user, ATTEMPT_BYTES)?;
         let step = SourceStep::Begin { order: order.clone(), target: target.clone() };
-        match seat.shard().propose(&Command::Source { tenure: seat.id, attempt, step }).await? {
+        match local.shard().propose(&Command::Source { tenure: local.id, attempt, step }).await? {
             Outcome::Done => break attempt,
             Outcome::Refused(refusal) => return Err(refuse(refusal)),
-            _ => cut = seat.current().await?,
+            _ => cut = local.current().await?,
         }
     };
-    while let Some(cut) = seat.glance() {
-        let charge = &cut.group.charge;
-        match charge.phase {
+    while let Some(cut) = local.glance() {
+        let tenure = &cut.group.tenure;
+        match tenure.phase {
             Phase::Released { activated: true, .. } | Phase::Halted(_) => break,
             Phase::Released { .. } => {}
-            _ if charge.attempt == attempt && charge.outgoing().is_some() => {}
+            _ if tenure.attempt == attempt && tenure.outgoing().is_some() => {}
             _ => {
-                let outcome = charge.aborted.unwrap_or(HandoffOutcome::Stalled);
+                let outcome = tenure.aborted.unwrap_or(HandoffOutcome::Stalled);
                 return Err(ConfirmedCut::aborted(cut, claim.digest, outcome));
             }
         }
         drop(cut);
         // A replica that is cut off hears of no change, and must let the owner ask another.
         if tokio::time::timeout(STATUS_PERIOD, phases.changed()).await.is_err() {
-            seat.shard().log.confirm().await?;
+            local.shard().log.confirm().await?;
         }
     }
-    seat.current().await?;
+    local.current().await?;
     Err(guildhall_protocol::Problem::Unavailable.into())
 }
 
@@ -81,10 +81,10 @@ pub async fn fate(
     attempt: u64,
 ) -> Answer<PeerFrame> {
     let outgoing = TenureId { number: id.number.saturating_sub(1), ..id };
-    let cut = authority.seat(outgoing).current().await?;
-    let charge = &cut.group.charge;
+    let cut = authority.tenure(outgoing).current().await?;
+    let tenure = &cut.group.tenure;
     // Anyone but the present target gets the same answer, so nobody can watch for a handoff.
-    let is_live = charge.attempt == attempt
-        && charge.outgoing().is_some_and(|now| now.target.server == caller);
+    let is_live = tenure.attempt == attempt
+        && tenure.outgoing().is_some_and(|now| now.target.server == caller);
     Ok(if is_live { PeerFrame::Yes } else { PeerFrame::No })
 }

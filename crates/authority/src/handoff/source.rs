@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt};
 use guildhall_flow::{CALL_LIMIT, RETRY_MAX, backoff};
 use guildhall_host::{Lane, Route};
 use guildhall_link::Link;
-use guildhall_machine::{Attempt, Command, Group, Phase, Refusals, SourceStep, Then};
+use guildhall_machine::{Attempt, Command, Group, NextStep, Phase, Refusals, SourceStep};
 use guildhall_protocol::{Claim, Frame, HandoffOutcome, Problem, Record};
 use guildhall_replica::COPY_PIECES_MAX;
 use guildhall_replica::peer::{
@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::copy::{CHUNK_BYTES, Pass, Sizes};
-use crate::Seat;
+use crate::LocalTenure;
 
 /// An attempt is aborted after this long without progress: while copying, and while frozen. Until
 /// the target accepts, it gets the time of one call.
@@ -57,7 +57,7 @@ fn again(cause: impl ToString) -> Failure {
 }
 
 struct Driver {
-    seat: Seat,
+    local: LocalTenure,
     number: u64,
     attempt: Attempt,
     /// One that starts at each of the target's replicas, so that they share the hashing, and the
@@ -74,13 +74,13 @@ struct Driver {
     is_announced: bool,
 }
 
-pub async fn drive(seat: Seat, number: u64, attempt: Attempt) {
-    let host = &seat.replica().host;
+pub async fn drive(local: LocalTenure, number: u64, attempt: Attempt) {
+    let host = &local.replica().host;
     let links = Link::to_each(&attempt.target, &host.net, &host.random);
-    let frozen = seat.glance().is_some_and(|cut| !cut.group.charge.takes_writes());
+    let frozen = local.glance().is_some_and(|cut| !cut.group.tenure.takes_writes());
     let deadline = Mutex::new(Instant::now() + if frozen { FREEZE_WAIT } else { CALL_LIMIT });
     let mut driver = Driver {
-        seat,
+        local,
         number,
         attempt,
         links,
@@ -94,12 +94,12 @@ pub async fn drive(seat: Seat, number: u64, attempt: Attempt) {
     let mut failures = 0;
     while let Some(group) = driver.group() {
         #[cfg(feature = "planted")]
-        if group.charge.serves_released()
-            && matches!(group.charge.phase, Phase::Released { activated: true, .. })
+        if group.tenure.serves_released()
+            && matches!(group.tenure.phase, Phase::Released { activated: true, .. })
         {
             return;
         }
-        let is_released = matches!(group.charge.phase, Phase::Released { .. });
+        let is_released = matches!(group.tenure.phase, Phase::Released { .. });
         if is_released {
             driver.allow(CALL_LIMIT);
         }
@@ -116,12 +116,12 @@ pub async fn drive(seat: Seat, number: u64, attempt: Attempt) {
         };
         (driver.sizes, driver.refusals) = (None, Refusals::default());
         if let Some(outcome) = outcome.filter(|_| !is_released) {
-            tracing::warn!(group = %driver.seat.id.group, %outcome, cause, "aborting a handoff");
-            let salt = driver.seat.replica().host.random.bytes();
+            tracing::warn!(group = %driver.local.id.group, %outcome, cause, "aborting a handoff");
+            let salt = driver.local.replica().host.random.bytes();
             let _ = driver.propose(SourceStep::Abort { outcome, salt }).await;
         }
         failures += 1;
-        sleep(backoff(failures, RETRY_MAX, driver.seat.replica().host.random.below(u64::MAX)))
+        sleep(backoff(failures, RETRY_MAX, driver.local.replica().host.random.below(u64::MAX)))
             .await;
     }
 }
@@ -129,8 +129,8 @@ pub async fn drive(seat: Seat, number: u64, attempt: Attempt) {
 impl Driver {
     /// The group, while this attempt is its present one.
     fn group(&self) -> Option<Arc<Group>> {
-        let group = self.seat.glance()?.group;
-        (group.charge.attempt == self.number && group.charge.outgoing().is_some()).then_some(group)
+        let group = self.local.glance()?.group;
+        (group.tenure.attempt == self.number && group.tenure.outgoing().is_some()).then_some(group)
     }
 
     fn allow(&self, wait: Duration) {
@@ -138,8 +138,8 @@ impl Driver {
     }
 
     async fn propose(&self, step: SourceStep) -> Result<(), Failure> {
-        let command = Command::Source { tenure: self.seat.id, attempt: self.number, step };
-        self.seat.shard().propose(&command).await.map(drop).map_err(again)
+        let command = Command::Source { tenure: self.local.id, attempt: self.number, step };
+        self.local.shard().propose(&command).await.map(drop).map_err(again)
     }
 
     async fn call(&self, request: PeerRequest) -> Result<PeerFrame, Failure> {
@@ -153,7 +153,7 @@ impl Driver {
             .await
             .map_err(|_| again("the target is silent"))?
             .map_err(again)?;
-        let checked = self.seat.replica().versions.check_answer(link.server(), &frame);
+        let checked = self.local.replica().versions.check_answer(link.server(), &frame);
         checked.map_err(|version| Failure::Final(HandoffOutcome::Incompatible(version)))?;
         match Heard::from_prefixed(&frame) {
             Some(Heard::Peer(frame)) => Ok(frame),
@@ -168,9 +168,9 @@ impl Driver {
     }
 
     async fn step(&mut self, group: Arc<Group>) -> Result<(), Failure> {
-        match &group.charge.phase {
+        match &group.tenure.phase {
             Phase::Released { activated: true, .. } => {
-                let request = PeerRequest::Settled { tenure: self.seat.id.next() };
+                let request = PeerRequest::Settled { tenure: self.local.id.next() };
                 match self.call(request).await? {
                     PeerFrame::Yes => {
                         // Again, for the homes that came during the last pass.
@@ -193,13 +193,13 @@ impl Driver {
                         .value
                         .key,
                 );
-                match self.send(group, Then::Ready(heads)).await?.0 {
+                match self.send(group, NextStep::Ready(heads)).await?.0 {
                     PeerFrame::Ready { heads: digest, signature }
                         if digest == heads && (Claim { key, digest, signature }).holds() =>
                     {
                         self.propose(SourceStep::Release {
                             heads,
-                            salt: self.seat.replica().host.random.bytes(),
+                            salt: self.local.replica().host.random.bytes(),
                         })
                         .await
                     }
@@ -207,12 +207,12 @@ impl Driver {
                 }
             }
             _ => {
-                let Some(Record::Handoff(handoff)) = group.charge.chain.records().last().cloned()
+                let Some(Record::Handoff(handoff)) = group.tenure.chain.records().last().cloned()
                 else {
                     return Err(again("the chain does not end with a handoff"));
                 };
-                self.send(group, Then::Activate(handoff)).await?;
-                tracing::info!(group = %self.seat.id.group, "handed off");
+                self.send(group, NextStep::Activate(handoff)).await?;
+                tracing::info!(group = %self.local.id.group, "handed off");
                 self.propose(SourceStep::Activated).await
             }
         }
@@ -220,10 +220,10 @@ impl Driver {
 
     /// Asks the target to take the group, or how far it has got.
     async fn offer(&mut self, group: &Group) -> Result<(), Failure> {
-        let chain = &group.charge.chain;
-        let is_released = matches!(group.charge.phase, Phase::Released { .. });
+        let chain = &group.tenure.chain;
+        let is_released = matches!(group.tenure.phase, Phase::Released { .. });
         let records = chain.records()[..chain.records().len() - usize::from(is_released)].to_vec();
-        let (order, source) = (self.attempt.order.clone(), self.seat.replica().config.hint());
+        let (order, source) = (self.attempt.order.clone(), self.local.replica().config.hint());
         let request = PeerRequest::Offer { attempt: self.number, records, order, source };
         let (succession, card, sizes) = match self.call(request).await? {
             PeerFrame::Accepted { succession, card, sizes } => (succession, card, sizes),
@@ -231,7 +231,7 @@ impl Driver {
             _ => return Err(Failure::Final(HandoffOutcome::Declined)),
         };
         let target = self.attempt.target.server;
-        let recorded = group.charge.outgoing().and_then(|attempt| attempt.accepted.as_ref());
+        let recorded = group.tenure.outgoing().and_then(|attempt| attempt.accepted.as_ref());
         let is_good = succession.value.order == self.attempt.order
             && recorded.is_none_or(|(recorded, _)| *recorded == succession)
             && succession.claim(target).holds()
@@ -252,10 +252,10 @@ impl Driver {
     /// copy would show as much, and of which the members will hear.
     async fn ask_for_room(&self, group: Arc<Group>) -> Result<(), Failure> {
         let size = move |archive: &_, _| Ok(group.size_bytes(archive));
-        let bytes = self.seat.shard().holdings.read_for_copy(size).await.map_err(again)?;
+        let bytes = self.local.shard().state.read_for_copy(size).await.map_err(again)?;
         // The first request of a smaller copy asks the same.
         if bytes > CHUNK_BYTES as u64 {
-            let (tenure, attempt) = (self.seat.id.next(), self.number);
+            let (tenure, attempt) = (self.local.id.next(), self.number);
             self.call(PeerRequest::Fits { tenure, attempt, bytes }).await?;
         }
         Ok(())
@@ -270,7 +270,7 @@ impl Driver {
             self.ask_for_room(group.clone()).await?;
         }
         let deadline = *self.deadline.lock();
-        let sent = self.send(group.clone(), Then::Wait).await;
+        let sent = self.send(group.clone(), NextStep::Wait).await;
         self.passes += u32::from(sent.is_ok() || *self.deadline.lock() != deadline);
         let (_, bytes) = sent?;
         let has_levelled = bytes >= self.last_pass_bytes / 4 * 3 && bytes <= LAG_BYTES_MAX;
@@ -290,9 +290,9 @@ impl Driver {
     /// its own copy of the roster names.
     async fn send_cards(&self, group: &Group) -> Result<(), Failure> {
         let own =
-            Some(Arc::new(self.seat.replica().card())).filter(|it| group.homes.wants(&it.value));
+            Some(Arc::new(self.local.replica().card())).filter(|it| group.homes.wants(&it.value));
         let cards = group.homes.cards().map(|home| home.card.clone()).chain(own);
-        let (tenure, attempt) = (self.seat.id.next(), self.number);
+        let (tenure, attempt) = (self.local.id.next(), self.number);
         for cards in Vec::from_iter(cards).chunks(CARDS_AT_ONCE) {
             self.call(PeerRequest::Cards { tenure, attempt, cards: cards.to_vec() }).await?;
         }
@@ -301,10 +301,10 @@ impl Driver {
 
     /// Has every replica tell the homes whom to connect to, and gives them time for it.
     async fn announce(&self) {
-        let accepted = self.group().and_then(|group| group.charge.outgoing()?.accepted.clone());
+        let accepted = self.group().and_then(|group| group.tenure.outgoing()?.accepted.clone());
         let Some((_, successor)) = accepted else { return };
-        let (authority, tenure) = (self.seat.authority.clone(), self.seat.id);
-        self.seat.hub().announce(&successor);
+        let (authority, tenure) = (self.local.authority.clone(), self.local.id);
+        self.local.hub().announce(&successor);
         let request = ReplicaRequest::Announce { tenure, successor };
         let told = all_replicas_say(&authority.replica.host, &authority.replica.config, &request);
         let _ =
@@ -312,14 +312,14 @@ impl Driver {
     }
 
     /// Sends the refusals that the target lacks. Only a copy that is not frozen earns time by it.
-    async fn send_refusals(&self, all: &Refusals, then: &Then) -> Result<(), Failure> {
-        if matches!(then, Then::Activate(_)) {
+    async fn send_refusals(&self, all: &Refusals, then: &NextStep) -> Result<(), Failure> {
+        if matches!(then, NextStep::Activate(_)) {
             return Ok(());
         }
-        let (tenure, attempt) = (self.seat.id.next(), self.number);
+        let (tenure, attempt) = (self.local.id.next(), self.number);
         for rows in Vec::from_iter(all.since(&self.refusals)).chunks(REFUSALS_MAX) {
             taken(self.call(PeerRequest::Refusals { tenure, attempt, rows: rows.to_vec() }).await)?;
-            if matches!(then, Then::Wait) {
+            if matches!(then, NextStep::Wait) {
                 self.allow(COPY_WAIT);
             }
         }
@@ -328,11 +328,15 @@ impl Driver {
 
     /// Sends all of `group` that the target lacks, with `then` on the last request. Returns the
     /// last answer, and the bytes sent.
-    async fn send(&mut self, group: Arc<Group>, then: Then) -> Result<(PeerFrame, usize), Failure> {
+    async fn send(
+        &mut self,
+        group: Arc<Group>,
+        then: NextStep,
+    ) -> Result<(PeerFrame, usize), Failure> {
         // Side by side, so that a refusal adds no round trip to the pause.
-        let refusals = self.send_refusals(&group.charge.refusals, &then);
+        let refusals = self.send_refusals(&group.tenure.refusals, &then);
         let ((), sent) = futures::try_join!(refusals, self.send_runs(&group, &then))?;
-        self.refusals = group.charge.refusals.clone();
+        self.refusals = group.tenure.refusals.clone();
         self.sizes = Some(group.streams.iter().map(|(id, stream)| (*id, stream.size())).collect());
         Ok(sent)
     }
@@ -340,16 +344,16 @@ impl Driver {
     async fn send_runs(
         &self,
         group: &Arc<Group>,
-        then: &Then,
+        then: &NextStep,
     ) -> Result<(PeerFrame, usize), Failure> {
         let mut pass = Pass::new(
             group.clone(),
             self.sizes.as_ref().ok_or_else(|| again("the target has not said what it has"))?,
         );
         // Writers wait for the last passes, so those do not queue behind other copies.
-        let is_bulk = matches!(then, Then::Wait) && self.last_pass_bytes > LAG_BYTES_MAX;
-        let (lane, holdings) =
-            (if is_bulk { Lane::Copy } else { Lane::Live }, &self.seat.shard().holdings);
+        let is_bulk = matches!(then, NextStep::Wait) && self.last_pass_bytes > LAG_BYTES_MAX;
+        let (lane, state) =
+            (if is_bulk { Lane::Copy } else { Lane::Live }, &self.local.shard().state);
         let (mut calls, mut bytes) = (FuturesOrdered::new(), 0);
         let mut links = self.links[..if is_bulk { self.links.len() } else { 1 }].iter().cycle();
         let (mut answer, mut sent_last) = (PeerFrame::Yes, false);
@@ -357,23 +361,20 @@ impl Driver {
             if !sent_last && calls.len() < CHUNKS_IN_FLIGHT {
                 let next = move |archive: &_, reach| pass.next(archive, reach);
                 let runs: Vec<Part>;
-                let read = if is_bulk {
-                    holdings.read_for_copy(next).await
-                } else {
-                    holdings.read(next).await
-                };
+                let read =
+                    if is_bulk { state.read_for_copy(next).await } else { state.read(next).await };
                 (runs, pass) = read.map_err(again)?;
                 bytes += runs.iter().map(|(run, _)| run.slots.0.len()).sum::<usize>();
                 sent_last = pass.is_done();
-                let then = if sent_last { then.clone() } else { Then::Wait };
+                let then = if sent_last { then.clone() } else { NextStep::Wait };
                 // The step that follows the copy needs every earlier request to have landed.
-                while !matches!(then, Then::Wait)
+                while !matches!(then, NextStep::Wait)
                     && let Some(earlier) = calls.next().await
                 {
                     taken(earlier)?;
                 }
                 let request = PeerRequest::Copy {
-                    tenure: self.seat.id.next(),
+                    tenure: self.local.id.next(),
                     attempt: self.number,
                     runs,
                     then,
@@ -387,7 +388,7 @@ impl Driver {
             } else if let Some(result) = calls.next().await {
                 answer = taken(result)?;
             }
-            if matches!(then, Then::Wait) {
+            if matches!(then, NextStep::Wait) {
                 self.allow(COPY_WAIT);
             }
         }

@@ -8,8 +8,8 @@ use guildhall_flow::{UPKEEP_PERIOD, WAIT_LIMIT};
 use guildhall_host::{Lane, Route};
 use guildhall_link::Link;
 use guildhall_machine::{
-    Checked, Command, Group, Hashed, HomeStep, Incoming, Known, Outcome, Refused, Run, TargetStep,
-    TenureId, Then, View,
+    Checked, Command, Group, Hashed, HomeStep, Incoming, Known, NextStep, Outcome, Refused, Run,
+    TargetStep, TenureId, View,
 };
 use guildhall_protocol::{
     Card, Chain, ChainError, Frame, Hint, Order, Problem, PublicKey, Record, SecretKey, Signed,
@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::copy::weight;
 use super::source::CARDS_AT_ONCE;
-use crate::{Authority, Seat};
+use crate::{Authority, LocalTenure};
 
 /// A request this small is checked at once, and so waits for no other copy: about a millisecond.
 const INLINE_BYTES: usize = 16 << 10;
@@ -39,8 +39,8 @@ fn incoming(
     attempt: u64,
     source: PublicKey,
 ) -> Option<(&Arc<Group>, &Incoming)> {
-    let group = view.groups.get(&id).filter(|group| group.charge.arrival == attempt)?;
-    Some((group, group.charge.incoming().filter(|incoming| incoming.source.server == source)?))
+    let group = view.groups.get(&id).filter(|group| group.tenure.arrival == attempt)?;
+    Some((group, group.tenure.incoming().filter(|incoming| incoming.source.server == source)?))
 }
 
 pub async fn offer(
@@ -99,46 +99,51 @@ pub async fn offer(
 }
 
 /// `Full` if `bytes` more of the caller's copy would not fit. They are counted again as they come.
-pub async fn fits(seat: &Seat, caller: PublicKey, attempt: u64, bytes: u64) -> Answer<PeerFrame> {
-    let _ticket = seat.replica().admission.admit(vec![Load::Errands])?;
-    if incoming(&*seat.shard().confirmed_view().await?, seat.id, attempt, caller).is_none() {
+pub async fn fits(
+    local: &LocalTenure,
+    caller: PublicKey,
+    attempt: u64,
+    bytes: u64,
+) -> Answer<PeerFrame> {
+    let _ticket = local.replica().admission.admit(vec![Load::Errands])?;
+    if incoming(&*local.shard().confirmed_view().await?, local.id, attempt, caller).is_none() {
         return Ok(PeerFrame::No);
     }
-    let space = &seat.replica().space;
+    let space = &local.replica().space;
     if space.fits(bytes) { Ok(PeerFrame::Yes) } else { Err(space.refuse().into()) }
 }
 
 /// A ready copy may have been released, so its seals are taken even into the reserve, a few times.
 async fn book<'a>(
-    seat: &'a Seat,
+    local: &'a LocalTenure,
     copy: &Group,
     source: PublicKey,
     bytes: usize,
 ) -> Result<Option<Booking<'a>>, Problem> {
-    let space = &seat.replica().space;
+    let space = &local.replica().space;
     if copy.is_unfinished_copy() {
         return space.book(Floor::Copies, bytes).await.map(Some);
     }
     let allowance = SEAL_ALLOWANCE_BYTES * (copy.streams.len() as i64 + 16);
-    space.admit((seat.id.group, source), bytes + COMMAND_BYTES, allowance).map(|()| None)
+    space.admit((local.id.group, source), bytes + COMMAND_BYTES, allowance).map(|()| None)
 }
 
 /// The copy, once it reaches the start of every run and its replica has room for more.
 async fn await_turn(
-    seat: &Seat,
+    local: &LocalTenure,
     source: PublicKey,
     attempt: u64,
     runs: &[Hashed],
 ) -> Answer<Option<Arc<Group>>> {
-    let mut views = seat.shard().holdings.views();
+    let mut views = local.shard().state.views();
     let is_turn = |view: &View, group: &Group| {
         let reaches = |run: &Run| {
             run.start <= group.streams.get(&run.stream).map_or(0, |stream| stream.size())
         };
-        runs.iter().map(Hashed::run).all(reaches) && !view.awaits_checkpoint(seat.id)
+        runs.iter().map(Hashed::run).all(reaches) && !view.awaits_checkpoint(local.id)
     };
     let copy =
-        |view: &View| incoming(view, seat.id, attempt, source).map(|(group, _)| group.clone());
+        |view: &View| incoming(view, local.id, attempt, source).map(|(group, _)| group.clone());
     let turn = views.wait_for(|view| copy(view).is_none_or(|group| is_turn(view, &group)));
     let view = timeout(WAIT_LIMIT, turn).await;
     let view = view.ok().and_then(Result::ok).ok_or(Problem::Unavailable)?;
@@ -147,24 +152,24 @@ async fn await_turn(
 
 /// Checks and hashes `parts`, while earlier requests are still on their way to the log.
 async fn verify(
-    seat: &Seat,
+    local: &LocalTenure,
     parts: Vec<Part>,
-    then: &Then,
+    then: &NextStep,
 ) -> Result<Vec<Hashed>, impl Error + use<>> {
-    let (group, time_limit) = (seat.id.group, seat.shard().log.time_limit());
+    let (group, time_limit) = (local.id.group, local.shard().log.time_limit());
     let is_small = weight(&parts) <= INLINE_BYTES;
     let all = move || Hashed::verified(group, parts, time_limit);
-    let threads = &seat.replica().host.threads;
+    let threads = &local.replica().host.threads;
     match then {
         _ if is_small => all(),
-        Then::Wait => threads.bulk(all).await,
+        NextStep::Wait => threads.bulk(all).await,
         // The group is frozen, so these do not queue behind a checkpoint.
-        Then::Ready(_) | Then::Activate(_) => threads.read(all).await,
+        NextStep::Ready(_) | NextStep::Activate(_) => threads.read(all).await,
     }
 }
 
 /// What `runs` add to `group`.
-async fn beyond(seat: &Seat, group: Arc<Group>, runs: Vec<Hashed>) -> Answer<Vec<Checked>> {
+async fn beyond(local: &LocalTenure, group: Arc<Group>, runs: Vec<Hashed>) -> Answer<Vec<Checked>> {
     let read = move |archive: &_, reach| {
         let beyond = |hashed: &Hashed| {
             let held = group.streams.get(&hashed.run().stream);
@@ -172,22 +177,22 @@ async fn beyond(seat: &Seat, group: Arc<Group>, runs: Vec<Hashed>) -> Answer<Vec
         };
         runs.iter().map(beyond).collect()
     };
-    Ok(seat.shard().holdings.read(read).await?)
+    Ok(local.shard().state.read(read).await?)
 }
 
 /// `No` if the attempt is over, or its copy does not verify.
 pub async fn copy(
-    seat: &Seat,
+    local: &LocalTenure,
     caller: PublicKey,
     attempt: u64,
     parts: Vec<Part>,
-    then: Then,
+    then: NextStep,
 ) -> Answer<PeerFrame> {
-    let (shard, id) = (seat.shard(), seat.id);
-    let _ticket = admit_piece(seat, caller, attempt).await?;
+    let (shard, id) = (local.shard(), local.id);
+    let _ticket = admit_piece(local, caller, attempt).await?;
     let propose = async |step| shard.propose(&Command::Target { tenure: id, attempt, step }).await;
     let bytes = weight(&parts);
-    let runs = match verify(seat, parts, &then).await {
+    let runs = match verify(local, parts, &then).await {
         Ok(runs) => runs,
         Err(flaw) => {
             tracing::warn!(group = %id.group, %flaw, "a handoff's copy does not verify");
@@ -196,54 +201,54 @@ pub async fn copy(
         }
     };
     let mut outcome = Outcome::NotNow;
-    if let Some(group) = await_turn(seat, caller, attempt, &runs).await? {
-        let _booking = book(seat, &group, caller, bytes).await?;
-        let runs = beyond(seat, group, runs).await?;
+    if let Some(group) = await_turn(local, caller, attempt, &runs).await? {
+        let _booking = book(local, &group, caller, bytes).await?;
+        let runs = beyond(local, group, runs).await?;
         outcome = propose(TargetStep::Import { runs, then: then.clone() }).await?;
     }
     let view = shard.view();
     Ok(match (then, incoming(&view, id, attempt, caller)) {
         (_, None) if view.has_activated(id) => PeerFrame::Yes,
-        (Then::Wait, Some(_)) if matches!(outcome, Outcome::Done) => PeerFrame::Yes,
-        (Then::Ready(heads), Some((group, incoming))) if incoming.ready == Some(heads) => {
-            PeerFrame::Ready { heads, signature: group.charge.key.sign_digest(&heads) }
+        (NextStep::Wait, Some(_)) if matches!(outcome, Outcome::Done) => PeerFrame::Yes,
+        (NextStep::Ready(heads), Some((group, incoming))) if incoming.ready == Some(heads) => {
+            PeerFrame::Ready { heads, signature: group.tenure.key.sign_digest(&heads) }
         }
         // Another request for the same slots got in first. The source will ask what is held.
         (_, Some(_)) if matches!(outcome, Outcome::NotNow) => {
             return Err(Problem::Unavailable.into());
         }
-        (_, None) => return gone(seat),
+        (_, None) => return gone(local),
         _ => PeerFrame::No,
     })
 }
 
 /// The answer about a copy that is not here. It may have been dropped for lack of room.
-fn gone(seat: &Seat) -> Answer<PeerFrame> {
-    match seat.replica().space.has_room(Floor::Copies) {
+fn gone(local: &LocalTenure) -> Answer<PeerFrame> {
+    match local.replica().space.has_room(Floor::Copies) {
         true => Ok(PeerFrame::No),
-        false => Err(seat.replica().space.refuse().into()),
+        false => Err(local.replica().space.refuse().into()),
     }
 }
 
 /// Keeps the cards of the roster's homes. `No` alike for a tenure that is not here, a caller who is
 /// not its source, and a full disk.
 pub async fn cards(
-    seat: &Seat,
+    local: &LocalTenure,
     caller: PublicKey,
     attempt: u64,
     mut cards: Vec<Arc<Signed<Card>>>,
 ) -> Answer<PeerFrame> {
-    let _ticket = seat.replica().admission.admit(vec![Load::Errands])?;
+    let _ticket = local.replica().admission.admit(vec![Load::Errands])?;
     if cards.len() > CARDS_AT_ONCE {
         return Err(bad_request("too many cards"));
     }
-    let (shard, id) = (seat.shard(), seat.id);
+    let (shard, id) = (local.shard(), local.id);
     let is_from_caller = |group: &Arc<Group>| {
-        let before = id.number.checked_sub(1).and_then(|before| group.charge.chain.tenure(before));
-        group.charge.arrival == attempt && before.is_some_and(|before| before.server == caller)
+        let before = id.number.checked_sub(1).and_then(|before| group.tenure.chain.tenure(before));
+        group.tenure.arrival == attempt && before.is_some_and(|before| before.server == caller)
     };
     let group = shard.confirmed_view().await?.groups.get(&id).cloned().filter(is_from_caller);
-    let Some(group) = group.filter(|_| seat.replica().space.has_room(Floor::Additions)) else {
+    let Some(group) = group.filter(|_| local.replica().space.has_room(Floor::Additions)) else {
         return Ok(PeerFrame::No);
     };
     let verify = move || {
@@ -251,23 +256,23 @@ pub async fn cards(
         cards
     };
     // Also with none left, so that a former authority learns nothing of the roster.
-    let step = HomeStep::Keep(seat.replica().host.threads.bulk(verify).await);
+    let step = HomeStep::Keep(local.replica().host.threads.bulk(verify).await);
     shard.propose(&Command::Homes { tenure: id, step }).await?;
     Ok(PeerFrame::Yes)
 }
 
 /// Whether the tenure has been activated on all three replicas.
-pub async fn settled(seat: &Seat) -> Answer<PeerFrame> {
-    let (authority, request) = (&seat.authority, ReplicaRequest::Holds { tenure: seat.id });
+pub async fn settled(local: &LocalTenure) -> Answer<PeerFrame> {
+    let (authority, request) = (&local.authority, ReplicaRequest::Holds { tenure: local.id });
     let _ticket = authority.replica.admission.admit(vec![Load::Errands])?;
-    let settled = seat.shard().view().has_activated(seat.id)
+    let settled = local.shard().view().has_activated(local.id)
         && all_replicas_say(&authority.replica.host, &authority.replica.config, &request).await;
     Ok(if settled { PeerFrame::Yes } else { PeerFrame::No })
 }
 
 /// Keeps asking the source about an attempt, and drops the copy and its key once it is dead.
-pub async fn await_fate(seat: Seat, attempt: u64, source: Hint) {
-    let (authority, id) = (&seat.authority, seat.id);
+pub async fn await_fate(local: LocalTenure, attempt: u64, source: Hint) {
+    let (authority, id) = (&local.authority, local.id);
     let link = Link::new(
         &source,
         authority.replica.host.net.clone(),
@@ -278,14 +283,14 @@ pub async fn await_fate(seat: Seat, attempt: u64, source: Hint) {
         sleep(UPKEEP_PERIOD).await;
         let request = PeerRequest::Fate { tenure: id, attempt }.to_bytes();
         let answer = timeout(WAIT_LIMIT, link.call(Route::Server, Lane::Live, request)).await;
-        let Some(charge) = seat.glance().map(|cut| cut.group.charge.clone()) else { return };
+        let Some(tenure) = local.glance().map(|cut| cut.group.tenure.clone()) else { return };
         let (mut is_dead, mut shown) = (false, None);
         match answer.ok().and_then(Result::ok).and_then(|(frame, _)| Heard::from_prefixed(&frame)) {
             Some(Heard::Peer(PeerFrame::Yes)) => heard = Instant::now(),
             Some(Heard::Peer(PeerFrame::No)) => is_dead = true,
             Some(Heard::Client(Frame::Chain(part))) => {
                 // The part continues the copy's chain, which is not in the directory.
-                let ours = Known { chain: charge.chain.clone(), card: None };
+                let ours = Known { chain: tenure.chain.clone(), card: None };
                 let verify = move || Known::from_part(Some(&ours), id.group, &part);
                 if let Some(known) = authority.replica.host.threads.bulk(verify).await {
                     authority.replica.learn(id.group, &known.chain.part(0, known.card));
@@ -298,14 +303,14 @@ pub async fn await_fate(seat: Seat, attempt: u64, source: Hint) {
         let filed = authority.replica.known(id.group).map(|known| known.chain.clone());
         let chains = shown.into_iter().chain(filed);
         let named = chains
-            .filter(|chain| chain.records().starts_with(charge.chain.records()))
+            .filter(|chain| chain.records().starts_with(tenure.chain.records()))
             .find_map(|chain| Some(chain.tenure(id.number)?.key));
-        let even_ready = named.map_or(is_dead, |named| named != charge.key.public());
+        let even_ready = named.map_or(is_dead, |named| named != tenure.key.public());
         let is_in_the_way = !authority.replica.space.has_room(Floor::Additions)
-            && charge.incoming().is_some_and(|copy| copy.ready.is_none());
+            && tenure.incoming().is_some_and(|copy| copy.ready.is_none());
         if even_ready || is_in_the_way || heard.elapsed() > ABANDONED {
             let step = TargetStep::Discard { even_ready };
-            let _ = seat.shard().propose(&Command::Target { tenure: id, attempt, step }).await;
+            let _ = local.shard().propose(&Command::Target { tenure: id, attempt, step }).await;
             heard = Instant::now();
         }
     }
@@ -313,21 +318,21 @@ pub async fn await_fate(seat: Seat, attempt: u64, source: Hint) {
 
 /// Takes entries that the source has refused.
 pub async fn refusals(
-    seat: &Seat,
+    local: &LocalTenure,
     caller: PublicKey,
     attempt: u64,
     rows: Vec<Refused>,
 ) -> Answer<PeerFrame> {
-    let _ticket = admit_piece(seat, caller, attempt).await?;
-    let _booking = seat.replica().space.book(Floor::Copies, size_of_val(&rows[..])).await?;
-    let command = Command::Target { tenure: seat.id, attempt, step: TargetStep::Refusals(rows) };
-    let is_taken = matches!(seat.shard().propose(&command).await?, Outcome::Done);
+    let _ticket = admit_piece(local, caller, attempt).await?;
+    let _booking = local.replica().space.book(Floor::Copies, size_of_val(&rows[..])).await?;
+    let command = Command::Target { tenure: local.id, attempt, step: TargetStep::Refusals(rows) };
+    let is_taken = matches!(local.shard().propose(&command).await?, Outcome::Done);
     Ok(if is_taken { PeerFrame::Yes } else { PeerFrame::No })
 }
 
 /// Ends the request unless `caller` is sending this attempt's copy: with `Yes` if that is over.
-async fn admit_piece(seat: &Seat, caller: PublicKey, attempt: u64) -> Answer<Ticket> {
-    let (shard, id, admission) = (seat.shard(), seat.id, &seat.replica().admission);
+async fn admit_piece(local: &LocalTenure, caller: PublicKey, attempt: u64) -> Answer<Ticket> {
+    let (shard, id, admission) = (local.shard(), local.id, &local.replica().admission);
     let is_expected = || incoming(&shard.view(), id, attempt, caller).is_some();
     if !is_expected() {
         // Any server can get this far, and must not use up the source's share.
@@ -336,7 +341,7 @@ async fn admit_piece(seat: &Seat, caller: PublicKey, attempt: u64) -> Answer<Tic
     }
     if !is_expected() {
         let has_activated = shard.view().has_activated(id);
-        return Err(if has_activated { PeerFrame::Yes } else { gone(seat)? }.into());
+        return Err(if has_activated { PeerFrame::Yes } else { gone(local)? }.into());
     }
     admission.admit(vec![Load::Copy(id.group.stream()), Load::Copies(caller)])
 }

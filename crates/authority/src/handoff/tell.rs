@@ -18,7 +18,7 @@ use guildhall_replica::peer::Heard;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 
-use crate::{Authority, Seat};
+use crate::{Authority, LocalTenure};
 
 /// Homes that one log calls at once, and groups that one home is told of at once.
 const HOMES_AT_ONCE: usize = 64;
@@ -40,7 +40,7 @@ pub async fn tell_homes(authority: Arc<Authority>, shard: Shard) {
 
 async fn lead(authority: Arc<Authority>, shard: Shard) {
     let (stir, mut stirred) = mpsc::unbounded_channel();
-    *shard.holdings.untold.lock() = Some(stir);
+    *shard.state.untold.lock() = Some(stir);
     let mut tenures = Vec::from_iter(shard.view().groups.keys().copied());
     let permits = Semaphore::new(HOMES_AT_ONCE);
     // One queue and one backoff for each home, however many groups owe it a call. Each queue has
@@ -58,7 +58,7 @@ async fn lead(authority: Arc<Authority>, shard: Shard) {
             authority.replica.host.net.clone(),
             authority.replica.host.random.clone(),
         );
-        let calls = tenures.iter().map(|id| tell(authority.seat(*id), &hint, &link));
+        let calls = tenures.iter().map(|id| tell(authority.tenure(*id), &hint, &link));
         let results = tenures.iter().zip(join_all(calls).await);
         let done = Vec::from_iter(results.filter_map(|(id, done)| done.map(|()| *id)));
         let failures = if done.len() == tenures.len() { 0 } else { failures.saturating_add(1) };
@@ -68,7 +68,7 @@ async fn lead(authority: Arc<Authority>, shard: Shard) {
         tenures.sort_unstable();
         tenures.dedup();
         let groups = tenures.drain(..).filter_map(|id| shard.view().groups.get(&id).cloned());
-        for group in groups.filter(|group| group.charge.governs()) {
+        for group in groups.filter(|group| group.tenure.governs()) {
             for home in group.homes.cards().filter(|home| !home.is_told) {
                 let hint = &home.card.value.hint;
                 if !queues.contains_key(hint) {
@@ -85,7 +85,7 @@ async fn lead(authority: Arc<Authority>, shard: Shard) {
         };
         let mut queue = queues.remove(&hint).unwrap_or_default();
         // A home can lose its card and get it back during a round.
-        for id in done.into_iter().filter(|id| !is_owed(&authority.seat(*id), &hint)) {
+        for id in done.into_iter().filter(|id| !is_owed(&authority.tenure(*id), &hint)) {
             queue.remove(&id);
         }
         if !queue.is_empty() {
@@ -98,22 +98,22 @@ async fn lead(authority: Arc<Authority>, shard: Shard) {
     }
 }
 
-fn is_owed(seat: &Seat, hint: &Hint) -> bool {
-    seat.glance().is_some_and(|cut| {
+fn is_owed(local: &LocalTenure, hint: &Hint) -> bool {
+    local.glance().is_some_and(|cut| {
         let home = cut.group.homes.card(&hint.server);
-        cut.group.charge.governs()
+        cut.group.tenure.governs()
             && home.is_some_and(|home| !home.is_told && home.card.value.hint == *hint)
     })
 }
 
 /// `None` if the call must be made again. It goes by the clients' route, on which the network
 /// refuses private addresses as it does for any hint.
-async fn tell(seat: Seat, hint: &Hint, link: &Link) -> Option<()> {
-    let (authority, group) = (&seat.authority, seat.id.group);
-    if !is_owed(&seat, hint) {
+async fn tell(local: LocalTenure, hint: &Hint, link: &Link) -> Option<()> {
+    let (authority, group) = (&local.authority, local.id.group);
+    if !is_owed(&local, hint) {
         return Some(());
     }
-    let chain = seat.glance()?.group.charge.chain.part(0, Some(authority.replica.card()));
+    let chain = local.glance()?.group.tenure.chain.part(0, Some(authority.replica.card()));
     let request = Request::Witness { group, chain, statement: None }.to_bytes();
     let call = link.call(Route::Client, Lane::Live, request);
     let (frame, _) = timeout(CALL_LIMIT, call).await.ok()?.ok()?;
@@ -124,5 +124,5 @@ async fn tell(seat: Seat, hint: &Hint, link: &Link) -> Option<()> {
         _ => return None,
     };
     let step = HomeStep::Called { hint: hint.clone(), has_chain };
-    seat.shard().propose(&Command::Homes { tenure: seat.id, step }).await.ok().map(drop)
+    local.shard().propose(&Command::Homes { tenure: local.id, step }).await.ok().map(drop)
 }

@@ -11,7 +11,7 @@ use imbl::OrdMap;
 use super::table::{self, rows};
 use super::{ROOT, Root, stream_table, tenure_table};
 use crate::history::{Archive, BlockWriter, Purges, Stream};
-use crate::{Charge, FORMAT, Group, Refusals, TenureId, View, diff};
+use crate::{FORMAT, Group, Refusals, TenureId, TenureState, View, diff};
 
 /// What a checkpoint did.
 #[derive(Default)]
@@ -67,7 +67,7 @@ pub fn save(
 
 /// A later attempt's copy of a tenure has spaces of its own.
 fn is_same_copy(old: &Group, new: &Group) -> bool {
-    old.charge.arrival == new.charge.arrival
+    old.tenure.arrival == new.tenure.arrival
 }
 
 impl Saver<'_> {
@@ -81,7 +81,7 @@ impl Saver<'_> {
         let streams = diff(&old.streams, new.map_or(&empty, |new| &new.streams));
         let lost = streams.filter_map(|(_, old, new)| old.filter(|_| new.is_none()));
         let spaces = lost.flat_map(|stream| [stream.space, stream_table(stream.space)]);
-        for space in spaces.chain(new.is_none().then(|| tenure_table(old.id(), old.charge.arrival)))
+        for space in spaces.chain(new.is_none().then(|| tenure_table(old.id(), old.tenure.arrival)))
         {
             self.tables.removals.push(space);
             self.saved.to_erase.insert(space);
@@ -91,7 +91,7 @@ impl Saver<'_> {
     fn group(&mut self, old: Option<&Arc<Group>>, new: &Group) -> Result<(), StoreError> {
         let empty = OrdMap::new();
         let mut is_changed = old.is_none_or(|old| {
-            !Arc::ptr_eq(&old.charge, &new.charge) || !old.homes.cards.ptr_eq(&new.homes.cards)
+            !Arc::ptr_eq(&old.tenure, &new.tenure) || !old.homes.cards.ptr_eq(&new.homes.cards)
         });
         for (_, old, stream) in diff(old.map_or(&empty, |old| &old.streams), &new.streams) {
             is_changed |= old.is_none() || stream.is_none();
@@ -101,8 +101,8 @@ impl Saver<'_> {
             }
         }
         if is_changed {
-            let space = tenure_table(new.id(), new.charge.arrival);
-            let header = Charge { refusals: Refusals::default(), ..(*new.charge).clone() };
+            let space = tenure_table(new.id(), new.tenure.arrival);
+            let header = TenureState { refusals: Refusals::default(), ..(*new.tenure).clone() };
             table::save(self.output(), space, &header, old, |old| tenure_changes(old, new));
         }
         Ok(())
@@ -152,11 +152,11 @@ fn stream_changes(old: Option<&Arc<Stream>>, new: &Stream) -> Vec<u8> {
 fn tenure_changes(old: Option<&Arc<Group>>, new: &Group) -> Vec<u8> {
     let empty = (OrdMap::new(), Refusals::default());
     let (streams, refusals) =
-        old.map_or((&empty.0, &empty.1), |old| (&old.streams, &old.charge.refusals));
+        old.map_or((&empty.0, &empty.1), |old| (&old.streams, &old.tenure.refusals));
     let listed = diff(streams, &new.streams).filter(|(_, old, new)| old.is_some() != new.is_some());
     encode(&(
         Vec::from_iter(listed.map(|(id, _, new)| (id, new.map(drop)))),
-        rows(refusals.rows(), new.charge.refusals.rows()),
+        rows(refusals.rows(), new.tenure.refusals.rows()),
         rows(old.map_or(&OrdMap::new(), |old| &old.homes.cards), &new.homes.cards),
     ))
 }
@@ -166,7 +166,7 @@ fn root_changes(old: Option<&View>, new: &View) -> Vec<u8> {
     let empty = View::default();
     let old = old.unwrap_or(&empty);
     let tenures = diff(&old.groups, &new.groups).filter_map(|(id, old, new)| {
-        let [old, new] = [old, new].map(|group| group.map(|group| group.charge.arrival));
+        let [old, new] = [old, new].map(|group| group.map(|group| group.tenure.arrival));
         (old != new).then_some((id, new))
     });
     encode(&(

@@ -38,18 +38,18 @@ pub fn load(archive: &Archive, root: &[u8]) -> Result<(View, Vec<u8>), StoreErro
     for (group, known) in directory {
         view.directory.insert(group, Arc::new(known.into()));
     }
-    for (charge, heads) in groups {
-        let charge = Arc::new(now::Charge::from(charge));
+    for (tenure, heads) in groups {
+        let tenure = Arc::new(now::TenureState::from(tenure));
         let stream = |head: &Head| {
-            let saved: SavedStream = get(archive, state_key(charge.space(head.stream)))?;
-            let stream = restore(archive, &charge, saved.into(), time)?;
+            let saved: SavedStream = get(archive, state_key(tenure.space(head.stream)))?;
+            let stream = restore(archive, &tenure, saved.into(), time)?;
             match stream.tip().previous() == head.id {
                 true => Ok((head.stream, Arc::new(stream))),
                 false => Err(damaged("a stream's state is not the checkpoint's")),
             }
         };
         let streams = heads.iter().map(stream).collect::<Result<_, _>>()?;
-        view.groups.insert(charge.id, Arc::new(Group::with_streams(charge, streams)));
+        view.groups.insert(tenure.id, Arc::new(Group::with_streams(tenure, streams)));
     }
     Ok((view, mark))
 }
@@ -59,7 +59,7 @@ struct Root {
     _format: u32,
     mark: Vec<u8>,
     time: Time,
-    groups: Vec<(Charge, Vec<Head>)>,
+    groups: Vec<(TenureState, Vec<Head>)>,
     directory: BTreeMap<GroupId, Known>,
     offers: OrdMap<GroupId, (u32, u64)>,
 }
@@ -78,7 +78,7 @@ impl From<Known> for now::Known {
 }
 
 #[derive(Deserialize)]
-struct Charge {
+struct TenureState {
     id: TenureId,
     arrival: u64,
     #[serde(with = "stored_chain")]
@@ -92,8 +92,8 @@ struct Charge {
     refusals: BTreeMap<(Time, Hash), Refusal>,
 }
 
-impl From<Charge> for now::Charge {
-    fn from(old: Charge) -> Self {
+impl From<TenureState> for now::TenureState {
+    fn from(old: TenureState) -> Self {
         let mut refusals = Refusals::default();
         for ((deadline, entry), refusal) in old.refusals {
             refusals.insert(now::Refused { deadline, entry, refusal, account: PublicKey::ZERO });

@@ -91,14 +91,14 @@ impl From<SourceStep> for now::SourceStep {
 #[derive(Deserialize)]
 enum TargetStep {
     Accept { known: Known, key: SecretKey, incoming: Incoming },
-    ImportUnlinked { runs: Vec<(Run, Cited)>, then: Then },
+    ImportUnlinked { runs: Vec<(Run, Cited)>, then: NextStep },
     Discard { even_ready: bool },
-    Import { runs: Vec<(Run, BTreeMap<u64, Link>, Cited)>, then: Then },
+    Import { runs: Vec<(Run, BTreeMap<u64, BlockLink>, Cited)>, then: NextStep },
 }
 
 type Cited = BTreeMap<u64, Facts>;
 /// Only a shortcut: an import without it hashes the block itself.
-type Link = (Hash, Hash, Header, Opening);
+type BlockLink = (Hash, Hash, Header, Opening);
 
 impl From<TargetStep> for now::TargetStep {
     fn from(step: TargetStep) -> Self {
@@ -136,18 +136,18 @@ impl From<Run> for now::Run {
 }
 
 #[derive(Deserialize)]
-enum Then {
+enum NextStep {
     Wait,
     Ready(Hash),
     Activate(Handoff),
 }
 
-impl From<Then> for now::Then {
-    fn from(then: Then) -> Self {
+impl From<NextStep> for now::NextStep {
+    fn from(then: NextStep) -> Self {
         match then {
-            Then::Wait => Self::Wait,
-            Then::Ready(heads) => Self::Ready(heads),
-            Then::Activate(handoff) => Self::Activate(handoff),
+            NextStep::Wait => Self::Wait,
+            NextStep::Ready(heads) => Self::Ready(heads),
+            NextStep::Activate(handoff) => Self::Activate(handoff),
         }
     }
 }

@@ -13,7 +13,7 @@ use super::block::{BLOCK_LEVEL, BLOCK_SLOTS};
 /// What this server computed of one whole block, starting from an opening that it was only told.
 /// It counts for nothing unless the stream's own tip turns out to be that opening.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Link {
+pub(super) struct BlockLink {
     from: Hash,
     pub root: Hash,
     pub head: Header,
@@ -22,7 +22,7 @@ pub(super) struct Link {
 
 /// The links of some slots' whole blocks, by position. An import hashes the rest itself.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Links(BTreeMap<u64, Link>);
+pub struct Links(BTreeMap<u64, BlockLink>);
 
 fn digest(opening: &Opening) -> Hash {
     hash(Tag::Server, &("opening", opening))
@@ -47,7 +47,7 @@ impl Links {
         let mut encoded = slots.encoded().skip((tip.size() - start) as usize);
         loop {
             let (position, tenure) = (tip.size(), tip.tenure());
-            let Some(link) = Link::over(&mut tip, &mut encoded) else { return links };
+            let Some(link) = BlockLink::over(&mut tip, &mut encoded) else { return links };
             // The fold judges a seal by the id before it, which a link does not keep.
             if tip.tenure() == tenure {
                 links.0.insert(position, link);
@@ -56,12 +56,12 @@ impl Links {
     }
 
     /// The link of the block that begins with `opening`.
-    pub(super) fn after(&self, opening: &Opening) -> Option<&Link> {
+    pub(super) fn after(&self, opening: &Opening) -> Option<&BlockLink> {
         self.0.get(&opening.position).filter(|link| link.from == digest(opening))
     }
 }
 
-impl Link {
+impl BlockLink {
     fn over<'a>(tip: &mut Tip, slots: &mut impl Iterator<Item = &'a [u8]>) -> Option<Self> {
         let from = digest(&tip.opening());
         for _ in 1..BLOCK_SLOTS {

@@ -101,7 +101,7 @@ fn one_more_refusal_does_not_rewrite_the_others() {
         rig.checkpoint();
     });
     assert!(cost.written < 4 * KIB);
-    let before = encode(&rig.view().groups[&rig.id].charge);
+    let before = encode(&rig.view().groups[&rig.id].tenure);
     rig.restart();
-    assert!(encode(&rig.view().groups[&rig.id].charge) == before);
+    assert!(encode(&rig.view().groups[&rig.id].tenure) == before);
 }

@@ -23,7 +23,7 @@ fn the_largest_messages_are_written_and_read_in_bounded_memory() {
 
     let cost = rig.measure("a page of them", |rig| {
         let held = rig.stream(stream);
-        let reader = Reader::new(&held, &rig.holdings.archive, Reach::Bulk);
+        let reader = Reader::new(&held, &rig.state.archive, Reach::Bulk);
         assert_eq!(reader.slots(64..2000, MIB as usize).unwrap().count(), 17);
     });
     assert!(cost.peak < 12 * MIB);
@@ -104,7 +104,7 @@ fn circles_that_were_made_and_left_leave_nothing_in_memory_or_in_the_store() {
     let cost = rig.measure("8,192 more circles", |rig| (0..8).for_each(|_| round(rig)));
     assert!(cost.peak < 16 * MIB && cost.kept < 64 * KIB as i64);
     // The root, the tenure and the group-wide stream.
-    assert_eq!(rig.holdings.archive.store.spaces().len(), 3);
+    assert_eq!(rig.state.archive.store.spaces().len(), 3);
     rig.restart();
     assert_eq!(rig.view().groups[&rig.id].streams.len(), 1);
 }

@@ -19,11 +19,11 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::driver::Machine;
 use crate::fixture::*;
-use crate::holdings::Holdings;
+use crate::shard_state::ShardState;
 
 pub struct Rig {
     pub machine: Machine,
-    pub holdings: Arc<Holdings>,
+    pub state: Arc<ShardState>,
     /// The group that is written to.
     pub id: TenureId,
     pub now: Time,
@@ -64,39 +64,38 @@ pub fn purge(range: Positions) -> Content {
     Content::Purge { ranges: Vec::from([range]) }
 }
 
-fn open(directory: &TempDir, runtime: &Runtime) -> (Machine, Arc<Holdings>) {
+fn open(directory: &TempDir, runtime: &Runtime) -> (Machine, Arc<ShardState>) {
     let _inside = runtime.enter();
     let store = PackStore::open(Arc::new(SystemDisk), directory.path(), directory.path()).unwrap();
     let archive = Archive::new(Arc::new(store));
     let (view, mark) = guildhall_machine::load(&archive).unwrap();
     let host = World::new(1).node("rig:0").start(None);
-    let holdings = Arc::new(Holdings::new(
+    let state = Arc::new(ShardState::new(
         host,
         Arc::new(config()),
         Arc::new(guildhall_tail::Fanout::new(1)),
         archive,
         view,
     ));
-    holdings.checkpoints.erase(&holdings.archive).unwrap();
-    (Machine::new(holdings.clone(), mark), holdings)
+    state.checkpoints.erase(&state.archive).unwrap();
+    (Machine::new(state.clone(), mark), state)
 }
 
 impl Rig {
     pub fn new() -> Self {
         let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
         let (runtime, directory) = (runtime.unwrap(), TempDir::new().unwrap());
-        let ((machine, holdings), id) = (open(&directory, &runtime), TenureId::current(&chain()));
+        let ((machine, state), id) = (open(&directory, &runtime), TenureId::current(&chain()));
         let template =
             Entry::sign(&key(OWNER), id.group, StreamId::ZERO, [0; 16], 0, Content::Leave);
         let (now, salts, files) = (1_000_000, 0, BTreeMap::new());
-        let mut rig =
-            Self { machine, holdings, id, now, template, salts, directory, runtime, files };
+        let mut rig = Self { machine, state, id, now, template, salts, directory, runtime, files };
         rig.found();
         rig
     }
 
     pub fn view(&self) -> Arc<View> {
-        self.holdings.view()
+        self.state.view()
     }
 
     pub fn group_wide(&self) -> StreamId {
@@ -108,7 +107,7 @@ impl Rig {
     }
 
     pub fn slot(&self, id: StreamId, position: u64) -> Slot {
-        Reader::new(&self.stream(id), &self.holdings.archive, Reach::Bulk).slot(position).unwrap()
+        Reader::new(&self.stream(id), &self.state.archive, Reach::Bulk).slot(position).unwrap()
     }
 
     fn salt(&mut self) -> [u8; 16] {
@@ -120,7 +119,7 @@ impl Rig {
     pub fn apply(&mut self, command: &Command) -> Outcome {
         let outcome = self.machine.apply(self.now, command.encode());
         self.machine.publish();
-        self.holdings.comparison.sample.lock().take();
+        self.state.comparison.sample.lock().take();
         if self.runtime.block_on(async { self.machine.wants_checkpoint() }) {
             self.checkpoint();
         }
@@ -222,9 +221,9 @@ impl Rig {
         saved.unwrap();
         self.machine.checkpoint_saved();
         self.note_files();
-        self.holdings.checkpoints.erase(&self.holdings.archive).unwrap();
+        self.state.checkpoints.erase(&self.state.archive).unwrap();
         self.note_files();
-        self.holdings.archive.store.tidy().unwrap();
+        self.state.archive.store.tidy().unwrap();
         self.note_files();
     }
 
@@ -237,7 +236,7 @@ impl Rig {
 
     /// Starts again from the last checkpoint.
     pub fn restart(&mut self) {
-        (self.machine, self.holdings) = open(&self.directory, &self.runtime);
+        (self.machine, self.state) = open(&self.directory, &self.runtime);
         self.note_files();
     }
 

@@ -9,11 +9,11 @@ use bytes::Bytes;
 use futures::future::join;
 use futures::{StreamExt, TryStreamExt, stream};
 use guildhall_machine::history::{Reach, Stream};
-use guildhall_machine::{Charge, Checked, Hashed, Manifest, TenureId, View};
+use guildhall_machine::{Checked, Hashed, Manifest, TenureId, TenureState, View};
 use guildhall_protocol::{Head, Positions, StreamId, Time, decode};
 
-use crate::holdings::Holdings;
 use crate::peer::{Part, PeerFrame, ReplicaRequest, ask_replica};
+use crate::shard_state::ShardState;
 
 const STREAMS_AT_ONCE: usize = 8;
 const PARTS_AHEAD: usize = 2;
@@ -22,7 +22,7 @@ const FLUSH_BYTES: usize = 8 << 20;
 const FLUSH_BYTES_LAST: usize = 128 << 10;
 
 struct CatchUp {
-    holdings: Arc<Holdings>,
+    state: Arc<ShardState>,
     local: View,
     from: usize,
     /// The machine's count of changes when this began.
@@ -32,31 +32,31 @@ struct CatchUp {
 
 /// The view that `manifest` describes, built on `local`.
 pub fn catch_up(
-    holdings: Arc<Holdings>,
+    state: Arc<ShardState>,
     local: View,
     manifest: Bytes,
     from: usize,
 ) -> impl Future<Output = io::Result<(View, Arc<()>)>> {
-    let applied = holdings.checkpoints.refill.applied.load(Ordering::SeqCst);
-    let hold = holdings.checkpoints.refill.catching_up.clone();
-    let catch_up = Arc::new(CatchUp { holdings, local, from, applied, hold });
+    let applied = state.checkpoints.refill.applied.load(Ordering::SeqCst);
+    let hold = state.checkpoints.refill.catching_up.clone();
+    let catch_up = Arc::new(CatchUp { state, local, from, applied, hold });
     async move {
-        let threads = &catch_up.holdings.host.threads;
+        let threads = &catch_up.state.host.threads;
         let decoded = threads.bulk(move || decode(&manifest)).await;
         let Manifest { outline, accounts, owed } = decoded.map_err(io::Error::other)?;
-        let wanted = outline.streams().map(|(charge, head)| (charge.clone(), *head));
+        let wanted = outline.streams().map(|(tenure, head)| (tenure.clone(), *head));
         let mut wanted: Vec<_> = wanted.enumerate().collect();
         // The longest first, so that it is not left to finish alone.
         wanted.sort_by_key(|(_, (_, head))| Reverse(head.position));
-        let fetches = wanted.into_iter().map(|(index, (charge, head))| {
+        let fetches = wanted.into_iter().map(|(index, (tenure, head))| {
             let (catch_up, now) = (catch_up.clone(), outline.time);
-            async move { io::Result::Ok((index, catch_up.stream(charge, head, now).await?)) }
+            async move { io::Result::Ok((index, catch_up.stream(tenure, head, now).await?)) }
         });
         let fetches: Vec<_> = fetches.collect();
         let mut streams: Vec<(usize, Stream)> =
             stream::iter(fetches).buffer_unordered(STREAMS_AT_ONCE).try_collect().await?;
         streams.sort_by_key(|(index, _)| *index);
-        catch_up.holdings.checkpoints.refill.fetched.lock().1.clear();
+        catch_up.state.checkpoints.refill.fetched.lock().1.clear();
         let (_, mut streams): (Vec<_>, Vec<_>) = streams.into_iter().unzip();
         streams.iter_mut().zip(owed).for_each(|(stream, owed)| stream.owed = owed);
         let view = threads.bulk(move || outline.filled(accounts, streams)).await;
@@ -66,11 +66,11 @@ pub fn catch_up(
 
 impl CatchUp {
     /// The longest start of the stream that this replica has: its own, or an earlier try's.
-    fn base(&self, charge: &Charge, head: &Head, now: Time) -> Option<Stream> {
-        let space = charge.space(head.stream);
+    fn base(&self, tenure: &TenureState, head: &Head, now: Time) -> Option<Stream> {
+        let space = tenure.space(head.stream);
         let own =
-            self.local.groups.get(&charge.id).and_then(|group| group.streams.get(&head.stream));
-        let (applied, fetched) = &mut *self.holdings.checkpoints.refill.fetched.lock();
+            self.local.groups.get(&tenure.id).and_then(|group| group.streams.get(&head.stream));
+        let (applied, fetched) = &mut *self.state.checkpoints.refill.fetched.lock();
         if std::mem::replace(applied, self.applied) != self.applied {
             fetched.clear();
         }
@@ -85,26 +85,26 @@ impl CatchUp {
     /// while an earlier one is folded.
     async fn stream(
         self: Arc<Self>,
-        charge: Arc<Charge>,
+        tenure: Arc<TenureState>,
         head: Head,
         now: Time,
     ) -> io::Result<Stream> {
-        let (threads, end) = (&self.holdings.host.threads, head.position + 1);
-        let mut stream = self.base(&charge, &head, now);
+        let (threads, end) = (&self.state.host.threads, head.position + 1);
+        let mut stream = self.base(&tenure, &head, now);
         let start = stream.as_ref().map_or(0, Stream::size);
-        let group = charge.id.group;
+        let group = tenure.id.group;
         let link = |(run, opening)| threads.bulk(move || Ok(Hashed::trusted(group, run, opening)));
         let parts =
-            stream::try_unfold(start, |start| self.fetch(charge.id, head.stream, start..end));
+            stream::try_unfold(start, |start| self.fetch(tenure.id, head.stream, start..end));
         let mut parts = parts.map_ok(link).try_buffered(PARTS_AHEAD).boxed();
         let mut next = parts.try_next().await?;
         while let Some(hashed) = next {
             let born = hashed.run().born;
             let base = stream.unwrap_or_else(|| {
-                Stream::new(charge.space(head.stream), group, head.stream, born)
+                Stream::new(tenure.space(head.stream), group, head.stream, born)
             });
-            let (catch_up, charge) = (self.clone(), charge.clone());
-            let import = move || catch_up.import(&charge, base, hashed, end, now);
+            let (catch_up, tenure) = (self.clone(), tenure.clone());
+            let import = move || catch_up.import(&tenure, base, hashed, end, now);
             let (imported, fetched) = join(threads.bulk(import), parts.try_next()).await;
             (stream, next) = (Some(imported?), fetched?);
         }
@@ -122,7 +122,7 @@ impl CatchUp {
         if start >= end {
             return Ok(None);
         }
-        let Holdings { host, config, usage, .. } = &*self.holdings;
+        let ShardState { host, config, usage, .. } = &*self.state;
         if usage.sits_out() {
             return Err(io::Error::new(io::ErrorKind::StorageFull, "the copy would not fit"));
         }
@@ -138,30 +138,30 @@ impl CatchUp {
 
     fn import(
         &self,
-        charge: &Charge,
+        tenure: &TenureState,
         mut stream: Stream,
         hashed: Hashed,
         end: u64,
         now: Time,
     ) -> io::Result<Stream> {
-        let archive = &self.holdings.archive;
+        let archive = &self.state.archive;
         let checked = hashed.beyond(Some(&stream), archive, Reach::Bulk);
         let Checked { run, links, cited } = checked.map_err(io::Error::other)?;
-        let imported = stream.import(&charge.chain, (&run.slots, &links), &cited, now, |_| {});
+        let imported = stream.import(&tenure.chain, (&run.slots, &links), &cited, now, |_| {});
         imported.map_err(io::Error::other)?;
         if stream.unsaved_bytes()
             >= if stream.size() == end { FLUSH_BYTES_LAST } else { FLUSH_BYTES }
         {
             let writer = archive.writer();
             // A machine that has moved on may have purged a block that is about to be written.
-            if self.holdings.checkpoints.refill.applied.load(Ordering::SeqCst) != self.applied {
+            if self.state.checkpoints.refill.applied.load(Ordering::SeqCst) != self.applied {
                 return Err(io::Error::other(
                     "the replica has applied commands since the copy began",
                 ));
             }
-            self.holdings.checkpoints.refill.strays.store(true, Ordering::SeqCst);
+            self.state.checkpoints.refill.strays.store(true, Ordering::SeqCst);
             archive.flush(&mut stream, writer).map_err(io::Error::other)?;
-            let (applied, fetched) = &mut *self.holdings.checkpoints.refill.fetched.lock();
+            let (applied, fetched) = &mut *self.state.checkpoints.refill.fetched.lock();
             if *applied == self.applied {
                 fetched.insert(stream.space, (now, stream.clone()));
             }

@@ -18,7 +18,7 @@ use guildhall_protocol::{StreamId, Time, encode};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::holdings::Holdings;
+use crate::shard_state::ShardState;
 
 /// A checkpoint is due after about this much log, or four times the last one's states, if more.
 const CHECKPOINT_BYTES: usize = 32 << 20;
@@ -28,7 +28,7 @@ const PENDING_RANGES_MAX: usize = 1 << 16;
 pub struct Machine {
     view: View,
     changes: Changes,
-    holdings: Arc<Holdings>,
+    state: Arc<ShardState>,
     opened_mark: Option<Vec<u8>>,
     /// What the last checkpoint holds, and what the running one does.
     saved: Arc<View>,
@@ -42,12 +42,12 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn new(holdings: Arc<Holdings>, opened_mark: Option<Vec<u8>>) -> Self {
-        let saved = holdings.view();
+    pub fn new(state: Arc<ShardState>, opened_mark: Option<Vec<u8>>) -> Self {
+        let saved = state.view();
         Self {
             view: (*saved).clone(),
             changes: Changes::default(),
-            holdings,
+            state,
             opened_mark,
             saved,
             saving: None,
@@ -82,44 +82,44 @@ impl guildhall_log::Machine for Machine {
     }
 
     fn apply(&mut self, time: Time, command: Bytes) -> Outcome {
-        self.holdings.checkpoints.refill.applied.fetch_add(1, Ordering::SeqCst);
+        self.state.checkpoints.refill.applied.fetch_add(1, Ordering::SeqCst);
         self.bytes_since += command.len();
-        self.holdings.usage.note_applied(command.len());
+        self.state.usage.note_applied(command.len());
         let (format, command) = Command::decode(&command).expect("a replica proposed the command");
         self.view.replays_format1 = format == 1;
         if period(time) != period(self.view.time) {
             let sample = (period(time), Arc::new(self.view.clone()));
-            *self.holdings.comparison.sample.lock() = Some(sample);
+            *self.state.comparison.sample.lock() = Some(sample);
         }
         self.view.apply(time, command, &mut self.changes)
     }
 
     fn apply_loss(&mut self) {
-        self.holdings.checkpoints.refill.applied.fetch_add(1, Ordering::SeqCst);
+        self.state.checkpoints.refill.applied.fetch_add(1, Ordering::SeqCst);
         self.view.hold(&mut self.changes);
     }
 
     fn publish(&mut self) {
-        if self.view.erasures != self.holdings.view().erasures {
+        if self.view.erasures != self.state.view().erasures {
             let streams = self.changes.streams.iter();
             let mut streams =
                 streams.filter_map(|(id, name)| self.view.groups.get(id)?.streams.get(name));
             self.has_many_ranges |=
                 streams.any(|stream| stream.pending_ranges() >= PENDING_RANGES_MAX);
         }
-        self.holdings.publish(Arc::new(self.view.clone()), std::mem::take(&mut self.changes));
+        self.state.publish(Arc::new(self.view.clone()), std::mem::take(&mut self.changes));
     }
 
     fn wants_checkpoint(&self) -> bool {
-        let state_bytes = self.holdings.checkpoints.state_bytes.load(Ordering::Relaxed);
-        let erasing = self.awaits_erasure() || self.holdings.checkpoints.has_strays();
-        let rewriting = self.holdings.checkpoints.rewrite.load(Ordering::Relaxed);
+        let state_bytes = self.state.checkpoints.state_bytes.load(Ordering::Relaxed);
+        let erasing = self.awaits_erasure() || self.state.checkpoints.has_strays();
+        let rewriting = self.state.checkpoints.rewrite.load(Ordering::Relaxed);
         // A copy that waits adds no more bytes, so it could never make a checkpoint due by those.
         let has_waiting_copy =
             self.view.unsaved_copies.keys().any(|id| self.view.awaits_checkpoint(*id));
         // Replicas apply the same bytes, and should not all be busy saving at one moment.
         let due_bytes = CHECKPOINT_BYTES.max(4 * state_bytes);
-        self.bytes_since >= due_bytes - due_bytes / 8 * self.holdings.config.replica
+        self.bytes_since >= due_bytes - due_bytes / 8 * self.state.config.replica
             || self.has_many_ranges
             || has_waiting_copy
             || (erasing || rewriting) && self.saved_at.elapsed() >= SWEEP_PERIOD
@@ -135,11 +135,11 @@ impl guildhall_log::Machine for Machine {
         let (done, result) = oneshot::channel();
         self.saving = Some(result);
         (self.saved_at, self.bytes_since) = (Instant::now(), 0);
-        let (holdings, threads) = (self.holdings.clone(), self.holdings.host.threads.clone());
-        let applied_bytes = holdings.usage.applied_bytes();
+        let (state, threads) = (self.state.clone(), self.state.host.threads.clone());
+        let applied_bytes = state.usage.applied_bytes();
         let save = move || {
-            let saved = holdings.checkpoints.save(&holdings.archive, &view, &last, mark);
-            holdings.usage.note_checkpoint(applied_bytes, saved.is_ok());
+            let saved = state.checkpoints.save(&state.archive, &view, &last, mark);
+            state.usage.note_checkpoint(applied_bytes, saved.is_ok());
             let saved = saved.map_err(io::Error::other)?;
             // The next checkpoint is compared with this view, which must not keep its blocks alive.
             view.forget(&saved.streams);
@@ -158,7 +158,7 @@ impl guildhall_log::Machine for Machine {
         self.view.forget_copies(&view);
         self.has_many_ranges = false;
         self.publish();
-        self.holdings.checkpoints.checkpointed(&self.holdings.archive, to_erase);
+        self.state.checkpoints.checkpointed(&self.state.archive, to_erase);
         self.saved = Arc::new(view);
     }
 
@@ -168,14 +168,14 @@ impl guildhall_log::Machine for Machine {
     }
 
     fn fetch(&self, manifest: Bytes, from: usize) -> BoxFuture<'static, io::Result<Self::Staged>> {
-        Box::pin(catch_up::catch_up(self.holdings.clone(), self.view.clone(), manifest, from))
+        Box::pin(catch_up::catch_up(self.state.clone(), self.view.clone(), manifest, from))
     }
 
     fn install(&mut self, (staged, _hold): Self::Staged) {
         self.view = View { erasures: self.view.erasures + 1, ..staged };
-        self.holdings.checkpoints.refill.applied.fetch_add(1, Ordering::SeqCst);
+        self.state.checkpoints.refill.applied.fetch_add(1, Ordering::SeqCst);
         // The refill has stored purged blocks of its own, and kept no list of them.
-        self.holdings.checkpoints.refilled.store(true, Ordering::Relaxed);
+        self.state.checkpoints.refilled.store(true, Ordering::Relaxed);
         self.changes.reset = true;
         self.publish();
     }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 
 use guildhall_log::Machine as _;
 use guildhall_machine::history::{Archive, BLOCK_SLOTS};
-use guildhall_machine::{Charge, Group, Incoming, Phase};
+use guildhall_machine::{Group, Incoming, Phase, TenureState};
 use guildhall_protocol::{Facts, Hash, Slot, Slots, Succession, Time, encode};
 use guildhall_store::PackStore;
 use guildhall_testhost::{World, run};
@@ -29,17 +29,17 @@ fn target() -> (Machine, TenureId) {
     let succession = key(SERVER).sign(Succession { order, key: key(TENURE).public() });
     let phase = Phase::Incoming(Incoming { source: config.hint(), succession, ready: None });
     let id = TenureId::current(&chain).next();
-    let view = view_of(Group::new(Charge::new(id, 1, chain, key(TENURE), phase)));
+    let view = view_of(Group::new(TenureState::new(id, 1, chain, key(TENURE), phase)));
     let (host, directory) = (World::new(1).node("target:0").start(None), Path::new("/data"));
     let store = PackStore::open(host.disk.clone(), directory, directory).unwrap();
-    let holdings = Holdings::new(
+    let state = ShardState::new(
         host,
         Arc::new(config),
         Arc::new(guildhall_tail::Fanout::new(1)),
         Archive::new(Arc::new(store)),
         view,
     );
-    (Machine::new(Arc::new(holdings), None), id)
+    (Machine::new(Arc::new(state), None), id)
 }
 
 /// Imports purged messages, which are the smallest slots. The command is spelled out as the
@@ -61,7 +61,7 @@ fn import_blocks(machine: &mut Machine, tenure: TenureId, count: u64) {
 fn a_copy_that_waits_for_a_checkpoint_gets_one_however_large_the_states_are() {
     run(async {
         let (mut machine, id) = target();
-        machine.holdings.checkpoints.state_bytes.store(2 * CHECKPOINT_BYTES, Ordering::Relaxed);
+        machine.state.checkpoints.state_bytes.store(2 * CHECKPOINT_BYTES, Ordering::Relaxed);
         while !machine.view.awaits_checkpoint(id) {
             assert!(!machine.wants_checkpoint());
             import_blocks(&mut machine, id, 512);

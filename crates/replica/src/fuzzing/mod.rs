@@ -8,7 +8,7 @@ mod tests;
 use std::sync::Arc;
 
 use guildhall_host::Disk;
-use guildhall_machine::{Command, Outcome, Then};
+use guildhall_machine::{Command, NextStep, Outcome};
 use guildhall_protocol::{
     Addressed, Claim, Closing, Content, Entry, FORMAT_1, Hash, Role, Setting, Signature, Slot,
     Slots, StreamId, Time,
@@ -101,14 +101,14 @@ impl Script<'_> {
             12 => std::mem::swap(&mut self.source, &mut self.fork),
             13 => self.apply_pending(),
             14 => self.hand_over(),
-            15 => self.send(self.source.parts(), Then::Wait, true),
+            15 => self.send(self.source.parts(), NextStep::Wait, true),
             _ => {
                 let held = self.target.group().and_then(|group| group.streams.get(&stream));
                 let starts = [held.map_or(0, |held| held.size()), 0, self.position(stream)];
                 let (start, count) = (self.pick(&starts), self.pick(&[1000, 1, 5, 64]));
                 let mut part = self.source.part(stream, start..start + count);
                 self.alter(&mut part);
-                let thens = [Then::Wait, self.source.ready(), self.source.release()];
+                let thens = [NextStep::Wait, self.source.ready(), self.source.release()];
                 let then = thens[self.pick(&[0, 0, 0, 0, 0, 0, 1, 2])].clone();
                 let at_once = self.byte() % 4 < 3;
                 self.send(vec![part], then, at_once);
@@ -199,7 +199,7 @@ impl Script<'_> {
         }
     }
 
-    fn send(&mut self, parts: Vec<Part>, then: Then, at_once: bool) {
+    fn send(&mut self, parts: Vec<Part>, then: NextStep, at_once: bool) {
         for (run, _) in &parts {
             let entries = run.slots.iter().filter_map(|slot| slot.ok()?.entry().cloned());
             self.sent.extend(entries.map(|entry| Addressed { stream: run.stream, entry }));
@@ -228,7 +228,7 @@ impl Script<'_> {
         }
         self.reached.refused += 1;
         let was_ready = earlier.group().is_some_and(|group| {
-            group.charge.incoming().is_none_or(|incoming| incoming.ready.is_some())
+            group.tenure.incoming().is_none_or(|incoming| incoming.ready.is_some())
         });
         if self.target.group().is_some() || was_ready {
             assert!(self.target.describe(&self.sent) == before, "a failed command left a trace");
@@ -240,7 +240,7 @@ impl Script<'_> {
 
     fn finish(mut self) -> Reached {
         let Some(group) = self.target.group().cloned() else { return self.reached };
-        self.reached.activated = group.charge.governs();
+        self.reached.activated = group.tenure.governs();
         let entries = self.target.entries();
         let claims = entries.iter().flat_map(|Addressed { stream, entry }| {
             entry.claims(self.source.group(), *stream, &entry.hashes(self.source.group(), *stream))

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use guildhall_machine::history::{BLOCK_SLOTS, Stream};
-use guildhall_machine::{Charge, Group, Phase, Run, TenureId, Then};
+use guildhall_machine::{Group, NextStep, Phase, Run, TenureId, TenureState};
 use guildhall_protocol::{
     Addressed, Chain, Content, Entry, GroupId, Handoff, InviteTerms, Policy, Positions, Profile,
     Signed, Slot, Slots, StreamId, Succession, Time,
@@ -149,14 +149,14 @@ impl Source {
         key(SERVER).sign(Succession { order, key: key(SUCCESSOR).public() })
     }
 
-    pub fn ready(&self) -> Then {
+    pub fn ready(&self) -> NextStep {
         let id = TenureId::current(&self.chain);
-        let charge = Charge::new(id, 0, self.chain.clone(), key(TENURE), Phase::Serving);
+        let tenure = TenureState::new(id, 0, self.chain.clone(), key(TENURE), Phase::Serving);
         let streams = self.streams.iter().map(|(id, (stream, _))| (*id, Arc::new(stream.clone())));
-        Then::Ready(Group::with_streams(Arc::new(charge), streams.collect()).heads_digest())
+        NextStep::Ready(Group::with_streams(Arc::new(tenure), streams.collect()).heads_digest())
     }
 
-    pub fn release(&self) -> Then {
-        Then::Activate(Handoff::release(self.succession(), &key(TENURE)))
+    pub fn release(&self) -> NextStep {
+        NextStep::Activate(Handoff::release(self.succession(), &key(TENURE)))
     }
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use guildhall_host::Disk;
 use guildhall_machine::history::{Archive, Reach, Reader, Stream};
 use guildhall_machine::{
-    Changes, Checked, Command, Group, Hashed, Incoming, Known, Manifest, Outcome, TargetStep,
-    TenureId, Then, View, Write,
+    Changes, Checked, Command, Group, Hashed, Incoming, Known, Manifest, NextStep, Outcome,
+    TargetStep, TenureId, View, Write,
 };
 use guildhall_protocol::{Addressed, Hint, Time, encode};
 use guildhall_store::PackStore;
@@ -62,7 +62,7 @@ impl Target {
     }
 
     /// What a proposer makes of a request, or why it refuses.
-    pub fn propose(&self, parts: Vec<Part>, then: Then) -> Result<Command, String> {
+    pub fn propose(&self, parts: Vec<Part>, then: NextStep) -> Result<Command, String> {
         let check = |part| {
             let hashed = Hashed::verified(self.id.group, vec![part], self.time + AHEAD_S)
                 .map(|mut all| all.remove(0));
@@ -76,7 +76,7 @@ impl Target {
     }
 
     #[cfg(test)]
-    pub fn takes(&mut self, parts: Vec<Part>, then: Then) -> bool {
+    pub fn takes(&mut self, parts: Vec<Part>, then: NextStep) -> bool {
         self.propose(parts, then).is_ok_and(|command| matches!(self.apply(&command), Outcome::Done))
     }
 
@@ -97,8 +97,8 @@ impl Target {
     /// An empty replica after a refill from this one, in parts of `bytes`.
     pub fn refilled(&self, bytes: usize) -> Self {
         let Manifest { outline, accounts, owed } = Manifest::of(&self.view);
-        let refill = |(charge, held): (&guildhall_machine::Charge, &Stream)| {
-            let (group, id) = (charge.id.group, held.tip().stream());
+        let refill = |(tenure, held): (&guildhall_machine::TenureState, &Stream)| {
+            let (group, id) = (tenure.id.group, held.tip().stream());
             let reader = Reader::new(held, &self.archive, Reach::Bulk);
             let mut stream = Stream::new(held.space, group, id, reader.born(0).unwrap());
             while stream.size() < held.size() {
@@ -107,13 +107,13 @@ impl Target {
                 let Checked { run, links, cited } =
                     hashed.beyond(Some(&stream), &self.archive, Reach::Memory).unwrap();
                 let slots = (&run.slots, &links);
-                let imported = stream.import(&charge.chain, slots, &cited, self.view.time, |_| {});
+                let imported = stream.import(&tenure.chain, slots, &cited, self.view.time, |_| {});
                 imported.expect("what was accepted refolds");
             }
             stream
         };
         let groups = self.view.groups.values();
-        let held = groups.flat_map(|it| it.streams.values().map(|held| (&*it.charge, &**held)));
+        let held = groups.flat_map(|it| it.streams.values().map(|held| (&*it.tenure, &**held)));
         let mut streams: Vec<_> = held.map(refill).collect();
         streams.iter_mut().zip(owed).for_each(|(stream, owed)| stream.owed = owed);
         Self { view: outline.filled(accounts, streams), ..self.clone() }
@@ -141,6 +141,6 @@ impl Target {
             group.streams.get(stream)?.position_of(&hash, entry.deadline)
         });
         let circles = [OWNER, GUEST, STRANGER].map(|who| group.circles_of(&key(who).public()));
-        Some(encode(&(&group.charge, Vec::from_iter(streams), Vec::from_iter(retries), circles)))
+        Some(encode(&(&group.tenure, Vec::from_iter(streams), Vec::from_iter(retries), circles)))
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use guildhall_host::{Disk, Random};
-use guildhall_machine::{Command, Digest, Known, Outcome, Run, Then};
+use guildhall_machine::{Command, Digest, Known, NextStep, Outcome, Run};
 use guildhall_protocol::{
     Addressed, Content, FORMAT_VERSION, Hash, Record, Signature, Slot, Slots, StreamId,
 };
@@ -23,7 +23,7 @@ fn copied() -> (Source, Target, [StreamId; 2]) {
     let streams = [source.group().stream(), source.circle(GUEST)];
     source.invite(streams[1], GUEST);
     let mut target = Target::new(&source, disk);
-    assert!(target.takes(source.parts(), Then::Wait));
+    assert!(target.takes(source.parts(), NextStep::Wait));
     (source, target, streams)
 }
 
@@ -33,7 +33,7 @@ fn activate(source: &mut Source, target: &mut Target) -> bool {
 }
 
 fn refusal(source: &Source, target: &Target) -> String {
-    target.propose(source.parts(), Then::Wait).map(drop).unwrap_err()
+    target.propose(source.parts(), NextStep::Wait).map(drop).unwrap_err()
 }
 
 #[test]
@@ -57,7 +57,7 @@ fn outcomes_after_a_failed_command() -> [String; 2] {
     assert!(target.takes(Vec::new(), source.ready()));
     let (mut fork, entry) = (source.clone(), source.sign(stream, GUEST, text("hello")));
     fork.push(entry.clone());
-    assert!(!target.takes(fork.parts(), Then::Ready(Hash::ZERO)));
+    assert!(!target.takes(fork.parts(), NextStep::Ready(Hash::ZERO)));
     assert!(activate(&mut source, &mut target));
     [target.restarted(), target].map(|mut replica| replica.write(entry.clone()))
 }
@@ -89,9 +89,9 @@ fn a_withheld_slot_stands_for_an_entry_on_all_replicas_or_none() {
     let slot = Slot::Withheld { time: NOW, author: Hash::ZERO, entry: hash, purge: position + 1 };
     let mut part = source.part(stream, position..position);
     part.0.slots = Slots::from_iter([&slot]);
-    assert!(target.takes(vec![part], Then::Wait));
+    assert!(target.takes(vec![part], NextStep::Wait));
     target.time += 350;
-    assert!(target.takes(Vec::new(), Then::Wait));
+    assert!(target.takes(Vec::new(), NextStep::Wait));
     let sent = [entry];
     assert!(target.restarted().describe(&sent) == target.describe(&sent));
 }
@@ -110,16 +110,16 @@ fn forks() -> ([Source; 2], Target, StreamId) {
 #[test]
 fn a_retraction_is_judged_by_the_slot_that_is_held() {
     let ([truth, fork], mut target, _) = forks();
-    assert!(target.takes(truth.parts(), Then::Wait));
-    let lie = target.propose(fork.parts(), Then::Wait).unwrap();
+    assert!(target.takes(truth.parts(), NextStep::Wait));
+    let lie = target.propose(fork.parts(), NextStep::Wait).unwrap();
     assert!(matches!(target.apply(&lie), Outcome::Rejected));
 }
 
 #[test]
 fn a_run_that_was_overtaken_in_the_log_is_not_imported() {
     let ([truth, fork], mut target, stream) = forks();
-    let lie = target.propose(fork.parts(), Then::Wait).unwrap();
-    assert!(target.takes(truth.parts(), Then::Wait));
+    let lie = target.propose(fork.parts(), NextStep::Wait).unwrap();
+    assert!(target.takes(truth.parts(), NextStep::Wait));
     assert!(matches!(target.apply(&lie), Outcome::NotNow));
     let refilled = target.refilled(1 << 20);
     assert_eq!(refilled.group().unwrap().streams[&stream].size(), truth.slots(stream).len() as u64);
@@ -176,10 +176,10 @@ fn a_stream_must_begin_as_one_of_the_groups() {
     (withheld.0.stream, withheld.0.slots) = (StreamId([7; 32]), Slots::from_iter([&slot]));
     (late.0.born, renamed.0.stream) = (1, StreamId([7; 32]));
     for part in [withheld, late] {
-        let refusal = target.propose(vec![part], Then::Wait).map(drop).unwrap_err();
+        let refusal = target.propose(vec![part], NextStep::Wait).map(drop).unwrap_err();
         assert!(refusal.starts_with("a stream does not begin"), "{refusal}");
     }
-    assert!(!target.clone().takes(vec![renamed], Then::Wait));
+    assert!(!target.clone().takes(vec![renamed], NextStep::Wait));
 }
 
 #[test]
@@ -208,7 +208,7 @@ fn a_copy_is_ready_only_if_its_streams_agree_with_each_other_and_with_the_chain(
             let (mut source, mut target, streams) = copied();
             for change in changes {
                 assert!(change(&mut source, streams), "{why}");
-                assert!(target.takes(source.parts(), Then::Wait), "{why}");
+                assert!(target.takes(source.parts(), NextStep::Wait), "{why}");
                 target = if restarts { target.restarted() } else { target };
             }
             assert_eq!(target.takes(Vec::new(), source.ready()), is_sound, "{why}");
@@ -226,7 +226,7 @@ fn a_ready_copy_takes_nothing_but_its_seals() {
     wider.circle(OWNER);
     misnamed.seal(STRANGER);
     for mut fork in [longer, wider, misnamed] {
-        assert!(!target.takes(fork.parts(), Then::Wait));
+        assert!(!target.takes(fork.parts(), NextStep::Wait));
         assert!(!activate(&mut fork, &mut target));
     }
     assert!(activate(&mut source, &mut target));
@@ -260,7 +260,7 @@ fn a_fork_that_is_filed_during_the_copy_cannot_halt_the_tenure() {
     target.apply(&learn(&fork));
     assert!(target.takes(Vec::new(), source.ready()) && activate(&mut source, &mut target));
     let filed = &target.view.directory.get(&source.group()).unwrap().chain;
-    assert_eq!(*filed, target.group().unwrap().charge.chain);
+    assert_eq!(*filed, target.group().unwrap().tenure.chain);
     let entry: Addressed = source.sign(stream, OWNER, text("hello"));
     assert!(target.write(entry).contains("New("));
 }
@@ -270,7 +270,7 @@ fn a_copy_that_puts_a_user_in_too_many_circles_is_refused() {
     let (mut source, mut target, _) = copied();
     let mut takes = |count| {
         let circles = Vec::from_iter((0..count).map(|_| source.circle(GUEST)));
-        target.takes(circles.into_iter().map(|id| source.part(id, 0..1)).collect(), Then::Wait)
+        target.takes(circles.into_iter().map(|id| source.part(id, 0..1)).collect(), NextStep::Wait)
     };
     assert!(takes(4095) && !takes(1));
 }
@@ -284,7 +284,7 @@ fn a_copy_of_few_large_messages_waits_for_a_checkpoint() {
         let start = source.slots(stream).len() as u64;
         count += (0..64).filter(|_| source.commit(stream, OWNER, text(&body))).count();
         let slots = Slots::from_iter(&source.slots(stream)[start as usize..]);
-        assert!(target.takes(vec![(Run { stream, born: 0, start, slots }, None)], Then::Wait));
+        assert!(target.takes(vec![(Run { stream, born: 0, start, slots }, None)], NextStep::Wait));
     }
 }
 

@@ -79,7 +79,7 @@ impl Drop for Booking<'_> {
 impl Space {
     /// Blocks.
     pub fn new(volumes: Arc<Volumes>, shards: Vec<Shard>) -> io::Result<Self> {
-        let (host, config) = (shards[0].holdings.host.clone(), shards[0].holdings.config.clone());
+        let (host, config) = (shards[0].state.host.clone(), shards[0].state.config.clone());
         let (own, peers) =
             (watch::measure(&volumes, &shards)?, vec![Default::default(); config.peers().count()]);
         let state = Mutex::new(State { own, peers, ..State::default() });
@@ -88,7 +88,7 @@ impl Space {
     }
 
     fn applied_bytes(&self) -> u64 {
-        self.shards.iter().map(|shard| shard.holdings.usage.applied_bytes()).sum()
+        self.shards.iter().map(|shard| shard.state.usage.applied_bytes()).sum()
     }
 
     /// This replica's reading and its peers', less what has been applied since each was taken.

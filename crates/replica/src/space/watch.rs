@@ -9,9 +9,9 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Space;
 use crate::disk::{Floor, Peer, Reading, Volumes};
-use crate::holdings::Holdings;
 use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
 use crate::shard::Shard;
+use crate::shard_state::ShardState;
 
 /// While checkpoints fail, for any reason, a replica is full once this much waits in memory.
 const FAILING_BYTES_MAX: i64 = 64 << 20;
@@ -19,7 +19,7 @@ const FAILING_BYTES_MAX: i64 = 64 << 20;
 /// A reading, and the bytes that had been applied when it was taken. Blocks.
 pub fn measure(volumes: &Volumes, shards: &[Shard]) -> io::Result<(Reading, u64)> {
     let (mut applied, mut unsaved, mut failing, mut stored) = (0, 0, 0, 0);
-    for Holdings { usage, archive, .. } in shards.iter().map(|shard| &*shard.holdings) {
+    for ShardState { usage, archive, .. } in shards.iter().map(|shard| &*shard.state) {
         let saved = usage.saved_bytes.load(Ordering::Relaxed);
         let waiting = (usage.applied_bytes() - saved) as i64;
         applied += saved + waiting as u64;
@@ -40,8 +40,7 @@ impl Space {
     pub(crate) async fn keep_measuring(&self) {
         let mut due = Instant::now() + UPKEEP_PERIOD;
         loop {
-            let changes =
-                self.shards.iter().map(|it| Box::pin(it.holdings.usage.changed.notified()));
+            let changes = self.shards.iter().map(|it| Box::pin(it.state.usage.changed.notified()));
             let is_early = timeout_at(due, select_all(changes)).await.is_ok();
             if is_early && Instant::now() < due && !self.own().is_low() {
                 continue;
@@ -100,7 +99,7 @@ impl Space {
             state.spent.clear();
         }
         for shard in &self.shards {
-            if shard.holdings.usage.sits_out.swap(sits_out, Ordering::Relaxed) != sits_out {
+            if shard.state.usage.sits_out.swap(sits_out, Ordering::Relaxed) != sits_out {
                 tracing::warn!(
                     log = shard.log.status().number,
                     sits_out,

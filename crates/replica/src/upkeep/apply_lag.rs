@@ -14,7 +14,7 @@ const LAG_MAX: Duration = Duration::from_secs(2);
 pub async fn watch(shard: Shard) {
     loop {
         shard.until_confirmed().await;
-        shard.holdings.keeps_up.store(true, Ordering::Relaxed);
+        shard.state.keeps_up.store(true, Ordering::Relaxed);
         // Only indexes are compared from here on, since a confirmation would wake a resting log.
         let mut due = 0;
         while let status = shard.log.status()
@@ -23,6 +23,6 @@ pub async fn watch(shard: Shard) {
             due = status.last_index;
             sleep(LAG_MAX).await;
         }
-        shard.holdings.keeps_up.store(false, Ordering::Relaxed);
+        shard.state.keeps_up.store(false, Ordering::Relaxed);
     }
 }

@@ -10,9 +10,9 @@ use futures::stream::FuturesUnordered;
 use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_machine::{Command, Digest, period};
 
-use crate::holdings::Holdings;
 use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
 use crate::shard::Shard;
+use crate::shard_state::ShardState;
 
 /// Enough for a peer that is a few minutes behind.
 const DIGESTS_KEPT: usize = 32;
@@ -23,10 +23,10 @@ fn marker(log: u8) -> String {
 }
 
 pub fn compare(shard: Shard) -> impl Future<Output = ()> {
-    let (Holdings { host, config, .. }, log) = (&*shard.holdings, shard.log.status().number);
+    let (ShardState { host, config, .. }, log) = (&*shard.state, shard.log.status().number);
     let is_marked = host.disk.list(&config.directory).is_ok_and(|it| it.contains(&marker(log)));
     async move {
-        let Holdings { host, config, comparison, .. } = &*shard.holdings;
+        let ShardState { host, config, comparison, .. } = &*shard.state;
         if !is_marked {
             until_outvoted(&shard, log).await;
         }
@@ -50,7 +50,7 @@ pub fn compare(shard: Shard) -> impl Future<Output = ()> {
 }
 
 async fn until_outvoted(shard: &Shard, log: u8) {
-    let Holdings { host, comparison, .. } = &*shard.holdings;
+    let ShardState { host, comparison, .. } = &*shard.state;
     // The latest digest, and whether a peer has been found to share it.
     let (mut digest, mut latest, mut is_shared) = (Digest::default(), None, true);
     loop {
@@ -79,7 +79,7 @@ async fn until_outvoted(shard: &Shard, log: u8) {
             }
         }
         if !is_shared {
-            match poll(&shard.holdings, log).await {
+            match poll(&shard.state, log).await {
                 Some(true) => is_shared = true,
                 Some(false) => return,
                 None => {}
@@ -93,7 +93,7 @@ async fn until_outvoted(shard: &Shard, log: u8) {
 }
 
 /// `true` if a peer shares this replica's latest digest, and `false` if both have others.
-async fn poll(Holdings { host, config, comparison, .. }: &Holdings, log: u8) -> Option<bool> {
+async fn poll(ShardState { host, config, comparison, .. }: &ShardState, log: u8) -> Option<bool> {
     let (ours, request) = (comparison.digests.lock().clone(), ReplicaRequest::Digests { log });
     let answers = config.peers().map(|peer| ask_replica(host, config, peer, &request));
     let (mut answers, mut against) = (FuturesUnordered::from_iter(answers), 0);

@@ -14,9 +14,9 @@ use guildhall_machine::history::{BLOCK_SLOTS, Reader};
 
 use crate::Replica;
 use crate::answer::Answer;
-use crate::holdings::Holdings;
 use crate::peer::{PeerFrame, ReplicaRequest, part};
 use crate::shard::Shard;
+use crate::shard_state::ShardState;
 
 /// Files are rewritten for purges at most this often.
 const ERASE_PAUSE: Duration = Duration::from_secs(20);
@@ -26,38 +26,37 @@ const SLOTS_BYTES: usize = 1 << 20;
 pub fn start(replica: &Arc<Replica>, shard: &Shard) {
     replica.spawn(compare::compare(shard.clone()));
     replica.spawn(apply_lag::watch(shard.clone()));
-    replica.spawn(erase(shard.holdings.clone()));
+    replica.spawn(erase(shard.state.clone()));
     replica.spawn(crate::open::erase_damaged_store(shard.clone()));
-    replica.spawn(tidy(shard.holdings.clone()));
-    replica.spawn(repair::patrol(shard.holdings.clone()));
-    replica.spawn(repair::repair(shard.holdings.clone()));
+    replica.spawn(tidy(shard.state.clone()));
+    replica.spawn(repair::patrol(shard.state.clone()));
+    replica.spawn(repair::repair(shard.state.clone()));
     replica.spawn(sweep::run(shard.clone()));
     replica.spawn(retention::enforce(shard.clone()));
 }
 
 /// Rewrites the files that hold purged text or dead keys. It has a stated time to meet, so it runs
 /// at the live priority.
-async fn erase(holdings: Arc<Holdings>) {
+async fn erase(state: Arc<ShardState>) {
     loop {
-        let shared = holdings.clone();
-        let done =
-            holdings.host.threads.bulk(move || shared.checkpoints.erase(&shared.archive)).await;
+        let shared = state.clone();
+        let done = state.host.threads.bulk(move || shared.checkpoints.erase(&shared.archive)).await;
         if let Err(error) = &done {
             tracing::warn!(%error, "cannot erase from the store's files");
         }
         tokio::time::sleep(ERASE_PAUSE).await;
         if done.is_ok() {
-            holdings.checkpoints.erase_now.notified().await;
+            state.checkpoints.erase_now.notified().await;
         }
     }
 }
 
 /// After checkpoints, merges small files and frees mostly dead ones.
-async fn tidy(holdings: Arc<Holdings>) {
+async fn tidy(state: Arc<ShardState>) {
     loop {
-        holdings.checkpoints.tidy_now.notified().await;
-        let store = holdings.archive.store.clone();
-        if let Err(error) = holdings.host.threads.background(move || store.tidy()).await {
+        state.checkpoints.tidy_now.notified().await;
+        let store = state.archive.store.clone();
+        if let Err(error) = state.host.threads.background(move || store.tidy()).await {
             tracing::warn!(%error, "cannot tidy the store's files");
         }
         tokio::time::sleep(2 * UPKEEP_PERIOD).await;
@@ -72,12 +71,12 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
         }
         ReplicaRequest::Digests { log } => {
             let shard = replica.shards.get(usize::from(log)).ok_or(PeerFrame::No)?;
-            return Ok(PeerFrame::Digests(shard.holdings.comparison.digests.lock().clone()));
+            return Ok(PeerFrame::Digests(shard.state.comparison.digests.lock().clone()));
         }
         ReplicaRequest::Announce { tenure, successor } => {
             replica
                 .shard(tenure.group)
-                .holdings
+                .state
                 .hubs
                 .get(&tenure)
                 .inspect(|hub| hub.announce(&successor));
@@ -113,5 +112,5 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
             _ => PeerFrame::No,
         })
     };
-    Ok(shard.holdings.read_for_copy(read).await?)
+    Ok(shard.state.read_for_copy(read).await?)
 }

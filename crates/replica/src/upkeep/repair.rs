@@ -11,31 +11,31 @@ use guildhall_protocol::StreamId;
 use guildhall_store::{Key, StoreError};
 use tokio::time::sleep;
 
-use crate::holdings::Holdings;
 use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
+use crate::shard_state::ShardState;
 
 /// Every stored byte is read this long after a start, and then once a day.
 const FIRST_PATROL: Duration = Duration::from_secs(600);
 const PATROL_PAUSE: Duration = Duration::from_secs(24 * 3600);
 
-pub async fn patrol(holdings: Arc<Holdings>) {
+pub async fn patrol(state: Arc<ShardState>) {
     sleep(FIRST_PATROL).await;
     loop {
-        let store = holdings.archive.store.clone();
-        match holdings.host.threads.background(move || store.check()).await {
-            Ok(damaged) => damaged.into_iter().for_each(|key| holdings.archive.report_damage(key)),
+        let store = state.archive.store.clone();
+        match state.host.threads.background(move || store.check()).await {
+            Ok(damaged) => damaged.into_iter().for_each(|key| state.archive.report_damage(key)),
             Err(error) => tracing::warn!(%error, "cannot check the store"),
         }
         sleep(PATROL_PAUSE).await;
     }
 }
 
-pub async fn repair(holdings: Arc<Holdings>) {
-    let archive = &holdings.archive;
+pub async fn repair(state: Arc<ShardState>) {
+    let archive = &state.archive;
     loop {
         archive.until_damaged().await;
         for key in archive.damaged() {
-            if replace(&holdings, key).await {
+            if replace(&state, key).await {
                 archive.mended(key);
             }
         }
@@ -53,20 +53,20 @@ fn owner(view: &View, key: Key) -> Option<(TenureId, StreamId)> {
     })
 }
 
-async fn replace(holdings: &Arc<Holdings>, key: Key) -> bool {
-    let Some((tenure, stream)) = owner(&holdings.view(), key) else {
+async fn replace(state: &Arc<ShardState>, key: Key) -> bool {
+    let Some((tenure, stream)) = owner(&state.view(), key) else {
         // Not a block, so it is state, which this replica still has in memory.
-        holdings.checkpoints.rewrite.store(true, Ordering::Relaxed);
+        state.checkpoints.rewrite.store(true, Ordering::Relaxed);
         return true;
     };
     let request = ReplicaRequest::Block { tenure, stream, index: key.index };
-    for peer in holdings.config.peers() {
+    for peer in state.config.peers() {
         let Some(PeerFrame::Block(block)) =
-            ask_replica(&holdings.host, &holdings.config, peer, &request).await
+            ask_replica(&state.host, &state.config, peer, &request).await
         else {
             continue;
         };
-        let shared = holdings.clone();
+        let shared = state.clone();
         let put = move || {
             let mut writer = shared.archive.writer();
             // While it is damaged no checkpoint can purge it, so the peer's copy is as new as any.
@@ -78,7 +78,7 @@ async fn replace(holdings: &Arc<Holdings>, key: Key) -> bool {
             }
             Ok::<_, StoreError>(())
         };
-        return holdings.host.threads.bulk(put).await.is_ok();
+        return state.host.threads.bulk(put).await.is_ok();
     }
     false
 }

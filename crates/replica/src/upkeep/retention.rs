@@ -15,13 +15,13 @@ pub async fn enforce(shard: Shard) {
     while leads.wait_for(|leads| *leads).await.is_ok() {
         let mut schedule = Schedule::default();
         while *leads.borrow() {
-            let (view, log, host) = (shard.view(), shard.log.clone(), shard.holdings.host.clone());
+            let (view, log, host) = (shard.view(), shard.log.clone(), shard.state.host.clone());
             if schedule.has_work(&view, log.now()) {
-                let holdings = shard.holdings.clone();
+                let state = shard.state.clone();
                 let round = move || {
                     let cutoff = |age_s| log.cutoff(age_s);
                     schedule.follow(view, log.now());
-                    let commands = schedule.round(&holdings, log.now(), cutoff);
+                    let commands = schedule.round(&state, log.now(), cutoff);
                     (schedule, commands)
                 };
                 let commands;

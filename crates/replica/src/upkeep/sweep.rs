@@ -13,7 +13,7 @@ pub async fn run(shard: Shard) {
             let lists = view.groups.iter().map(|(id, group)| (*id, group.spent_circles(now)));
             Vec::from_iter(lists.filter(|(_, lists)| !lists.is_empty()))
         };
-        for (tenure, lists) in shard.holdings.host.threads.background(search).await {
+        for (tenure, lists) in shard.state.host.threads.background(search).await {
             for circles in lists {
                 // A follower's refill starts again if a circle that it was told to fetch is gone.
                 let is_done = !shard.log.awaits_refill()

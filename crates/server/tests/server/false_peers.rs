@@ -8,7 +8,7 @@ use guildhall_host::{Random, Route};
 use guildhall_protocol::{
     Frame, Handoff, HandoffOutcome, Hint, Policy, Record, Request, Slots, Succession, Tag, hash,
 };
-use guildhall_server::peers::{Heard, PeerFrame, PeerRequest, Run, TenureId, Then};
+use guildhall_server::peers::{Heard, NextStep, PeerFrame, PeerRequest, Run, TenureId};
 use guildhall_testhost::SeededRandom;
 
 use crate::harness::*;
@@ -16,7 +16,7 @@ use crate::harness::*;
 /// A group whose history takes two requests, and a target that accepts every offer and says each
 /// time that it holds nothing. `answer` gets the start of each request. Also counts their bytes.
 async fn false_target(
-    answer: fn(Option<u64>, Then) -> Option<PeerFrame>,
+    answer: fn(Option<u64>, NextStep) -> Option<PeerFrame>,
 ) -> (Scene, Hint, Arc<AtomicUsize>) {
     let scene = Scene::new(Policy::Full).await;
     scene.repeat(scene.stream, &"x".repeat(20_000), 30).await;
@@ -55,7 +55,7 @@ fn a_target_that_keeps_losing_its_copy_is_given_up_on_and_the_members_are_told()
 fn a_target_that_is_never_ready_pauses_writes_once() {
     run(async {
         let (scene, hint, _) =
-            false_target(|_, then| matches!(then, Then::Wait).then_some(PeerFrame::Yes)).await;
+            false_target(|_, then| matches!(then, NextStep::Wait).then_some(PeerFrame::Yes)).await;
         let (handed, pause) = tokio::join!(scene.owner.hand_off(&hint), async {
             within(seconds(5), "a freeze", || scene.first.is_in_phase("frozen")).await;
             within(seconds(60), "an abort", || !scene.first.is_in_phase("")).await
@@ -69,11 +69,11 @@ fn a_target_that_is_never_ready_pauses_writes_once() {
 fn a_target_that_was_ready_is_sent_nothing_but_the_seals() {
     run(async {
         let (scene, hint, bytes) = false_target(|_, then| match then {
-            Then::Wait => Some(PeerFrame::Yes),
-            Then::Ready(heads) => {
+            NextStep::Wait => Some(PeerFrame::Yes),
+            NextStep::Ready(heads) => {
                 Some(PeerFrame::Ready { heads, signature: key_of("tenure").sign_digest(&heads) })
             }
-            Then::Activate(_) => Some(PeerFrame::No),
+            NextStep::Activate(_) => Some(PeerFrame::No),
         })
         .await;
         tokio::select! {
@@ -110,7 +110,7 @@ fn a_fork_of_the_chain_does_not_make_a_target_drop_a_ready_copy() {
         let heads = hash(Tag::Server, &("heads", wire.group, vec![commits.last().unwrap().id()]));
         let runs = vec![(Run { stream: scene.stream, born: 0, start: 0, slots }, None)];
         let tenure = TenureId::current(&chain).next();
-        let copy = PeerRequest::Copy { tenure, attempt: 1, runs, then: Then::Ready(heads) };
+        let copy = PeerRequest::Copy { tenure, attempt: 1, runs, then: NextStep::Ready(heads) };
         wire.raw(at, Route::Server, offer.to_bytes()).await;
         let ready = Heard::from_prefixed(&wire.raw(at, Route::Server, copy.to_bytes()).await);
         assert!(matches!(ready, Some(Heard::Peer(PeerFrame::Ready { .. }))));

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use guildhall_client::Direction;
 use guildhall_host::Route;
 use guildhall_protocol::{Frame, Operation, Policy, Problem, Refusal, TailMode, decode};
-use guildhall_server::peers::{PeerRequest, TenureId, Then};
+use guildhall_server::peers::{NextStep, PeerRequest, TenureId};
 
 use crate::harness::*;
 
@@ -114,7 +114,8 @@ fn a_source_may_have_only_so_many_pieces_of_a_copy_under_way() {
         wire.raw(at, Route::Server, offer.to_bytes()).await;
         target.each(|node| node.set_disk_delay(ms(50), ms(50)));
         let tenure = TenureId::current(&chain).next();
-        let piece = PeerRequest::Copy { tenure, attempt: 1, runs: Vec::new(), then: Then::Wait };
+        let piece =
+            PeerRequest::Copy { tenure, attempt: 1, runs: Vec::new(), then: NextStep::Wait };
         let is_refused = async |_| {
             let frame = wire.raw(at, Route::Server, piece.to_bytes()).await;
             decode(&frame[4..]).is_ok_and(|frame| is_busy(&frame))

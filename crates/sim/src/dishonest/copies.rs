@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use guildhall_host::{Call, Net, Route};
 use guildhall_protocol::{Content, GroupId, PublicKey, Setting, Signature, Slot, StreamId};
-use guildhall_server::peers::{Heard, PeerFrame, PeerRequest, Run, TenureId, Then};
+use guildhall_server::peers::{Heard, NextStep, PeerFrame, PeerRequest, Run, TenureId};
 
 use super::{Liar, Move, Role, forgery};
 use crate::Rule;
@@ -71,7 +71,7 @@ pub fn role_of_receiver(request: &PeerRequest) -> Role {
 pub fn answer_strands(request: &PeerRequest, lie: &[u8]) -> bool {
     let Some(Heard::Peer(frame)) = Heard::from_prefixed(lie) else { return false };
     match request {
-        PeerRequest::Copy { then: Then::Activate(_), .. } | PeerRequest::Fate { .. } => true,
+        PeerRequest::Copy { then: NextStep::Activate(_), .. } | PeerRequest::Fate { .. } => true,
         PeerRequest::Offer { .. } => matches!(frame, PeerFrame::Yes),
         _ => false,
     }
@@ -140,16 +140,16 @@ impl Liar {
         let held = self.memory().copies.streams.get(&(tenure, attempt)).cloned();
         let (held, dice) = (held.unwrap_or_default(), &self.stage().dice);
         match then {
-            Then::Wait => {}
-            Then::Ready(_) => {
+            NextStep::Wait => {}
+            NextStep::Ready(_) => {
                 let Some((made, run)) = self.false_run(tenure, &held) else {
                     return self.keep_runs((tenure, attempt), runs.iter().map(|(run, _)| run));
                 };
                 self.count(made, Role::Source);
-                let answer = self.ask(net, piece(run, Then::Wait)).await;
+                let answer = self.ask(net, piece(run, NextStep::Wait)).await;
                 self.judge_import(made, PublicKey(call.server), tenure, answer);
             }
-            Then::Activate(_) => {
+            NextStep::Activate(_) => {
                 self.memory().copies.released.insert(tenure);
                 let is_trying = self.tries(Move::WrongStep);
                 // Meanwhile users who have not heard of the release send it more entries.
@@ -158,7 +158,7 @@ impl Liar {
                     let Some(run) = self.waiting_entry(tenure.group, seal, &held) else { continue };
                     self.count(Move::WrongStep, Role::Source);
                     let wrong =
-                        dice.pick(&[Then::Ready(guildhall_protocol::Hash::ZERO), then.clone()]);
+                        dice.pick(&[NextStep::Ready(guildhall_protocol::Hash::ZERO), then.clone()]);
                     self.ask(net, piece(run, wrong)).await;
                 }
             }

@@ -7,7 +7,7 @@ use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{Chain, Entry, Facts, Owed, ReplayError, Slot, Slots, Time, Tip, decode};
 
 use super::{Memo, Stream, entry_hash, note_purge};
-use crate::history::links::{Link, Links};
+use crate::history::links::{BlockLink, Links};
 use crate::history::{BLOCK_SLOTS, Block};
 
 /// Why recorded slots cannot be appended.
@@ -69,7 +69,7 @@ impl Stream {
         &mut self,
         chain: &Chain,
         block: Block,
-        link: &Link,
+        link: &BlockLink,
         now: Time,
         mut read: impl FnMut(&mut Owed, u64, &[u8]) -> Result<(Option<Facts>, Slot), ImportError>,
     ) -> Result<(), ImportError> {

@@ -80,7 +80,7 @@ pub enum RestoreError {
     #[error(transparent)]
     Read(#[from] ReadError),
     #[error(transparent)]
-    Link(#[from] LinkFault),
+    BlockLink(#[from] LinkFault),
 }
 
 impl Stream {

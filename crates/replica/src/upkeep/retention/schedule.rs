@@ -10,7 +10,7 @@ use guildhall_protocol::{StreamId, Time};
 use imbl::OrdMap;
 
 use super::search::{Oldest, first_message, last_before};
-use crate::holdings::Holdings;
+use crate::shard_state::ShardState;
 
 /// A message may stay a tenth longer than the setting, up to this, so that purges come in batches.
 const GRACE_S_MAX: u32 = 60;
@@ -57,7 +57,7 @@ impl Schedule {
     pub fn follow(&mut self, view: Arc<View>, now: Time) {
         let (before, none) = (std::mem::replace(&mut self.view, view.clone()), OrdMap::new());
         for (tenure, old, new) in diff(&before.groups, &view.groups) {
-            let is_open = |group: &&Arc<Group>| group.charge.takes_writes();
+            let is_open = |group: &&Arc<Group>| group.tenure.takes_writes();
             let [old, new] =
                 [old, new].map(|group| group.filter(is_open).map_or(&none, |it| &it.streams));
             for (name, _, stream) in diff(old, new) {
@@ -116,7 +116,7 @@ impl Schedule {
     /// the latest time that is so many seconds ago.
     pub fn round(
         &mut self,
-        holdings: &Holdings,
+        state: &ShardState,
         now: Time,
         cutoff: impl Fn(u32) -> Option<Time>,
     ) -> Vec<Command> {
@@ -126,7 +126,7 @@ impl Schedule {
             let Some(watch) = self.watches.get_mut(&id) else { continue };
             watch.is_due = false;
             let stream = &view.groups[&id.0].streams[&id.1];
-            let looked = look(holdings, id, stream, &mut watch.oldest, &cutoff);
+            let looked = look(state, id, stream, &mut watch.oldest, &cutoff);
             let goes_on = looked.is_ok() && watch.oldest.time.is_none();
             commands.extend(looked.ok().flatten());
             self.plan(id, Some(stream), now.saturating_add((!goes_on).into()));
@@ -138,13 +138,13 @@ impl Schedule {
 
 /// Moves `oldest` on, and returns the purge that is due, if one is.
 fn look(
-    holdings: &Holdings,
+    state: &ShardState,
     (tenure, name): Id,
     stream: &Stream,
     oldest: &mut Oldest,
     cutoff: impl Fn(u32) -> Option<Time>,
 ) -> Result<Option<Command>, ReadError> {
-    let reader = Reader::new(stream, &holdings.archive, Reach::Bulk);
+    let reader = Reader::new(stream, &state.archive, Reach::Bulk);
     *oldest = first_message(&reader, oldest.position..stream.size())?;
     let is_overdue = |retention_s| {
         let cutoff = cutoff(retention_s)?;
@@ -154,7 +154,7 @@ fn look(
         return Ok(None);
     };
     let (last, cited) = last_before(&reader, oldest.position..stream.size(), cutoff)?;
-    let salt = holdings.host.random.bytes();
+    let salt = state.host.random.bytes();
     Ok(Some(Command::Expire { tenure, stream: name, before: last + 1, cited, salt }))
 }
 
@@ -169,7 +169,7 @@ mod tests {
 
     fn round(rig: &Rig, schedule: &mut Schedule) -> Vec<Command> {
         schedule.follow(rig.view(), rig.now);
-        schedule.round(&rig.holdings, rig.now, |age_s| Some(rig.now - age_s))
+        schedule.round(&rig.state, rig.now, |age_s| Some(rig.now - age_s))
     }
 
     #[test]

@@ -10,7 +10,7 @@ use guildhall_protocol::{
     encode,
 };
 use guildhall_server::peers::{
-    Heard, PeerFrame, PeerRequest, REPLICA_TAG, ReplicaRequest, Run, TenureId, Then,
+    Heard, NextStep, PeerFrame, PeerRequest, REPLICA_TAG, ReplicaRequest, Run, TenureId,
 };
 use parking_lot::Mutex;
 
@@ -107,7 +107,7 @@ impl Peers {
         };
         let settled = PeerRequest::Settled { tenure }.to_bytes();
         let to_target =
-            [self.offer(), copy(3, Then::Ready(Hash::ZERO)), copy(65, Then::Wait), settled];
+            [self.offer(), copy(3, NextStep::Ready(Hash::ZERO)), copy(65, NextStep::Wait), settled];
         let to_authority = [
             home.backfill(stream, self.member.id, 5),
             home.changes(1, [guildhall_trunk::Change::AddReader(self.member.id)]),

@@ -11,7 +11,7 @@ use guildhall_protocol::{
     Order, Problem, PublicKey, Refusal, Relayed, Request, SecretKey, Signed, StreamId, Submit,
     TailMode, Time, Verdict, Want, Window, decode, encode_versioned,
 };
-use guildhall_server::peers::{PeerRequest, TenureId, Then};
+use guildhall_server::peers::{NextStep, PeerRequest, TenureId};
 use guildhall_trunk::{Change, Down, Up};
 
 use super::{Duration, Site, timeout};
@@ -155,7 +155,7 @@ impl Wire {
         let (attempt, records) = (1, chain.records().to_vec());
         let steps = [self.id(), self.id().next()].into_iter().flat_map(|tenure| {
             [
-                PeerRequest::Copy { tenure, attempt, runs: Vec::new(), then: Then::Wait },
+                PeerRequest::Copy { tenure, attempt, runs: Vec::new(), then: NextStep::Wait },
                 PeerRequest::Settled { tenure },
                 PeerRequest::Fate { tenure, attempt },
             ]

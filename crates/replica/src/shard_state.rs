@@ -28,7 +28,7 @@ pub struct Comparison {
 }
 
 /// See the module.
-pub struct Holdings {
+pub struct ShardState {
     pub host: Host,
     pub config: Arc<Config>,
     pub archive: Archive,
@@ -48,7 +48,7 @@ pub struct Holdings {
     next_page_beat: Mutex<Instant>,
 }
 
-impl Holdings {
+impl ShardState {
     pub fn new(
         host: Host,
         config: Arc<Config>,
@@ -117,8 +117,8 @@ impl Holdings {
     ) -> Result<T, ReadError> {
         match read(&self.archive, Reach::Memory) {
             Err(ReadError::NotInMemory) => {
-                let holdings = self.clone();
-                self.host.threads.read(move || read(&holdings.archive, Reach::Disk)).await
+                let state = self.clone();
+                self.host.threads.read(move || read(&state.archive, Reach::Disk)).await
             }
             result => result,
         }
@@ -129,8 +129,8 @@ impl Holdings {
         self: &Arc<Self>,
         read: impl FnOnce(&Archive, Reach) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, ReadError> {
-        let holdings = self.clone();
-        self.host.threads.bulk(move || read(&holdings.archive, Reach::Bulk)).await
+        let state = self.clone();
+        self.host.threads.bulk(move || read(&state.archive, Reach::Bulk)).await
     }
 
     /// Runs `read` on the history lane's threads, which give way to all other work.
@@ -138,8 +138,8 @@ impl Holdings {
         self: &Arc<Self>,
         read: impl FnOnce(&Archive, Reach) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, ReadError> {
-        let holdings = self.clone();
-        self.host.threads.history(async move { read(&holdings.archive, Reach::Bulk) }).await
+        let state = self.clone();
+        self.host.threads.history(async move { read(&state.archive, Reach::Bulk) }).await
     }
 }
 
@@ -158,7 +158,7 @@ fn wake_tails(hubs: &Hubs<TenureId>, fanout: &Fanout, view: &View, changes: &Cha
         last = last.filter(|(last, _)| last == id).or_else(|| Some((*id, hubs.get(id))));
         last.iter().flat_map(|(_, hub)| hub).for_each(|hub| hub.stir(*stream));
     }
-    let ended = |id: &&TenureId| !view.groups.get(*id).is_some_and(|group| group.charge.governs());
+    let ended = |id: &&TenureId| !view.groups.get(*id).is_some_and(|group| group.tenure.governs());
     let ended = changes.phases.iter().filter(ended);
     ended.filter_map(|id| hubs.get(id)).for_each(|hub| hub.stir_all());
 }

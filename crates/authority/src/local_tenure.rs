@@ -4,28 +4,28 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use guildhall_flow::WAIT_LIMIT;
-use guildhall_machine::{Charge, Command, Outcome, Phase, TenureId, Write, Written};
+use guildhall_machine::{Command, Outcome, Phase, TenureId, TenureState, Write, Written};
 use guildhall_protocol::{
     Ask, Content, Frame, HandoffOutcome, Hash, Head, Problem, Refusal, Signed, Statement, Verdict,
 };
-use guildhall_replica::{Answer, Early, Replica, Shard};
+use guildhall_replica::{Answer, Replica, Reply, Shard};
 
 use crate::{Authority, Cut};
 
 /// A tenure that this server may hold.
 #[derive(Clone)]
-pub struct Seat {
+pub struct LocalTenure {
     pub authority: Arc<Authority>,
     pub id: TenureId,
 }
 
 impl Authority {
-    pub(crate) fn seat(self: &Arc<Self>, id: TenureId) -> Seat {
-        Seat { authority: self.clone(), id }
+    pub(crate) fn tenure(self: &Arc<Self>, id: TenureId) -> LocalTenure {
+        LocalTenure { authority: self.clone(), id }
     }
 }
 
-impl Seat {
+impl LocalTenure {
     /// Counts requests of users or homes that have reached it. Each entry of a write is one.
     pub fn reached_by(self, requests: usize) -> Self {
         metrics::counter!("guildhall_authority_requests_total").increment(requests as u64);
@@ -39,7 +39,7 @@ impl Seat {
     /// Ends the request with the missing part of the chain, if the tenure is known to be over.
     pub fn redirect(&self) -> Answer<()> {
         #[cfg(feature = "planted")]
-        if self.glance().is_some_and(|cut| cut.group.charge.serves_released()) {
+        if self.glance().is_some_and(|cut| cut.group.tenure.serves_released()) {
             return Ok(());
         }
         self.replica().chain_after(self.id).map_or(Ok(()), |part| Err(Frame::Chain(part).into()))
@@ -57,25 +57,25 @@ impl Seat {
     }
 
     /// The local view once it is `fit`. `None` if this replica does not hold the tenure.
-    async fn glance_when(&self, fit: fn(&Charge) -> bool) -> Answer<Option<Cut>> {
+    async fn glance_when(&self, fit: fn(&TenureState) -> bool) -> Answer<Option<Cut>> {
         let mut waiting = None;
         loop {
             // A copy that is not ready must look like none, or anyone could time it.
             let is_copying =
-                |cut: &Cut| cut.group.charge.incoming().is_some_and(|copy| copy.ready.is_none());
+                |cut: &Cut| cut.group.tenure.incoming().is_some_and(|copy| copy.ready.is_none());
             let cut = self.glance().filter(|cut| !is_copying(cut));
             self.redirect()?;
             match cut {
-                Some(cut) if matches!(cut.group.charge.phase, Phase::Halted(_)) => {
+                Some(cut) if matches!(cut.group.tenure.phase, Phase::Halted(_)) => {
                     return Err(Problem::Stopped.into());
                 }
-                Some(cut) if !fit(&cut.group.charge) => {}
+                Some(cut) if !fit(&cut.group.tenure) => {}
                 cut => return Ok(cut),
             }
             // Subscribing is followed by one more look, so that no change slips between them.
             let Some((phases, until)) = &mut waiting else {
                 let until = tokio::time::Instant::now() + WAIT_LIMIT;
-                waiting = Some((self.shard().holdings.phases.subscribe(), until));
+                waiting = Some((self.shard().state.phases.subscribe(), until));
                 continue;
             };
             let _ = tokio::time::timeout_at(*until, phases.changed())
@@ -93,12 +93,14 @@ impl Seat {
 
     /// As [`Self::current`], for a caller who has just heard from a quorum.
     async fn cut(&self) -> Answer<ConfirmedCut> {
-        Ok(ConfirmedCut(self.glance_when(Charge::governs).await?.ok_or(Problem::UnknownGroup)?))
+        Ok(ConfirmedCut(
+            self.glance_when(TenureState::governs).await?.ok_or(Problem::UnknownGroup)?,
+        ))
     }
 
     /// The local view, or a current one if this replica does not hold the tenure yet.
     pub async fn recent(&self) -> Answer<Cut> {
-        match self.glance_when(Charge::governs).await? {
+        match self.glance_when(TenureState::governs).await? {
             Some(cut) => Ok(cut),
             None => Ok(self.current().await?.0),
         }
@@ -114,7 +116,7 @@ impl Seat {
         let salt = self.replica().host.random.bytes();
         let command = Command::Write { tenure: self.id, writes, salt }.encode();
         loop {
-            self.glance_when(Charge::takes_writes).await?.ok_or(Problem::UnknownGroup)?;
+            self.glance_when(TenureState::takes_writes).await?.ok_or(Problem::UnknownGroup)?;
             if let Outcome::Written(written) = self.shard().log.propose(command.clone()).await? {
                 return Ok((self.cut().await?, written));
             }
@@ -180,7 +182,7 @@ impl ConfirmedCut {
         heads: Vec<Head>,
         verdicts: Vec<Verdict>,
     ) -> Signed<Statement> {
-        let (id, key) = (self.group.id(), &self.group.charge.key);
+        let (id, key) = (self.group.id(), &self.group.tenure.key);
         key.sign(Statement {
             group: id.group,
             tenure: id.number,
@@ -192,16 +194,16 @@ impl ConfirmedCut {
     }
 
     /// The signed end of a request that gets nothing else.
-    pub fn verdict(&self, request: Hash, verdict: Verdict) -> Early {
+    pub fn verdict(&self, request: Hash, verdict: Verdict) -> Reply {
         Frame::Verdicts(self.sign(Some(request), Vec::new(), vec![verdict])).into()
     }
 
-    pub fn refuse(&self, request: Hash, refusal: Refusal) -> Early {
+    pub fn refuse(&self, request: Hash, refusal: Refusal) -> Reply {
         self.verdict(request, Verdict::Refused(refusal))
     }
 
     /// The one answer that needs no confirmation: an abort that any view shows is final.
-    pub fn aborted(cut: Cut, request: Hash, outcome: HandoffOutcome) -> Early {
+    pub fn aborted(cut: Cut, request: Hash, outcome: HandoffOutcome) -> Reply {
         Self(cut).verdict(request, Verdict::Handoff(outcome))
     }
 }
