@@ -92,6 +92,12 @@ export class Replica {
     return read().catch(() => null);
   }
 
+  /** The most memory that its process has held. */
+  peakMiB(): number {
+    const status = readFileSync(`/proc/${this.child?.pid}/status`, "utf8");
+    return Number(/VmHWM:\s*(\d+)/.exec(status)?.[1]) >> 10;
+  }
+
   files(): string[] {
     const entries = readdirSync(this.data, { recursive: true, withFileTypes: true });
     return entries.filter((entry) => entry.isFile()).map((file) => join(file.parentPath, file.name));

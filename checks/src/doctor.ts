@@ -53,6 +53,22 @@ export const DOCTORS: Record<RuleName, Doctor> = {
   aFormerAuthorityIsPowerless(facts) {
     mistrial(facts, "a circle made later", "read");
   },
+  powerCutsLoseNothing(facts) {
+    mistrial(facts, "an untidy end of all three logs", "commits are lost");
+  },
+  greedHoldsUpNobody(facts) {
+    some(only(facts, "greed")[0]).peakMiB = 2048;
+  },
+  upgradesKeepEverything(facts) {
+    some(only(facts, "kept")[0]).after.splice(7, 1);
+  },
+  oldRightsStayAsTheyWere(facts) {
+    mistrial(facts, "a banned moderator's old link", "exit 0");
+  },
+  strangersLearnOfNoStream(facts, { streams }) {
+    some(only(facts, "write").find(({ stream, refusal }) => !streams.has(stream) && refusal === "NoAccess")).refusal =
+      "NotMember";
+  },
   lootIsItsMembersOwn(facts, { streams }) {
     // The creation of a circle that it did get commits of, which lies below every member's floor.
     const loot = some(only(facts, "loot").find(({ runs }) => streams.get(runs[0]?.stream ?? "")?.isCircle));

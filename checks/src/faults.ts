@@ -1,6 +1,8 @@
 // Faults that the promises cover: a server loses at most one disk, and is well again before its next fault.
 
-import { cp, readFile, rm, writeFile } from "node:fs/promises";
+import { randomBytes } from "node:crypto";
+import { appendFile, cp, readFile, rm, writeFile } from "node:fs/promises";
+import { dirname } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseHint } from "guildhall";
 import type { Replica, Server } from "./cluster.js";
@@ -41,6 +43,30 @@ async function damage(replica: Replica, dice: Dice): Promise<void> {
   const at = dice.below(used);
   bytes.writeUInt8(bytes.readUInt8(at) ^ 1, at);
   await writeFile(file, dice.below(2) === 0 ? bytes : bytes.subarray(0, at));
+}
+
+const PAGE_BYTES = 4096;
+
+/** What a power cut may leave after the last byte that was synced. */
+export const TEARS = {
+  "a hole, and then other bytes": (log: Buffer) =>
+    Buffer.concat([Buffer.alloc(PAGE_BYTES - (log.length % PAGE_BYTES)), randomBytes(1000)]),
+  "other bytes": () => randomBytes(1000),
+  zeros: () => Buffer.alloc(3 * PAGE_BYTES),
+  "a hole, and then old records": (log: Buffer) => Buffer.concat([Buffer.alloc(100), log.subarray(-2000)]),
+};
+
+export async function tear(
+  replica: Replica,
+  dice: Dice,
+  name = dice.pick(Object.keys(TEARS) as (keyof typeof TEARS)[]),
+) {
+  const logs = replica
+    .files()
+    .filter((file) => file.endsWith(".wal"))
+    .sort();
+  const newest = new Map(logs.map((file) => [dirname(file), file]));
+  for (const file of newest.values()) await appendFile(file, TEARS[name](await readFile(file)));
 }
 
 /** The newest commits are left on one paused replica, while the other two could form a quorum without them. */
@@ -90,6 +116,7 @@ const FAULTS = {
   },
   async blackout(_, { replicas }, dice) {
     await Promise.all(replicas.map((replica) => replica.stop()));
+    for (const replica of dice.below(2) === 0 ? replicas : []) await tear(replica, dice);
     await dice.pause(500);
     for (const replica of replicas) replica.start();
   },
@@ -108,6 +135,8 @@ export class Saboteur {
     private readonly dice: Dice,
     private readonly note: Note,
     private readonly until: number,
+    /** Brief faults leave the load more time. */
+    private readonly kinds: "all" | "brief" = "all",
   ) {}
 
   /** Gives every replica an old disk to be rolled back to. */
@@ -130,9 +159,10 @@ export class Saboteur {
   /** Rounds alternate between a fault on each server, and handoffs during which one side is struck. The groups start on the servers in turn. */
   async harass(servers: readonly [Server, Server], groups: readonly Owned[]): Promise<void> {
     const decks = servers.map((): FaultName[] => []);
+    const isAllowed = (name: FaultName) => this.kinds === "all" || !["stall", "starve"].includes(name);
     const draw = (side: number) => {
       const deck = decks[side] ?? [];
-      if (deck.length === 0) deck.push(...this.dice.shuffled(Object.keys(FAULTS) as FaultName[]));
+      if (deck.length === 0) deck.push(...this.dice.shuffled((Object.keys(FAULTS) as FaultName[]).filter(isAllowed)));
       return deck.pop() as FaultName;
     };
     const governed = groups.map((owned, at) => ({ ...owned, side: at % 2 }));
@@ -150,7 +180,10 @@ export class Saboteur {
       if (waits) await this.dice.pause(60);
       const occasion = underWay > 0 ? " in a handoff" : "";
       const side = this.dice.below(2);
-      const name = this.dice.below(2) === 0 ? draw(side) : this.dice.pick<FaultName>(["stall", "blackout", "starve"]);
+      const name =
+        this.dice.below(2) === 0
+          ? draw(side)
+          : this.dice.pick((["stall", "blackout", "starve"] as const).filter(isAllowed));
       await Promise.all([this.strike(name, servers[side] as Server, occasion), ...handoffs]);
       await this.dice.pause(1000);
     }

@@ -74,9 +74,9 @@ for (const home of [orders.home, orders.home, orders.first, undefined, undefined
   members.push(member);
 }
 const besieger = orders.dishonest && (await Besieger.of(orders.dishonest, world, orders.seed));
-const lodgers = besieger
-  ? [0, 1, 2].map(() => new User(world, { home: besieger.liar.hint, spotCheckAfterMs: 2000 }))
-  : [];
+const lodgerKeys = besieger ? [0, 1, 2].map(() => new SecretKey()) : [];
+const lodgers = lodgerKeys.map((key) => new User(world, { key, home: besieger?.liar.hint, spotCheckAfterMs: 2000 }));
+const twins = lodgerKeys.map((key) => new User(world, { key }));
 for (const lodger of lodgers) await lodger.client.register(lodger.id.slice(0, 12));
 members.push(...lodgers);
 besieger?.beginLying(new Dice(`${orders.seed} lies`));
@@ -110,7 +110,12 @@ const lives = [
       ...(besieger && lodgers.includes(user) ? besieger.lodgerHabits(user, dice) : []),
     ]),
   ),
-  ...(besieger ? [live(owner, "spy", 80, (dice) => besieger.spyHabits(owner, [owner.id, ...ids], dice))] : []),
+  ...(besieger
+    ? [
+        live(owner, "spy", 80, (dice) => besieger.spyHabits(owner, [owner.id, ...ids], dice)),
+        live(owner, "host", 60, (dice) => besieger.hostHabits(owner, twins, dice)),
+      ]
+    : []),
   // Each asks one replica only, so that a stale replica cannot hide behind a quicker one.
   ...witnesses.map((user, at) => live(user, `witness ${at}`, 600, () => [[1, () => user.snapshot()]])),
   live(owner, "newcomers", 3000, (dice) => [[1, () => visit(dice.pick([world.link, scarceLink]))]]),

@@ -76,7 +76,7 @@ const PLANS: Record<string, (root: string, record: string) => Promise<void>> = {
 function passes(record: string): boolean {
   const rules = RULES_OF[basename(record, ".jsonl")];
   if (!rules) throw new RangeError("a record must keep the name of its part");
-  return report(readRecord(record), rules);
+  return report(readRecord(record), rules, values.story !== undefined);
 }
 
 if (values.record) process.exit(passes(values.record) ? 0 : 1);

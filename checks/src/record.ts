@@ -97,7 +97,9 @@ interface EdgeKinds {
       | "secret"
       | "prying"
       | "replay"
-      | "former";
+      | "former"
+      | "cut"
+      | "upgrade";
     setting: string;
     outcome: string;
   };
@@ -115,6 +117,8 @@ interface DishonestKinds {
     error: string | null;
     truth: string[];
   };
+  /** What one greedy act came to, the slowest write of anyone else meanwhile, and the replicas' memory so far. */
+  greed: { what: string; outcome: string; worstMs: number; peakMiB: number };
   lie: { what: string };
   /** One frame that an honest server sent to a dishonest one. */
   loot: {
@@ -163,6 +167,8 @@ interface Kinds extends LargeKinds, EdgeKinds, DishonestKinds {
     authority: string;
     nowS: number;
   };
+  /** What the older build printed, and what this one does. */
+  kept: { what: string; before: string[]; after: string[] };
   disk: { server: string; replica: number; marks: string[] };
   fault: { what: string; start: number; end: number };
   /** A failed verification, a crash, a failed audit, or a server that did not come back. */

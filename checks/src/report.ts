@@ -21,22 +21,29 @@ function verdictOnceDoctored(name: RuleName, model: Model): string {
 }
 
 /** Prints what happened and each rule's verdict. A rule passes only if it also fails on its doctored record. */
-export function report(facts: readonly Fact[], names: readonly RuleName[]): boolean {
+export function report(facts: readonly Fact[], names: readonly RuleName[], isPartial = false): boolean {
   const slots = only(facts, "history").flatMap((history) => history.slots);
-  console.log(`Faults: ${tally(only(facts, "fault").map(({ what }) => what))}`);
-  console.log(`Commits: ${tally(slots.map(({ entry }) => entry?.deed.kind ?? "withheld"))}`);
-  console.log(`Refusals: ${tally(only(facts, "write").flatMap(({ refusal }) => refusal ?? []))}`);
-  console.log(`Problems: ${tally(only(facts, "problem").map(({ problem }) => problem))}`);
-  console.log(`Lies: ${tally(only(facts, "lie").map(({ what }) => what))}`);
-  console.log(`Record: ${tally(facts.map(({ kind }) => kind))}\n`);
+  const tallies = {
+    Faults: only(facts, "fault").map(({ what }) => what),
+    Commits: slots.map(({ entry }) => entry?.deed.kind ?? "withheld"),
+    Refusals: only(facts, "write").flatMap(({ refusal }) => refusal ?? []),
+    Problems: only(facts, "problem").map(({ problem }) => problem),
+    Lies: only(facts, "lie").map(({ what }) => what),
+    Record: facts.map(({ kind }) => kind),
+  };
+  for (const [title, words] of Object.entries(tallies)) if (words.length > 0) console.log(`${title}: ${tally(words)}`);
+  for (const { what, worstMs, peakMiB } of only(facts, "greed"))
+    console.log(`Greed, ${what}: others waited ${Math.round(worstMs)} ms at most; ${peakMiB} MiB`);
+  console.log();
   const model = new Model(facts);
   let passed = true;
   for (const name of names) {
     const { cases, failures } = judge(name, model);
+    if (isPartial && cases === 0) continue;
     const verdict = failures.length > 0 ? `FAILED ${failures.length}` : verdictOnceDoctored(name, model);
     console.log(`${name.padEnd(28)} ${`${cases}`.padStart(7)} cases  ${verdict}`);
     for (const failure of failures.slice(0, 3)) console.log(`    ${JSON.stringify(failure).slice(0, 900)}`);
-    passed &&= verdict === "ok";
+    passed &&= verdict === "ok" || (isPartial && verdict.startsWith("UNTRIED"));
   }
   return passed;
 }

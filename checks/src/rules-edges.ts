@@ -1,4 +1,4 @@
-// The rules for the stories in edges.ts.
+// The rules for the stories in edges.ts and upgrade.ts.
 
 import type { Rule } from "./model.js";
 import { only } from "./record.js";
@@ -12,6 +12,23 @@ export function outcomes(story: string, promised: Record<string, readonly string
       if (fact.story === story) expect(promised[fact.setting]?.includes(fact.outcome), fact);
   };
 }
+
+export const UPGRADE_RULES = {
+  /** A history may have grown since. */
+  upgradesKeepEverything({ facts }, expect) {
+    for (const { what, before, after } of only(facts, "kept")) {
+      const lost = before.find((row, at) => row !== after[at]);
+      expect(!lost && (after.length === before.length || /hall|study/.test(what)), { what, lost });
+    }
+  },
+  oldRightsStayAsTheyWere: outcomes("upgrade", {
+    "a banned moderator's old link": ["exit 4"],
+    "a banned member's old profile": ["exit 6"],
+    "an outsider's old profile": ["exit 2"],
+    "an old cursor": ["exit 0"],
+    "an old link": ["exit 0"],
+  }),
+} satisfies Record<string, Rule>;
 
 export const EDGE_RULES = {
   busyMeansNothingWasDone({ facts }, expect) {

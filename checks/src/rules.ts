@@ -4,7 +4,7 @@ import { isDeepStrictEqual as equal } from "node:util";
 import { DISHONEST_RULES, SIEGE_RULES } from "./dishonest/rules.js";
 import { BY_TENURE, covers, entryName, type Model, type Rule, refusal, type State } from "./model.js";
 import { type Fact, only, type Slot } from "./record.js";
-import { EDGE_RULES } from "./rules-edges.js";
+import { EDGE_RULES, UPGRADE_RULES } from "./rules-edges.js";
 import { LARGE_RULES } from "./rules-large.js";
 import { OPENING_RULES, TAIL_RULES } from "./rules-sessions.js";
 
@@ -250,6 +250,23 @@ const secret = {
         );
     }
   },
+  /** `NotMember` must follow from the author alone, or it would tell a hidden circle from an absent one. */
+  strangersLearnOfNoStream({ facts, streams, firstSent }, expect) {
+    const halls = new Map(only(facts, "snapshot").map(({ user, group }) => [user, streams.get(group)]));
+    for (const write of only(facts, "write")) {
+      if (!write.refusal || write.deed.kind === "Join") continue;
+      // A repeat may be given the refusal of its first copy.
+      const span = { start: firstSent.get(entryName(write))?.start ?? write.start, end: write.end };
+      const isMember = write.refusal !== "NotMember";
+      const states = halls.get(write.user)?.during(isMember ? span : write);
+      if (states)
+        expect(
+          states.some(({ roster }) => roster.has(write.user) === isMember),
+          write,
+        );
+    }
+    for (const read of only(facts, "refusedRead")) expect(read.refusal === "NoAccess", read);
+  },
   circlesLeaveNoTrace({ streams, firstSent }, expect) {
     // The command line and the join call send these, and their salts are not noted.
     const unnoted = ["Create", "Invite", "Join"];
@@ -339,6 +356,7 @@ export const RULES = {
   ...EDGE_RULES,
   ...DISHONEST_RULES,
   ...SIEGE_RULES,
+  ...UPGRADE_RULES,
 };
 export type RuleName = keyof typeof RULES;
 
@@ -357,7 +375,7 @@ export const RULES_OF: Record<string, RuleName[]> = {
     "removalsAreTrue",
     "skimsMissNoMessage",
   ],
-  upgrade: [...names(LARGE_RULES), "noGroupIsStopped", "noLiesOrCrashes"],
+  upgrade: [...names(UPGRADE_RULES), "noLiesOrCrashes"],
 };
 
 export function judge(name: RuleName, model: Model): { cases: number; failures: unknown[] } {

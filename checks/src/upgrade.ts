@@ -1,18 +1,25 @@
-// An older build writes a large group, and is killed during a handoff. Today's build opens its disks.
+// An older build writes a group through its own command line, and is killed during a handoff. Today's opens its disks.
 
-import { statSync } from "node:fs";
+import { readFileSync } from "node:fs";
 import { rm } from "node:fs/promises";
-import { join, relative } from "node:path";
+import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { SecretKey } from "guildhall";
 import { type Replica, restartAll, type Server, startServer } from "./cluster.js";
 import type { Dice } from "./dice.js";
+import { inTurns } from "./dishonest/stage.js";
 import { Founder } from "./founder.js";
-import { LargeGroup } from "./large.js";
 import { noteEveryLie } from "./observe.js";
 import { must, run, useProgram } from "./program.js";
 import { type Note, now } from "./record.js";
+import { newMark } from "./user.js";
 
 const SETTLE_LIMIT_MS = 45_000;
+const MESSAGES = 1500;
+/** So that a copy lasts long enough to be cut off. */
+const PADDING = " ".repeat(24_000);
+
+type Line = Record<string, string>;
 
 async function settle(replicas: readonly Replica[]): Promise<void> {
   for (const limit = now() + SETTLE_LIMIT_MS; now() < limit; await sleep(100)) {
@@ -29,56 +36,88 @@ async function copied(replica: Replica, least: number, limitMs: number): Promise
   }
 }
 
-function filesOf(replica: Replica): string {
-  const sizes = replica.files().map((file) => [relative(replica.data, file), statSync(file).size >> 10] as const);
-  return sizes.flatMap(([name, size]) => (size > 0 ? `${name} ${size}` : [])).join(", ");
-}
-
 export async function upgrade(root: string, note: Note, dice: Dice, older: string): Promise<void> {
   noteEveryLie(note);
   useProgram(older);
   const [ember, frost] = [await startServer(root, "ember", 3, note), await startServer(root, "frost", 3, note)];
+  const hearth = await startServer(root, "hearth", 1, note);
   const replicas = [...ember.replicas, ...frost.replicas];
+  const words = (user: string, ...rest: string[]) => ["--json", "--profile", join(root, user), ...rest];
+  const by = async (user: string, ...rest: string[]): Promise<Line[]> =>
+    (await must(...words(user, ...rest))).split("\n").flatMap((line) => (line ? JSON.parse(line) : []));
+  const keyOf = (user: string) => new SecretKey(readFileSync(join(root, user, "user.key"), "utf8")).public;
   const founder = await Founder.found(join(root, "owner"), frost.hint);
-  const order = ({ hint }: Server) => ["--profile", founder.profile, "handoff", founder.id, hint];
-  const large = new LargeGroup(founder, dice, note);
-  await large.build(200);
+  const { id: group, link } = founder;
+  const [study, order] = [`${group}/study`, ({ hint }: Server) => words("owner", "handoff", group, hint)];
+
+  await by("owner", "circle", "create", group, "study");
+  const users = ["lodger", "direct", "outsider", "banned"];
+  await by("lodger", "register", hearth.hint, "lodger");
+  for (const user of users) await by(user, "join", link, "--as", user);
+  for (const user of ["lodger", "direct", "banned"]) await by("owner", "add", study, keyOf(user));
+  await by("owner", "role", group, keyOf("banned"), "moderator");
+  const [{ link: deadLink = "" } = {}] = await by("banned", "invite", "create", group);
+  const chatter = (count: number) =>
+    inTurns(
+      Array.from({ length: count }, () => dice.pick(["owner", "lodger", "direct"])),
+      (user) => by(user, "send", dice.pick([group, study]), newMark() + dice.pick(["", PADDING])),
+    );
+  await chatter(MESSAGES / 2);
+  await by("owner", "ban", group, keyOf("banned"));
+  await by("owner", "purge", study, "10-100");
   await must(...order(ember));
   await settle(replicas);
-  for (let left = 200; left > 0; left--) await large.grow(48);
-  await large.export();
-  await large.roster();
+  await chatter(MESSAGES / 2);
+  const [regretted] = await by("lodger", "send", group, newMark());
+  await by("lodger", "retract", group, `${regretted?.position}`);
 
-  let running = true;
-  const writing = (async () => {
-    while (running) await large.grow(2);
-  })();
+  const brief = ({ position, id, kind, author, text }: Line) => `${position} ${id} ${kind} ${author} ${text?.trim()}`;
+  const read = async (user: string) => ({
+    hall: (await by(user, "history", group)).map(brief),
+    study: user === "outsider" ? [] : (await by(user, "history", study)).map(brief),
+    roster: (await by(user, "roster", group)).map(({ user, role, name }) => `${user} ${role} ${name}`),
+    bans: (await by(user, "bans", group)).map(({ user }) => `${user}`),
+  });
+  const readers = ["owner", "lodger", "direct", "outsider"];
+  const before = await inTurns(readers, read);
+  const compare = async (when: string) => {
+    for (const [at, after] of (await inTurns(readers, read)).entries())
+      for (const [what, rows] of Object.entries(before[at] ?? {}))
+        note({
+          kind: "kept",
+          what: `${readers[at]}'s ${what}, ${when}`,
+          before: rows,
+          after: after[what as keyof typeof after],
+        });
+    for (const place of [group, study]) await by("owner", "audit", place);
+  };
+
   const start = now();
   const cutOff = run(...order(frost));
   const target = frost.replicas[0] as Replica;
-  // The group has some 97,000 commits.
-  await copied(target, 5000 + dice.below(85_000), SETTLE_LIMIT_MS);
-  const unsettled = await target.unsettled();
+  const had = await copied(target, 1 + dice.below(MESSAGES / 2), SETTLE_LIMIT_MS);
   // The target starts alone, so what it holds can only have come from the older build's disks.
   await Promise.all([
     ...ember.replicas.map((replica) => replica.stop()),
-    restartAll(frost.replicas, () => {
-      console.log(`The target's files at the kill, in KiB: ${filesOf(target)}`);
-      useProgram();
-    }),
+    restartAll(frost.replicas, () => useProgram()),
   ]);
-  // A replica says that it serves only once it has applied its logs, so there is no wait.
-  const [before, after] = [Number(unsettled[0]?.commits ?? 0), await copied(target, 0, 0)];
-  console.log(`The target had ${before} commits, and ${after} as soon as it served.`);
-  if (after < before) note({ kind: "trouble", what: "the copy shrank" });
-  await restartAll(ember.replicas, () => {});
-  if (before === 0) note({ kind: "trouble", what: "the kill met no copy" });
+  const has = await copied(target, 0, 0);
+  console.log(`The target had ${had} commits, and ${has} as soon as it served.`);
+  if (has < had) note({ kind: "trouble", what: "the copy shrank" });
+  if (had === 0) note({ kind: "trouble", what: "the kill met no copy" });
+  await restartAll([...ember.replicas, ...hearth.replicas], () => {});
   note({ kind: "fault", what: "upgrade in a handoff", start, end: now() });
   await settle(replicas);
   console.log(`The order that was cut off ended with ${(await cutOff).code}.`);
-  running = false;
-  await writing;
-  await large.readEverything();
+  await compare("after the upgrade");
+
+  const trial = async (setting: string, user: string, ...rest: string[]) =>
+    note({ kind: "trial", story: "upgrade", setting, outcome: `exit ${(await run(...words(user, ...rest))).code}` });
+  await trial("a banned moderator's old link", "intruder", "join", deadLink);
+  await trial("a banned member's old profile", "banned", "history", group);
+  await trial("an outsider's old profile", "outsider", "history", study);
+  await trial("an old cursor", "lodger", "tail", group, "--resume", "--no-follow");
+  await chatter(20);
 
   // What came through the upgrade must also be fit to refill a replica, and to be handed on.
   const { current } = await founder.seenBy(founder.key).locate();
@@ -86,9 +125,9 @@ export async function upgrade(root: string, note: Note, dice: Dice, older: strin
   console.log(`The group is at ${holder.name}, in tenure ${current.number}.`);
   const wiped = dice.pick(holder.replicas);
   await restartAll([wiped], () => rm(wiped.data, { recursive: true }));
-  await large.readEverything();
+  await compare("after a refill");
   await must(...order(other));
-  await large.grow(48);
-  await large.readEverything();
-  await Promise.all(replicas.map((replica) => replica.stop()));
+  await compare("after one more handoff");
+  await trial("an old link", "newcomer", "join", link);
+  await Promise.all([...replicas, ...hearth.replicas].map((replica) => replica.stop()));
 }

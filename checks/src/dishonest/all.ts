@@ -9,11 +9,13 @@ import { start, startLoad } from "../processes.js";
 import { must } from "../program.js";
 import { now, recorder } from "../record.js";
 import { formerAuthority } from "./former.js";
+import { greed } from "./greed.js";
 import { LYING_HOME } from "./lying-home.js";
 import { NOSY_HOME } from "./nosy-home.js";
+import { powerCuts } from "./power-cuts.js";
 import type { Orders } from "./story.js";
 
-export const STORIES = { ...LYING_HOME, ...NOSY_HOME, formerAuthority };
+export const STORIES = { ...LYING_HOME, ...NOSY_HOME, formerAuthority, powerCuts, greed };
 export type StoryName = keyof typeof STORIES;
 
 const placeOf = ({ directory, hint }: Server) => ({ directory, hint });
@@ -49,7 +51,7 @@ export async function siege(root: string, record: string, seed: string, seconds:
       return load;
     }),
   );
-  const saboteur = new Saboteur(new Dice(seed), note, now() + seconds * 1000);
+  const saboteur = new Saboteur(new Dice(seed), note, now() + seconds * 1000, "brief");
   await saboteur.prepare([ember, frost]);
   await Promise.all([saboteur.harass([ember, frost], loads), saboteur.harassHome(hearth)]);
   for (const load of loads) load.stop();

@@ -3,7 +3,7 @@
 import { type Hint, parseHint } from "guildhall";
 import { Dice } from "../dice.js";
 import type { Habits } from "../habits.js";
-import type { User, World } from "../user.js";
+import { message, type User, type World } from "../user.js";
 import { Liar } from "./liar.js";
 import { bare, Spy } from "./spy.js";
 import { FALSE_ANSWERS, FALSE_TAILS, STALLED_TAILS, STALLS, type Trick } from "./tricks.js";
@@ -52,6 +52,30 @@ export class Besieger {
     ];
   }
 
+  /** Keeps its users in the circles and out again, however much of their own time its lies take. */
+  hostHabits(owner: User, twins: readonly User[], dice: Dice): Habits {
+    const { group, circles } = this.world;
+    const circle = () => dice.pick(circles.slice(0, -1));
+    const admit = async () => {
+      const [stream, twin] = [circle(), dice.pick(twins)];
+      await owner.write(stream, { kind: "Offer", user: twin.id });
+      await twin.write(stream, { kind: "Accept" });
+    };
+    const comeBack = async () => {
+      const twin = dice.pick(twins);
+      await twin.join(this.world.link);
+      await twin.hangUp();
+      await twin.write(group, { kind: "SetProfile", value: { name: "", home: this.liar.mock.key.public } });
+    };
+    return [
+      [4, admit],
+      [2, comeBack],
+      [1, () => dice.pick(twins).write(group, { kind: "SetProfile", value: { name: "", home: null } })],
+      [2, () => owner.write(circle(), { kind: "Kick", user: dice.pick(twins).id })],
+      [14, () => owner.write(dice.pick(circles), message())],
+    ];
+  }
+
   /** The owner's knowledge stands in for good guesses at tenures and positions. */
   spyHabits(owner: User, users: readonly string[], dice: Dice): Habits {
     const { group, circles, note } = this.world;
@@ -71,7 +95,12 @@ export class Besieger {
       const { requests } = this.liar;
       if (requests.length > 0) await spy.pass(tenure(), bare(dice.pick(requests)));
     };
+    const witness = async (spy: Spy) => {
+      const { statements } = this.liar;
+      if (statements.length > 0) await spy.witness(dice.pick(dice.pick([statements, statements.slice(-3)])));
+    };
     return [
+      [1, anywhere(witness)],
       [2, anywhere((spy) => spy.follow(tenure(), users, near))],
       [8, anywhere(backfill)],
       [6, anywhere(replay)],

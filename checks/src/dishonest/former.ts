@@ -63,7 +63,8 @@ export async function formerAuthority({ root, keep, dice, note }: Stage): Promis
   }
   const pair = async (home: string) => [await libraryLodger(root, home), await shellLodger(root, home)];
   const [informed, guests] = [await pair(liar.hint), await pair(hearth.hint)];
-  for (const lodger of [...informed, ...guests]) await lodger.join(founder.link);
+  const dozers = await pair(liar.hint);
+  for (const lodger of [...informed, ...guests, ...dozers]) await lodger.join(founder.link);
   // This one has the honest home among its hints, and is away for the handoff.
   const sleeper = await lodge(founder, liar.hint);
   const wider = { ...parseLink(founder.link), hints: [parseHint(hearth.hint)] };
@@ -169,5 +170,20 @@ export async function formerAuthority({ root, keep, dice, note }: Stage): Promis
     return "it stays with the old tenure";
   };
   trial("its own user, who was away and has a second source", await wake().catch((error) => `${error}`));
+  // Such a user can be given a receipt in the old tenure. They must be told once they meet the new one.
+  for (const dozer of dozers) {
+    const mark = newMark();
+    await dozer.send(group, group, mark);
+    const isSaved = (await shownIn(heir, group)).some((commit) => commit.endsWith(mark));
+    const learn = async () => {
+      await dozer.join(onlyStale);
+      await dozer.history(group, group);
+      return `${dozer.client} says nothing`;
+    };
+    const told = await learn().catch((error) =>
+      /Forked|exit 5/.test(`${error.name} ${error}`) ? "a fork" : `${error}`,
+    );
+    trial("its own user, who was away and writes first", isSaved ? "saved" : told);
+  }
   await Promise.all([...ash.replicas, ...hearth.replicas].map((replica) => replica.stop()));
 }

@@ -9,6 +9,8 @@ import { type Frame, frameOf, prefixed, Request, requestOf, type Slot, versioned
 
 export type Relayed = (Request & { kind: "ViaHome" })["request"];
 
+export type Shown = (Frame & { kind: "Tail" })["statement"];
+
 function askedIn(request: Relayed): string {
   if (request.kind === "Submit") return "Submit";
   const { operation } = request.ask.value;
@@ -27,6 +29,8 @@ export class Liar {
   hint = "";
   /** Every request that a user sent through it. */
   readonly requests: Relayed[] = [];
+  /** Every statement that it passed on. */
+  readonly statements: Shown[] = [];
   /** By user: the calls on which it played a trick. */
   readonly played = new Map<string, number>();
   /** What it does to a user's next call. With none it is honest. */
@@ -70,6 +74,8 @@ export class Liar {
     const earlier = { own: answers.get(user), others: [...answers].find(([other]) => other !== user)?.[1] };
     const keep = (frame: Frame) => {
       if (["Verdicts", "Snapshot", "Listing"].includes(frame.kind)) answers.set(user, [frame]);
+      if ("statement" in frame || frame.kind === "Verdicts")
+        this.statements.push("value" in frame ? frame.value : frame.statement);
       return withSlots(frame, (slots, stream) => {
         for (const slot of slots) if (slot.kind === "Full") this.kept.set(entryHash(group, stream, slot), slot);
         return slots;

@@ -1,12 +1,13 @@
 // The same acts by a user of the TypeScript client and by one of the command line. Each act starts from stored state.
 
 import { spawn } from "node:child_process";
+import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
-import { Client, type Commit, type Group, parseHint } from "guildhall";
+import { Client, type Commit, type Group, parseHint, parseLink, SecretKey } from "guildhall";
 import { PinnedTransport } from "guildhall/node";
 import { QuickKey } from "../founder.js";
-import { must, owned, program, run } from "../program.js";
+import { owned, program, run } from "../program.js";
 import { marksIn } from "../record.js";
 
 /** A home that says "wait" may use 85% of this. */
@@ -27,6 +28,7 @@ function shownLine({ position, id, kind, text }: Record<string, string>): string
 export interface Lodger {
   readonly client: "TypeScript" | "the command line";
   readonly id: string;
+  readonly key: SecretKey;
   join(link: string): Promise<unknown>;
   /** Gives the receipt's position and id. */
   send(group: string, stream: string, text: string): Promise<string>;
@@ -47,13 +49,17 @@ export async function libraryLodger(_root: string, home: string): Promise<Lodger
   return {
     client: "TypeScript",
     id: key.public,
+    key,
     async join(link) {
-      const { group, session } = await client().join(link, { screen: 2 });
-      session.close();
+      const invite = parseLink(link);
+      const group = saved.has(invite.group) ? open(invite.group) : client().group(invite.group);
+      (await group.join(invite, { screen: 2 })).close();
       saved.set(group.id, group.save());
     },
     async send(group, stream, text) {
-      const { position, id } = await open(group).sendText(stream, text);
+      const opened = open(group);
+      const { position, id } = await opened.sendText(stream, text);
+      saved.set(group, opened.save());
       return `${position} ${id}`;
     },
     async history(group, stream) {
@@ -71,7 +77,7 @@ export async function libraryLodger(_root: string, home: string): Promise<Lodger
       return streams.flatMap(({ state: { head } }) => (head.stream === group ? [] : head.stream)).sort();
     },
     async tail(group, hear, signal) {
-      const session = await open(group).resume({ screen: 0, signal });
+      const session = await open(group).resume({ screen: 4, signal });
       await new Promise<void>((caughtUp) => {
         const listen = async () => {
           for await (const event of session) {
@@ -99,9 +105,11 @@ export async function shellLodger(root: string, home: string): Promise<Lodger> {
   };
   const place = (group: string, stream: string) => (stream === group ? group : `${group}/${stream}`);
   await command("register", home, `shell-${process.pid}-${profiles}-${Math.random()}`);
+  const key = new SecretKey(readFileSync(join(profile, "user.key"), "utf8"));
   return {
     client: "the command line",
-    id: await must("--profile", profile, "key", "show"),
+    id: key.public,
+    key,
     join: (link) => command("join", link),
     async send(group, stream, text) {
       const [receipt] = await command("send", place(group, stream), text);
@@ -112,7 +120,7 @@ export async function shellLodger(root: string, home: string): Promise<Lodger> {
     circles: async (group) => (await command("circle", "list", group)).map((it) => `${it.stream ?? it.circle}`).sort(),
     tail: (group, hear, signal) =>
       new Promise((caughtUp) => {
-        const tail = owned(spawn(program, [...common, "tail", group, "-n", "0"]));
+        const tail = owned(spawn(program, [...common, "tail", group, "-n", "4"]));
         let errors = "";
         signal.addEventListener("abort", () => tail.kill());
         tail.stderr.on("data", (text) => {

@@ -132,16 +132,23 @@ async function tails(stage: Stage, lodge: Lodge, tricks: Record<string, Trick>):
   const truth: string[] = [];
   for (const [stream, size] of sizes)
     for await (const page of owner.pages(stream, size)) truth.push(...page.map(shown));
+  // It comes last, so that the new snapshot which it calls for is all that its one member lacks.
+  const entrant = readers.find(({ victim }) => victim.trick === "tailHidesANewCircle");
+  const late = founder.signCircle();
+  entrant?.got.set(late.stream, []);
+  if (entrant) await founder.commit([late, ...founder.signPlace(late.stream, entrant.victim.lodger.key)]);
+  const withLate = entrant ? [...truth, ...(await shownIn(founder, late.stream))] : [];
   const start = now();
   await Promise.all(
     readers.map(async (reader) => {
       const limit = start + 1000 * TAIL_LIMIT_S[tricks === STALLED_TAILS ? reader.victim.lodger.client : "TypeScript"];
+      const due = reader === entrant ? withLate : truth;
       const got = () => [...reader.got.values()].flat();
-      while (got().length < truth.length && reader.error === null && now() < limit) await sleep(100);
+      while (got().length < due.length && reader.error === null && now() < limit) await sleep(100);
       // A frame that is delivered twice would follow at once.
       await sleep(300);
-      const error = reader.error ?? (got().length < truth.length ? `only ${got().length} commits came` : null);
-      noteOrdeal(reader.victim, { act: "tail", got: got(), error, truth });
+      const error = reader.error ?? (got().length < due.length ? `only ${got().length} commits came` : null);
+      noteOrdeal(reader.victim, { act: "tail", got: got(), error, truth: due });
     }),
   );
   closing.abort();

@@ -5,6 +5,16 @@ import type { Rule, Stream } from "../model.js";
 import { only } from "../record.js";
 import { outcomes } from "../rules-edges.js";
 
+/** Far above what a well server takes on a busy machine, and below what these acts once cost. */
+const [WRITE_MS_MAX, MEMORY_MIB_MAX] = [5000, 512];
+const GREED: Record<string, string> = {
+  "purging the same messages again and again": "all taken",
+  "a restart after that": "withheld",
+  "making circles, and offering each to a victim": "its allowance, the victim is in 0 and makes 1",
+  "leaving them all to make more": "0 more",
+  "trunks of fresh keys that follow made-up streams": "done",
+};
+
 /** The times between which the state after `first..last` can have been the stream's. */
 function span({ notBefore, knownBy }: Stream, first: number, last = first) {
   return { start: notBefore[first] ?? Infinity, end: knownBy[last + 1] ?? Infinity };
@@ -50,13 +60,7 @@ export const DISHONEST_RULES = {
   replaysChangeNothing: outcomes("replay", {
     "every request again": ["0 more commits"],
     "every request again, in the next tenure": ["0 more commits"],
-    // 7 leaves the outcome open, and 6 says that nothing changed.
-    "the home's copy of a failed order": [
-      "exit 6, then it stays",
-      "exit 7, then it stays",
-      "exit 7, then it is handed off",
-    ],
-    "the home's copy of a failed order, which it never got": ["exit 6, then it stays"],
+    "the home's copy of a failed order": ["exit 3, then it stays"],
     "a failed order, after another": ["exit 6, then it stays"],
   }),
   aFormerAuthorityIsPowerless: outcomes("former", {
@@ -68,8 +72,18 @@ export const DISHONEST_RULES = {
     "its own user, who knows of the handoff": ["the true history"],
     "its own newcomer, with a new link": ["the true history"],
     "a refusal by its old key": ["the true history"],
+    "its own user, who was away and writes first": ["saved", "a fork"],
     "its own user, who was away and has a second source": ["it finds the new tenure"],
   }),
+  powerCutsLoseNothing: outcomes("cut", {
+    "an untidy end of all three logs": ["whole"],
+    "one log has lost its acknowledged end": ["whole"],
+    "two logs have lost their acknowledged end": ["whole", "shut"],
+  }),
+  greedHoldsUpNobody({ facts }, expect) {
+    for (const fact of only(facts, "greed"))
+      expect(GREED[fact.what] === fact.outcome && fact.worstMs < WRITE_MS_MAX && fact.peakMiB < MEMORY_MIB_MAX, fact);
+  },
 } satisfies Record<string, Rule>;
 
 export const SIEGE_RULES = {

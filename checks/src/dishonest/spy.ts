@@ -3,7 +3,7 @@
 import { randomBytes } from "node:crypto";
 import type { Note } from "../record.js";
 import { marksIn, now } from "../record.js";
-import type { Relayed } from "./liar.js";
+import type { Relayed, Shown } from "./liar.js";
 import type { Mock } from "./mock.js";
 import { type Batch, type Change, downOf, Request, splitSlots, Up, versioned } from "./wire.js";
 
@@ -17,6 +17,7 @@ export function bare(request: Relayed): Buffer {
 export class Spy {
   /** The marks and the `circles` in all that it was sent. */
   readonly loot = new Set<string>();
+  private serial = 0n;
   private trunk: { id: string; closing: AbortController } | null = null;
 
   constructor(
@@ -35,7 +36,12 @@ export class Spy {
       ...[group, ...this.circles].map((stream): Change => ({ kind: "Follow", stream, from: BigInt(from(stream)) })),
     ];
     const trunk = await this.open();
-    await this.ask({ kind: "Change", trunk, changes: wishes.map((change) => ({ group, tenure, change })) });
+    await this.ask({
+      kind: "Change",
+      trunk,
+      serial: ++this.serial,
+      changes: wishes.map((change) => ({ group, tenure, change })),
+    });
   }
 
   backfill(tenure: number, stream: string, user: string, from: number): Promise<string> {
@@ -54,6 +60,13 @@ export class Spy {
   /** As a client would send it. */
   send(request: Uint8Array): Promise<string> {
     return this.first("client", request);
+  }
+
+  /** Shows the authority a head that it signed, in both ways that stop a group if it has lost that head. */
+  async witness(statement: Shown): Promise<void> {
+    const chain = { skipped: 0, records: [], card: null };
+    await this.send(versioned(Request, { kind: "Witness", group: this.group, chain, statement }));
+    await this.ask({ kind: "Open", trunk: randomBytes(8).toString("hex"), card: null, seen: [statement] });
   }
 
   hangUp(): void {

@@ -220,6 +220,12 @@ export const STALLED_TAILS = {
   tailHidesCircles: eachFrame((frame, _, { group }) =>
     frame.statement.value.heads[0]?.stream === group ? [frame] : [status("Idle")],
   ),
+  tailHidesANewCircle: tailing(async function* (frames, scene) {
+    for await (const frame of frames)
+      if (frame.kind === "Renew") break;
+      else yield frame;
+    yield* idling(frames, scene);
+  }),
   tailStaysBehind: eachFrame((_, last) => [last[3] ?? status("Idle")]),
   tailDrips: tailing((_, scene) => drip(scene)),
   tailIdlesAndChecksWait: tailing(idling, STALLS.saysWaitForEver),

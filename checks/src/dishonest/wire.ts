@@ -39,7 +39,7 @@ export type Change = Infer<typeof Change>;
 /** From a home, on its trunk. */
 export const Up = variants({
   Open: { trunk: fixed(8), card: option(signed(Card)), seen: list(signed(Statement)) },
-  Change: { trunk: fixed(8), changes: list(struct({ group: Hash, tenure: u32, change: Change })) },
+  Change: { trunk: fixed(8), serial: u64, changes: list(struct({ group: Hash, tenure: u32, change: Change })) },
   Ping: {},
   Pass: { tenure: u32, request: bytes, held: list(pair(u64, u64)) },
   Backfill: { group: Hash, tenure: u32, stream: Hash, user: Key, from: u64 },
@@ -52,8 +52,9 @@ export type Batch = Infer<typeof Batch>;
 const Section = struct({
   group: Hash,
   tenure: u32,
-  grants: list(pair(Key, list(struct({ stream: Hash, floor: u64, joined: u64 })))),
+  grants: list(pair(Key, list(struct({ stream: Hash, floor: u64, joined: u64, size: u64 })))),
   batches: list(Batch),
+  skips: list(pair(Hash, u64)),
   successor: option(signed(Card)),
   end: option(variants({ Moved: { value: ChainPart }, Renew: {} })),
 });
