@@ -5,20 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use guildhall_flow::{RETRY_MAX, TIMEOUT_MIN, WAIT_LIMIT, backoff_limit};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::applier::Order;
 use crate::entry::{Ballot, Mark};
 use crate::gate::{Finding, Gate, Standing};
-use crate::raft::{self, Raft};
-use crate::replica::Replica;
-use crate::timing;
+use crate::orders::Order;
+use crate::replica::{Raft, Replica};
 use crate::wire::{Answer, Request};
-
-const ASK_PAUSE_FIRST: Duration = Duration::from_millis(20);
-const ASK_PAUSE_MAX: Duration = Duration::from_millis(500);
-/// Keeps a round that ends at once from spinning.
-const RESTART_PAUSE: Duration = Duration::from_millis(100);
+use crate::{answers, raft, timing};
 
 /// Each round is a start. There is another if the rule calls for one, or entries prove unreadable.
 pub async fn run(replica: Arc<Replica>) {
@@ -27,7 +22,7 @@ pub async fn run(replica: Arc<Replica>) {
             if replica.config.is_alone() {
                 return;
             }
-            if replica.report_damage() {
+            if report_damage(&replica) {
                 // Until two others are whole, the damaged files may be the best there are.
                 ask_both(&replica, |standing| standing.is_own).await;
             }
@@ -49,7 +44,8 @@ pub async fn run(replica: Arc<Replica>) {
         if let Err(error) = take_part(&replica, checkpoint, is_loss).await {
             return replica.fail(format!("Raft has stopped: {error}"));
         }
-        sleep(RESTART_PAUSE).await;
+        // Keeps a round that ends at once from spinning.
+        sleep(TIMEOUT_MIN).await;
     }
 }
 
@@ -59,7 +55,7 @@ async fn pass_gate(replica: &Replica) -> bool {
     let is_loss = loop {
         let is_new = finding == Finding::New;
         ask_both(replica, |standing| !is_new || standing.is_own || standing.last.is_some()).await;
-        let own = replica.own_standing();
+        let own = answers::own_standing(replica);
         let found = replica.state.lock().gate.finding(replica.config.replica, own);
         match &found {
             Finding::Sound => break false,
@@ -91,19 +87,19 @@ async fn pass_gate(replica: &Replica) -> bool {
 
 /// Closes the gate, and asks each peer until it gives an answer that `suffices`.
 async fn ask_both(replica: &Replica, suffices: impl Fn(Standing) -> bool) {
-    let nonce = replica.close_gate();
+    let nonce = close_gate(replica);
     let peers = replica.state.lock().gate.waiting_for();
     let ask = async |peer| {
-        let mut pause = ASK_PAUSE_FIRST;
-        loop {
+        for failures in 1.. {
             if let Ok(Answer::Standing(standing)) =
-                replica.call(peer, Request::Standing, timing::DISK_CALL).await
+                replica.call(peer, Request::Standing, WAIT_LIMIT).await
                 && suffices(standing)
             {
                 return replica.state.lock().gate.hear(peer, nonce, standing);
             }
-            let _ = timeout(pause, replica.peer_started[peer].notified()).await;
-            pause = ASK_PAUSE_MAX.min(pause * 2);
+            let _ =
+                timeout(backoff_limit(failures, RETRY_MAX), replica.peer_started[peer].notified())
+                    .await;
         }
     };
     join_all(peers.into_iter().map(ask)).await;
@@ -132,7 +128,7 @@ async fn take_part(replica: &Arc<Replica>, checkpoint: Mark, is_loss: bool) -> i
         () = catch_up(replica, is_loss) => Ok(()),
     };
     let _no_install = replica.installing.lock().await;
-    replica.close_gate();
+    close_gate(replica);
     let _ = raft.shutdown().await;
     result
 }
@@ -175,27 +171,21 @@ async fn ended(raft: &Raft) -> io::Error {
     fatal.map_or_else(|| io::Error::other("it gave no reason"), io::Error::other)
 }
 
-impl Replica {
-    /// Leaves Raft, forgets all answers and draws a new nonce.
-    fn close_gate(&self) -> u64 {
-        let (nonce, peers) = (u64::from_le_bytes(self.host.random.bytes()), self.config.peers());
-        #[cfg(feature = "planted")]
-        let peers = peers.filter(|_| !crate::planted::has(crate::planted::Fault::SkipStartRule));
-        self.update(|state| (state.gate, state.raft) = (Gate::new(nonce, peers), None));
-        nonce
-    }
+/// Leaves Raft, forgets all answers and draws a new nonce.
+fn close_gate(replica: &Replica) -> u64 {
+    let (nonce, peers) = (u64::from_le_bytes(replica.host.random.bytes()), replica.config.peers());
+    #[cfg(feature = "planted")]
+    let peers = peers.filter(|_| !crate::planted::has(crate::planted::Fault::SkipStartRule));
+    replica.update(|state| (state.gate, state.raft) = (Gate::new(nonce, peers), None));
+    nonce
+}
 
-    /// Returns whether the files are damaged.
-    pub fn report_damage(&self) -> bool {
-        let Some(damage) = self.wal.damage() else { return false };
-        if self.state.lock().damage_found.replace(damage.clone()).as_ref() != Some(&damage) {
-            let log = self.config.number;
-            tracing::warn!(
-                log,
-                damage,
-                "the log will be refilled once both other replicas are whole"
-            );
-        }
-        true
+/// Returns whether the files are damaged.
+pub fn report_damage(replica: &Replica) -> bool {
+    let Some(damage) = replica.wal.damage() else { return false };
+    if replica.state.lock().damage_found.replace(damage.clone()).as_ref() != Some(&damage) {
+        let log = replica.config.number;
+        tracing::warn!(log, damage, "the log will be refilled once both other replicas are whole");
     }
+    true
 }

@@ -21,6 +21,9 @@ const UNSAVED_BYTES_MAX: usize = 128 << 20;
 /// ahead of another a user can seem to be in twice as many as they are.
 const COPIED_CIRCLES_MAX: usize = 4 * CIRCLES_MAX;
 
+/// Incoming copies in one log. A ready one is kept for as long as its source says nothing.
+pub(super) const COPIES_MAX: usize = 1024;
+
 /// Why a copy is refused in its turn.
 #[derive(Debug, thiserror::Error)]
 enum Fault {
@@ -152,6 +155,10 @@ impl View {
         if !later || !is_ours || self.has_activated(id) || !copies.iter().copied().all(may_go) {
             return None;
         }
+        let all_copies = || self.groups.values().filter(|held| held.charge.incoming().is_some());
+        if copies.is_empty() && !self.replays_format1 && all_copies().count() >= COPIES_MAX {
+            return None;
+        }
         let superseded: Vec<_> = copies.iter().map(|(charge, _)| charge.id).collect();
         superseded.into_iter().for_each(|id| self.erase(id, changes));
         self.offers.insert(id.group, (id.number, attempt));
@@ -168,7 +175,7 @@ impl View {
     fn reject(&mut self, failed: Group, fault: Fault, changes: &mut Changes) -> Outcome {
         tracing::warn!(group = %failed.id().group, %fault, "a handoff's copy does not verify");
         #[cfg(feature = "planted")]
-        crate::planted::leak_retries(self, &failed);
+        leak_retries(self, &failed);
         if failed.charge.incoming().is_some_and(|incoming| incoming.ready.is_none()) {
             self.erase(failed.id(), changes);
         }
@@ -305,6 +312,19 @@ impl Group {
                 true
             }
             _ => false,
+        }
+    }
+}
+
+#[cfg(feature = "planted")]
+fn leak_retries(view: &mut View, failed: &Group) {
+    if crate::planted::has(crate::planted::Fault::FailedImportLeavesRetries)
+        && let Some(held) = view.groups.get_mut(&failed.id())
+    {
+        for (id, leaked) in &failed.streams {
+            if let Some(stream) = Arc::make_mut(held).streams.get_mut(id) {
+                Arc::make_mut(stream).take_retries(leaked);
+            }
         }
     }
 }

@@ -51,6 +51,8 @@ pub enum Frame {
     Problem(Problem),
     /// Goes before a slow answer, and fills the silences of a tail.
     Status(Status),
+    /// In a tail, unsigned: the reader's offers are not what this tail last showed them to be.
+    Offers,
 }
 
 impl Frame {
@@ -226,6 +228,8 @@ pub enum Verdict {
     Offers(#[serde(deserialize_with = "bounded::list::<OFFERS_MAX, _, _>")] Vec<Offer>),
     /// The answer to [`crate::Operation::Homes`], those with the most members first.
     Homes(#[serde(deserialize_with = "bounded::list::<LINK_HOMES_MAX, _, _>")] Vec<Hint>),
+    /// The attempt that an order to hand off must name: the one under way, or else the next.
+    Attempt(u64),
 }
 
 /// A place in a circle, which the member can accept or decline.

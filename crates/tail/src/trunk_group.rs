@@ -54,7 +54,7 @@ impl TrunkGroup {
             Change::AddReader(user) => self.subscriber.add_reader(user),
             Change::RemoveReader(user) => {
                 self.subscriber.remove_reader(user);
-                self.set_access(user, &Access { tenure: 0, grants: Vec::new() });
+                self.set_access(user, &Access { tenure: 0, grants: Vec::new(), offers: None });
             }
             Change::Follow { stream, from } => {
                 let size = self.subscriber.hub.source.size(stream);
@@ -153,7 +153,7 @@ impl TrunkGroup {
             let access = access.or_else(|| self.subscriber.hub.source.access(user, self.home));
             let Some(access) = access.filter(|it| it.tenure == section.tenure) else {
                 // A grant that cannot be made anew may have ended.
-                self.set_access(user, &Access { tenure: 0, grants: Vec::new() });
+                self.set_access(user, &Access { tenure: 0, grants: Vec::new(), offers: None });
                 continue;
             };
             self.set_access(user, &access);
@@ -161,6 +161,10 @@ impl TrunkGroup {
                 self.subscriber.remove_reader(user);
             }
             *room = room.saturating_sub(ITEM_BYTES * (1 + access.grants.len()));
+            match access.offers {
+                Some(offers) => section.offers.insert(user, offers),
+                None => section.offers.remove(&user),
+            };
             section.grants.push((user, access.grants));
         }
         false

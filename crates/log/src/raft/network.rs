@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use futures::future::{BoxFuture, ready};
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
+use guildhall_flow::WAIT_LIMIT;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -17,10 +18,9 @@ use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use tokio::time::{Instant, timeout};
 
 use super::{SnapshotData, Types};
-use crate::calls::CallError;
 use crate::entry::{Position, count_through};
-use crate::replica::Replica;
-use crate::timing::{DISK_CALL, SHORT_CALL};
+use crate::replica::{CallError, Follower, Replica};
+use crate::timing::SHORT_CALL;
 use crate::wire::{Answer, Append, Purpose, Request};
 
 /// So that new entries and news of a commit need not wait for the last request's round trip.
@@ -28,7 +28,7 @@ const REQUESTS_IN_FLIGHT_MAX: usize = 3;
 
 pub struct Network(pub Arc<Replica>);
 
-pub struct Link {
+pub struct PeerClient {
     replica: Arc<Replica>,
     peer: usize,
     is_for_heartbeats: bool,
@@ -36,15 +36,15 @@ pub struct Link {
 }
 
 impl RaftNetworkFactory<Types> for Network {
-    type Network = Link;
+    type Network = PeerClient;
 
-    async fn new_client(&mut self, peer: u64, _: &EmptyNode) -> Link {
+    async fn new_client(&mut self, peer: u64, _: &EmptyNode) -> PeerClient {
         let (replica, peer) = (self.0.clone(), peer as usize);
-        Link { replica, peer, is_for_heartbeats: false, in_flight: AtomicUsize::new(0) }
+        PeerClient { replica, peer, is_for_heartbeats: false, in_flight: AtomicUsize::new(0) }
     }
 
-    async fn new_heartbeat_client(&mut self, peer: u64, node: &EmptyNode) -> Link {
-        Link { is_for_heartbeats: true, ..self.new_client(peer, node).await }
+    async fn new_heartbeat_client(&mut self, peer: u64, node: &EmptyNode) -> PeerClient {
+        PeerClient { is_for_heartbeats: true, ..self.new_client(peer, node).await }
     }
 }
 
@@ -54,7 +54,7 @@ impl From<CallError> for RPCError<Types> {
     }
 }
 
-impl Link {
+impl PeerClient {
     async fn replicate(
         &self,
         request: AppendEntriesRequest<Types>,
@@ -93,9 +93,9 @@ impl Link {
             purpose,
         };
         let (ballot, sent_at) = (append.ballot, Instant::now());
-        let limit = if self.is_for_heartbeats { SHORT_CALL } else { DISK_CALL };
+        let limit = if self.is_for_heartbeats { SHORT_CALL } else { WAIT_LIMIT };
         let answer = replica.call(*peer, Request::Append(append), limit).await?;
-        let note = |note: &dyn Fn(&mut super::Follower)| {
+        let note = |note: &dyn Fn(&mut Follower)| {
             let is_current = replica.state.lock().ballot == ballot;
             if is_current {
                 note(&mut replica.state.lock().followers[*peer]);
@@ -113,7 +113,7 @@ impl Link {
                 note(&|follower| follower.acknowledged(count_through(last), would_lead));
                 // Step 6 of the start rule. openraft would commit on the two followers' word alone.
                 let own_sync = replica.wal.until(|held| held.synced >= last);
-                timeout(DISK_CALL, own_sync).await.map_err(|_| CallError::OwnDisk)?;
+                timeout(WAIT_LIMIT, own_sync).await.map_err(|_| CallError::OwnDisk)?;
                 Ok(Ok(last.map(Into::into)))
             }
             _ => Err(CallError::Unfitting),
@@ -131,7 +131,7 @@ impl Link {
             handed_by: request.leadership_transfer_from.map(Into::into),
             is_trial,
         };
-        let limit = if is_trial { SHORT_CALL } else { DISK_CALL };
+        let limit = if is_trial { SHORT_CALL } else { WAIT_LIMIT };
         match self.replica.call(self.peer, request, limit).await? {
             Answer::Vote { ballot, last, granted } => {
                 Ok(VoteResponse::new(VoteOf::<Types>::from(ballot), last.map(Into::into), granted))
@@ -143,7 +143,7 @@ impl Link {
 
 type Results<'a> = BoxStream<'a, Result<AppendResult<Types>, RPCError<Types>>>;
 
-impl RaftNetworkV2<Types> for Link {
+impl RaftNetworkV2<Types> for PeerClient {
     type SnapshotData = SnapshotData;
 
     async fn append_entries(

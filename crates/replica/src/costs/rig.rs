@@ -10,7 +10,7 @@ use guildhall_machine::{Command, Known, Outcome, TenureId, View, Write, Written}
 use guildhall_protocol::limits::ENTRIES_MAX;
 use guildhall_protocol::{
     Addressed, Chain, Charter, Content, Entry, Genesis, InviteTerms, Policy, Positions, Profile,
-    PublicKey, RECORD_VERSION, Signature, Slot, StreamId, Time,
+    PublicKey, RECORD_VERSION, Refusal, Signature, Slot, StreamId, Time,
 };
 use guildhall_store::PackStore;
 use guildhall_testhost::World;
@@ -77,7 +77,7 @@ fn open(directory: &TempDir, runtime: &Runtime) -> (Machine, Arc<Holdings>) {
         archive,
         view,
     ));
-    holdings.erase().unwrap();
+    holdings.checkpoints.erase(&holdings.archive).unwrap();
     (Machine::new(holdings.clone(), mark), holdings)
 }
 
@@ -163,6 +163,20 @@ impl Rig {
         assert!(self.send(entries).iter().all(|it| matches!(it, Written::Refused(_))));
     }
 
+    /// Why one entry is refused, if it is.
+    pub fn refusal(
+        &mut self,
+        id: StreamId,
+        author: PublicKey,
+        content: Content,
+    ) -> Option<Refusal> {
+        let entry = self.entry(author, content);
+        match self.send(vec![(id, entry)])[0] {
+            Written::Refused(refusal) => Some(refusal),
+            _ => None,
+        }
+    }
+
     fn commit(&mut self, entries: Vec<(StreamId, Entry)>) {
         let all = self.send(entries);
         assert!(all.iter().all(|it| matches!(it, Written::New(_))), "{all:?}");
@@ -208,7 +222,7 @@ impl Rig {
         saved.unwrap();
         self.machine.checkpoint_saved();
         self.note_files();
-        self.holdings.erase().unwrap();
+        self.holdings.checkpoints.erase(&self.holdings.archive).unwrap();
         self.note_files();
         self.holdings.archive.store.tidy().unwrap();
         self.note_files();
