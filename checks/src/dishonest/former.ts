@@ -184,6 +184,7 @@ export async function formerAuthority({ root, keep, dice, note }: Stage): Promis
       /Forked|exit 5/.test(`${error.name} ${error}`) ? "a fork" : `${error}`,
     );
     trial("its own user, who was away and writes first", isSaved ? "saved" : told);
+    await served("the same user, from then on", dozer, onlyStale);
   }
   await Promise.all([...ash.replicas, ...hearth.replicas].map((replica) => replica.stop()));
 }

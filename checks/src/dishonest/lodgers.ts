@@ -53,8 +53,7 @@ export async function libraryLodger(_root: string, home: string): Promise<Lodger
     async join(link) {
       const invite = parseLink(link);
       const group = saved.has(invite.group) ? open(invite.group) : client().group(invite.group);
-      (await group.join(invite, { screen: 2 })).close();
-      saved.set(group.id, group.save());
+      (await group.join(invite, { screen: 2 }).finally(() => saved.set(group.id, group.save()))).close();
     },
     async send(group, stream, text) {
       const opened = open(group);
@@ -64,7 +63,12 @@ export async function libraryLodger(_root: string, home: string): Promise<Lodger
     },
     async history(group, stream) {
       const commits: string[] = [];
-      for await (const page of open(group).pages(stream)) commits.push(...page.map(shown));
+      const opened = open(group);
+      try {
+        for await (const page of opened.pages(stream)) commits.push(...page.map(shown));
+      } finally {
+        saved.set(group, opened.save());
+      }
       return commits;
     },
     async roster(group) {

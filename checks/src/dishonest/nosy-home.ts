@@ -14,7 +14,7 @@ import { Liar } from "./liar.js";
 import { bare, Spy } from "./spy.js";
 import type { Stage } from "./stage.js";
 import { STALLS } from "./tricks.js";
-import { Request, versioned } from "./wire.js";
+import { frameOf, Request, versioned } from "./wire.js";
 
 /** Several of a trunk's flushes. */
 export const FLUSHED_MS = 500;
@@ -181,7 +181,7 @@ async function orders({ root, den, dice, note }: Stage): Promise<void> {
   const [held, passed] = [await Founder.found(profile, source.hint), await Founder.found(profile, source.hint)];
   await Promise.all(target.replicas.map((replica) => replica.stop()));
   const spy = new Spy(liar.mock, parseHint(source.hint).addresses[0] ?? "", held.id, []);
-  const sign = async (founder: Founder) => {
+  const sign = async (founder: Founder, attempt: bigint | null) => {
     const { key, id: group } = founder;
     const previous = hash.record((await founder.seenBy(key).locate()).records.at(-1) as never);
     const order = key.signed(hash.order, {
@@ -191,7 +191,7 @@ async function orders({ root, den, dice, note }: Stage): Promise<void> {
       tenure: 1,
       server: parseHint(target.hint).server,
     });
-    const operation = { kind: "HandOff", order, target: parseHint(target.hint) } as const;
+    const operation = { kind: "HandOff", order, target: parseHint(target.hint), attempt } as const;
     const [nonce, expires] = [randomBytes(16).toString("hex"), Math.floor(Date.now() / 1000) + 120];
     const ask = key.signed(hash.ask, {
       group,
@@ -206,7 +206,10 @@ async function orders({ root, den, dice, note }: Stage): Promise<void> {
   };
   // The command line turns to its home while the authority is silent.
   liar.trickFor = (_, asked) => (asked === "HandOff" ? STALLS.saysWaitForEver : undefined);
-  const first = await sign(passed);
+  const numbered = frameOf(Buffer.from(await spy.pass(0, await sign(passed, null)), "hex"));
+  const [verdict] = numbered.kind === "Verdicts" ? numbered.value.value.verdicts : [];
+  if (verdict?.kind !== "Attempt") throw new Error("the authority named no attempt");
+  const first = await sign(passed, verdict.value);
   const ordering = run("--profile", profile, "handoff", held.id, target.hint);
   for (let left = 100; left > 0 && !(await source.replicas[0]?.isInHandoff()); left--) await sleep(50);
   void spy.pass(0, first);

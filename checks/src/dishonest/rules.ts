@@ -73,6 +73,7 @@ export const DISHONEST_RULES = {
     "its own newcomer, with a new link": ["the true history"],
     "a refusal by its old key": ["the true history"],
     "its own user, who was away and writes first": ["saved", "a fork"],
+    "the same user, from then on": ["the true history"],
     "its own user, who was away and has a second source": ["it finds the new tenure"],
   }),
   powerCutsLoseNothing: outcomes("cut", {

@@ -53,6 +53,7 @@ const Section = struct({
   group: Hash,
   tenure: u32,
   grants: list(pair(Key, list(struct({ stream: Hash, floor: u64, joined: u64, size: u64 })))),
+  offers: list(pair(Key, Hash)),
   batches: list(Batch),
   skips: list(pair(Hash, u64)),
   successor: option(signed(Card)),
