@@ -35,7 +35,7 @@ pub struct View {
 #[derive(Debug, Default)]
 pub struct Changes {
     pub streams: BTreeSet<(TenureId, StreamId)>,
-    /// Members who have entered a stream, or may have named another home.
+    /// Members who have entered a stream, may have named another home, or have other offers.
     pub readers: Vec<(TenureId, PublicKey)>,
     /// Tenures that changed phase or went away.
     pub phases: BTreeSet<TenureId>,
@@ -56,7 +56,7 @@ impl View {
         phase: Phase,
         changes: &mut Changes,
     ) -> Option<Outcome> {
-        Arc::make_mut(&mut self.group_mut(id)?.charge).phase = phase;
+        Arc::make_mut(&mut self.group_mut(id)?.tenure).phase = phase;
         changes.phases.insert(id);
         Some(Outcome::Done)
     }
