@@ -41,14 +41,12 @@ pub struct Charge {
     /// The attempt that brought this copy here.
     pub arrival: u64,
     /// While incoming, it ends with the tenure before. Once released, with the one after.
-    #[serde(with = "super::directory::stored_chain")]
+    #[serde(with = "crate::stored_chain")]
     pub chain: Arc<Chain>,
     pub key: SecretKey,
     pub phase: Phase,
     /// The latest attempt to hand the group on.
     pub attempt: u64,
-    /// The digest of the request that began it.
-    pub requested_by: Option<Hash>,
     /// Why that attempt was aborted, if it was.
     pub aborted: Option<HandoffOutcome>,
     pub refusals: Refusals,
@@ -98,6 +96,12 @@ pub enum Halt {
 }
 
 impl Charge {
+    #[cfg(feature = "planted")]
+    pub fn serves_released(&self) -> bool {
+        crate::planted::has(crate::planted::Fault::ServeAfterRelease)
+            && matches!(self.phase, Phase::Released { .. })
+    }
+
     pub fn new(
         id: TenureId,
         arrival: u64,
@@ -112,7 +116,6 @@ impl Charge {
             key,
             phase,
             attempt: 0,
-            requested_by: None,
             aborted: None,
             refusals: Refusals::default(),
         }
@@ -127,7 +130,7 @@ impl Charge {
     /// Whether this is the group's authority, which may sign heads as current.
     pub fn governs(&self) -> bool {
         #[cfg(feature = "planted")]
-        if crate::planted::serves_released(self) {
+        if self.serves_released() {
             return true;
         }
         matches!(self.phase, Phase::Serving | Phase::Copying(_) | Phase::Frozen(_))
