@@ -31,10 +31,25 @@ A queue of requests cannot help when the handshakes alone fill the cores. Of thr
 
 Waiters are held, not closed: a closed caller tries the next replica at once, and a held one costs a socket.
 
+On real processes the target was not shown. Three replicas had one core each, on 32 cores whose load average was 70 to 80, with 12 s of
+direct joins and a deadline of 5 s. Each row is one run. All but the first are void: the generator ran out of its 20,000 sockets and fell
+9 to 19 s behind, which counts in the commits' times too. They show only that joins do not fall to zero.
+
+| Offered a second | Finished a second | Commits a second, of 200 | Their p99 |
+|---|---|---|---|
+| 600 | 590 | 208 | 67 ms |
+| 1,800 | 988, at 8 requests each | 180 | 6 s |
+| 2,500 | 582 | 179 | 6.5 s |
+| 9,000 | 545 | 175 | 15 s |
+
 ## Quiet connections
 
 The transport pinged any silent connection with an open call, every second between servers and every 10 s from a user. It now pings
 that early only while a reply has not begun. A new call still finds a dead peer as soon as before.
+
+The command line's `tail`, idle in 51 streams through a home, moved 10,464 bytes of TLS in 42 segments in 224 s, by the kernel's counters.
+That held two spot checks and one call to a second source. With 52 bytes of headers a segment it is 4.9 MB a day, where it was 307. The
+idle trunk took 135 segments, nearly all for its own ping.
 
 Connect limits stretch only on round trips that were completed. Stretching them on timeouts was rejected: after a long partition the one
 shared attempt would sit in the kernel's backoff for half a minute.
