@@ -37,15 +37,17 @@ function mistrial(facts: Fact[], setting: string, outcome = "served"): void {
 
 export const DOCTORS: Record<RuleName, Doctor> = {
   nothingFalseIsAccepted(facts) {
-    const { got } = some(only(facts, "ordeal").find(({ act, error }) => act === "history" && error === null));
-    const at = got.findIndex((commit) => commit.endsWith("withheld"));
-    got[at] = some(got[at]).replace("withheld", "mark-0000000000000000");
+    const { got } = some(only(facts, "ordeal").find(({ act, error }) => ["history", "tail"].includes(act) && !error));
+    got.splice(1, 1);
   },
   usersGetAroundALyingHome(facts) {
     some(only(facts, "ordeal")[0]).error = "Unreachable";
   },
   aHomeReadsOnlyAsItsMembers(facts) {
     mistrial(facts, "past a kick", "read");
+  },
+  aHomeUsesUpNoUsersShare(facts) {
+    mistrial(facts, "a page, direct", "Unreachable");
   },
   replaysChangeNothing(facts) {
     mistrial(facts, "every request again", "1 more commits");

@@ -98,6 +98,7 @@ interface EdgeKinds {
       | "prying"
       | "replay"
       | "former"
+      | "smother"
       | "cut"
       | "upgrade";
     setting: string;

@@ -13,9 +13,11 @@ import { greed } from "./greed.js";
 import { LYING_HOME } from "./lying-home.js";
 import { NOSY_HOME } from "./nosy-home.js";
 import { powerCuts } from "./power-cuts.js";
+import { smothering } from "./smothering.js";
+import { staleHome } from "./stale-home.js";
 import type { Orders } from "./story.js";
 
-export const STORIES = { ...LYING_HOME, ...NOSY_HOME, formerAuthority, powerCuts, greed };
+export const STORIES = { ...LYING_HOME, ...NOSY_HOME, smothering, formerAuthority, staleHome, powerCuts, greed };
 export type StoryName = keyof typeof STORIES;
 
 const placeOf = ({ directory, hint }: Server) => ({ directory, hint });

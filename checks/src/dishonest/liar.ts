@@ -31,7 +31,7 @@ export class Liar {
   readonly requests: Relayed[] = [];
   /** Every statement that it passed on. */
   readonly statements: Shown[] = [];
-  /** By user: the calls on which it played a trick. */
+  /** By user: how often it sent something other than the next true frame. */
   readonly played = new Map<string, number>();
   /** What it does to a user's next call. With none it is honest. */
   trickFor: (user: string, asked: string) => Trick | undefined = () => undefined;
@@ -81,13 +81,21 @@ export class Liar {
         return slots;
       });
     };
+    const unsent: Buffer[] = [];
     async function* truth() {
-      for await (const frame of passed()) yield keep(frameOf(frame));
+      for await (const frame of passed()) {
+        unsent.push(prefixed(frame));
+        yield keep(frameOf(frame));
+      }
     }
+    const count = () => this.played.set(user, (this.played.get(user) ?? 0) + 1);
     const trick = this.trickFor(user, asked);
-    if (trick) this.played.set(user, (this.played.get(user) ?? 0) + 1);
     const { kept, signer, dice } = this;
-    for await (const part of trick?.({ truth, asked, group, earlier, kept, signer, dice, signal }) ?? truth())
-      yield part instanceof Uint8Array ? part : prefixed(part);
+    for await (const part of trick?.({ truth, asked, group, earlier, kept, signer, dice, signal }) ?? truth()) {
+      const bytes = part instanceof Uint8Array ? part : prefixed(part);
+      if (!unsent.shift()?.equals(bytes)) count();
+      yield bytes;
+    }
+    if (unsent.length > 0) count();
   }
 }

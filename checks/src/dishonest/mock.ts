@@ -47,7 +47,11 @@ export class Mock {
   private readonly tls: { key: string; cert: string };
   private readonly sessions = new Map<string, http2.ClientHttp2Session>();
 
-  constructor(readonly key: SecretKey) {
+  /** A deaf one grants no window, so every answer to it stays with its sender. */
+  constructor(
+    readonly key: SecretKey,
+    private readonly isDeaf = false,
+  ) {
     this.tls = certify(key.exportSeed());
   }
 
@@ -91,7 +95,12 @@ export class Mock {
     if (!address.startsWith(`${LOOPBACK}:`)) throw new RangeError(`${address} is not on loopback`);
     const held = this.sessions.get(address);
     if (held && !held.destroyed && !held.closed) return held;
-    const options = { ...this.tls, servername: "server.live.invalid", rejectUnauthorized: false };
+    const options = {
+      ...this.tls,
+      servername: "server.live.invalid",
+      rejectUnauthorized: false,
+      settings: this.isDeaf ? { initialWindowSize: 0 } : {},
+    };
     const session = http2.connect(`https://${address}`, options).on("error", () => {});
     this.sessions.set(address, session);
     return session;

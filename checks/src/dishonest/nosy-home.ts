@@ -19,6 +19,9 @@ import { frameOf, Request, versioned } from "./wire.js";
 /** Several of a trunk's flushes. */
 export const FLUSHED_MS = 500;
 
+/** The promised 310 s, and a little more. */
+const CIRCLE_ERASED_MS = 320_000;
+
 export async function say(founder: Founder, stream: string): Promise<string> {
   const content = message();
   await founder.commit([founder.sign(content, stream)]);
@@ -141,7 +144,11 @@ async function replays({ root, keep, den, dice, note }: Stage): Promise<void> {
   await founder.commit([second]);
   await talker.group.write(second.stream, { kind: "Accept" }).catch(() => {});
   const gone = await lodge(founder, liar.hint);
+  (await gone.group.join(parseLink(founder.link))).close();
   await gone.group.write(founder.id, { kind: "Leave" });
+  await founder.commit([founder.sign({ kind: "Ban", user: gone.id })]);
+  await gone.group.join(parseLink(founder.link)).catch(() => {});
+  await founder.commit([founder.sign({ kind: "Unban", user: gone.id })]);
   await founder.commit([
     ...founder.signPlace(creation.stream, talker.key),
     founder.sign({ kind: "Offer", user: talker.id }, second.stream),
@@ -170,6 +177,30 @@ async function replays({ root, keep, den, dice, note }: Stage): Promise<void> {
   await trial("every request again", 0);
   await must("--profile", founder.profile, "handoff", founder.id, "--renew");
   await trial("every request again, in the next tenure", 1);
+}
+
+/** The authority has erased a circle and forgotten its entries. The home has not. */
+async function lateReplays({ root, keep, den, dice, note }: Stage): Promise<void> {
+  const [liar, founder] = [await Liar.before(den, dice), await Founder.found(join(root, "owner-late"), keep.hint)];
+  const { key, group } = await lodge(founder, liar.hint);
+  const profile = { name: "", home: null };
+  const creation = founder.sign({ kind: "Create", name: "gone", history: "Full", profile }, founder.id, key, 290);
+  await group.submit([creation]);
+  await group.sendText(creation.stream, "soon gone");
+  await group.snapshot();
+  await group.write(creation.stream, { kind: "Leave" });
+  await sleep(CIRCLE_ERASED_MS);
+  const size = async () => {
+    const { streams } = await founder.seenBy(key).snapshot();
+    return streams.reduce((sum, { state }) => sum + state.head.position + 1n, 0n);
+  };
+  const trial = (setting: string, outcome: string) => note({ kind: "trial", story: "replay", setting, outcome });
+  const before = await size();
+  const spies = parseHint(keep.hint).addresses.map((address) => new Spy(liar.mock, address, founder.id, []));
+  for (const spy of spies) for (const request of liar.requests) await spy.pass(0, bare(request));
+  trial("every request again, once its circle is erased", `${(await size()) - before} more commits`);
+  for (const spy of spies) for (const statement of liar.statements) await spy.witness(statement);
+  trial("every signed head, once its circle is erased", await size().then(() => "served", String));
 }
 
 /** The owner is told that a handoff failed, and changes their mind. The home still has a copy of the order. */
@@ -243,4 +274,4 @@ function isOrder(request: Liar["requests"][number]): boolean {
   return request.kind === "Ask" && request.ask.value.operation.kind === "HandOff";
 }
 
-export const NOSY_HOME = { prying, replays, orders };
+export const NOSY_HOME = { prying, replays, orders, lateReplays };
