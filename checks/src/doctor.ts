@@ -50,10 +50,10 @@ export const DOCTORS: Record<RuleName, Doctor> = {
     mistrial(facts, "a page, direct", "Unreachable");
   },
   replaysChangeNothing(facts) {
-    mistrial(facts, "every request again", "1 more commits");
+    some(only(facts, "trial").find(({ story }) => story === "replay")).outcome = "1 more commits";
   },
   aFormerAuthorityIsPowerless(facts) {
-    mistrial(facts, "a circle made later", "read");
+    some(only(facts, "trial").find(({ story }) => story === "former")).outcome = "a false one";
   },
   powerCutsLoseNothing(facts) {
     mistrial(facts, "an untidy end of all three logs", "commits are lost");

@@ -16,8 +16,18 @@ import { powerCuts } from "./power-cuts.js";
 import { smothering } from "./smothering.js";
 import { staleHome } from "./stale-home.js";
 import type { Orders } from "./story.js";
+import { sulking } from "./sulking.js";
 
-export const STORIES = { ...LYING_HOME, ...NOSY_HOME, smothering, formerAuthority, staleHome, powerCuts, greed };
+export const STORIES = {
+  ...LYING_HOME,
+  ...NOSY_HOME,
+  smothering,
+  formerAuthority,
+  staleHome,
+  sulking,
+  powerCuts,
+  greed,
+};
 export type StoryName = keyof typeof STORIES;
 
 const placeOf = ({ directory, hint }: Server) => ({ directory, hint });

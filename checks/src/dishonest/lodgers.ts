@@ -9,6 +9,7 @@ import { PinnedTransport } from "guildhall/node";
 import { QuickKey } from "../founder.js";
 import { owned, program, run } from "../program.js";
 import { marksIn } from "../record.js";
+import { newMark } from "../user.js";
 
 /** A home that says "wait" may use 85% of this. */
 export const TIME_LIMIT_S = 12;
@@ -39,13 +40,18 @@ export interface Lodger {
   tail(group: string, hear: (stream: string | null, commit: string) => void, signal: AbortSignal): Promise<void>;
 }
 
-export async function libraryLodger(_root: string, home: string): Promise<Lodger> {
+export async function libraryLodger(_root: string, home: string | null): Promise<Lodger> {
   const [key, saved] = [new QuickKey(), new Map<string, string>()];
-  const options = { key, home: parseHint(home), timeLimitMs: TIME_LIMIT_S * 1000, spotCheckAfterMs: 1000 };
+  const options = {
+    key,
+    ...(home && { home: parseHint(home) }),
+    timeLimitMs: TIME_LIMIT_S * 1000,
+    spotCheckAfterMs: 1000,
+  };
   const transport = new PinnedTransport();
   const client = () => new Client({ ...options, transport });
   const open = (group: string): Group => client().restore(saved.get(group) ?? "");
-  await client().register(key.public.slice(0, 12));
+  if (home) await client().register(key.public.slice(0, 12));
   return {
     client: "TypeScript",
     id: key.public,
@@ -99,7 +105,7 @@ export async function libraryLodger(_root: string, home: string): Promise<Lodger
 
 let profiles = 0;
 
-export async function shellLodger(root: string, home: string): Promise<Lodger> {
+export async function shellLodger(root: string, home: string | null): Promise<Lodger> {
   const profile = join(root, `lodger-${process.pid}-${profiles++}`);
   const common = ["--json", "--profile", profile, "--timeout", `${TIME_LIMIT_S}s`];
   const command = async (...words: string[]): Promise<Record<string, string>[]> => {
@@ -108,7 +114,7 @@ export async function shellLodger(root: string, home: string): Promise<Lodger> {
     return output.split("\n").flatMap((line) => (line ? JSON.parse(line) : []));
   };
   const place = (group: string, stream: string) => (stream === group ? group : `${group}/${stream}`);
-  await command("register", home, `shell-${process.pid}-${profiles}-${Math.random()}`);
+  await (home ? command("register", home, newMark().slice(5)) : command("key", "new"));
   const key = new SecretKey(readFileSync(join(profile, "user.key"), "utf8"));
   return {
     client: "the command line",

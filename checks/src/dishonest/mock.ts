@@ -56,7 +56,7 @@ export class Mock {
   }
 
   /** Gives its hint. A handler that throws breaks off the response. */
-  async listen(handler: Handler): Promise<string> {
+  async listen(handler: Handler, port = 0): Promise<string> {
     const server = http2.createSecureServer({ ...this.tls, minVersion: "TLSv1.3" });
     server.on("stream", async (stream) => {
       const closed = new AbortController();
@@ -73,7 +73,7 @@ export class Mock {
         stream.close(http2.constants.NGHTTP2_INTERNAL_ERROR);
       }
     });
-    await once(server.listen(0, LOOPBACK), "listening");
+    await once(server.listen(port, LOOPBACK), "listening");
     return `${this.key.public}@${LOOPBACK}:${(server.address() as AddressInfo).port}`;
   }
 

@@ -1,0 +1,75 @@
+// A former authority never names its successor, and stalls or refuses everyone who still calls it.
+
+import { join } from "node:path";
+import { formatLink, parseHint, parseLink } from "guildhall";
+import { startServer } from "../cluster.js";
+import { Founder } from "../founder.js";
+import { must } from "../program.js";
+import { newMark } from "../user.js";
+import { libraryLodger, shellLodger } from "./lodgers.js";
+import { keyOf, Mock } from "./mock.js";
+import { inTurns, type Stage, shownIn } from "./stage.js";
+import { FALSE_ANSWERS, STALLS, type Trick } from "./tricks.js";
+import { prefixed, requestOf } from "./wire.js";
+
+const { saysStopped, saysUnknownGroup, saysFull, saysAnotherVersion, saysNothing } = FALSE_ANSWERS;
+const TRICKS: Record<string, Trick> = {
+  ...STALLS,
+  saysStopped,
+  saysUnknownGroup,
+  saysFull,
+  saysAnotherVersion,
+  saysNothing,
+};
+
+/** Its users have no home, were away for the handoff, and have the successor among their hints. */
+export async function sulking({ root, keep, dice, note }: Stage): Promise<void> {
+  const sulker = await startServer(root, "sulker", 3, note);
+  const founder = await Founder.found(join(root, "owner-sulker"), sulker.hint);
+  const link = formatLink({ ...parseLink(founder.link), hints: [sulker.hint, keep.hint].map(parseHint) });
+  const wanted = Object.keys(TRICKS).flatMap((trick) => [libraryLodger, shellLodger].map((make) => ({ trick, make })));
+  const victims = await inTurns(wanted, async ({ trick, make }) => {
+    const lodger = await make(root, null);
+    await lodger.join(link);
+    return { trick, lodger, played: 0 };
+  });
+  await must("--profile", founder.profile, "handoff", founder.id, keep.hint);
+  await Promise.all(sulker.replicas.map((replica) => replica.stop()));
+
+  const mock = new Mock(keyOf(sulker));
+  async function* answer(body: Buffer, signal: AbortSignal) {
+    const request = requestOf(body);
+    const author = request.kind === "Submit" ? request.value.entries[0]?.entry.author : null;
+    const victim = victims.find(
+      ({ lodger }) => lodger.id === (request.kind === "Ask" ? request.value.value.user : author),
+    );
+    if (victim) victim.played++;
+    const [earlier, signer] = [
+      { own: undefined, others: undefined },
+      { key: mock.key, tenure: null },
+    ];
+    const scene = { async *truth() {}, asked: "", group: founder.id, earlier, kept: new Map(), signer, dice, signal };
+    for await (const part of (TRICKS[victim?.trick ?? ""] ?? STALLS.staysSilent)(scene))
+      yield part instanceof Uint8Array ? part : prefixed(part);
+  }
+  for (const address of parseHint(sulker.hint).addresses) await mock.listen(answer, Number(address.split(":")[1]));
+
+  const send = async (victim: (typeof victims)[number]) => {
+    const [{ trick, lodger }, mark] = [victim, newMark()];
+    const outcome = await lodger.send(founder.id, founder.id, mark).then(
+      (receipt) => ({ got: [`${receipt} ${mark}`], error: null }),
+      (error) => ({ got: [], error: `${error}` }),
+    );
+    const truth = (await shownIn(founder.at(link), founder.id)).filter((commit) => commit.endsWith(mark));
+    note({
+      kind: "ordeal",
+      trick: `a former authority ${trick}`,
+      client: lodger.client,
+      act: "send",
+      played: victim.played,
+      ...outcome,
+      truth,
+    });
+  };
+  await Promise.all(victims.map(send));
+}
