@@ -19,6 +19,6 @@ files. Types that really hold each other share a directory, as do a log's replic
 `net` and `tail` still have circles, and are not checked.
 
 **Named durations.** Counted as `const NAME: Duration` under `src/`, outside the command line and the test tools.
-The release had 138. Forty or so restated 10 s, 5 s, 1 s, 500 ms or 100 ms for the same reason, and now use one name in `flow`.
+The release had 138, and there are now 87. Forty or so restated 10 s, 5 s, 1 s, 500 ms or 100 ms for the same reason, and now use one name in `flow`.
 The aim was 60. The rest are Raft's own timing, stated promises such as the time to erase, and values that were tuned by
 measurement. Writing those as multiples of an unrelated period would lower the count and hide the number.
