@@ -142,6 +142,19 @@ export const FALSE_ANSWERS = {
   saysNothing: instead(() => []),
 } satisfies Record<string, Trick>;
 
+/** The true chain if the user lacks any of it, and otherwise an empty part. */
+function afterTheChain(then: Trick): Trick {
+  return async function* (scene) {
+    let chain: Frame = { kind: "Chain", value: { skipped: 0, records: [], card: null } };
+    for await (const frame of scene.truth()) {
+      if (frame.kind === "Chain") chain = frame;
+      if (frame.kind !== "Status") break;
+    }
+    yield chain;
+    yield* then(scene);
+  };
+}
+
 /** Each costs its user most of a time limit. */
 export const STALLS = {
   saysUnavailable: saying({ kind: "Unavailable" }),
@@ -152,9 +165,18 @@ export const STALLS = {
   sendsChainsForEver: (scene) => forEver({ kind: "Chain", value: { skipped: 0, records: [], card: null } }, scene),
   staysSilent: (scene) => forEver(new Uint8Array(), scene),
   dripsAnAnswer: drip,
-  async *sendsTheChainAndWaits(scene) {
-    yield { kind: "Chain", value: { skipped: 0, records: [], card: null } };
-    yield* forEver(status("Waiting"), scene);
+  sendsTheChainAndWaits: afterTheChain((scene) => forEver(status("Waiting"), scene)),
+  sendsTheChainAndDrips: afterTheChain(drip),
+  /** As an honest home on a slow link would. */
+  async *answersSlowly({ truth, signal }) {
+    for await (const frame of truth()) {
+      const bytes = prefixed(frame);
+      const step = frame.kind === "Chain" || frame.kind === "Status" ? bytes.length : Math.ceil(bytes.length / 10);
+      for (let at = 0; at < bytes.length; at += step) {
+        yield bytes.subarray(at, at + step);
+        if (step < bytes.length) await sleep(400, null, { signal });
+      }
+    }
   },
 } satisfies Record<string, Trick>;
 
