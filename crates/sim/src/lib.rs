@@ -30,6 +30,8 @@ mod settle;
 mod stage;
 mod stampede;
 mod sweep;
+#[cfg(test)]
+mod switch;
 mod tails;
 mod tally;
 mod wire;

@@ -93,11 +93,12 @@ pub async fn homes(cast: &Cast) {
 
 /// A newcomer gets in by the oldest link, every stream takes a message, and all tails show it.
 pub async fn users(cast: &Cast, tails: &BTreeMap<(usize, usize), Progress>) -> Settled {
+    // First with no new commit, which could stir a tail that was left behind.
+    tails_catch_up(cast, tails).await?;
     let newcomer = cast
         .new_user("newcomer", cast.newcomer.clone())
         .await
         .map_err(|error| (Rule::Live, format!("cannot register: {error}")))?;
-    let mut wanted = Vec::new();
     for (group, guild) in cast.groups.iter().enumerate() {
         let handle = newcomer.client.invited(&guild.link);
         works(cast, &handle, "join", handle.join(&guild.link, &NO_TAIL).await)?;
@@ -110,6 +111,14 @@ pub async fn users(cast: &Cast, tails: &BTreeMap<(usize, usize), Progress>) -> S
             };
             works(cast, &guild.handles[keeper], "write", sent)?;
         }
+    }
+    tails_catch_up(cast, tails).await
+}
+
+/// Every tail reaches the present heads of its user's streams.
+async fn tails_catch_up(cast: &Cast, tails: &BTreeMap<(usize, usize), Progress>) -> Settled {
+    let mut wanted = Vec::new();
+    for (group, guild) in cast.groups.iter().enumerate() {
         for (user, handle) in guild.handles.iter().enumerate() {
             let sizes =
                 works(cast, handle, "resume", Actor::new(cast, group, user).snapshot().await)?;
