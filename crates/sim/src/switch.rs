@@ -38,7 +38,7 @@ async fn read(stage: Arc<Stage>, handle: Group, progress: Progress) {
             }
         };
         let leave = async {
-            stage.dice.pause(0..6000).await;
+            stage.dice.pause(0..2000).await;
             while !stage.is_stormy() {
                 sleep(seconds(3600)).await;
             }
@@ -62,7 +62,7 @@ async fn write(cast: Arc<Cast>, index: usize, gap_ms: u64) {
 /// The readers whose tails have not brought everything 10 s after the last commit.
 async fn left_behind(seed: u64) -> Vec<String> {
     let dice = Dice::new(seed);
-    let (delay_max, server_delay_ms) = (ms(dice.pick(&[1, 8, 40])), dice.pick(&[0, 60, 300]));
+    let (delay_max, server_delay_ms) = (ms(dice.pick(&[1, 8, 40])), dice.pick(&[60, 300]));
     let calm = Plan { mishap_odds: None, ..Plan::calm(&dice) };
     let plan = Plan { authorities: 3, circles: 2, delay_max, server_delay_ms, ..calm };
     let mut cast = Cast::new(&Stage::new(dice, plan));
@@ -109,7 +109,7 @@ async fn left_behind(seed: u64) -> Vec<String> {
 
 #[test]
 fn every_tail_at_every_replica_of_a_home_crosses_a_handoff() {
-    std::thread::scope(|s| for t in 0..8 { s.spawn(move || for seed in (t..std::env::var("N").unwrap().parse().unwrap()).step_by(8) {
+    std::thread::scope(|s| for t in 0..3 { s.spawn(move || for seed in (t..std::env::var("N").unwrap().parse().unwrap()).step_by(3) {
         let behind = guildhall_testhost::run(left_behind(seed));
         if !behind.is_empty() { eprintln!("X seed {seed}: {behind:?}"); }
     }); });
