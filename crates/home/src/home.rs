@@ -31,6 +31,8 @@ pub struct Home {
     pub(crate) local: Box<dyn LocalAuthority>,
     /// Hints that are being asked for a chain, or just were, by the hash of the question.
     pub(crate) asking: Mutex<BTreeMap<Hash, Asking>>,
+    /// How many groups each user has been the first to look up here, since the start.
+    pub(crate) introduced: Mutex<BTreeMap<PublicKey, u32>>,
     pub(crate) cache: Cache,
     pub(crate) upstreams: Arc<Upstreams>,
     /// Those that the server's other replicas have opened to this one.
@@ -41,8 +43,9 @@ impl Home {
     /// Opens no trunk yet. Its tasks end with the replica.
     pub fn start(replica: Arc<Replica>, local: impl LocalAuthority) -> Arc<Self> {
         let (upstreams, local) = (Upstreams::new(replica.clone()), Box::new(local));
-        let (asking, cache, sibling_trunks) = Default::default();
-        let home = Arc::new(Self { replica, local, asking, cache, upstreams, sibling_trunks });
+        let (asking, introduced, cache, sibling_trunks) = Default::default();
+        let home =
+            Arc::new(Self { replica, local, asking, introduced, cache, upstreams, sibling_trunks });
         let sweeper = home.clone();
         home.replica.spawn(async move { sweeper.cache.sweep().await });
         home

@@ -240,6 +240,7 @@ pub struct BlockWriter<'a> {
 
 impl BlockWriter<'_> {
     pub fn put(&mut self, key: Key, block: &Block) -> Result<(), StoreError> {
+        assert_eq!(block.start(), key.index * BLOCK_SLOTS, "a block is stored under its own index");
         let step_bytes = self.archive.volumes.as_ref().map_or(usize::MAX, |it| it.step_bytes());
         if self.bytes >= BATCH_BYTES.min(step_bytes) {
             self.write()?;
