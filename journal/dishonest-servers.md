@@ -64,3 +64,8 @@ nothing, so two mends were taken out by hand for under 150 seeds. With an author
 A later sweep failed one seed with no liar in it. A home's `Unfollow` arrived a second time, after the `Follow` that
 came next, and that stream stood still for all the home's readers. Each change is safe to repeat, but not late. A trunk's
 changes now carry a rising number.
+
+A run on real machines left some tails at the seal of a handoff, just before the load ended. The sweep wrote to every
+stream before it looked at the tails, and had few tails at each home. It now looks first. A staged run with four tails at
+each replica of one home showed the same in 9 of 200 seeds, once the passing over of an old tenure's batches between a home's
+replicas was taken out again, and in none of 400 with it.

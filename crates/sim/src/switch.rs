@@ -109,8 +109,7 @@ async fn left_behind(seed: u64) -> Vec<String> {
 
 #[test]
 fn every_tail_at_every_replica_of_a_home_crosses_a_handoff() {
-    std::thread::scope(|s| for t in 0..3 { s.spawn(move || for seed in (t..std::env::var("N").unwrap().parse().unwrap()).step_by(3) {
-        let behind = guildhall_testhost::run(left_behind(seed));
-        if !behind.is_empty() { eprintln!("X seed {seed}: {behind:?}"); }
-    }); });
+    for seed in 0..32 {
+        assert_eq!(guildhall_testhost::run(left_behind(seed)), [""; 0], "seed {seed}");
+    }
 }
