@@ -2,7 +2,7 @@
 //!
 //! A request goes through the user's home, which holds it through outages and carries it across
 //! handoffs. It also goes direct, after a random wait, if the home is silent, refuses it or lies,
-//! or says nothing but "wait" for most of the time limit. Going direct means asking every source
+//! or gives no whole answer in most of the time limit. Going direct means asking every source
 //! for the chain, and calling its last tenure's server.
 
 use std::future::pending;
@@ -24,12 +24,22 @@ use crate::{CallError, Error, Fault, Group, Link};
 
 /// Users whose home has died go direct at random moments within this long.
 const SPREAD: Duration = Duration::from_millis(500);
-/// A longer time limit does not make a user trust a home's "wait" any longer.
+/// A longer time limit does not make a user wait for one server any longer.
 const HELD_MAX: Duration = Duration::from_secs(60);
 /// Stands for "no limit".
 const FOREVER: Duration = Duration::from_secs(365 * 24 * 3600);
 
 type Answered<Q> = (<Q as Question>::Answer, Connection);
+
+/// Why a way is no longer relied on alone.
+enum Failing {
+    /// Waiting will not mend it.
+    Fault(Fault),
+    /// It has given no sign of life for longer than a failover takes.
+    Silent,
+    /// It has had most of the time limit.
+    Held,
+}
 
 pub(crate) struct Exchange<'a, Q: Question> {
     group: &'a Group,
@@ -61,7 +71,10 @@ impl<'a, Q: Question> Exchange<'a, Q> {
         let by_home = async {
             let Some(home) = client.home() else { return pending().await };
             if !home_first {
-                self.until_failing(Way::Direct, &pulses[1]).await;
+                // An order takes as long as its copy does, which a home would not shorten.
+                while let Failing::Held = self.until_failing(Way::Direct, &pulses[1]).await
+                    && self.manner == Manner::Patient
+                {}
                 self.group.until(|known| known.directory.usable().is_some()).await;
             }
             self.by_home(home, &pulses[0]).await
@@ -110,9 +123,8 @@ impl<'a, Q: Question> Exchange<'a, Q> {
         if self.manner == Manner::History { Lane::History } else { Lane::Live }
     }
 
-    /// Returns when `way` has a fault that waiting will not mend, which it returns, or has given
-    /// no sign of life for longer than a failover takes.
-    async fn until_failing(&self, way: Way, pulse: &Pulse) -> Option<Fault> {
+    /// Returns when it is time to try other ways beside `way`.
+    async fn until_failing(&self, way: Way, pulse: &Pulse) -> Failing {
         let silence = async {
             let mut heard = Instant::now();
             loop {
@@ -129,36 +141,25 @@ impl<'a, Q: Question> Exchange<'a, Q> {
                 }
             }
         };
+        // No sign of life counts here, since a liar can give any. An outage that is shorter than
+        // this costs the other servers no connection.
+        let limit = self.limit.min(HELD_MAX);
+        let held = sleep(limit * 3 / 5 + self.group.client().jitter(limit / 4));
         tokio::select! {
             biased;
-            fault = self.progress.until_failed(way) => Some(fault),
-            () = silence => None,
+            fault = self.progress.until_failed(way) => Failing::Fault(fault),
+            () = silence => Failing::Silent,
+            () = held => Failing::Held,
         }
     }
 
     async fn until_around_home(&self, pulse: &Pulse) {
-        let client = self.group.client();
-        let failing = async {
-            if let None | Some(Fault::Call(_)) = self.until_failing(Way::Home, pulse).await {
-                let wait = client.jitter(SPREAD.min(self.limit / 8));
-                self.progress.alive_until(Instant::now() + wait);
-                sleep(wait).await;
-            }
-        };
-        // A home that lies cannot hold its user for good, and an outage that is shorter than this
-        // costs the authority no connection.
-        let limit = self.limit.min(HELD_MAX);
-        let held = async {
-            sleep(limit * 3 / 5 + client.jitter(limit / 4)).await;
-            // An answer that is coming over a slow link would only come later if asked for again.
-            if pulse.is_answering() {
-                sleep(limit).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = failing => {}
-            () = held => {}
+        if let Failing::Silent | Failing::Fault(Fault::Call(_)) =
+            self.until_failing(Way::Home, pulse).await
+        {
+            let wait = self.group.client().jitter(SPREAD.min(self.limit / 8));
+            self.progress.alive_until(Instant::now() + wait);
+            sleep(wait).await;
         }
     }
 

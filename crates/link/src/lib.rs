@@ -36,23 +36,18 @@ impl CallError {
     }
 }
 
-/// When a byte of some reply last came, and whether it was part of a first frame that is still coming.
+/// When a byte of some reply last came.
 #[derive(Clone, Default)]
-pub struct Pulse(Arc<Mutex<Option<(Instant, bool)>>>);
+pub struct Pulse(Arc<Mutex<Option<Instant>>>);
 
 impl Pulse {
     /// When that was.
     pub fn last(&self) -> Option<Instant> {
-        self.0.lock().map(|(last, _)| last)
+        *self.0.lock()
     }
 
-    /// Whether a first frame is on its way.
-    pub fn is_answering(&self) -> bool {
-        self.0.lock().is_some_and(|(_, is_answering)| is_answering)
-    }
-
-    fn beat(&self, is_answering: bool) {
-        *self.0.lock() = Some((Instant::now(), is_answering));
+    fn beat(&self) {
+        *self.0.lock() = Some(Instant::now());
     }
 }
 
@@ -269,8 +264,8 @@ impl Link {
         let (began, each_chunk) = (Instant::now(), pulse.clone());
         let reply =
             self.net.call(Call { server, address, lane, route, body: body.clone() }).await?;
-        pulse.beat(false);
-        let reply = reply.inspect(move |_| each_chunk.beat(true));
+        pulse.beat();
+        let reply = reply.inspect(move |_| each_chunk.beat());
         let mut frames = Frames::new(reply.boxed(), FRAME_BYTES_MAX);
         let mut is_first = lane == Lane::Live;
         loop {
@@ -279,7 +274,6 @@ impl Link {
             if std::mem::take(&mut is_first) {
                 self.health.lock().rtt.sample(began.elapsed());
             }
-            pulse.beat(false);
             match Frame::problem(&frame) {
                 Some(Problem::Unavailable) => return Err(CallError::Unavailable),
                 _ if Frame::is_status(&frame) => {}

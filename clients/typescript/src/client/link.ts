@@ -148,13 +148,11 @@ export class Link {
     const began = performance.now();
     const rest = framesOf(this.transport.call({ server: this.server, ...call }), () => {
       pulse.at = performance.now();
-      pulse.isAnswering = true;
     });
     for (let isSample = call.lane === "live"; ; isSample = false) {
       const { value: first } = await rest.next();
       if (!first) throw new Error("the response was empty");
       if (isSample) this.sample(performance.now() - began);
-      pulse.isAnswering = false;
       if (first.kind === "Problem" && first.value.kind === "Unavailable") throw errorOf(first.value);
       if (first.kind !== "Status") return { first, rest };
     }

@@ -137,8 +137,6 @@ class Exchange<T> {
     // A server that lies cannot hold its user for good, and a shorter outage costs the others no connection.
     const held = async (signal: AbortSignal) => {
       await sleep(limitMs * (3 / 5 + Math.random() / 4), signal);
-      // An answer that is coming over a slow link would only come later if asked for again.
-      if (way.pulse.isAnswering) await sleep(limitMs, signal);
       return { isAnswered: true };
     };
     return race((signal) => [way.pulse.watch(way.failed, limits, signal), held(signal)], Infinity, signal);

@@ -58,8 +58,6 @@ export function backoffMs(failures: number, timeLimitMs: number, askedMs = 0): n
 /** When a byte of some reply last came. */
 export class Pulse {
   at = Number.NEGATIVE_INFINITY;
-  /** Whether that byte was part of a frame that is still coming. */
-  isAnswering = false;
 
   /**
    * The promise's value, or null once no byte has come for `periodMs` and then `marginMs`. The margin has a timer of

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use guildhall_client::{Error, Event, Options, Session, View};
-use guildhall_protocol::{Frame, Policy, Problem};
+use guildhall_protocol::{Frame, Policy, Problem, Status};
 use guildhall_testhost::{Node, run};
 use tokio::time::{Instant, timeout};
 
@@ -73,5 +73,33 @@ fn a_tail_that_went_direct_returns_to_its_home_and_misses_nothing() {
         assert_eq!(positions(&events, world.stream), span(start..=head(&session, world.stream)));
         let reopenings = events.iter().filter(|event| matches!(event, Event::Snapshot(_))).count();
         assert!(reopenings <= 4, "{reopenings}");
+    });
+}
+
+#[test]
+fn a_home_that_drips_its_answer_is_gone_around_once() {
+    run(async {
+        let world = Federation::new(Policy::SinceJoin).await;
+        let (user, session) = world.member(true).await;
+        user.net.hold(&world.home, [&4096u32.to_le_bytes()[..], &[0; 4096]].concat());
+        for within in [12..18, 0..1] {
+            let began = Instant::now();
+            session.group().snapshot().await.unwrap();
+            assert!(within.contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
+        }
+    });
+}
+
+#[test]
+fn a_former_authority_that_only_says_to_wait_is_gone_around() {
+    run(async {
+        let world = Federation::new(Policy::SinceJoin).await;
+        let (user, session) = world.member(false).await;
+        let group = session.group().clone();
+        drop(session);
+        group.add_hint(world.second.clone());
+        world.owner.hand_off(&world.second).await.unwrap();
+        user.net.hold(&world.first, Frame::Status(Status::Waiting).to_bytes().repeat(100));
+        assert_eq!(group.snapshot().await.unwrap().statement().value.tenure, 1);
     });
 }

@@ -21,11 +21,18 @@ pub struct Tamper {
     rewrites: Arc<Mutex<BTreeMap<PublicKey, Rewrite>>>,
     requests: Mutex<Vec<(PublicKey, Request)>>,
     is_slow: AtomicBool,
+    held: Mutex<BTreeMap<PublicKey, Vec<u8>>>,
 }
 
 impl Tamper {
     pub fn new(net: Arc<dyn Net>) -> Self {
-        Self { net, rewrites: Arc::default(), requests: Mutex::default(), is_slow: false.into() }
+        Self {
+            net,
+            rewrites: Arc::default(),
+            requests: Mutex::default(),
+            is_slow: false.into(),
+            held: Mutex::default(),
+        }
     }
 
     /// From now on, also in replies that are open.
@@ -51,6 +58,11 @@ impl Tamper {
     /// From now on each frame comes in ten parts, a second apart, and stalls for four halfway.
     pub fn slow_down(&self) {
         self.is_slow.store(true, Ordering::Relaxed);
+    }
+
+    /// From now on `server` answers every call with `bytes`, one every 100 ms.
+    pub fn hold(&self, server: &Hint, bytes: Vec<u8>) {
+        self.held.lock().insert(server.server, bytes);
     }
 
     pub fn mend(&self) {
@@ -81,6 +93,13 @@ impl Net for Tamper {
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
         let (server, request) = (PublicKey(call.server), Request::from_bytes(&call.body).unwrap());
         self.requests.lock().push((server, request.clone()));
+        if let Some(bytes) = self.held.lock().get(&server).cloned() {
+            let late = async |byte| {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                Ok(Bytes::from(vec![byte]))
+            };
+            return Box::pin(async move { Ok(stream::iter(bytes).then(late).boxed()) });
+        }
         let (reply, rewrites) = (self.net.call(call), self.rewrites.clone());
         let is_slow = self.is_slow.load(Ordering::Relaxed);
         Box::pin(async move {
