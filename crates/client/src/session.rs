@@ -191,6 +191,7 @@ impl Session {
                 match news {
                     Ok(News::Advanced(head, commits)) => self.advanced(head, commits),
                     Ok(News::Chain) => self.announce_tenures(),
+                    Ok(News::Offers) => self.events.push_back(Event::Offers.into()),
                     Ok(News::Status(status)) => self.set_reachable(status != Status::UpstreamDown),
                     Err(end) => self.ended(end)?,
                 }
@@ -207,7 +208,12 @@ impl Session {
             Event::Commits { stream, head, commits, .. } => {
                 let cursor = cursors.entry(*stream).or_insert(Cursor::at(start));
                 let mode = self.mode.unwrap_or(TailMode::Full);
-                cursor.deliver(mode, (start, head.position + 1), commits);
+                cursor.deliver(
+                    mode,
+                    (start, head.position + 1),
+                    commits,
+                    self.group.client().user(),
+                );
             }
             Event::StreamRemoved(stream) => drop(cursors.remove(stream)),
             _ => {}

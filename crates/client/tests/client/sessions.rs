@@ -181,6 +181,10 @@ fn a_relay_that_holds_back_one_stream_is_left() {
             _ => vec![frame],
         });
         let sent = session.group().send_text(circle, "held back").await.unwrap().position();
+        // Two minutes at most until a spot check, and ten seconds for the tail to meet it.
+        let reopened =
+            async { while !matches!(session.next().await, Ok(Some(Event::Snapshot(_)))) {} };
+        timeout(Duration::from_secs(131), reopened).await.unwrap();
         assert_eq!(positions(&reach(&mut session, circle, sent).await, circle), [sent]);
         assert!(!session.is_via_home());
     });
@@ -235,6 +239,7 @@ fn only_delivery_moves_a_cursor_for_every_pair_of_modes() {
                 }
                 for _ in 0..5 {
                     world.member(false).await;
+                    world.owner.set(world.stream, Setting::Topic("raid".into())).await.unwrap();
                     posted.push(world.post(1).await);
                 }
                 events.extend(reach(&mut session, world.stream, posted[posted.len() - 1]).await);
@@ -244,7 +249,6 @@ fn only_delivery_moves_a_cursor_for_every_pair_of_modes() {
             let messages: Vec<_> = delivered.iter().filter(|at| posted.contains(at)).collect();
             assert_eq!(messages, Vec::from_iter(&posted), "{first:?}, {second:?}");
             delivered.sort();
-            delivered.dedup();
             assert_eq!(delivered, span(start..=posted[14]), "{first:?}, {second:?}");
         });
     }

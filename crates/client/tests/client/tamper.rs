@@ -22,6 +22,7 @@ pub struct Tamper {
     requests: Mutex<Vec<(PublicKey, Request)>>,
     is_slow: AtomicBool,
     held: Mutex<BTreeMap<PublicKey, Vec<u8>>>,
+    lateness: Mutex<BTreeMap<PublicKey, Duration>>,
 }
 
 impl Tamper {
@@ -32,6 +33,7 @@ impl Tamper {
             requests: Mutex::default(),
             is_slow: false.into(),
             held: Mutex::default(),
+            lateness: Mutex::default(),
         }
     }
 
@@ -65,6 +67,11 @@ impl Tamper {
         self.held.lock().insert(server.server, bytes);
     }
 
+    /// The replies to all asks of `server` but the first come so much later.
+    pub fn delay_retries(&self, server: &Hint, lateness: Duration) {
+        self.lateness.lock().insert(server.server, lateness);
+    }
+
     pub fn mend(&self) {
         self.rewrites.lock().clear();
     }
@@ -92,6 +99,9 @@ fn drip(frame: Bytes) -> Reply {
 impl Net for Tamper {
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
         let (server, request) = (PublicKey(call.server), Request::from_bytes(&call.body).unwrap());
+        let is_retry =
+            self.requests.lock().iter().any(|(to, it)| *to == server && it.ask().is_some());
+        let lateness = self.lateness.lock().get(&server).copied().filter(|_| is_retry);
         self.requests.lock().push((server, request.clone()));
         if let Some(bytes) = self.held.lock().get(&server).cloned() {
             let late = async |byte| {
@@ -104,6 +114,9 @@ impl Net for Tamper {
         let is_slow = self.is_slow.load(Ordering::Relaxed);
         Box::pin(async move {
             let frames = Frames::new(reply.await?, FRAME_BYTES_MAX);
+            if let Some(lateness) = lateness {
+                tokio::time::sleep(lateness).await;
+            }
             let frames = stream::unfold(frames, |mut frames| async {
                 frames.next().await.transpose().map(|frame| (frame, frames))
             });
