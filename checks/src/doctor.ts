@@ -37,9 +37,8 @@ function mistrial(facts: Fact[], setting: string, outcome = "served"): void {
 
 export const DOCTORS: Record<RuleName, Doctor> = {
   nothingFalseIsAccepted(facts) {
-    const { got } = some(only(facts, "ordeal").find(({ act, error }) => act === "history" && error === null));
-    const at = got.findIndex((commit) => commit.endsWith("withheld"));
-    got[at] = some(got[at]).replace("withheld", "mark-0000000000000000");
+    const { got } = some(only(facts, "ordeal").find(({ act, error }) => ["history", "tail"].includes(act) && !error));
+    got.splice(1, 1);
   },
   usersGetAroundALyingHome(facts) {
     some(only(facts, "ordeal")[0]).error = "Unreachable";
@@ -47,11 +46,30 @@ export const DOCTORS: Record<RuleName, Doctor> = {
   aHomeReadsOnlyAsItsMembers(facts) {
     mistrial(facts, "past a kick", "read");
   },
+  aHomeUsesUpNoUsersShare(facts) {
+    mistrial(facts, "a page, direct", "Unreachable");
+  },
   replaysChangeNothing(facts) {
     mistrial(facts, "every request again", "1 more commits");
   },
   aFormerAuthorityIsPowerless(facts) {
     mistrial(facts, "a circle made later", "read");
+  },
+  powerCutsLoseNothing(facts) {
+    mistrial(facts, "an untidy end of all three logs", "commits are lost");
+  },
+  greedHoldsUpNobody(facts) {
+    some(only(facts, "greed")[0]).peakMiB = 2048;
+  },
+  upgradesKeepEverything(facts) {
+    some(only(facts, "kept")[0]).after.splice(7, 1);
+  },
+  oldRightsStayAsTheyWere(facts) {
+    mistrial(facts, "a banned moderator's old link", "exit 0");
+  },
+  strangersLearnOfNoStream(facts, { streams }) {
+    some(only(facts, "write").find(({ stream, refusal }) => !streams.has(stream) && refusal === "NoAccess")).refusal =
+      "NotMember";
   },
   lootIsItsMembersOwn(facts, { streams }) {
     // The creation of a circle that it did get commits of, which lies below every member's floor.

@@ -9,6 +9,8 @@ import { type Frame, frameOf, prefixed, Request, requestOf, type Slot, versioned
 
 export type Relayed = (Request & { kind: "ViaHome" })["request"];
 
+export type Shown = (Frame & { kind: "Tail" })["statement"];
+
 function askedIn(request: Relayed): string {
   if (request.kind === "Submit") return "Submit";
   const { operation } = request.ask.value;
@@ -27,7 +29,9 @@ export class Liar {
   hint = "";
   /** Every request that a user sent through it. */
   readonly requests: Relayed[] = [];
-  /** By user: the calls on which it played a trick. */
+  /** Every statement that it passed on. */
+  readonly statements: Shown[] = [];
+  /** By user: how often it sent something other than the next true frame. */
   readonly played = new Map<string, number>();
   /** What it does to a user's next call. With none it is honest. */
   trickFor: (user: string, asked: string) => Trick | undefined = () => undefined;
@@ -70,18 +74,28 @@ export class Liar {
     const earlier = { own: answers.get(user), others: [...answers].find(([other]) => other !== user)?.[1] };
     const keep = (frame: Frame) => {
       if (["Verdicts", "Snapshot", "Listing"].includes(frame.kind)) answers.set(user, [frame]);
+      if ("statement" in frame || frame.kind === "Verdicts")
+        this.statements.push("value" in frame ? frame.value : frame.statement);
       return withSlots(frame, (slots, stream) => {
         for (const slot of slots) if (slot.kind === "Full") this.kept.set(entryHash(group, stream, slot), slot);
         return slots;
       });
     };
+    const unsent: Buffer[] = [];
     async function* truth() {
-      for await (const frame of passed()) yield keep(frameOf(frame));
+      for await (const frame of passed()) {
+        unsent.push(prefixed(frame));
+        yield keep(frameOf(frame));
+      }
     }
+    const count = () => this.played.set(user, (this.played.get(user) ?? 0) + 1);
     const trick = this.trickFor(user, asked);
-    if (trick) this.played.set(user, (this.played.get(user) ?? 0) + 1);
     const { kept, signer, dice } = this;
-    for await (const part of trick?.({ truth, asked, group, earlier, kept, signer, dice, signal }) ?? truth())
-      yield part instanceof Uint8Array ? part : prefixed(part);
+    for await (const part of trick?.({ truth, asked, group, earlier, kept, signer, dice, signal }) ?? truth()) {
+      const bytes = part instanceof Uint8Array ? part : prefixed(part);
+      if (!unsent.shift()?.equals(bytes)) count();
+      yield bytes;
+    }
+    if (unsent.length > 0) count();
   }
 }
