@@ -79,7 +79,7 @@ impl<'a, Q: Question> Exchange<'a, Q> {
             if !home_first {
                 // An order takes as long as its copy does, which a home would not shorten.
                 while let Failing::Held = self.until_failing(Way::Direct, &pulses[1]).await
-                    && self.manner == Manner::Patient
+                    && self.routing == Routing::Patient
                 {}
                 self.group.until(|known| known.directory.usable().is_some()).await;
             }
