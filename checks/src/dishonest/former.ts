@@ -18,7 +18,7 @@ import { FLUSHED_MS, lodge, say } from "./nosy-home.js";
 import { bare, Spy } from "./spy.js";
 import { type Stage, shownIn } from "./stage.js";
 import { FALSE_ANSWERS } from "./tricks.js";
-import { Request, requestOf, versioned } from "./wire.js";
+import { Peer, Request, requestOf, versioned } from "./wire.js";
 
 /** The seed in a replica's files whose public key is `wanted`. */
 export function seedOnDisk(replica: Replica, wanted: string): SecretKey {
@@ -117,6 +117,20 @@ export async function formerAuthority({ root, keep, dice, note }: Stage): Promis
   trial("a circle that it once held", read(changed));
   trial("a circle made later", read(made, late.stream));
   for (const spy of spies) spy.hangUp();
+
+  // It offers the group again on the owner's old order, in the hope that the target starts afresh.
+  const [genesis, handoff] = (await heir.seenBy(founder.key).locate()).records;
+  if (!genesis || handoff?.kind !== "Handoff") throw new Error("the chain has no handoff");
+  for (const attempt of [1n, 2n, 99n]) {
+    const { order } = handoff.succession.value;
+    const offer = { kind: "Offer", attempt, records: [genesis], order, source: parseHint(ash.hint) } as const;
+    const copy = { kind: "Copy", group, tenure: 1, attempt, nothing: "0000" } as const;
+    for (const request of [offer, copy]) {
+      const answer = await dice.pick(spies).first("server", versioned(Peer, request));
+      // A malformed request would prove nothing.
+      trial("its old handoff again", /^(|0706.*)$/.test(answer) ? Buffer.from(answer, "hex").toString() : "answered");
+    }
+  }
 
   // Its old key vouches for heads that nobody has, as a server that lost commits would be shown.
   for (const tenure of [0, 1]) {

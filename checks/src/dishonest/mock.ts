@@ -14,6 +14,7 @@ import { bodiesOf } from "./wire.js";
 const PRIVATE_KEY_PREFIX = "302e020100300506032b657004220420";
 const LOOPBACK = "127.0.0.1";
 
+export type Route = "client" | "trunk" | "server";
 export type Handler = (body: Buffer, signal: AbortSignal) => AsyncIterable<Uint8Array>;
 
 function der(tag: number, ...parts: Uint8Array[]): Buffer {
@@ -78,12 +79,7 @@ export class Mock {
   }
 
   /** The bodies of the answer's frames. It throws if the call breaks or is not taken. */
-  async *call(
-    address: string,
-    route: "client" | "trunk",
-    body: Uint8Array,
-    signal: AbortSignal,
-  ): AsyncGenerator<Buffer> {
+  async *call(address: string, route: Route, body: Uint8Array, signal: AbortSignal): AsyncGenerator<Buffer> {
     const stream = this.session(address).request({ ":method": "POST", ":path": `/v1/${route}` }, { signal });
     stream.on("error", () => {}).end(body);
     const [{ ":status": status }] = await once(stream, "response", { signal });

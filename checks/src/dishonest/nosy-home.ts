@@ -3,6 +3,7 @@
 import { randomBytes } from "node:crypto";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { inspect, isDeepStrictEqual } from "node:util";
 import { type Addressed, Client, type Content, hash, parseHint, parseLink, SecretKey } from "guildhall";
 import { PinnedTransport } from "guildhall/node";
 import { startServer } from "../cluster.js";
@@ -14,7 +15,7 @@ import { Liar } from "./liar.js";
 import { bare, Spy } from "./spy.js";
 import type { Stage } from "./stage.js";
 import { STALLS } from "./tricks.js";
-import { frameOf, Request, versioned } from "./wire.js";
+import { downOf, frameOf, Request, versioned } from "./wire.js";
 
 /** Several of a trunk's flushes. */
 export const FLUSHED_MS = 500;
@@ -123,6 +124,36 @@ async function prying({ root, keep, den, dice, note }: Stage): Promise<void> {
     note({ kind: "trial", story: "prying", setting: `a hidden circle and an absent one, for ${whose}`, outcome });
   }
   for (const spy of spies) spy.hangUp();
+
+  // It knows the id of a circle that its member was kicked from, and guesses at the circle's size.
+  const [address = ""] = parseHint(keep.hint).addresses;
+  for (const from of [0, 7, 9, 1000]) {
+    const twins = [lost.kicked.stream, randomBytes(32).toString("hex")].map(
+      (stream) => new Spy(liar.mock, address, founder.id, [stream]),
+    );
+    for (const twin of twins) await twin.follow(0, [users.kicked.id], (stream) => (stream === founder.id ? 0 : from));
+    await sleep(FLUSHED_MS);
+    const before = twins.map(({ flushes }) => flushes.length);
+    await say(founder, lost.kicked.stream);
+    await sleep(FLUSHED_MS);
+    // How a backlog is cut into flushes depends on the moment.
+    const [there, absent] = twins.map(({ flushes }, at) => {
+      const sections = flushes
+        .map((it) => downOf(Buffer.from(it, "hex")))
+        .flatMap((it) => (it?.kind === "Flush" ? it.sections : []));
+      const news = sections.flatMap(({ grants, offers, batches, skips, end }) => [
+        ...grants,
+        ...offers,
+        ...batches,
+        ...skips,
+        ...(end ? [end] : []),
+      ]);
+      return { news: news.map((it) => inspect(it, { depth: null })).sort(), more: flushes.length - (before[at] ?? 0) };
+    });
+    const outcome = isDeepStrictEqual(there, absent) && there?.news.length ? "the same" : inspect([there, absent]);
+    note({ kind: "trial", story: "prying", setting: "following a busy hidden circle and an absent one", outcome });
+    for (const twin of twins) twin.hangUp();
+  }
 }
 
 async function replays({ root, keep, den, dice, note }: Stage): Promise<void> {

@@ -4,7 +4,7 @@ import { randomBytes } from "node:crypto";
 import type { Note } from "../record.js";
 import { marksIn, now } from "../record.js";
 import type { Relayed, Shown } from "./liar.js";
-import type { Mock } from "./mock.js";
+import type { Mock, Route } from "./mock.js";
 import { type Batch, type Change, downOf, Request, splitSlots, Up, versioned } from "./wire.js";
 
 const CALL_LIMIT_MS = 3000;
@@ -17,6 +17,8 @@ export function bare(request: Relayed): Buffer {
 export class Spy {
   /** The marks and the `circles` in all that it was sent. */
   readonly loot = new Set<string>();
+  /** The frames on its trunk after the first, in hex. */
+  readonly flushes: string[] = [];
   private serial = 0n;
   private trunk: { id: string; closing: AbortController } | null = null;
 
@@ -73,7 +75,7 @@ export class Spy {
     this.trunk?.closing.abort();
   }
 
-  private async first(route: "client" | "trunk", body: Uint8Array): Promise<string> {
+  async first(route: Route, body: Uint8Array): Promise<string> {
     const closing = new AbortController();
     const timer = setTimeout(() => closing.abort(), CALL_LIMIT_MS);
     const frames: string[] = [];
@@ -97,6 +99,7 @@ export class Spy {
       const listen = async () => {
         for await (const frame of unbroken(this.mock.call(this.address, "trunk", body, trunk.closing.signal))) {
           accepted();
+          if (downOf(frame)?.kind !== "Accepted") this.flushes.push(frame.toString("hex"));
           this.take(frame);
         }
         this.trunk = null;

@@ -18,7 +18,7 @@ import {
 } from "../../../clients/typescript/dist/wire/bcs.js";
 import { Opening, Slot } from "../../../clients/typescript/dist/wire/entries.js";
 import { Frame, Statement } from "../../../clients/typescript/dist/wire/frames.js";
-import { Card, ChainPart } from "../../../clients/typescript/dist/wire/records.js";
+import { Card, ChainPart, ChainRecord, Hint, Order } from "../../../clients/typescript/dist/wire/records.js";
 import { Request } from "../../../clients/typescript/dist/wire/requests.js";
 import { Hash, Key, Signature, signed } from "../../../clients/typescript/dist/wire/state.js";
 
@@ -45,6 +45,12 @@ export const Up = variants({
   Backfill: { group: Hash, tenure: u32, stream: Hash, user: Key, from: u64 },
 });
 export type Up = Infer<typeof Up>;
+
+/** From a handoff's source. A `Copy` here has no runs, and asks for no next step. */
+export const Peer = variants({
+  Offer: { attempt: u64, records: list(ChainRecord), order: signed(Order), source: Hint },
+  Copy: { group: Hash, tenure: u32, attempt: u64, nothing: fixed(2) },
+});
 
 const Batch = struct({ stream: Hash, start: u64, opening: option(Opening), slots: bytes, signature: Signature });
 export type Batch = Infer<typeof Batch>;
