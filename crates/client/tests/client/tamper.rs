@@ -21,6 +21,7 @@ pub struct Tamper {
     rewrites: Arc<Mutex<BTreeMap<PublicKey, Rewrite>>>,
     requests: Mutex<Vec<(PublicKey, Request)>>,
     is_slow: AtomicBool,
+    held: Mutex<BTreeMap<PublicKey, Vec<u8>>>,
     lateness: Mutex<BTreeMap<PublicKey, Duration>>,
 }
 
@@ -31,6 +32,7 @@ impl Tamper {
             rewrites: Arc::default(),
             requests: Mutex::default(),
             is_slow: false.into(),
+            held: Mutex::default(),
             lateness: Mutex::default(),
         }
     }
@@ -58,6 +60,11 @@ impl Tamper {
     /// From now on each frame comes in ten parts, a second apart, and stalls for four halfway.
     pub fn slow_down(&self) {
         self.is_slow.store(true, Ordering::Relaxed);
+    }
+
+    /// From now on `server` answers every call with `bytes`, one every 100 ms.
+    pub fn hold(&self, server: &Hint, bytes: Vec<u8>) {
+        self.held.lock().insert(server.server, bytes);
     }
 
     /// The replies to all asks of `server` but the first come so much later.
@@ -96,6 +103,13 @@ impl Net for Tamper {
             self.requests.lock().iter().any(|(to, it)| *to == server && it.ask().is_some());
         let lateness = self.lateness.lock().get(&server).copied().filter(|_| is_retry);
         self.requests.lock().push((server, request.clone()));
+        if let Some(bytes) = self.held.lock().get(&server).cloned() {
+            let late = async |byte| {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                Ok(Bytes::from(vec![byte]))
+            };
+            return Box::pin(async move { Ok(stream::iter(bytes).then(late).boxed()) });
+        }
         let (reply, rewrites) = (self.net.call(call), self.rewrites.clone());
         let is_slow = self.is_slow.load(Ordering::Relaxed);
         Box::pin(async move {
