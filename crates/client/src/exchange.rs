@@ -265,16 +265,23 @@ impl<'a, Q: Question> Exchange<'a, Q> {
         group.count_attempt();
         let calling = self.progress.calling(way, link);
         let called = link.call_with(pulse, Route::Client, self.lane(), body).await;
-        calling.end(!called.as_ref().is_err_and(CallError::is_unsent));
-        let (mut frame, mut frames) = first_frame(group, called)?;
-        if let Frame::Chain(part) = &frame {
+        let was_sent = !called.as_ref().is_err_and(CallError::is_unsent);
+        let answer = async {
+            let (frame, mut frames) = first_frame(group, called)?;
+            let Frame::Chain(part) = &frame else { return Ok((frame, frames)) };
             group.learn(part, link)?;
             // A home sends what the user lacks of the chain, and then the answer.
             if via_home && let Some(next) = frames.next_prefixed().await.transpose() {
-                let called = next.map(|next| (next, frames)).map_err(CallError::from);
-                (frame, frames) = first_frame(group, called)?;
+                return first_frame(
+                    group,
+                    next.map(|next| (next, frames)).map_err(CallError::from),
+                );
             }
-        }
+            Ok((frame, frames))
+        };
+        let answer = answer.await;
+        calling.end(was_sent);
+        let (frame, frames) = answer?;
         // Whatever an ended tenure says is dropped, so that a client never goes back to it.
         if tenure() > asked && frame.statement().is_none_or(|it| it.value.tenure < tenure()) {
             return Err(Setback::Again);

@@ -81,7 +81,7 @@ fn a_home_that_drips_its_answer_is_gone_around_once() {
     run(async {
         let world = Federation::new(Policy::SinceJoin).await;
         let (user, session) = world.member(true).await;
-        user.net.hold(&world.home, [&4096u32.to_le_bytes()[..], &[0; 4096]].concat());
+        user.net.hold(&world.home, Default::default(), endless_frame());
         for within in [12..18, 0..1] {
             let began = Instant::now();
             session.group().snapshot().await.unwrap();
@@ -99,7 +99,26 @@ fn a_former_authority_that_only_says_to_wait_is_gone_around() {
         drop(session);
         group.add_hint(world.second.clone());
         world.owner.hand_off(&world.second).await.unwrap();
-        user.net.hold(&world.first, Frame::Status(Status::Waiting).to_bytes().repeat(100));
+        user.net.hold(
+            &world.first,
+            Default::default(),
+            Frame::Status(Status::Waiting).to_bytes().repeat(100),
+        );
         assert_eq!(group.snapshot().await.unwrap().statement().value.tenure, 1);
     });
+}
+
+#[test]
+fn a_call_is_under_way_until_the_answer_behind_its_chain_has_come() {
+    run(async {
+        let world = Federation::new(Policy::SinceJoin).await;
+        let (user, session) = world.member(true).await;
+        let chain = Frame::Chain(session.group().chain().unwrap().part(0, None));
+        user.net.hold(&world.home, chain.to_bytes(), endless_frame());
+        session.group().snapshot().await.unwrap();
+    });
+}
+
+fn endless_frame() -> Vec<u8> {
+    [&4096u32.to_le_bytes()[..], &[0; 4096]].concat()
 }

@@ -21,7 +21,7 @@ pub struct Tamper {
     rewrites: Arc<Mutex<BTreeMap<PublicKey, Rewrite>>>,
     requests: Mutex<Vec<(PublicKey, Request)>>,
     is_slow: AtomicBool,
-    held: Mutex<BTreeMap<PublicKey, Vec<u8>>>,
+    held: Mutex<BTreeMap<PublicKey, (Bytes, Vec<u8>)>>,
     lateness: Mutex<BTreeMap<PublicKey, Duration>>,
 }
 
@@ -62,9 +62,9 @@ impl Tamper {
         self.is_slow.store(true, Ordering::Relaxed);
     }
 
-    /// From now on `server` answers every call with `bytes`, one every 100 ms.
-    pub fn hold(&self, server: &Hint, bytes: Vec<u8>) {
-        self.held.lock().insert(server.server, bytes);
+    /// From now on `server` answers every call with `first`, and then a byte of `rest` every 100 ms.
+    pub fn hold(&self, server: &Hint, first: Bytes, rest: Vec<u8>) {
+        self.held.lock().insert(server.server, (first, rest));
     }
 
     /// The replies to all asks of `server` but the first come so much later.
@@ -103,12 +103,14 @@ impl Net for Tamper {
             self.requests.lock().iter().any(|(to, it)| *to == server && it.ask().is_some());
         let lateness = self.lateness.lock().get(&server).copied().filter(|_| is_retry);
         self.requests.lock().push((server, request.clone()));
-        if let Some(bytes) = self.held.lock().get(&server).cloned() {
+        if let Some((first, rest)) = self.held.lock().get(&server).cloned() {
             let late = async |byte| {
                 tokio::time::sleep(Duration::from_millis(100)).await;
                 Ok(Bytes::from(vec![byte]))
             };
-            return Box::pin(async move { Ok(stream::iter(bytes).then(late).boxed()) });
+            return Box::pin(async move {
+                Ok(stream::iter([Ok(first)]).chain(stream::iter(rest).then(late)).boxed())
+            });
         }
         let (reply, rewrites) = (self.net.call(call), self.rewrites.clone());
         let is_slow = self.is_slow.load(Ordering::Relaxed);
