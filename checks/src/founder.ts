@@ -7,9 +7,11 @@ import {
   type Addressed,
   Client,
   type Content,
+  formatLink,
   type Group,
   hash,
   OutcomeUnknown,
+  parseHint,
   parseLink,
   type Receipt,
   SecretKey,
@@ -62,9 +64,9 @@ export class Founder {
     return new Founder(profile, (await command("invite", "create", group)).link);
   }
 
-  /** The same owner, who finds the group by another link. */
-  at(link: string): Founder {
-    return new Founder(this.profile, link);
+  /** The same owner, who asks no server but this one for the chain. */
+  at(server: string): Founder {
+    return new Founder(this.profile, formatLink({ ...parseLink(this.link), hints: [parseHint(server)] }));
   }
 
   seenBy(key: SecretKey, transport: Transport = new PinnedTransport()): Group {

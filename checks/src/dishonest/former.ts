@@ -74,7 +74,7 @@ export async function formerAuthority({ root, keep, dice, note }: Stage): Promis
   await restartAll(ash.replicas, () => Promise.all(ash.replicas.map(backUp)));
   await must("--profile", founder.profile, "handoff", group, keep.hint);
   const newLink = JSON.parse(await must("--json", "--profile", founder.profile, "invite", "create", group)).link;
-  const heir = founder.at(newLink);
+  const heir = founder.at(keep.hint);
   for (const lodger of informed) await lodger.join(newLink);
   await guest.group.snapshot();
   await restartAll(ash.replicas, () => Promise.all(ash.replicas.map(rollBack)));

@@ -23,9 +23,7 @@ export async function staleHome({ root, note }: Stage): Promise<void> {
   await restartAll(ghost.replicas, () => Promise.all(ghost.replicas.map(backUp)));
   await Promise.all(cabin.replicas.map((replica) => replica.stop()));
   await must("--profile", founder.profile, "handoff", founder.id, heirs.hint);
-  const heir = founder.at(
-    JSON.parse(await must("--json", "--profile", founder.profile, "invite", "create", founder.id)).link,
-  );
+  const heir = founder.at(heirs.hint);
   await say(heir, founder.id);
   await wary.group.snapshot();
   for (const replica of heirs.replicas) replica.signal("SIGSTOP");
@@ -60,7 +58,7 @@ export async function staleHome({ root, note }: Stage): Promise<void> {
 
   // The false history runs on past the true head, and lies in every replica's feed and cache.
   const dupes = await Promise.all([0, 1, 2].map((replica) => follow(atHome(fooled, replica))));
-  const impostor = founder.at(founder.link);
+  const impostor = founder.at(ghost.hint);
   let last = "";
   for (let left = 8; left > 0; left--) last = await say(impostor, founder.id);
   const isFed = await until(() => dupes.every(({ commits }) => commits.at(-1)?.endsWith(last)));

@@ -60,7 +60,7 @@ export async function sulking({ root, keep, dice, note }: Stage): Promise<void> 
       (receipt) => ({ got: [`${receipt} ${mark}`], error: null }),
       (error) => ({ got: [], error: `${error}` }),
     );
-    const truth = (await shownIn(founder.at(link), founder.id)).filter((commit) => commit.endsWith(mark));
+    const truth = (await shownIn(founder.at(keep.hint), founder.id)).filter((commit) => commit.endsWith(mark));
     note({
       kind: "ordeal",
       trick: `a former authority ${trick}`,
