@@ -10,7 +10,7 @@ import { libraryLodger, shellLodger } from "./lodgers.js";
 import { keyOf, Mock } from "./mock.js";
 import { inTurns, type Stage, shownIn } from "./stage.js";
 import { FALSE_ANSWERS, STALLS, type Trick } from "./tricks.js";
-import { prefixed, requestOf } from "./wire.js";
+import { prefixed } from "./wire.js";
 
 const { saysStopped, saysUnknownGroup, saysFull, saysAnotherVersion, saysNothing } = FALSE_ANSWERS;
 const TRICKS: Record<string, Trick> = {
@@ -22,27 +22,25 @@ const TRICKS: Record<string, Trick> = {
   saysNothing,
 };
 
-/** Its users have no home, were away for the handoff, and have the successor among their hints. */
+/** Its users have it as their home or have none, were away for the handoff, and have the successor among their hints. */
 export async function sulking({ root, keep, dice, note }: Stage): Promise<void> {
   const sulker = await startServer(root, "sulker", 3, note);
   const founder = await Founder.found(join(root, "owner-sulker"), sulker.hint);
   const link = formatLink({ ...parseLink(founder.link), hints: [sulker.hint, keep.hint].map(parseHint) });
-  const wanted = Object.keys(TRICKS).flatMap((trick) => [libraryLodger, shellLodger].map((make) => ({ trick, make })));
-  const victims = await inTurns(wanted, async ({ trick, make }) => {
-    const lodger = await make(root, null);
+  const wanted = Object.keys(TRICKS).flatMap((trick) =>
+    [libraryLodger, shellLodger].flatMap((make) => [null, sulker.hint].map((home) => ({ trick, make, home }))),
+  );
+  const victims = await inTurns(wanted, async ({ trick, make, home }) => {
+    const lodger = await make(root, home);
     await lodger.join(link);
-    return { trick, lodger, played: 0 };
+    return { trick, lodger, home, played: 0 };
   });
   await must("--profile", founder.profile, "handoff", founder.id, keep.hint);
   await Promise.all(sulker.replicas.map((replica) => replica.stop()));
 
   const mock = new Mock(keyOf(sulker));
   async function* answer(body: Buffer, signal: AbortSignal) {
-    const request = requestOf(body);
-    const author = request.kind === "Submit" ? request.value.entries[0]?.entry.author : null;
-    const victim = victims.find(
-      ({ lodger }) => lodger.id === (request.kind === "Ask" ? request.value.value.user : author),
-    );
+    const victim = victims.find(({ lodger }) => body.includes(lodger.id, 0, "hex"));
     if (victim) victim.played++;
     const [earlier, signer] = [
       { own: undefined, others: undefined },
@@ -63,7 +61,7 @@ export async function sulking({ root, keep, dice, note }: Stage): Promise<void> 
     const truth = (await shownIn(founder.at(keep.hint), founder.id)).filter((commit) => commit.endsWith(mark));
     note({
       kind: "ordeal",
-      trick: `a former authority ${trick}`,
+      trick: `a former authority${victim.home ? " and home" : ""} ${trick}`,
       client: lodger.client,
       act: "send",
       played: victim.played,
