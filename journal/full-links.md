@@ -18,7 +18,7 @@ minute that it lasted after the cut.
 `scripts/narrow-links` then reproduced the failure on one machine, with the same signs: a full queue, connections rising
 from 200 to 4,600, the same two gates, and recovery only after the load.
 
-![Joins at 4,500 packets a second before the mends](../docs/full-link-before.svg)
+![Joins at 4,500 packets a second before the mends](full-link-before.svg)
 
 **Those mends made no difference there.** At 4,500 packets a second, 1,989 of 2,601 joins never finished, with or without
 them. They had lowered the load before the cut, and had not touched the loop. The reproduction should have come first.
@@ -86,3 +86,20 @@ replica instead of three might cut that load to a third, and was not tried.
 
 Homes that left a dead replica move back only as they open new follows. In the second large run it had 342 follows, 15 s or so
 after its restart, and the others 7,147 and 4,215.
+
+## Figures before trunks
+
+Seeds 21 to 23 ran on a 32-core AMD EPYC, with commit `436be78` beside `2d5ad10`, which is the build that failed on 1,000
+machines. Each run has about 2,000 joins. Every gate held wherever a p99 is given.
+
+| Packets a second | `2d5ad10`: join p99, ms | `436be78`: join p99, ms | `436be78`: tail lag p99, ms | `436be78`: budgets |
+|---|---|---|---|---|
+| 9,000 | 427, 502, 514 | 196, 204, 221 | 192, 222, 230 | All met |
+| 4,500 | **Down: 1,421, 1,470 and 1,508 never finished** | 1,282, 1,383, 1,294 | 591, 551, 597 | **Missed** |
+| 3,000 | **Down: 2,011, 2,050 and 2,058 never finished** | 5,316, 4,893, 4,244 | 3,789, 2,270, 1,851 | **Missed** |
+
+![Joins on a link of 4,500 packets a second, with a replica killed at 20 s](full-link.svg)
+
+**A long outage on a narrow link can still keep the authority down.** With all three replicas paused for 12 s instead, 
+`436be78` held every gate at 9,000 packets a second, with joins that took up to 35 s. At 6,000, 669 of 2,129 joins never
+finished. `2d5ad10` stayed down at both. Those are single runs, of seed 24.

@@ -145,3 +145,107 @@ members, traffic and history. None of it was run.
    joins would pay for one. A server keeps at most 8,192 outgoing connections, and there would be 12,000 replicas.
 
 Memory would come later: no authority's replica passed 1.5 GiB, even while it was down.
+
+## Runs on 48 machines, before trunks
+
+These are of builds up to commit `e2615a7`. The machines were AMD EPYC virtual machines with 4 GiB a core, and 6 or 8 cores unless a run says otherwise.
+Their traffic went through user-space tunnels, which cost up to two cores a machine and added 3 to 4 ms to a
+round trip. Their speed varies, by up to a factor of two between machines. Each figure is from one run of a
+release build. Misses are in bold.
+
+### Lanternfall
+
+`lanternfall.toml` ran unchanged on 48 machines with 322 cores, as 1,168 server processes. The two
+authorities' replicas had six, the other servers 27 and the clients 15. Round trips were 80 ms between the
+sites, with 5 ms of jitter, and 4 ms within each (also between replicas, where the scenario has 2). All
+twelve gates held, over 1,866,205 checks of saved commits, with 29 ms of clock skew. The records took 59.1
+MiB.
+
+![Join latency over the run](lanternfall-48.svg)
+
+| Budget | Limit | Measured |
+|---|---|---|
+| `attempts_per_join` | 2 | 1.0 |
+| `commit_p99_ms` | 200 | 180 |
+| `handoff_done_s` | 400 | 382 |
+| `join_p99_disturbed_ms` | 1,000 | 373 |
+| `join_p99_switch_ms` | 600 | 376 |
+| `reconnect_p99_ms` | 1,000 | 193 |
+| `recover_s` | 10 | 6.7 |
+| `setup_s` | 600 | 167 |
+| `tail_lag_p99_ms` | 250 | 101 |
+| `write_gap_ms` | 700 | 389 |
+| `join_p99_calm_ms` | 350 | **358** |
+
+The switch figure rests on 42 joins. The rush as a whole had a p99 of 202 ms, and joins to the small groups
+392 ms: those often need a first connection between two servers. The switch came seven minutes in, when the
+rush had slowed to about 20 joins a second.
+
+The handoff moved 50 million commits in 382 s, about 131,000 a second, and paused writes for 242 ms. No
+replica's memory passed 857 MiB, and a commit took 133 bytes of disk beyond its message. The busiest server
+process was replica 2 of server:5, at 1.6 cores.
+
+Give the other servers a core for every six replicas or fewer. At sixteen, commit `5538752` was overloaded from
+the start and had not recovered four minutes after the drain. Later builds
+[recover from starvation on one machine](overload.md#homes-that-are-short-of-processor-time).
+
+### Fan-out
+
+`fanout.toml` ran unchanged on 48 machines: six for the two authorities' replicas, 11 for the homes and 31
+for clients. Every gate that it exercises held (it has no pagers), over 299,024 checks of saved commits and
+at up to 6.3 million deliveries a second. The handoff took 10.5 s and paused writes for 52 ms.
+
+| Budget | Limit | Measured |
+|---|---|---|
+| `reconnect_p99_ms` | 10,000 | 5,517 |
+| `tail_lag_p99_ms` | 250 | **8,308** |
+| `commit_p99_ms` | 50 | **4,846** |
+| `join_p99_calm_ms` | 100 | **8,110** |
+| `join_p99_disturbed_ms` | 1,000 | **5,949** |
+| `recover_s` | 15 | **84** |
+
+The busiest server process was a replica of the new authority, at 1.8 cores and 1,018 MiB (a fellow peaked
+at 1,204 MiB). On each of four home machines sampled, 38 to 46% of the cores were idle while the tunnel's
+single thread was at 99 or 100%. That points to the network, but no run on a faster one has confirmed it.
+
+The next table is the same scenario for 20 s, with no handoff or fault, joiners who leave at once, and only
+the large group's members online. Homes had 18 machines and clients 27.
+
+| Open tails | Authority, cores of all three replicas | Homes, cores | Homes, MiB | Deliveries a second | Tail lag p99, ms |
+|---|---|---|---|---|---|
+| 1,000 | 3.5 | 3.1 | 2,679 | 55,000 | 54 |
+| 10,000 | 3.9 | 7.6 | 3,153 | 548,000 | 151 |
+| 100,000 | 4.4 | 24.1 | 7,232 | 5,046,000 | **5,833** |
+
+A hundred times the tails cost the authority a quarter more. Each tail costs its home 47 KiB, going by the
+homes' peak resident memory, and without the kernel's socket buffers.
+
+### Stampede and ceiling
+
+Both ran on the same 48 machines, with each authority replica pinned to two cores. `stampede.toml` held
+every gate in all three runs.
+
+| | Budget | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| The 25,000 joins, p99 in ms | | 430 | 159 | 370 |
+| `join_p99_switch_ms` (joins) | 250 | 69 (117) | 48 (117) | **283** (441) |
+| `handoff_done_s` | 5 | **8.6** | **9.6** | **8.0** |
+| `write_gap_ms` | 100 | 51 | 61 | 54 |
+| `join_p99_calm_ms` | 50 | **271** | **76** | **207** |
+| `commit_p99_ms` | 25 | **116** | **54** | **163** |
+| `tail_lag_p99_ms` | 100 | 97 | 70 | **111** |
+
+The copy was slow enough that the switch came after the rush had ended, so the switch figures do not show a
+switch at full load. `attempts_per_join` and `recover_s` were met.
+
+`ceiling.toml` offers 10,000 joins a second, and **failed gate 10**: only 1,437 a second finished, at 58
+requests for each join offered. The run was also void, since waiting clients used up the generator's sockets.
+A copy that offers 3,500 a second held every gate, with a p99 of 166 ms for joins and **162 ms** for commits.
+
+### Power cuts
+
+`power-cut.toml` ran on four machines of four cores. A cut killed the machine's programs and dropped its
+unsynced writes, as a marker file showed each time. In four minutes it struck the leader three times, a
+follower six times and all three replicas six times. No gate was violated: all of about 508,000 acknowledged
+commits were in place, and all 9,492 joins finished, the slowest in 4.8 s. The one client machine ran 169 ms
+late at p99, so the run is void as a measure of speed.
