@@ -3,55 +3,15 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bytes::Bytes;
 use guildhall_protocol::limits::HINTS_MAX;
-use guildhall_protocol::verify::Verifier;
 use guildhall_protocol::{
-    Ask, Content, Frame, Hint, InviteLink, InviteTerms, Operation, PublicKey, SecretKey, StreamId,
-    Time, Verdict,
+    Content, Hint, InviteLink, InviteTerms, Operation, SecretKey, StreamId, Time,
 };
 
-use crate::ask::Asker;
-use crate::question::{Question, Routing, Setback};
+use crate::query::Query;
+use crate::question::Routing;
 use crate::write::refused;
 use crate::{Error, Group};
-
-struct Homes(Asker);
-
-impl Question for Homes {
-    type Sent = Ask;
-    type Answer = Vec<Hint>;
-
-    fn routing(&self) -> Routing {
-        Routing::Live
-    }
-
-    fn request(
-        &mut self,
-        group: &Group,
-        tenure: u32,
-        via: Option<PublicKey>,
-    ) -> Result<(Bytes, Ask), Error> {
-        Ok(self.0.sign(group, tenure, via, Operation::Homes))
-    }
-
-    fn check(
-        &mut self,
-        group: &Group,
-        verifier: Verifier<'_>,
-        ask: Ask,
-        frame: Frame,
-    ) -> Result<Vec<Hint>, Setback> {
-        match frame {
-            Frame::Verdicts(signed) if matches!(signed.value.verdicts[..], [Verdict::Homes(_)]) => {
-                let homes = verifier.homes(&ask, &signed)?;
-                group.knowledge().set_time(signed.value.time);
-                Ok(homes)
-            }
-            frame => Err(self.0.other(group, verifier, &ask, frame)),
-        }
-    }
-}
 
 impl Group {
     /// Publishes an invite to each of `streams`, and returns one link that holds them all.
@@ -64,7 +24,10 @@ impl Group {
         valid_for: Duration,
         uses: Option<u32>,
     ) -> Result<InviteLink, Error> {
-        let homes = self.exchange(&mut Homes(Asker::default())).await?;
+        let mut query = Query::new(Operation::Homes, Routing::Live, |verifier, ask, signed| {
+            verifier.homes(ask, signed)
+        });
+        let homes = self.exchange(&mut query).await?;
         let valid_s = valid_for.as_secs().try_into().unwrap_or(Time::MAX);
         let terms = InviteTerms { expires: self.time().await?.saturating_add(valid_s), uses };
         // A key for each stream, so that the group-wide stream shows no trace of a circle's.

@@ -46,6 +46,7 @@ mod offers;
 mod open;
 mod parallel;
 mod progress;
+mod query;
 mod question;
 mod receipts;
 mod search;

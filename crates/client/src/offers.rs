@@ -1,52 +1,11 @@
 //! Places in circles: offering one, and answering an offer.
 
-use bytes::Bytes;
-use guildhall_protocol::verify::{Receipt, VerifiedOffers, Verifier};
-use guildhall_protocol::{Ask, Content, Frame, Offer, Operation, PublicKey, StreamId, Verdict};
+use guildhall_protocol::verify::Receipt;
+use guildhall_protocol::{Content, Offer, Operation, PublicKey, StreamId};
 
-use crate::ask::Asker;
-use crate::question::{Question, Routing, Setback};
+use crate::query::Query;
+use crate::question::Routing;
 use crate::{Error, Group};
-
-struct Offers {
-    after: StreamId,
-    asker: Asker,
-}
-
-impl Question for Offers {
-    type Sent = Ask;
-    type Answer = VerifiedOffers;
-
-    fn routing(&self) -> Routing {
-        Routing::History
-    }
-
-    fn request(
-        &mut self,
-        group: &Group,
-        tenure: u32,
-        via: Option<PublicKey>,
-    ) -> Result<(Bytes, Ask), Error> {
-        Ok(self.asker.sign(group, tenure, via, Operation::Offers { after: self.after }))
-    }
-
-    fn check(
-        &mut self,
-        group: &Group,
-        verifier: Verifier<'_>,
-        ask: Ask,
-        frame: Frame,
-    ) -> Result<VerifiedOffers, Setback> {
-        match frame {
-            Frame::Verdicts(signed)
-                if matches!(signed.value.verdicts[..], [Verdict::Offers(_)]) =>
-            {
-                Ok(verifier.offers(&ask, &signed)?)
-            }
-            frame => Err(self.asker.other(group, verifier, &ask, frame)),
-        }
-    }
-}
 
 impl Group {
     /// Offers a member of the group a place in a circle. They are in once they [accept](Self::accept).
@@ -60,7 +19,12 @@ impl Group {
     pub async fn offers(&self) -> Result<Vec<Offer>, Error> {
         let (mut offers, mut next) = (Vec::new(), Some(StreamId::ZERO));
         while let Some(after) = next {
-            let page = self.exchange(&mut Offers { after, asker: Asker::default() }).await?;
+            let mut query = Query::new(
+                Operation::Offers { after },
+                Routing::History,
+                |verifier, ask, signed| verifier.offers(ask, signed),
+            );
+            let page = self.exchange(&mut query).await?;
             offers.extend_from_slice(page.offers());
             next = page.next();
         }

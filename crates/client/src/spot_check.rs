@@ -5,15 +5,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::BoxFuture;
-use guildhall_protocol::verify::Verifier;
-use guildhall_protocol::{Ask, Frame, Head, Operation, PublicKey, StreamId};
+use guildhall_protocol::{Head, Operation, StreamId};
 use tokio::time::{Instant, sleep};
 
 use crate::Group;
-use crate::ask::Asker;
-use crate::question::{Question, Routing, Setback};
+use crate::query::Query;
+use crate::question::Routing;
 use crate::search::is_home;
 
 /// How long a tail has to bring what a spot check showed. Time in which the application is not
@@ -22,41 +20,10 @@ const GRACE: Duration = Duration::from_secs(10);
 /// The first spot check, and one in so many after it, also ask a second source for the chain.
 const CHECKS_PER_SECOND_SOURCE: u32 = 40;
 
-struct Heads(Asker);
-
-impl Question for Heads {
-    type Sent = Ask;
-    type Answer = Vec<Head>;
-
-    fn routing(&self) -> Routing {
-        Routing::Live
-    }
-
-    fn request(
-        &mut self,
-        group: &Group,
-        tenure: u32,
-        via: Option<PublicKey>,
-    ) -> Result<(Bytes, Ask), crate::Error> {
-        Ok(self.0.sign(group, tenure, via, Operation::Heads))
-    }
-
-    fn check(
-        &mut self,
-        group: &Group,
-        verifier: Verifier<'_>,
-        ask: Ask,
-        frame: Frame,
-    ) -> Result<Vec<Head>, Setback> {
-        match frame {
-            Frame::Verdicts(signed) if signed.value.verdicts.is_empty() => {
-                let time = verifier.heads(&ask, &signed)?;
-                group.knowledge().set_time(time);
-                Ok(signed.value.heads)
-            }
-            frame => Err(self.0.other(group, verifier, &ask, frame)),
-        }
-    }
+fn heads_query() -> Query<Vec<Head>> {
+    Query::new(Operation::Heads, Routing::Live, |verifier, ask, signed| {
+        verifier.heads(ask, signed).map(|_| signed.value.heads.clone())
+    })
 }
 
 /// What the authority said, and what the reader had verified before it was asked.
@@ -98,7 +65,7 @@ impl SpotChecks {
                 }
                 let before = group.knowledge().heads.proven.values().map(|it| it.head).collect();
                 let asked_at = Instant::now();
-                let heads = group.exchange(&mut Heads(Asker::default())).await.ok()?;
+                let heads = group.exchange(&mut heads_query()).await.ok()?;
                 Some(Shown { heads, before, asked_at })
             })
             .await

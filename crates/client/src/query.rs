@@ -1,0 +1,62 @@
+//! A signed request whose whole answer is one statement.
+
+use bytes::Bytes;
+use guildhall_protocol::verify::{Lie, Verifier};
+use guildhall_protocol::{Ask, Frame, Operation, PublicKey, Signed, Statement, Verdict};
+
+use crate::ask::Asker;
+use crate::question::{Question, Routing, Setback};
+use crate::{Error, Group};
+
+/// Verifies a statement that is no refusal, and takes the answer from it.
+type Read<T> = fn(Verifier<'_>, &Ask, &Signed<Statement>) -> Result<T, Lie>;
+
+pub(crate) struct Query<T> {
+    operation: Operation,
+    routing: Routing,
+    read: Read<T>,
+    asker: Asker,
+}
+
+impl<T> Query<T> {
+    pub fn new(operation: Operation, routing: Routing, read: Read<T>) -> Self {
+        Self { operation, routing, read, asker: Asker::default() }
+    }
+}
+
+impl<T> Question for Query<T> {
+    type Sent = Ask;
+    type Answer = T;
+
+    fn routing(&self) -> Routing {
+        self.routing
+    }
+
+    fn request(
+        &mut self,
+        group: &Group,
+        tenure: u32,
+        via: Option<PublicKey>,
+    ) -> Result<(Bytes, Ask), Error> {
+        Ok(self.asker.sign(group, tenure, via, self.operation.clone()))
+    }
+
+    fn check(
+        &mut self,
+        group: &Group,
+        verifier: Verifier<'_>,
+        ask: Ask,
+        frame: Frame,
+    ) -> Result<T, Setback> {
+        match frame {
+            Frame::Verdicts(signed)
+                if !matches!(signed.value.verdicts[..], [Verdict::Refused(_)]) =>
+            {
+                let answer = (self.read)(verifier, &ask, &signed)?;
+                group.knowledge().set_time(signed.value.time);
+                Ok(answer)
+            }
+            frame => Err(self.asker.other(group, verifier, &ask, frame)),
+        }
+    }
+}
