@@ -34,6 +34,10 @@ pub async fn order(local: LocalTenure, ask: Signed<Ask>, relay: Option<PublicKey
         let tenure = &cut.group.tenure;
         let number = match tenure.outgoing() {
             _ if tenure.chain.owner() != user => return Err(refuse(Refusal::NotAllowed)),
+            // A home carries an ask to the latest tenure, and each numbers its attempts anew.
+            _ if order.value.tenure != local.id.next().number => {
+                return Err(refuse(Refusal::StaleChain));
+            }
             Some(attempt) if attempt.order == *order => tenure.attempt,
             Some(_) => return Err(refuse(Refusal::HandoffUnderWay)),
             None => tenure.attempt + 1,

@@ -163,6 +163,29 @@ fn a_late_copy_of_an_order_does_not_begin_again_after_its_abort() {
     });
 }
 
+/// A home that has heard of the switch before the owner has sends her request to the new tenure.
+#[test]
+fn an_order_that_reaches_a_later_tenure_is_told_nothing_of_that_tenures_attempts() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (second, mut wire, owner) =
+            (scene.site("second").await, scene.wire(None), key_of("owner"));
+        let order = owner.sign(scene.owner.locate().await.unwrap().order(second.key()));
+        wire.tenure = scene.owner.hand_off(&second.hint()).await.unwrap().number;
+        let stalled = Err(Error::HandoffFailed(HandoffOutcome::Stalled));
+        assert_eq!(scene.owner.hand_off(&config("nowhere", 3).hint()).await, stalled);
+
+        // In the new tenure, attempt 1 has failed, 2 is the next, and 3 lies beyond it.
+        for attempt in [Some(3), Some(2), Some(1), None] {
+            let (order, target) = (order.clone(), second.hint());
+            let operation = guildhall_protocol::Operation::HandOff { order, target, attempt };
+            let answer = wire.call((&second, 0), &wire.ask(&owner, operation)).await;
+            let stale = [guildhall_protocol::Verdict::Refused(Refusal::StaleChain)];
+            assert_eq!(verdicts(&answer), stale, "attempt {attempt:?}");
+        }
+    });
+}
+
 #[test]
 fn no_request_of_an_order_that_has_ended_begins_another_attempt_by_any_clock() {
     for is_fast in [false, true] {
