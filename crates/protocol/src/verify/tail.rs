@@ -55,7 +55,7 @@ pub struct TailUpdate {
 }
 
 impl TailUpdate {
-    /// The time that the authority signed. A relay that repeats an old heartbeat cannot raise it.
+    /// The time that the authority signed. A relay that repeats an old frame cannot raise it.
     pub fn time(&self) -> Time {
         self.time
     }
@@ -114,7 +114,7 @@ impl Follower {
             last_tenure = next.step(verifier, step, &mut linked)?;
         }
         ensure(statement.heads == [next.head()], Lie::Head)?;
-        // A tenure signs nothing beyond its seal, and no heartbeat once it has sealed.
+        // A tenure signs nothing beyond its seal, and no empty frame once it has sealed.
         ensure(statement.tenure >= last_tenure, Lie::Tenure)?;
         check_withheld(&linked.commits, &[])?;
         ensure(verifier.authors.check(&linked.claims), Lie::Author)?;

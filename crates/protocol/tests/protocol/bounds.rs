@@ -144,11 +144,11 @@ fn a_relay_cannot_make_a_tail_do_unbounded_work() {
             Slot::Full { time, entry: Entry { content, ..entry.clone() }, changes }
         };
         let slots: Vec<_> = contents.into_iter().map(slot).collect();
-        let Frame::Tail(mut beat) = group.tail(stream, EARLY, TailMode::Full) else {
+        let Frame::Tail(mut frame) = group.tail(stream, EARLY, TailMode::Full) else {
             unreachable!()
         };
-        beat.steps = slots.chunks(1000).map(|slots| Step::Slots(slots.iter().collect())).collect();
-        reader.read(&encode(&Frame::Tail(beat))).unwrap_err()
+        frame.steps = slots.chunks(1000).map(|slots| Step::Slots(slots.iter().collect())).collect();
+        reader.read(&encode(&Frame::Tail(frame))).unwrap_err()
     };
     // Within a limit, the invented slots are followed to their end and miss the head.
     limit(PAGE_SLOTS_MAX as usize, |count| read(vec![message(""); count]) == Lie::Head);

@@ -108,8 +108,8 @@ fn verdicts(cases: &mut Cases) {
 fn tails(cases: &mut Cases, mode: TailMode) {
     let (group, busy, moved) = (early(), busy(), handed_off());
     let (main, open) = (group.main(), group.open(Some(mode)));
-    let beat = busy.tail(main, busy.wide().size(), mode);
-    let tail = open.clone().then(busy.tail(main, EARLY, mode)).then(beat);
+    let empty = busy.tail(main, busy.wide().size(), mode);
+    let tail = open.clone().then(busy.tail(main, EARLY, mode)).then(empty);
     cases.honest(&format!("tail: {mode:?}"), tail);
 
     let news = Frame::Chain(moved.chain.part(1, None));

@@ -52,7 +52,7 @@ fn full(cases: &mut Cases) {
     let replayed = base.clone().then(busy.tail(main, EARLY, mode));
     cases.relay("Link.Time", "tail: a frame repeated", &replayed, |_| {});
     let stale = base.clone().then(early().tail(main, EARLY, mode));
-    cases.relay("Head", "tail: an old heartbeat", &stale, |_| {});
+    cases.relay("Head", "tail: an old empty frame", &stale, |_| {});
 
     let mut forced = |lie, name, author, content, effect: fn(&mut State)| {
         let mut group = early();
@@ -145,8 +145,8 @@ fn tenures(cases: &mut Cases) {
     let beyond = |mode| past_seal(mode).then(moved.tail(main, EARLY + 1, mode));
     cases.former("Tenure", "tail: commits beyond the seal", beyond(full));
     cases.former("Tenure", "heads: a skip beyond the seal", beyond(heads));
-    let beat = past_seal(full).then(sealed().tail(main, EARLY + 1, full));
-    cases.former("Tenure", "tail: a heartbeat at the seal", beat);
+    let empty = past_seal(full).then(sealed().tail(main, EARLY + 1, full));
+    cases.former("Tenure", "tail: an empty frame at the seal", empty);
     let mut unsealed = early();
     (0..2).for_each(|_| _ = unsealed.post("olga", message("as if never sealed")));
     let carried_on = past_seal(heads).then(unsealed.tail(main, EARLY + 1, heads));

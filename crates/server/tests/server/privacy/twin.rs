@@ -108,7 +108,7 @@ impl Twin {
     async fn new() -> Self {
         let (began, world) = (Instant::now(), World::new(1));
         let site = async |name, replicas| {
-            // Each replica has its own rhythm of heartbeats, so the home must not get to choose.
+            // Each replica has its own ticks, so the home must not get to choose.
             let mut config = config(name, replicas);
             config.addresses = vec![config.replicas[replicas / 2].clone()];
             Site::new(&world, config, true).await
