@@ -73,7 +73,7 @@ impl Directory {
         &mut self,
         group: GroupId,
         part: &ChainPart,
-        source: &Arc<Link>,
+        source: Option<&Arc<Link>>,
     ) -> Result<bool, Lie> {
         let longer = match &self.chain {
             Some(chain) => chain.merged(part.skipped, &part.records)?,
@@ -98,7 +98,10 @@ impl Directory {
             self.authority.take_if(|(link, _)| !link.is_to(&card.value.hint));
             changed = true;
         }
-        if source.server() == server && !matches!(self.authority, Some((_, true))) {
+        if let Some(source) = source
+            && source.server() == server
+            && !matches!(self.authority, Some((_, true)))
+        {
             self.authority = Some((source.clone(), true));
             changed = true;
         }

@@ -198,8 +198,12 @@ impl Group {
         Request::ViaHome { lookup: self.lookup(home), request }
     }
 
-    pub(crate) fn learn(&self, part: &ChainPart, source: &Arc<Link>) -> Result<(), Lie> {
-        if self.knowledge().directory.learn(self.id(), part, source)? {
+    pub(crate) fn learn<'a>(
+        &self,
+        part: &ChainPart,
+        source: impl Into<Option<&'a Arc<Link>>>,
+    ) -> Result<(), Lie> {
+        if self.knowledge().directory.learn(self.id(), part, source.into())? {
             self.0.changed.send_replace(());
         }
         Ok(())

@@ -187,3 +187,46 @@ fn a_tail_that_only_an_ended_tenure_signs_is_left_and_what_lay_beyond_its_seal_i
         assert_eq!(positions(&catch_up(&mut session).await, world.stream), [seal, kept]);
     });
 }
+
+#[test]
+fn a_new_link_rescues_a_member_from_a_former_authority() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (user, session) = world.member(false).await;
+        let (state, images) = (session.group().state(), back_up(&world));
+        drop(session);
+        world.owner.hand_off(&world.second).await.unwrap();
+        let link = world.owner.link(world.link.invites.clone());
+        sleep(Duration::from_secs(5)).await;
+        restore(&world, &images).await;
+
+        let session = user.client.restore(state).join(&link, &View::default()).await.unwrap();
+        assert_eq!(session.snapshot().statement().value.tenure, 1);
+    });
+}
+
+#[test]
+fn a_link_that_names_a_tenure_which_never_was_fails_and_leaves_nothing_behind() {
+    for (via_home, has_chain) in [(false, true), (true, true), (false, false)] {
+        run(async {
+            let world = Federation::new(Policy::Full).await;
+            let (user, session) = world.member(via_home).await;
+            let group = match has_chain {
+                true => session.group().clone(),
+                false => user.client.group(world.link.group, &world.link.hints),
+            };
+            let (mut link, before) = (world.link.clone(), encode(&group.state()));
+            (link.tenure, link.hints) = (9, vec![world.third.clone()]);
+            let view = View::default();
+            let (joined, sent) = tokio::join!(group.join(&link, &view), async {
+                sleep(Duration::from_millis(100)).await;
+                assert_eq!(encode(&group.state()), before);
+                group.send_text(world.stream, "meanwhile").await
+            });
+            assert!(matches!(joined.err(), Some(Error::Unreachable { .. })));
+            sent.unwrap();
+            let restored = user.client.restore(group.state());
+            assert_eq!(restored.resume(&view).await.unwrap().is_via_home(), via_home);
+        });
+    }
+}
