@@ -1,12 +1,13 @@
 // The servers of fixtures/format-1. Each start is a restore of the same backup.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
-import { Client, parseHint, type SecretKey } from "../src/index.js";
+import { promisify } from "node:util";
+import { Client, type Options, parseHint, type SecretKey } from "../src/index.js";
 import { PinnedTransport } from "../src/net/pinned.js";
 import { build, findProgram } from "./cluster.js";
 
@@ -14,19 +15,29 @@ export type Fixture = Awaited<ReturnType<typeof startFixture>>;
 
 export async function startFixture() {
   const helper = build("--workspace", "--example", "serve_format_1");
-  const servers = spawn(helper, [findProgram()], { stdio: ["pipe", "pipe", "inherit"] });
+  const program = findProgram();
+  const servers = spawn(helper, [program], { stdio: ["pipe", "pipe", "inherit"] });
   const exited = once(servers, "exit");
   const { value: line } = await createInterface(servers.stdout)[Symbol.asyncIterator]().next();
   assert.ok(line, "the fixture's servers did not start");
   const { directory, frost } = JSON.parse(line);
   const transport = new PinnedTransport();
   return {
+    frost: parseHint(frost),
     read: (file: string) => readFileSync(join(directory, file), "utf8"),
     /** Saved addresses are stale, so each user makes the authority their home. */
-    async client(handle: string, key: SecretKey): Promise<Client> {
-      const client = new Client({ key, transport, home: parseHint(frost), name: handle });
+    async client(handle: string, key: SecretKey, options?: Partial<Options>): Promise<Client> {
+      const client = new Client({ key, transport, home: parseHint(frost), name: handle, ...options });
       await client.register(handle);
       return client;
+    },
+    /** The owner hands the group from frost back to ember. */
+    async handOff() {
+      const profile = ["--json", "--profile", join(directory, "users/bob")];
+      const run = async (...command: string[]) => (await promisify(execFile)(program, [...profile, ...command])).stdout;
+      const ember = JSON.parse(await run("server", "show", "--config", join(directory, "ember/guildhall.toml")));
+      await run("register", frost, "bob");
+      await run("handoff", "Guild", ember.server);
     },
     async stop() {
       transport.close();

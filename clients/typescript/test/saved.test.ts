@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { Forked, type Group, type Lie, SecretKey, type TailMode, type Unreachable } from "../src/index.js";
+import { Forked, type Group, type Lie, parseLink, SecretKey, type TailMode, Unreachable, verifyEvidence } from "../src/index.js";
 import { type Fixture, startFixture } from "./fixture.js";
 
 const limit = { timeout: 120_000 };
@@ -55,6 +55,62 @@ test("a lost receipt is caught after others write past it", limit, async (contex
   await assert.rejects(listing, ({ errors }: Unreachable) =>
     errors.some(({ cause }) => (cause as Lie).failure === "Fork"),
   );
+});
+
+test("what a former tenure signed outside its seal is told once, and then given up", limit, async (context) => {
+  const original = await startFixture();
+  context.after(original.stop);
+  const [writer, reader] = [await tess(original), await tess(original)];
+  const lost: { saved: string; position: bigint }[] = [];
+  for (let count = 0; count < 6; count++) {
+    const { position } = await writer.sendText(writer.id, "lost");
+    for await (const { kind } of await reader.resume()) if (kind === "CaughtUp") break;
+    lost.push({ saved: writer.save(), position }, { saved: reader.save(), position });
+  }
+  await original.stop();
+
+  const restored = await startFixture();
+  context.after(restored.stop);
+  const { group: other } = await member(restored);
+  await restored.handOff();
+  await other.sendText(other.id, "kept");
+  const last = await other.sendText(other.id, "also kept");
+  const seal = last.position - 2n;
+  const positions = lost.map(({ position }) => position);
+  assert.ok([seal - 1n, seal, last.position, last.position + 1n].every((it) => positions.includes(it)));
+  for (const { saved, position } of lost) {
+    const told = await tess(restored, saved);
+    await assert.rejects(told.snapshot(), Forked);
+    for (const group of [await tess(restored, told.save()), told]) {
+      const delivered: bigint[] = [];
+      for await (const event of await group.resume()) {
+        if (event.kind === "Commits") delivered.push(...event.commits.map((commit) => commit.position));
+        if (event.kind === "CaughtUp") break;
+      }
+      assert.ok([position < seal ? position : seal, last.position].every((it) => delivered.includes(it)));
+    }
+  }
+  // One that still has the statement can prove it.
+  await writer.locate({ ...parseLink(restored.read("links/after-handoff")), tenure: 2, hints: [restored.frost] });
+  await assert.rejects(writer.snapshot(), ({ evidence }: Forked) => {
+    assert.deepEqual(verifyEvidence(evidence ?? assert.fail()).tenures, [1, 1]);
+    return true;
+  });
+  await writer.sendText(writer.id, "back");
+});
+
+test("a link that names a tenure which never was fails, and leaves nothing behind", limit, async () => {
+  const key = new SecretKey();
+  const client = await fixture.client("dupe", key, { timeLimitMs: 3000 });
+  const link = parseLink(fixture.read("links/after-handoff"));
+  const group = client.group(link.group);
+  (await group.join(link)).close();
+  const before = group.save();
+  const hints = [{ server: key.public, addresses: fixture.frost.addresses }];
+  await assert.rejects(group.locate({ ...link, tenure: 9, hints }), Unreachable);
+  await assert.rejects(group.join({ ...link, tenure: 9, hints }), Unreachable);
+  await group.snapshot();
+  assert.equal(group.save(), before);
 });
 
 test("a member who only writes keeps a bounded state", limit, async () => {

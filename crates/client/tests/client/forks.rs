@@ -155,3 +155,36 @@ fn a_target_cannot_shift_the_blame_with_a_spoilt_proof() {
         assert_eq!(group.snapshot().await.err(), Some(lied));
     });
 }
+
+#[test]
+fn what_a_former_tenure_signed_outside_its_seal_is_told_once_and_then_given_up() {
+    // The seal is two commits on, and the new tenure's head two more.
+    for (lost, is_read) in (1..=6).flat_map(|lost| [(lost, false), (lost, true)]) {
+        run(async {
+            let mut world = Federation::new(Policy::Full).await;
+            let ((user, group), images) = (reader(&world).await, back_up(&world));
+            let mut position = 0;
+            for _ in 0..lost {
+                position = group.send_text(world.stream, "lost").await.unwrap().position();
+            }
+            if is_read {
+                catch_up(&mut group.resume(&View::default()).await.unwrap()).await;
+            }
+            restore(&world, &images).await;
+            forget(&mut world);
+            let seal = world.post(1).await + 1;
+            world.owner.hand_off(&world.second).await.unwrap();
+            let last = world.post(2).await;
+
+            match group.snapshot().await.err() {
+                Some(Error::Forked(evidence)) => assert!(evidence.check().is_ok()),
+                error => assert_eq!(error, fork_by_first(&world)),
+            }
+            let group = user.client.restore(group.state());
+            let session = group.resume(&View::default()).await;
+            let mut session = session.unwrap_or_else(|error| panic!("{lost} {is_read}: {error}"));
+            let first = if is_read { position.min(seal) } else { seal - 1 };
+            assert_eq!(positions(&catch_up(&mut session).await, world.stream), span(first..=last));
+        });
+    }
+}
