@@ -1,11 +1,11 @@
 // The way in: from the URL's fragment, or the form, to an open group.
 
-import { Client, type InviteLink, parseLink, type SecretKey, WebTransport } from "guildhall";
+import { Client, Forked, type InviteLink, parseLink, type SecretKey, WebTransport } from "guildhall";
 import { Checks } from "./checks.js";
 import { byId, element, quoted, short } from "./dom.js";
 import { Hall } from "./hall.js";
 import { clearProblem, showProblem } from "./problems.js";
-import { loadGroups, loadKey, loadName, saveName } from "./storage.js";
+import { loadGroups, loadKey, loadName, saveGroup, saveName } from "./storage.js";
 
 interface Home {
   readonly server: string;
@@ -41,12 +41,19 @@ async function enter(key: SecretKey, home: Home, name: string, id: string, link:
   await client.register(`web-${key.public.slice(0, 16)}`);
   checks.showChain(await group.locate(link ?? undefined), group);
   checks.set("snapshot", "running", link ? "Joining" : "Resuming");
-  const session = await (link ? group.join(link) : group.resume());
+  try {
+    const session = await (link ? group.join(link) : group.resume());
 
-  // The invite has done its work, and should not stay in the address bar.
-  history.replaceState(null, "", `#${id}`);
-  byId("welcome").hidden = true;
-  await new Hall(group, key.public, checks).follow(session);
+    // The invite has done its work, and should not stay in the address bar.
+    history.replaceState(null, "", `#${id}`);
+    byId("welcome").hidden = true;
+    await new Hall(group, key.public, checks).follow(session);
+  } catch (error) {
+    // The group may have given up a former authority's heads, which must not stop the next visit too.
+    const name = loadGroups().find((group) => group.id === id)?.name;
+    if (error instanceof Forked && name !== undefined) saveGroup(group, name);
+    throw error;
+  }
 }
 
 function fail(error: unknown): void {

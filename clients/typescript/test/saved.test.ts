@@ -2,7 +2,16 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { Forked, type Group, type Lie, parseLink, SecretKey, type TailMode, Unreachable, verifyEvidence } from "../src/index.js";
+import {
+  Forked,
+  type Group,
+  type Lie,
+  parseLink,
+  SecretKey,
+  type TailMode,
+  Unreachable,
+  verifyEvidence,
+} from "../src/index.js";
 import { type Fixture, startFixture } from "./fixture.js";
 
 const limit = { timeout: 120_000 };

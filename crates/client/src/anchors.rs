@@ -142,12 +142,27 @@ impl Anchors {
 impl Group {
     /// A seal outranks a head beyond it, so the next snapshot is accepted from there.
     pub(crate) fn yield_to_seal(&self, evidence: Evidence) -> Error {
-        if let Some((stream, seal)) = seal_passed(&evidence) {
-            let mut knowledge = self.knowledge();
-            knowledge.heads.forget(stream);
-            knowledge.cursors.0.entry(stream).and_modify(|it| *it = it.map(|next| next.min(seal)));
+        if let Evidence::BeyondSeal { seal, .. } = &evidence
+            && let Content::Seal { position, .. } = seal.entry.content
+        {
+            self.rewind(seal.stream, position);
         }
         Error::Forked(Box::new(evidence))
+    }
+
+    /// Gives up a stream's heads, and has it delivered again from `position`.
+    pub(crate) fn rewind(&self, stream: StreamId, position: u64) {
+        let mut knowledge = self.knowledge();
+        knowledge.heads.forget(stream);
+        knowledge.cursors.0.entry(stream).and_modify(|it| *it = it.capped(position));
+        knowledge.rewinds.push((stream, position));
+    }
+
+    /// Each stream in which a former authority was found to have signed commits that its seal
+    /// leaves out, with the position from which it is delivered again. An application that stores
+    /// commits or cursors apart drops its own from there on. The list only grows, and is not stored.
+    pub fn rewinds(&self) -> Vec<(StreamId, u64)> {
+        self.knowledge().rewinds.clone()
     }
 }
 
@@ -168,12 +183,4 @@ fn beyond_seal(chain: &Chain, old: &SignedHead, part: &StreamSnapshot) -> Option
         (Addressed { stream: old.head.stream, entry }, (*old.statement).clone());
     let evidence = Evidence::BeyondSeal { chain: chain.clone(), statement, seal };
     evidence.check().is_ok().then_some(evidence)
-}
-
-/// The stream and position of a seal, if `evidence` shows that what was delivered from there on
-/// was no part of the stream.
-pub(crate) fn seal_passed(evidence: &Evidence) -> Option<(StreamId, u64)> {
-    let Evidence::BeyondSeal { seal, .. } = evidence else { return None };
-    let Content::Seal { position, .. } = seal.entry.content else { return None };
-    Some((seal.stream, position))
 }

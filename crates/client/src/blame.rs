@@ -2,7 +2,8 @@
 //!
 //! A tenure's seal vouches for all that comes before it. If that is without a head which the same
 //! tenure signed, the server that handed the group on left commits out, and the present one is not
-//! to blame. A failed proof of descent cannot show this, since anyone can spoil one.
+//! to blame. A failed proof of descent cannot show this, since anyone can spoil one. The seal then
+//! outranks that head, or a former authority could stop its readers for good.
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -16,11 +17,12 @@ impl Group {
     /// `error`, or the earlier tenure's fault that explains it.
     pub(crate) fn blame(&self, error: Error) -> BoxFuture<'_, Error> {
         let search = async move {
-            let (Error::Lied { lie: Lie::Rollback | Lie::Fork, .. }, Some(chain)) =
-                (&error, self.chain())
-            else {
-                return error;
+            let is_about_heads = match &error {
+                Error::Lied { lie, .. } => matches!(lie, Lie::Rollback | Lie::Fork),
+                Error::Forked(evidence) => matches!(**evidence, Evidence::Fork { .. }),
+                _ => false,
             };
+            let Some(chain) = self.chain().filter(|_| is_about_heads) else { return error };
             let is_earlier =
                 |old: &&SignedHead| old.statement.value.tenure < chain.current().number;
             let earlier = Vec::from_iter(self.knowledge().heads.all().filter(is_earlier).cloned());
@@ -36,7 +38,8 @@ impl Group {
                 None
             };
             let limit = self.client().options().time_limit;
-            tokio::time::timeout(limit, faults).await.ok().flatten().unwrap_or(error)
+            let fault = tokio::time::timeout(limit, faults).await.ok().flatten();
+            fault.filter(|_| !matches!(error, Error::Forked(_))).unwrap_or(error)
         };
         search.boxed()
     }
@@ -75,7 +78,10 @@ impl Group {
                 statement: (*old.statement).clone(),
                 seal: Addressed { stream, entry },
             }),
-            false => Error::Lied { server: tenure.server, lie: Lie::Fork },
+            false => {
+                self.rewind(stream, position);
+                Error::Lied { server: tenure.server, lie: Lie::Fork }
+            }
         })
     }
 }

@@ -61,6 +61,11 @@ impl Cursor {
         }
     }
 
+    /// With nothing delivered from `position` on.
+    pub fn capped(self, position: u64) -> Self {
+        self.map(|next| next.min(position))
+    }
+
     /// Applies `change` to both positions.
     pub(crate) fn map(self, change: impl Fn(u64) -> u64) -> Self {
         Self { commits: change(self.commits), messages: change(self.messages) }

@@ -118,7 +118,10 @@ impl<'a, Q: Question> Exchange<'a, Q> {
             let failure = self.progress.failure(self.group.chain().is_some());
             return Err(self.group.blame(failure).await);
         };
-        let answer = answer?;
+        let answer = match answer {
+            Ok(answer) => answer,
+            Err(error) => return Err(self.group.blame(error).await),
+        };
         self.group.knowledge().failures = 0;
         if let (false, Some(incident)) = (answer.1.via_home, self.progress.incident(Way::Home)) {
             self.group.note_incident(incident.server, &incident.fault);

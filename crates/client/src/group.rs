@@ -46,6 +46,8 @@ pub(crate) struct Knowledge {
     pub directory: Directory,
     pub heads: Heads,
     pub cursors: Cursors,
+    /// See [`Group::rewinds`].
+    pub rewinds: Vec<(StreamId, u64)>,
     pub counts: Counts,
     pub home_rests_until: Option<Instant>,
     /// Calls that have failed since one last worked. All requests share the count, or in a long
@@ -77,6 +79,7 @@ impl Group {
             directory: Directory::new(chain, least_tenure, card, hints),
             heads: heads.into(),
             cursors,
+            rewinds: Vec::new(),
             counts: Counts::default(),
             home_rests_until: None,
             failures: 0,

@@ -12,7 +12,6 @@ use guildhall_protocol::verify::{Commit, Follower, VerifiedSnapshot, VerifiedStr
 use guildhall_protocol::{Entry, Head, Refusal, Status, StreamId, TailMode, Window};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::anchors::seal_passed;
 use crate::open::{Opened, Opener};
 use crate::spot_check::SpotChecks;
 use crate::tail::{End, News, Tail};
@@ -61,6 +60,8 @@ pub struct Session {
     events: VecDeque<Queued>,
     /// For each of the user's streams, the first position that is not in an event yet.
     cursors: BTreeMap<StreamId, u64>,
+    /// How many of the group's rewinds `cursors` have followed.
+    rewinds: usize,
     /// Heads of the snapshot that their cursors have not reached.
     gaps: Vec<Head>,
     tail: Option<Tail>,
@@ -94,6 +95,7 @@ impl Session {
         let mut session = Self {
             spot_checks: SpotChecks::new(&group),
             is_reachable: true,
+            rewinds: group.rewinds().len(),
             group,
             mode,
             tenure: snapshot.statement().value.tenure,
@@ -239,14 +241,7 @@ impl Session {
             }
             Ok(Done::Read(commits)) => self.fill_gap(commits),
             Err(Error::Refused(Refusal::NoAccess)) if !self.gaps.is_empty() => self.reopen(),
-            Err(error) => {
-                if let Error::Forked(evidence) = &error
-                    && let Some((stream, seal)) = seal_passed(evidence)
-                {
-                    self.cursors.entry(stream).and_modify(|next| *next = seal.min(*next));
-                }
-                return Err(error);
-            }
+            Err(error) => return Err(error),
         }
         Ok(())
     }
@@ -414,6 +409,10 @@ impl Session {
         let pause = (self.streak.0 > STREAK_FREE)
             .then(|| self.group.client().pause(&Fault::Silent, self.streak.0 - STREAK_FREE));
         (self.tail, self.gaps) = (None, Vec::new());
+        for (stream, position) in self.group.rewinds().into_iter().skip(self.rewinds) {
+            self.cursors.entry(stream).and_modify(|next| *next = position.min(*next));
+            self.rewinds += 1;
+        }
         let (group, opener) = (self.group.clone(), Opener::resuming(&self.cursors, self.mode));
         self.work = Some(Box::pin(async move {
             if let Some(pause) = pause {

@@ -201,6 +201,11 @@ impl Opened {
         let mut saved = SavedGroup { name, unread, skipped, state };
         let shown = std::mem::take(&mut self.unread);
         shown.into_iter().for_each(|(stream, cursor)| saved.set_cursor(stream, cursor));
+        for (stream, position) in self.group.rewinds() {
+            if let Some(cursor) = saved.cursor(stream) {
+                saved.set_cursor(stream, cursor.capped(position));
+            }
+        }
         saved
     }
 }

@@ -46,6 +46,15 @@ export function isDue(before: Cursor, after: Cursor, { position, header }: Commi
   return position < after.messages && !(before.commits <= position && position < before.messages);
 }
 
+/** `cursor`, with nothing delivered from `position` on. */
+export function capped({ commits, messages }: Cursor, position: bigint): Cursor {
+  return { commits: smaller(commits, position), messages: smaller(messages, position) };
+}
+
+export function smaller(one: bigint, other: bigint): bigint {
+  return one < other ? one : other;
+}
+
 function larger(one: bigint, other: bigint): bigint {
   return one > other ? one : other;
 }

@@ -55,6 +55,11 @@ export class Directory {
     return this.chain && this.chain.current.number >= this.leastTenure ? this.chain : null;
   }
 
+  /** The chain and the card, as `learn` takes them. */
+  get known(): ChainPart {
+    return { skipped: 0, records: this.chain?.records ?? [], card: this.card };
+  }
+
   /** The least tenure that may answer. */
   get tenure(): number {
     return Math.max(this.leastTenure, this.chain?.current.number ?? 0);

@@ -16,9 +16,10 @@ import type { Offer, Refusal } from "../wire/frames.js";
 import type { Card, Hint } from "../wire/records.js";
 import type { MapName, Window } from "../wire/requests.js";
 import type { Hash, Signed } from "../wire/state.js";
+import type { Cursor } from "./cursors.js";
 import { Directory, type User } from "./directory.js";
 import { errorForEntry, Full, Incompatible, OutcomeUnknown, Refused, Stopped, Unreachable } from "./errors.js";
-import { GroupReader, NO_SLOTS } from "./reader.js";
+import { GroupReader } from "./reader.js";
 import { isAboutTime, Requester } from "./requester.js";
 import { Router } from "./router.js";
 import { readSaved, writeSaved } from "./saved.js";
@@ -34,12 +35,14 @@ export class Group {
     user: User,
     readonly id: Hash,
     hints: readonly Hint[],
+    leastTenure = 0,
   ) {
     const directory = new Directory(user, id);
-    directory.expect(0, hints);
+    directory.expect(leastTenure, hints);
     const router = new Router(user, directory);
     const requester = new Requester(user, directory, router);
-    this.parts = { user, directory, router, requester, reader: new GroupReader(requester), cursors: new Map() };
+    const cursors = new Map<Hash, Cursor>();
+    this.parts = { user, directory, router, requester, reader: new GroupReader(requester, cursors), cursors };
   }
 
   static restore(user: User, text: string): Group {
@@ -56,10 +59,9 @@ export class Group {
   /** What to store between runs: the chain, the verified heads, receipts, and how far events were delivered. No secret. */
   save(): string {
     const { directory, requester, reader, cursors } = this.parts;
-    const chain = { skipped: 0, records: directory.chain?.records ?? [], card: directory.card };
     return writeSaved({
       group: this.id,
-      chain,
+      chain: directory.known,
       hints: directory.hints,
       heads: [...reader.heads.values()],
       receipts: requester.ledger.receipts.all(),
@@ -78,14 +80,14 @@ export class Group {
   }
 
   /** Finds and verifies the chain now. Every other call does so when it needs to. */
-  locate(link?: InviteLink): Promise<Chain> {
-    if (link) this.expect(link);
-    return this.parts.directory.locate();
+  async locate(link?: InviteLink): Promise<Chain> {
+    const found = link && (await this.reachTenureOf(link, (copy) => copy.locate()));
+    return found ?? this.parts.directory.locate();
   }
 
   /** Joins the link's streams, unless the user is in them, and follows all of the user's streams. */
   async join(link: InviteLink, view: View = {}): Promise<Session> {
-    this.expect(link);
+    await this.reachTenureOf(link, (copy) => copy.parts.reader.probe(view.signal ?? never()));
     const { user, requester } = this.parts;
     const joins = () =>
       link.invites.map(([stream, seed]) => {
@@ -115,11 +117,8 @@ export class Group {
   }
 
   /** The user's streams as they are now, with no pages. A non-member gets none. */
-  async snapshot(): Promise<Snapshot> {
-    const opening = { joins: [], tail: null, expected: [], windowOf: () => NO_SLOTS };
-    const { value, hangUp } = await this.parts.reader.open(opening, never());
-    hangUp();
-    return value.answer;
+  snapshot(): Promise<Snapshot> {
+    return this.parts.reader.probe(never());
   }
 
   /** One page, which may stop short at the far end of its window. */
@@ -173,9 +172,22 @@ export class Group {
     });
   }
 
-  private expect(link: InviteLink): void {
+  /**
+   * Lengthens the chain to the link's tenure by `search`, if it is shorter, and takes the link's hints. Anyone can write
+   * a link, so the search runs on a copy of what is known, and only the verified chain and card are taken from it.
+   */
+  private async reachTenureOf<T>(link: InviteLink, search: (copy: Group) => Promise<T>): Promise<T | undefined> {
     if (link.group !== this.id) throw new RangeError("the invite is for another group");
-    this.parts.directory.expect(link.tenure, link.hints);
+    const { user, directory } = this.parts;
+    let found: T | undefined;
+    if (directory.tenure < link.tenure) {
+      const copy = new Group(user, this.id, [...link.hints, ...directory.hints], link.tenure);
+      if (directory.chain) copy.parts.directory.learn(directory.known);
+      found = await search(copy);
+      directory.learn(copy.parts.directory.known);
+    }
+    directory.expect(0, link.hints);
+    return found;
   }
 
   private async follow(view: View, joins: () => Addressed[]): Promise<Session> {

@@ -23,12 +23,25 @@ export class Ledger {
     for (const head of vouched(statement)) this.note(chain, head, statement);
     for (const commit of commits) this.note(chain, commit, null);
     for (const verdict of statement.value.verdicts) {
-      if (verdict.kind === "Committed") this.receipts.add(headNamedBy(verdict.value), verdict.value.previous);
+      if (verdict.kind !== "Committed") continue;
+      this.receipts.add({ ...headNamedBy(verdict.value), tenure: statement.value.tenure }, verdict.value.previous);
     }
     for (const name of this.heads.keys()) {
       if (this.heads.size <= HEADS_MAX) break;
       this.heads.delete(name);
     }
+  }
+
+  /** Evidence that `head` lies beyond `seal`, if it does and its statement is still here. */
+  beyondSeal({ group, records }: Chain, head: Head, { stream, position, entry }: Commit): Uint8Array | null {
+    const statement = this.heads.get(`${stream} ${head.position}`)?.statement;
+    if (!statement || !entry || head.position <= position) return null;
+    return encode(Evidence, { kind: "BeyondSeal", group, records, statement, seal: { stream, entry } });
+  }
+
+  forget(stream: Hash): void {
+    this.receipts.remove(stream, () => true);
+    for (const name of this.heads.keys()) if (name.startsWith(stream)) this.heads.delete(name);
   }
 
   private note({ group, records }: Chain, { stream, position, id }: Head, second: VerifiedStatement | null): void {

@@ -11,10 +11,12 @@ import type { Head } from "../wire/entries.js";
 import type { Frame, Offer } from "../wire/frames.js";
 import type { Ask, MapName, Operation, Window } from "../wire/requests.js";
 import { type Hash, ZERO } from "../wire/state.js";
-import { Refused } from "./errors.js";
-import { RECEIPTS_MAX } from "./receipts.js";
+import { type Cursor, capped, smaller } from "./cursors.js";
+import { Forked, Refused } from "./errors.js";
+import { type Held, RECEIPTS_MAX } from "./receipts.js";
 import type { Reply, Requester } from "./requester.js";
 import type { Won } from "./router.js";
+import { isAboutHeads, sealWithout } from "./seals.js";
 
 /** Small enough that checking a page's signatures does not hold up a browser for long. */
 export const PAGE_SLOTS = 200;
@@ -34,19 +36,22 @@ export type Opening = Omit<Extract<Operation, { kind: "Open" }>, "kind" | "wants
 
 export class GroupReader {
   /** Each stream's last verified head. Every later one must descend from it. */
-  readonly heads = new Map<Hash, Head>();
+  readonly heads = new Map<Hash, Held>();
   /** Whether a session is open. */
   tailing = false;
   /** The read that is checking a stream's receipts, so that concurrent calls do not all ask for the same page. */
   private readonly checks = new Map<Hash, Promise<unknown>>();
 
-  constructor(private readonly requester: Requester) {}
+  constructor(
+    private readonly requester: Requester,
+    private readonly cursors = new Map<Hash, Cursor>(),
+  ) {}
 
   /**
    * Keeps a head that is proven to descend from the head `from`, and from `commits`. If another answer has replaced
    * `from` meanwhile, nothing links the two, so this one waits as a receipt.
    */
-  hold(head: Head, from?: Head, commits: readonly Head[] = []): void {
+  hold(head: Held, from?: Head, commits: readonly Head[] = []): void {
     const { receipts } = this.requester.ledger;
     const old = this.heads.get(head.stream);
     const isLinked = ({ id }: Head) => id === head.id || id === from?.id || commits.some((commit) => commit.id === id);
@@ -66,6 +71,16 @@ export class GroupReader {
       throw error;
     }
     return won;
+  }
+
+  /** The user's streams, with no pages and no tail. */
+  async probe(signal: AbortSignal): Promise<Snapshot> {
+    const { value, hangUp } = await this.open(
+      { joins: [], tail: null, expected: [], windowOf: () => NO_SLOTS },
+      signal,
+    );
+    hangUp();
+    return value.answer;
   }
 
   async read(stream: Hash, window: Window, signal: AbortSignal): Promise<StreamView> {
@@ -140,10 +155,12 @@ export class GroupReader {
         checkNotBefore(promised, [listing.head]);
         return listing;
       };
-      const { value, hangUp }: Won<Reply<Listing<Name>>> = await this.requester.ask(operation, verify, signal);
+      const { value, hangUp }: Won<Reply<Listing<Name>>> = await this.requester
+        .ask(operation, verify, signal)
+        .catch((error) => this.yieldToSeals(error, signal));
       hangUp();
       // A listing has no proof of descent, so its head is checked as a receipt is.
-      const { head } = value.answer;
+      const head = { ...value.answer.head, tenure: value.chain.current.number };
       if (head.id !== this.heads.get(stream)?.id) this.requester.ledger.receipts.add(head);
       await this.checkReceipts(head, signal, head.position);
       yield* value.answer.rows;
@@ -169,7 +186,46 @@ export class GroupReader {
     return { stream, known: this.heads.get(stream)?.position ?? null, window };
   }
 
-  private async snapshot(operation: Operation, signal: AbortSignal): Promise<Won<Reply<Snapshot>>> {
+  /** Throws `error`, or `Forked` if an ended tenure explains it. The next call then goes on from the sealed history. */
+  private async yieldToSeals(error: unknown, signal: AbortSignal): Promise<never> {
+    const { chain, ledger } = this.requester;
+    if (!chain || !isAboutHeads(error)) throw error;
+    // It takes the authority's history as it is, and holds its answers to each other.
+    const reader = new GroupReader(this.requester.blank());
+    const isEarlier = ({ tenure }: Held) => tenure < chain.current.number;
+    const earlier = [...this.heads.values(), ...ledger.receipts.all()].filter(isEarlier);
+    const found: Forked[] = error instanceof Forked ? [error] : [];
+    for (const stream of new Set(earlier.map(({ stream }) => stream))) {
+      const readAt = (start: bigint) => reader.readPage(stream, { kind: "From", start, count: 1 }, signal);
+      try {
+        for (const old of earlier.filter((old) => old.stream === stream)) {
+          const seal = await sealWithout(old, readAt);
+          if (!seal) continue;
+          found.push(new Forked(ledger.beyondSeal(chain, old, seal)));
+          this.rewind(stream, smaller(old.position, seal.position));
+          break;
+        }
+      } catch (failed) {
+        if (!(failed instanceof Refused)) break;
+      }
+    }
+    throw found.find(({ evidence }) => evidence) ?? found[0] ?? error;
+  }
+
+  /** Gives up a stream's heads, and has it delivered again from `position`. */
+  private rewind(stream: Hash, position: bigint): void {
+    this.heads.delete(stream);
+    this.requester.ledger.forget(stream);
+    const cursor = this.cursors.get(stream);
+    if (cursor) this.cursors.set(stream, capped(cursor, position));
+  }
+
+  private snapshot(operation: Operation, signal: AbortSignal): Promise<Won<Reply<Snapshot>>> {
+    return this.continuation(operation, signal).catch((error) => this.yieldToSeals(error, signal));
+  }
+
+  /** A snapshot that continues every head that is held. */
+  private async continuation(operation: Operation, signal: AbortSignal): Promise<Won<Reply<Snapshot>>> {
     const { receipts } = this.requester.ledger;
     const [held, promised] = [new Map(this.heads), receipts.all()];
     const verify = (chain: Chain, ask: Ask, frame: Frame) => {
@@ -190,7 +246,7 @@ export class GroupReader {
       throw forked;
     }
     for (const { state, member, page } of answer.streams) {
-      this.hold(state.head, held.get(state.head.stream), page);
+      this.hold({ ...state.head, tenure: chain.current.number }, held.get(state.head.stream), page);
       // The user left and came back, and may no longer see those commits.
       receipts.remove(state.head.stream, ({ position }) => position < member.floor);
     }

@@ -4,29 +4,33 @@
 // its position does. A tail or a gap usually brings that commit, and otherwise it is read. Every other head that
 // nothing links to the held one is kept the same way: a listing's, and one of two calls at once.
 
-import type { Head } from "../wire/entries.js";
+import { type Infer, struct, u32, u64 } from "../wire/bcs.js";
 import type { Window } from "../wire/requests.js";
-import type { Hash } from "../wire/state.js";
+import { Hash } from "../wire/state.js";
 
 /** With this many unchecked in a stream, a write there first checks the oldest. */
 export const RECEIPTS_MAX = 32;
 /** Receipts within this many positions share one read. */
 const WINDOW_SLOTS = 200n;
 
+/** A head or a receipt, and the tenure that signed it. */
+export const Held = struct({ stream: Hash, position: u64, id: Hash, tenure: u32 });
+export type Held = Infer<typeof Held>;
+
 export class Receipts {
   /** Each stream's unchecked receipts, by ascending position. */
-  private readonly streams = new Map<Hash, readonly Head[]>();
+  private readonly streams = new Map<Hash, readonly Held[]>();
 
-  of(stream: Hash): readonly Head[] {
+  of(stream: Hash): readonly Held[] {
     return this.streams.get(stream) ?? [];
   }
 
-  all(): Head[] {
+  all(): Held[] {
     return [...this.streams.values()].flat();
   }
 
   /** Takes the place of the receipt `previous` that it links to, since checking this one will check both. */
-  add(receipt: Head, previous?: Hash): void {
+  add(receipt: Held, previous?: Hash): void {
     const others = this.of(receipt.stream).filter(({ id }) => id !== receipt.id && id !== previous);
     this.streams.set(
       receipt.stream,
@@ -35,7 +39,7 @@ export class Receipts {
   }
 
   /** Drops the receipts of `stream` that are `done` with. */
-  remove(stream: Hash, done: (receipt: Head) => boolean): void {
+  remove(stream: Hash, done: (receipt: Held) => boolean): void {
     const kept = this.of(stream).filter((receipt) => !done(receipt));
     if (kept.length > 0) this.streams.set(stream, kept);
     else this.streams.delete(stream);

@@ -48,6 +48,16 @@ export class Requester {
     private readonly router: Router,
   ) {}
 
+  /** The longest chain that has verified. */
+  get chain(): Chain | null {
+    return this.directory.chain;
+  }
+
+  /** One that asks the same servers, and has been told nothing yet. */
+  blank(): Requester {
+    return new Requester(this.user, this.directory, this.router);
+  }
+
   get knowsTime(): boolean {
     return this.clockOffsetS !== null;
   }

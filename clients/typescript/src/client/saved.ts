@@ -6,13 +6,14 @@ import { Head } from "../wire/entries.js";
 import { ChainPart, Hint } from "../wire/records.js";
 import { Hash } from "../wire/state.js";
 import { Cursor, cursorAt } from "./cursors.js";
+import { Held } from "./receipts.js";
 
 const VERSION = 2;
-const common = { group: Hash, chain: ChainPart, hints: list(Hint), heads: list(Head) };
-const Saved = struct({ ...common, receipts: list(Head), cursors: list(pair(Hash, Cursor)) });
+const common = { group: Hash, chain: ChainPart, hints: list(Hint) };
+const Saved = struct({ ...common, heads: list(Held), receipts: list(Held), cursors: list(pair(Hash, Cursor)) });
 type Saved = Infer<typeof Saved>;
 /** Written by release 0.1.0. */
-const Version1 = struct({ ...common, cursors: list(pair(Hash, u64)) });
+const Version1 = struct({ ...common, heads: list(Head), cursors: list(pair(Hash, u64)) });
 
 export function writeSaved(saved: Saved): string {
   return base64urlnopad.encode(encode(pair(u8, Saved), [VERSION, saved]));
@@ -24,7 +25,10 @@ export function readSaved(text: string): Saved {
     if (bytes[0] === VERSION) return decode(Saved, bytes.subarray(1));
     if (bytes[0] === 1) {
       const old = decode(Version1, bytes.subarray(1));
-      return { ...old, receipts: [], cursors: old.cursors.map(([stream, next]) => [stream, cursorAt(next)]) };
+      // It did not say who signed each head, which at the latest was its chain's last tenure.
+      const tenure = old.chain.records.filter(({ kind }) => kind === "Handoff").length;
+      const heads = old.heads.map((head) => ({ ...head, tenure }));
+      return { ...old, heads, receipts: [], cursors: old.cursors.map(([stream, next]) => [stream, cursorAt(next)]) };
     }
   } catch {
     // Reported below, since no server is to blame.

@@ -323,7 +323,7 @@ export class Follower {
       const from = (this.followed.get(stream) ?? state).head;
       const start = from.position + 1n;
       this.followed.set(stream, state);
-      reader.hold(state.head, from, commits);
+      reader.hold({ ...state.head, tenure: statement.value.tenure }, from, commits);
       if (start <= state.head.position) yield this.deliver(commits, state, start);
       if (commits.some((commit) => removes(commit, user.key.public))) yield this.remove(stream);
     }
