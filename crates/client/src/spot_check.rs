@@ -94,7 +94,7 @@ impl SpotChecks {
             wait.await;
             Box::pin(async {
                 if made.is_multiple_of(CHECKS_PER_SECOND_SOURCE) {
-                    tokio::spawn(ask_second_source(group.clone()));
+                    tokio::spawn(group.clone().ask_second_source());
                 }
                 let before = group.knowledge().heads.proven.values().map(|it| it.head).collect();
                 let asked_at = Instant::now();
@@ -156,18 +156,25 @@ impl SpotChecks {
     }
 }
 
-/// The user's home may be a deposed authority, which would never tell of its successor.
-async fn ask_second_source(group: Group) {
-    let client = group.client();
-    let mut links = Vec::from_iter(group.knowledge().directory.sources().map(|it| client.link(it)));
-    links.retain(|link| !is_home(&group, link));
-    // The authority is spared if another source is known.
-    let authority = group.chain().map(|chain| chain.current().server);
-    if links.iter().any(|link| Some(link.server()) != authority) {
-        links.retain(|link| Some(link.server()) != authority);
-    }
-    let Some(link) = links.get(client.random().below(links.len() as u64) as usize) else { return };
-    if let Ok(Ok(part)) = tokio::time::timeout(GRACE, group.ask_chain(link)).await {
-        let _ = group.learn(&part, link);
+impl Group {
+    /// Asks one server other than the user's home for the chain. The server that answers the user
+    /// may be a former authority, which would never tell of its successor. A session does this by
+    /// itself. Run it beside other calls, which then move on to any later tenure that it finds.
+    pub async fn ask_second_source(self) {
+        let client = self.client();
+        let mut links =
+            Vec::from_iter(self.knowledge().directory.sources().map(|it| client.link(it)));
+        links.retain(|link| !is_home(&self, link));
+        // The authority is spared if another source is known.
+        let authority = self.chain().map(|chain| chain.current().server);
+        if links.iter().any(|link| Some(link.server()) != authority) {
+            links.retain(|link| Some(link.server()) != authority);
+        }
+        let Some(link) = links.get(client.random().below(links.len() as u64) as usize) else {
+            return;
+        };
+        if let Ok(Ok(part)) = tokio::time::timeout(GRACE, self.ask_chain(link)).await {
+            let _ = self.learn(&part, link);
+        }
     }
 }

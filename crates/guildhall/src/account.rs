@@ -117,6 +117,8 @@ impl Account {
         let client = self.client(None)?;
         let group = self.open(&client, id, || client.group(id, &[]))?;
         hints.iter().for_each(|hint| group.add_hint(hint.clone()));
+        // Not awaited, so that a silent source delays no command.
+        tokio::spawn(group.clone().ask_second_source());
         // A snapshot names no addresses. Without this, a member whose last known replica keeps
         // answering would not hear that the others have moved.
         let (snapshot, _) = tokio::try_join!(group.snapshot(), group.locate().map(Ok))?;

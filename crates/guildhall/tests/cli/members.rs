@@ -262,3 +262,20 @@ fn an_offer_is_listed_declined_withdrawn_and_accepted() {
     ada.ok("role Guild/Plans bob member");
     assert_eq!(ada.column("invite list Guild/Plans", "live"), [false]);
 }
+
+#[test]
+fn a_command_asks_a_second_source_for_the_chain_and_needs_no_answer() {
+    use guildhall_protocol::{Hint, InviteLink, SecretKey};
+
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let mut link: InviteLink = world.guild(&server).1.parse().unwrap();
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    silent.set_nonblocking(true).unwrap();
+    let addresses = vec![silent.local_addr().unwrap().to_string()];
+    link.hints.push(Hint { server: SecretKey::from_seed([7; 32]).public(), addresses });
+    let bob = world.member("bob", &link.to_string());
+    while silent.accept().is_ok() {}
+    bob.ok("send Guild hello");
+    assert!(silent.accept().is_ok());
+}
