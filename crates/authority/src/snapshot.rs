@@ -11,7 +11,7 @@ use guildhall_protocol::{
     Ask, Frame, Operation, Page, Positions, Problem, PublicKey, Refusal, Signed, Statement,
     StreamId, StreamSnapshot, Verdict, Want, Window,
 };
-use guildhall_replica::{Answer, Load, SNAPSHOT_PART_BYTES, bad_request, one};
+use guildhall_replica::{Answer, Load, Reader, SNAPSHOT_PART_BYTES, bad_request, one};
 use guildhall_tail::Tail;
 use guildhall_trunk::{Down, thin};
 
@@ -79,7 +79,7 @@ impl LocalTenure {
         let no_room = |busy| if has_joined { Problem::Unavailable.into() } else { busy };
         // One that is sure to be large is not even built while there is no room for it.
         if grants.iter().map(Grant::state_bytes_min).sum::<usize>() >= SNAPSHOT_PART_BYTES {
-            admission.check(&Load::of_snapshots(user)).map_err(no_room)?;
+            admission.check(&Load::of_snapshots(Reader { user, relay })).map_err(no_room)?;
         }
 
         let heads: Vec<_> = grants.iter().map(Grant::head).collect();
@@ -96,7 +96,8 @@ impl LocalTenure {
         let verdicts = written.into_iter().map(verdict).chain(Verdict::on_pages(&streams));
         let statement = cut.sign(Some(claim.digest), heads.clone(), verdicts.collect());
         let frame = Frame::Snapshot { statement, streams }.to_bytes();
-        let snapshot = one(admission.hold_snapshot(user, frame).map_err(no_room)?);
+        let snapshot =
+            one(admission.hold_snapshot(Reader { user, relay }, frame).map_err(no_room)?);
         metrics::counter!("guildhall_snapshots_total").increment(1);
         let Some(mode) = tail else { return Ok(snapshot) };
         let ticket = admission.admit_tail(user, heads.len()).map_err(no_room)?;
@@ -135,7 +136,7 @@ impl LocalTenure {
             .admit(relay.map(Load::HomePages).into_iter().chain([Load::History]).collect())?;
         let claim = ask.claim(user);
         self.check_ask(&recent, &ask, claim.digest, claim.holds()).await?;
-        let share = admission.admit(vec![Load::Pages(user)])?;
+        let share = admission.admit(vec![Load::Pages(Reader { user, relay })])?;
 
         if admission.in_flight(Load::History) >= CROWD_PAGES {
             self.shard().state.page_beat().await;

@@ -11,7 +11,7 @@ use guildhall_protocol::{
     Ask, Frame, Lookup, Operation, Positions, Problem, PublicKey, Relayed, Request, Signed, Submit,
     Want, decode_message,
 };
-use guildhall_replica::{Answer, Load, Reply, one};
+use guildhall_replica::{Answer, Load, Reader, Reply, one};
 use guildhall_tail::Tail;
 use guildhall_trunk::{Class, Down, Up};
 
@@ -147,7 +147,7 @@ impl Home {
                 let answer = self
                     .replica
                     .admission
-                    .hold_snapshot(user, answer)
+                    .hold_snapshot(Reader { user, relay: None }, answer)
                     .or(Err(Problem::Unavailable))?;
                 let (id, upstreams) = (known.tenure(), self.upstreams.clone());
                 // The snapshot is this tenure's grant of each stream, from its head on.

@@ -22,6 +22,14 @@ const REQUEST_PART_BYTES: usize = 8 << 10;
 /// A tail counts once for each such number of streams that it begins.
 const TAIL_PART_STREAMS: usize = 64;
 
+/// A user, and the home that passed their request on. A home can repeat a request at will, so what
+/// it passes on has a share of its own, and never uses up the one that the user has going direct.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Reader {
+    pub user: PublicKey,
+    pub relay: Option<PublicKey>,
+}
+
 /// What a limit counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Load {
@@ -32,7 +40,7 @@ pub enum Load {
     /// Entries for one stream. No stream's limit counts another's entries.
     Entries(StreamId),
     /// One reader's pages.
-    Pages(PublicKey),
+    Pages(Reader),
     /// Pages that one home has passed on.
     HomePages(PublicKey),
     /// Parts of one reader's open tails.
@@ -52,14 +60,14 @@ pub enum Load {
     /// Pieces of all the copies that one server is sending.
     Copies(PublicKey),
     /// Parts of one reader's large snapshots that have not been sent yet.
-    ReaderSnapshots(PublicKey),
+    ReaderSnapshots(Reader),
     /// The same, of all readers.
     Snapshots,
 }
 
 impl Load {
     /// What one part of a large snapshot for `reader` counts against.
-    pub fn of_snapshots(reader: PublicKey) -> [Self; 2] {
+    pub fn of_snapshots(reader: Reader) -> [Self; 2] {
         [Self::ReaderSnapshots(reader), Self::Snapshots]
     }
 
@@ -112,18 +120,14 @@ impl Admission {
     pub fn announce_counters() {
         let (stream, user) = (StreamId::ZERO, PublicKey::ZERO);
         let by_stream = [Load::Entries, Load::Copy].map(|load| load(stream));
-        let by_key = [
-            Load::Pages,
-            Load::HomePages,
-            Load::Tails,
-            Load::Lookups,
-            Load::Copies,
-            Load::ReaderSnapshots,
-        ]
-        .map(|load| load(user));
+        let by_key =
+            [Load::HomePages, Load::Tails, Load::Lookups, Load::Copies].map(|load| load(user));
+        let by_reader =
+            [Load::Pages, Load::ReaderSnapshots].map(|load| load(Reader { user, relay: None }));
         let queues = [Load::Opens, Load::Checks];
         let shared = [Load::Requests, Load::History, Load::Errands, Load::Replica, Load::Snapshots];
-        for load in by_stream.into_iter().chain(by_key).chain(queues).chain(shared) {
+        for load in by_stream.into_iter().chain(by_key).chain(by_reader).chain(queues).chain(shared)
+        {
             load.refusals().increment(0);
         }
     }
@@ -150,7 +154,7 @@ impl Admission {
     }
 
     /// Counts a large snapshot against its limits until the transport has let go of it.
-    pub fn hold_snapshot(&self, reader: PublicKey, frame: Bytes) -> Answer<Bytes> {
+    pub fn hold_snapshot(&self, reader: Reader, frame: Bytes) -> Answer<Bytes> {
         if frame.len() < SNAPSHOT_PART_BYTES {
             return Ok(frame);
         }

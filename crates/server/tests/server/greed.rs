@@ -167,3 +167,38 @@ fn one_user_has_a_home_look_up_and_file_only_so_many_chains() {
         assert!(matches!(look_up(&greedy, last.group()).await, Frame::Chain(_)));
     });
 }
+
+#[test]
+fn what_a_home_passes_on_leaves_its_user_the_whole_of_their_direct_share() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, at) = (scene.home("home").await, (&scene.first, 0));
+        let user = scene.resident(&home).await;
+        scene.join(&user).await;
+        scene.repeat(scene.stream, &"x".repeat(30_000), 30).await;
+        let (mut relay, direct) = (scene.wire(Some(home.key())), scene.wire(None));
+        relay.via = Some(home.key());
+        let all = whole(scene.stream);
+        let is_served_direct = async |operation| {
+            let answer = direct.call(at, &direct.ask(&user.key, operation)).await;
+            matches!(answer, Frame::Snapshot { .. })
+        };
+
+        let (ask, mut unread) = (relay.ask(&user.key, open(vec![all], None)), Vec::new());
+        for _ in 0..30 {
+            unread.push(relay.send(at, Route::Trunk, relay.pass(&ask)).await.unwrap());
+            sleep(ms(20)).await;
+        }
+        assert!(is_busy(&relay.call(at, &ask).await));
+        let snapshot = is_served_direct(open(vec![all], None)).await;
+
+        scene.world.set_delay(ms(20), ms(20));
+        let ask = relay.ask(&user.key, Operation::Read(all));
+        let (copies, page) = tokio::join!(join_all((0..30).map(|_| relay.call(at, &ask))), async {
+            sleep(ms(5)).await;
+            is_served_direct(Operation::Read(all)).await
+        });
+        assert!(copies.iter().any(is_busy));
+        assert_eq!((snapshot, page), (true, true));
+    });
+}
