@@ -136,8 +136,10 @@ async function tails(stage: Stage, lodge: Lodge, tricks: Record<string, Trick>):
   const entrant = readers.find(({ victim }) => victim.trick === "tailHidesANewCircle");
   const late = founder.signCircle();
   entrant?.got.set(late.stream, []);
+  // A tail owes them that circle from their own acceptance on.
+  sizes.set(late.stream, 2n);
   if (entrant) await founder.commit([late, ...founder.signPlace(late.stream, entrant.victim.lodger.key)]);
-  const withLate = entrant ? [...truth, ...(await shownIn(founder, late.stream))] : [];
+  const withLate = entrant ? [...truth, ...(await shownIn(founder, late.stream)).slice(2)] : [];
   const start = now();
   await Promise.all(
     readers.map(async (reader) => {
