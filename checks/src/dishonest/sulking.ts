@@ -1,6 +1,7 @@
 // A former authority never names its successor, and stalls or refuses everyone who still calls it.
 
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { formatLink, parseHint, parseLink } from "guildhall";
 import { startServer } from "../cluster.js";
 import { Founder } from "../founder.js";
@@ -12,6 +13,7 @@ import { inTurns, type Stage, shownIn } from "./stage.js";
 import { FALSE_ANSWERS, STALLS, type Trick } from "./tricks.js";
 import { prefixed } from "./wire.js";
 
+const APART_MS = 250;
 const { saysStopped, saysUnknownGroup, saysFull, saysAnotherVersion, saysNothing } = FALSE_ANSWERS;
 const TRICKS: Record<string, Trick> = {
   ...STALLS,
@@ -52,22 +54,25 @@ export async function sulking({ root, keep, dice, note }: Stage): Promise<void> 
   }
   for (const address of parseHint(sulker.hint).addresses) await mock.listen(answer, Number(address.split(":")[1]));
 
-  const send = async (victim: (typeof victims)[number]) => {
-    const [{ trick, lodger }, mark] = [victim, newMark()];
-    const outcome = await lodger.send(founder.id, founder.id, mark).then(
+  const send = async (victim: (typeof victims)[number], at: number) => {
+    // A client that finds the mock too busy to take its call meets no trick.
+    await sleep(at * APART_MS);
+    const mark = newMark();
+    const outcome = await victim.lodger.send(founder.id, founder.id, mark).then(
       (receipt) => ({ got: [`${receipt} ${mark}`], error: null }),
       (error) => ({ got: [], error: `${error}` }),
     );
-    const truth = (await shownIn(founder.at(keep.hint), founder.id)).filter((commit) => commit.endsWith(mark));
-    note({
-      kind: "ordeal",
-      trick: `a former authority${victim.home ? " and home" : ""} ${trick}`,
-      client: lodger.client,
-      act: "send",
-      played: victim.played,
-      ...outcome,
-      truth,
-    });
+    return { victim, mark, outcome };
   };
-  await Promise.all(victims.map(send));
+  const sent = await Promise.all(victims.map(send));
+  const hall = await shownIn(founder.at(keep.hint), founder.id);
+  for (const {
+    victim: { trick, home, lodger, played },
+    mark,
+    outcome,
+  } of sent) {
+    const truth = hall.filter((commit) => commit.endsWith(mark));
+    const name = `a former authority${home ? " and home" : ""} ${trick}`;
+    note({ kind: "ordeal", trick: name, client: lodger.client, act: "send", played, ...outcome, truth });
+  }
 }
