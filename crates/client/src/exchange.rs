@@ -46,6 +46,9 @@ pub(crate) struct Exchange<'a, Q: Question> {
     question: Mutex<&'a mut Q>,
     routing: Routing,
     limit: Duration,
+    /// From then on every way is tried, whatever signs of life one gives, since a liar can give any.
+    /// An outage that is shorter costs the other servers no connection.
+    held_until: Instant,
     pub progress: Progress,
 }
 
@@ -59,9 +62,13 @@ impl<'a, Q: Question> Exchange<'a, Q> {
     pub fn new(group: &'a Group, question: &'a mut Q) -> Self {
         let (routing, limit) = (question.routing(), group.client().options().time_limit);
         let limit = if routing == Routing::Patient { FOREVER } else { limit.min(FOREVER) };
+        // An order takes as long as its copy does, which no other way would shorten.
+        let share = if routing == Routing::Patient { FOREVER } else { limit.min(HELD_MAX) };
+        let held_until = Instant::now() + share * 3 / 5 + group.client().jitter(share / 4);
         Self {
             group,
             question: Mutex::new(question),
+            held_until,
             routing,
             limit,
             progress: Progress::default(),
@@ -77,10 +84,7 @@ impl<'a, Q: Question> Exchange<'a, Q> {
         let by_home = async {
             let Some(home) = client.home() else { return pending().await };
             if !home_first {
-                // An order takes as long as its copy does, which a home would not shorten.
-                while let Failing::Held = self.until_failing(Way::Direct, &pulses[1]).await
-                    && self.routing == Routing::Patient
-                {}
+                self.until_failing(Way::Direct, &pulses[1]).await;
                 self.group.until(|known| known.directory.usable().is_some()).await;
             }
             self.by_home(home, &pulses[0]).await
@@ -150,15 +154,11 @@ impl<'a, Q: Question> Exchange<'a, Q> {
                 }
             }
         };
-        // No sign of life counts here, since a liar can give any. An outage that is shorter than
-        // this costs the other servers no connection.
-        let limit = self.limit.min(HELD_MAX);
-        let held = sleep(limit * 3 / 5 + self.group.client().jitter(limit / 4));
         tokio::select! {
             biased;
             fault = self.progress.until_failed(way) => Failing::Fault(fault),
             () = silence => Failing::Silent,
-            () = held => Failing::Held,
+            () = sleep_until(self.held_until) => Failing::Held,
         }
     }
 

@@ -87,6 +87,8 @@ class Way {
 
 class Exchange<T> {
   private readonly began = performance.now();
+  /** The part of the time limit for which any way is waited for alone, counted from the start. */
+  private readonly share = 3 / 5 + Math.random() / 4;
   private readonly home = new Way();
   private readonly direct = new Way();
   private sourceErrors: readonly Error[] = [];
@@ -136,7 +138,7 @@ class Exchange<T> {
     const limitMs = Math.min(this.router.user.timeLimitMs, HELD_MAX_MS);
     // A server that lies cannot hold its user for good, and a shorter outage costs the others no connection.
     const held = async (signal: AbortSignal) => {
-      await sleep(limitMs * (3 / 5 + Math.random() / 4), signal);
+      await sleep(Math.max(0, this.began + limitMs * this.share - performance.now()), signal);
       return { isAnswered: true };
     };
     return race((signal) => [way.pulse.watch(way.failed, limits, signal), held(signal)], Infinity, signal);
