@@ -46,6 +46,8 @@ pub(crate) struct Knowledge {
     pub directory: Directory,
     pub heads: Heads,
     pub cursors: Cursors,
+    /// See [`Group::rewinds`].
+    pub rewinds: Vec<(StreamId, u64)>,
     pub counts: Counts,
     pub home_rests_until: Option<Instant>,
     /// Calls that have failed since one last worked. All requests share the count, or in a long
@@ -77,6 +79,7 @@ impl Group {
             directory: Directory::new(chain, least_tenure, card, hints),
             heads: heads.into(),
             cursors,
+            rewinds: Vec::new(),
             counts: Counts::default(),
             home_rests_until: None,
             failures: 0,
@@ -198,8 +201,12 @@ impl Group {
         Request::ViaHome { lookup: self.lookup(home), request }
     }
 
-    pub(crate) fn learn(&self, part: &ChainPart, source: &Arc<Link>) -> Result<(), Lie> {
-        if self.knowledge().directory.learn(self.id(), part, source)? {
+    pub(crate) fn learn<'a>(
+        &self,
+        part: &ChainPart,
+        source: impl Into<Option<&'a Arc<Link>>>,
+    ) -> Result<(), Lie> {
+        if self.knowledge().directory.learn(self.id(), part, source.into())? {
             self.0.changed.send_replace(());
         }
         Ok(())
