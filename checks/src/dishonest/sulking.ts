@@ -71,6 +71,8 @@ export async function sulking({ root, keep, dice, note }: Stage): Promise<void> 
     mark,
     outcome,
   } of sent) {
+    // The command line asks another hint beside each command, which may answer before it has called the mock.
+    if (played === 0 && outcome.error === null) continue;
     const truth = hall.filter((commit) => commit.endsWith(mark));
     const name = `a former authority${home ? " and home" : ""} ${trick}`;
     note({ kind: "ordeal", trick: name, client: lodger.client, act: "send", played, ...outcome, truth });
