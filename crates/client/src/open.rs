@@ -17,8 +17,9 @@ use crate::question::{Connection, Question, Routing, Setback};
 use crate::write::refused;
 use crate::{Direction, Error, Group, GroupState, Session};
 
-/// Slots of each stream's gap that are asked for with the snapshot. The rest are paged.
-const GAP_SLOTS: u32 = 1024;
+/// Slots of each stream's gap that are asked for with the snapshot. The rest are paged, since a
+/// snapshot is of no use until all of it has crossed the user's link.
+const GAP_SLOTS: u32 = 128;
 
 /// What a session shows.
 #[derive(Clone, Debug)]

@@ -192,7 +192,7 @@ impl Session {
                 drop(reading);
                 match news {
                     Ok(News::Advanced(head, commits)) => self.advanced(head, commits),
-                    Ok(News::Chain) => self.announce_tenures(),
+                    Ok(News::Chain) => self.announce_tenures(u32::MAX),
                     Ok(News::Offers) => self.events.push_back(Event::Offers.into()),
                     Ok(News::Status(status)) => self.set_reachable(status != Status::UpstreamDown),
                     Err(end) => self.ended(end)?,
@@ -236,8 +236,10 @@ impl Session {
                 self.spot_checks.settle();
                 self.set_reachable(true);
                 self.plan_detour();
-                self.announce_tenures();
+                // The group may have moved on since the snapshot, which must not look like going back.
+                self.announce_tenures(self.snapshot.statement().value.tenure);
                 self.absorb(pages, Some(&previous));
+                self.announce_tenures(u32::MAX);
             }
             Ok(Done::Read(commits)) => self.fill_gap(commits),
             Err(Error::Refused(Refusal::NoAccess)) if !self.gaps.is_empty() => self.reopen(),
@@ -364,11 +366,14 @@ impl Session {
         }
     }
 
-    fn announce_tenures(&mut self) {
+    /// Announces those that are known, up to `last`.
+    fn announce_tenures(&mut self, last: u32) {
         let Some(chain) = self.group.chain() else { return };
         let new = chain.tenures().iter().skip(self.tenure as usize + 1);
-        self.events.extend(new.map(|tenure| Event::Handoff(*tenure).into()));
-        self.tenure = chain.current().number;
+        for tenure in new.take_while(|tenure| tenure.number <= last) {
+            self.events.push_back(Event::Handoff(*tenure).into());
+            self.tenure = tenure.number;
+        }
     }
 
     fn ended(&mut self, end: End) -> Result<(), Error> {

@@ -4,14 +4,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use guildhall_flow::{CALL_LIMIT, Rtt, backoff};
 use guildhall_host::{Call, Frames, Lane, Net, NetError, Random, Route};
 use guildhall_protocol::limits::{ADDRESSES_MAX, FIRST_STATUS, FRAME_BYTES_MAX, STATUS_PERIOD};
 use guildhall_protocol::{DecodeError, Frame, Hint, Problem, PublicKey, decode_message};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
+
+/// More than ten minutes of statuses, so a reply this long comes from a replica that works.
+const ANSWER_BYTES_MIN: usize = 4096;
 
 /// Why no replica answered. The request may or may not have taken effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -174,6 +178,8 @@ impl Link {
         body: Bytes,
     ) -> Result<(Bytes, Frames), CallError> {
         let mut asked = vec![Asked::Not; self.addresses.len()];
+        // The replica whose answer is on its way. A second copy would only share the caller's link.
+        let answering = watch::Sender::new(None);
         let mut attempts = FuturesUnordered::new();
         let mut failure = CallError::Net(NetError::Unreachable("no address".into()));
         // Before any sample, the timeout already allows for two handshakes.
@@ -183,8 +189,15 @@ impl Link {
             let (began, latest) = (Instant::now(), self.choose(&mut asked));
             let wait = match latest {
                 Some(replica) => {
-                    let attempt = self.attempt(replica, pulse, (route, lane), &body);
-                    attempts.push(attempt.map(move |result| (replica, result)));
+                    let attempt = self.attempt((replica, &answering), pulse, (route, lane), &body);
+                    let mut answering = answering.subscribe();
+                    attempts.push(async move {
+                        tokio::select! {
+                            biased;
+                            _ = answering.wait_for(|it| it.is_some_and(|it| it != replica)) => (replica, None),
+                            result = attempt => (replica, Some(result)),
+                        }
+                    });
                     match lane {
                         // Two silent replicas point to load, which more copies would add to.
                         Lane::Live => self.silence_limit(lane, first) * (1 << silences.min(2)),
@@ -215,9 +228,17 @@ impl Link {
                     due = heard.map_or(due, |at| at + self.silence_limit(lane, STATUS_PERIOD));
                 }
             };
+            let ended = async {
+                loop {
+                    match attempts.next().await? {
+                        (replica, Some(result)) => return Some((replica, result)),
+                        (outrun, None) => asked[outrun] = Asked::Not,
+                    }
+                }
+            };
             tokio::select! {
                 biased;
-                Some((replica, result)) = attempts.next() => match result {
+                Some((replica, result)) = ended => match result {
                     Ok(answer) => {
                         let mut health = self.health.lock();
                         (health.preferred, health.is_out) = (replica, false);
@@ -240,6 +261,7 @@ impl Link {
                     latest.into_iter().for_each(|replica| self.avoid(replica));
                 }
             }
+            answering.send_replace(None);
         }
     }
 
@@ -255,7 +277,7 @@ impl Link {
 
     async fn attempt(
         &self,
-        replica: usize,
+        (replica, answering): (usize, &watch::Sender<Option<usize>>),
         pulse: &Pulse,
         (route, lane): (Route, Lane),
         body: &Bytes,
@@ -265,7 +287,14 @@ impl Link {
         let reply =
             self.net.call(Call { server, address, lane, route, body: body.clone() }).await?;
         pulse.beat();
-        let reply = reply.inspect(move |_| each_chunk.beat());
+        let (answering, mut bytes) = (answering.clone(), 0);
+        let reply = reply.inspect(move |chunk| {
+            each_chunk.beat();
+            bytes += chunk.as_ref().map_or(0, Bytes::len);
+            answering.send_if_modified(|it| {
+                bytes > ANSWER_BYTES_MIN && *it.get_or_insert(replica) == replica
+            });
+        });
         let mut frames = Frames::new(reply.boxed(), FRAME_BYTES_MAX);
         let mut is_first = lane == Lane::Live;
         loop {

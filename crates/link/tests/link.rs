@@ -164,3 +164,36 @@ fn only_a_problem_is_taken_for_one() {
     assert_eq!(Frame::problem(&Frame::Done.to_bytes()), None);
     assert_eq!(Frame::problem(&[1, 0]), None);
 }
+
+/// Begins to answer at one moment, with 100 kB in ten seconds, and counts the kB that it sends.
+struct Slow(Instant, AtomicU64);
+
+impl Handler for Slow {
+    fn handle(self: Arc<Self>, _: Incoming) -> Response {
+        let frame = [&99_996_u32.to_le_bytes()[..], &[0x7f; 99_996]].concat();
+        let chunks = Vec::from_iter(frame.chunks(1000).map(Bytes::copy_from_slice));
+        let send = move |chunk| {
+            let this = self.clone();
+            async move {
+                tokio::time::sleep_until(this.0.max(Instant::now() + Duration::from_millis(100)))
+                    .await;
+                this.1.fetch_add(1, Ordering::Relaxed);
+                chunk
+            }
+        };
+        stream::iter(chunks).then(send).boxed()
+    }
+}
+
+#[test]
+fn of_three_late_answers_one_crosses_the_link() {
+    run(async {
+        let (world, link, _) = server(1, 0, 0);
+        let slow = Arc::new(Slow(Instant::now() + Duration::from_secs(8), 0.into()));
+        ADDRESSES.iter().for_each(|address| world.node(address).serve(slow.clone()));
+        let (frame, _) = link.call(Route::Client, Lane::Live, Bytes::new()).await.unwrap();
+        assert_eq!((frame.len(), link.sent()), (100_000, 3));
+        let sent_kb = slow.1.load(Ordering::Relaxed);
+        assert!(sent_kb <= 112, "{sent_kb}");
+    });
+}

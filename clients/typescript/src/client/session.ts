@@ -167,7 +167,7 @@ export class Follower {
         try {
           opened ??= await this.open();
           this.planDetour(opened);
-          yield* this.catchUp(opened.value.answer);
+          yield* this.catchUp(opened.value.answer, opened.value.chain);
           if (this.followed.size === 0) return;
           yield* this.tail(opened);
         } catch (cause) {
@@ -213,21 +213,22 @@ export class Follower {
     yield { kind: "Reachable", isReachable };
   }
 
-  private *announce(): Generator<Event> {
-    const { chain } = this.parts.directory;
-    if (!chain || chain.current.number === this.announcedTenure) return;
+  private *announce(chain = this.parts.directory.chain): Generator<Event> {
+    if (!chain || chain.current.number <= (this.announcedTenure ?? -1)) return;
     this.announcedTenure = chain.current.number;
     yield { kind: "Handoff", chain };
   }
 
-  private async *catchUp(snapshot: Snapshot): AsyncGenerator<Event> {
+  private async *catchUp(snapshot: Snapshot, chain: Chain): AsyncGenerator<Event> {
     yield* this.setReachable(true);
-    yield* this.announce();
+    // The group may have moved on since the snapshot, which must not look like going back.
+    yield* this.announce(chain);
     this.followed.clear();
     for (const { state } of snapshot.streams) this.followed.set(state.head.stream, state);
     this.spotChecks.settle(this.followed.keys());
     for (const stream of [...this.parts.cursors.keys()]) if (!this.followed.has(stream)) yield this.remove(stream);
     yield { kind: "Snapshot", snapshot };
+    yield* this.announce();
     for (const view of snapshot.streams) {
       const { state, member } = view;
       const { stream, position } = state.head;

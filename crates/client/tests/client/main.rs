@@ -7,6 +7,7 @@ mod joins;
 mod lies;
 mod outages;
 mod purged;
+mod reopening;
 mod sessions;
 mod tamper;
 mod witness;

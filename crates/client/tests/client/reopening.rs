@@ -1,0 +1,64 @@
+//! What a session gets when it opens its tail again.
+
+use std::time::Duration;
+
+use guildhall_client::Event;
+use guildhall_protocol::Policy;
+use guildhall_testhost::run;
+use tokio::time::timeout;
+
+use crate::federation::*;
+
+#[test]
+fn the_snapshot_does_not_wait_for_a_backlog() {
+    run(async {
+        let world = Federation::new(Policy::SinceJoin).await;
+        let (_user, mut session) = world.member(true).await;
+        let first = head(&session, world.stream) + 1;
+        session.reconnect();
+        let last = world.post_sized(world.stream, 1000, 1000).await;
+        let before = session.group().counts().received_bytes;
+        until(&mut session, |event| matches!(event, Event::Snapshot(_))).await;
+        // Five seconds of a link that carries 256 kbit/s.
+        let bytes = session.group().counts().received_bytes - before;
+        assert!(bytes < 160_000, "{bytes}");
+        let events = reach(&mut session, world.stream, last).await;
+        assert_eq!(positions(&events, world.stream), span(first..=last));
+    });
+}
+
+#[test]
+fn no_snapshot_follows_the_news_of_a_later_tenure() {
+    let mut overtaken = 0;
+    for pause_ms in (0..60).step_by(2) {
+        run(async {
+            let world = Federation::new(Policy::SinceJoin).await;
+            let (_user, mut session) = world.member(false).await;
+            session.reconnect();
+            // The receipts are checked after the snapshot, which takes another request.
+            for _ in 0..3 {
+                session.group().send_text(world.stream, "mine").await.unwrap();
+                world.post(100).await;
+            }
+            if timeout(Duration::from_millis(pause_ms), session.next()).await.is_ok() {
+                return;
+            }
+            world.owner.hand_off(&world.second).await.unwrap();
+            session.group().locate().await.unwrap();
+            let mut announced = 0;
+            for event in reach(&mut session, world.stream, world.post(1).await).await {
+                match event {
+                    Event::Handoff(tenure) => announced = tenure.number,
+                    Event::Snapshot(snapshot) => {
+                        let tenure = snapshot.statement().value.tenure;
+                        assert_eq!(tenure, announced);
+                        overtaken += u32::from(tenure == 0);
+                    }
+                    _ => {}
+                }
+            }
+            assert_eq!(announced, 1);
+        });
+    }
+    assert!(overtaken > 0, "no handoff came between a snapshot and its event");
+}
