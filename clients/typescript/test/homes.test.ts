@@ -95,6 +95,21 @@ describe("spot checks", { concurrency: true }, () => {
     assert.deepEqual([user.texts, user.count("direct Open")], [["passed on", "omitted"], 1]);
   });
 
+  test("a check that is never answered holds up no later one", limit, async ({ signal }) => {
+    let held = 0;
+    const options = { spotCheckAfterMs: 300, timeLimitMs: 3_600_000 };
+    const user = await member("Stalling", signal, options, async function* (frames, call) {
+      for await (const frame of frames) {
+        const isHeld = frame.kind === "Verdicts" && frame.value.value.verdicts.length === 0 && held++ < 3;
+        while (isHeld) yield await setTimeout(100, { kind: "Status", value: "Waiting" } as const, call);
+        yield frame.kind === "Tail" ? IDLE : frame;
+      }
+    });
+    await user.group.sendText(user.group.id, "held back");
+    await user.until(() => user.texts.includes("held back"));
+    assert.deepEqual(user.only("Reconnecting"), [{ kind: "Reconnecting", cause: new Withheld() }]);
+  });
+
   test("a home that hides a new circle is caught", limit, async ({ signal }) => {
     const user = await member("Hiding", signal, { spotCheckAfterMs: 300 }, async function* (frames, call) {
       for await (const frame of frames) {

@@ -141,7 +141,7 @@ impl Session {
 
     /// Makes the next spot check at once. [`Session::next`] does the work.
     pub fn spot_check(&mut self) {
-        self.spot_checks.hasten(&self.group);
+        self.spot_checks.hasten();
     }
 
     /// Opens the tail again, for an application that knows its connection to be dead.

@@ -6,10 +6,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, select_all};
+use guildhall_protocol::limits::STATUS_PERIOD;
 use guildhall_protocol::verify::Verifier;
 use guildhall_protocol::{Ask, Frame, Head, Operation, PublicKey, StreamId};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, Sleep, sleep};
 
 use crate::Group;
 use crate::ask::Asker;
@@ -66,10 +67,14 @@ pub(crate) struct Shown {
     asked_at: Instant,
 }
 
-/// The spot checks of one session.
+/// The spot checks of one session. They keep to their times, however long a server holds one up.
 pub(crate) struct SpotChecks {
     made: u32,
-    next: BoxFuture<'static, Option<Shown>>,
+    /// When the last one began, and how long after that the next is due.
+    planned: (Instant, Duration),
+    is_hastened: bool,
+    /// The oldest, which is left the time to go around a home, and the newest.
+    under_way: Vec<BoxFuture<'static, Option<Shown>>>,
     /// What the tail has yet to bring, and by when.
     owed: Option<(Vec<Head>, Instant)>,
     /// When the last snapshot came. A check from before it may list other streams than the tail has.
@@ -78,39 +83,59 @@ pub(crate) struct SpotChecks {
 
 impl SpotChecks {
     pub fn new(group: &Group) -> Self {
-        Self { made: 0, next: Self::plan(group, 0, true), owed: None, settled_at: Instant::now() }
+        let (made, is_hastened, under_way, owed) = Default::default();
+        let (planned, settled_at) = (Self::plan(group), Instant::now());
+        Self { made, planned, is_hastened, under_way, owed, settled_at }
     }
 
     /// Makes the next one at once.
-    pub fn hasten(&mut self, group: &Group) {
-        self.next = Self::plan(group, self.made, false);
+    pub fn hasten(&mut self) {
+        self.is_hastened = true;
     }
 
-    fn plan(group: &Group, made: u32, waits: bool) -> BoxFuture<'static, Option<Shown>> {
-        let group = group.clone();
-        let least = if waits { group.client().options().spot_check_after } else { Duration::ZERO };
-        let wait = sleep(least.saturating_add(group.client().jitter(least)));
-        Box::pin(async move {
-            wait.await;
-            Box::pin(async {
-                if made.is_multiple_of(CHECKS_PER_SECOND_SOURCE) {
-                    tokio::spawn(ask_second_source(group.clone()));
-                }
-                let before = group.knowledge().heads.proven.values().map(|it| it.head).collect();
-                let asked_at = Instant::now();
-                let heads = group.exchange(&mut Heads(Asker::default())).await.ok()?;
-                Some(Shown { heads, before, asked_at })
-            })
-            .await
-        })
+    fn plan(group: &Group) -> (Instant, Duration) {
+        let least = group.client().options().spot_check_after;
+        (Instant::now(), least.saturating_add(group.client().jitter(least)))
+    }
+
+    /// Returns when it is time to begin one. Each is given a moment before another joins it.
+    fn until_due(&self) -> Sleep {
+        let (began, wait) = self.planned;
+        let wait = if self.under_way.is_empty() { wait } else { wait.max(STATUS_PERIOD) };
+        sleep(wait.saturating_sub(began.elapsed()))
+    }
+
+    fn begin(&mut self, group: &Group) {
+        if self.made.is_multiple_of(CHECKS_PER_SECOND_SOURCE) {
+            tokio::spawn(ask_second_source(group.clone()));
+        }
+        (self.made, self.planned, self.is_hastened) = (self.made + 1, Self::plan(group), false);
+        let before = group.knowledge().heads.proven.values().map(|it| it.head).collect();
+        let (group, asked_at) = (group.clone(), Instant::now());
+        self.under_way.truncate(1);
+        self.under_way.push(Box::pin(async move {
+            let heads = group.exchange(&mut Heads(Asker::default())).await.ok()?;
+            Some(Shown { heads, before, asked_at })
+        }));
     }
 
     /// Waits for the next one to end. Returns `false` if the authority went back on a head that
     /// was verified before, which a new snapshot will make the most of. Safe to cancel.
     pub async fn next(&mut self, group: &Group) -> bool {
-        let shown = (&mut self.next).await;
-        self.made += 1;
-        self.next = Self::plan(group, self.made, true);
+        if self.is_hastened {
+            self.begin(group);
+        }
+        let (shown, index) = loop {
+            let (due, is_any) = (self.until_due(), !self.under_way.is_empty());
+            let ended = async { select_all(&mut self.under_way).await };
+            tokio::select! {
+                biased;
+                (shown, index, _) = ended, if is_any => break (shown, index),
+                () = due => {}
+            }
+            self.begin(group);
+        };
+        drop(self.under_way.remove(index));
         let Some(Shown { heads, before, asked_at }) = shown else { return true };
         let contradicts = |head: &Head| {
             let old = before.binary_search_by_key(&head.stream, |old| old.stream);

@@ -1,9 +1,11 @@
 //! A spot check exposes a home that holds commits back, and never an honest one.
 
+use std::sync::atomic::{AtomicU32, Ordering};
+
 use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::{StreamExt, stream};
-use guildhall_client::{Event, Fault, Session};
+use guildhall_client::{Event, Fault, Options, Session};
 use guildhall_host::{Response, Task};
 use guildhall_protocol::{Frame, Operation, Policy, Status, StreamId, decode};
 
@@ -167,5 +169,54 @@ fn the_time_after_an_application_gives_up_a_read_is_not_held_against_the_home() 
         assert!(timeout(ms(200), session.next()).await.is_err());
         sleep(seconds(15)).await;
         assert_trusted(&mut session, seconds(20)).await;
+    });
+}
+
+fn is_check(called: &Called) -> bool {
+    matches!(called.operation(), Some(Operation::Heads))
+}
+
+fn only_waiting() -> Response {
+    let waiting = async |()| (sleep(ms(900)).await, Frame::Status(Status::Waiting).to_bytes()).1;
+    stream::repeat(()).then(waiting).boxed()
+}
+
+fn muted(response: Response) -> Response {
+    response.map(|frame| if stream_of(&frame).is_some() { idle() } else { frame }).boxed()
+}
+
+#[test]
+fn a_spot_check_that_is_never_answered_holds_up_no_later_one() {
+    run(async {
+        let (scene, home, user, _, session) = resident_of(|response| response).await;
+        drop(session);
+        let checks = AtomicU32::new(0);
+        home.alter(move |called, response| match is_check(&called) {
+            true if checks.fetch_add(1, Ordering::Relaxed) < 3 => only_waiting(),
+            _ => muted(response),
+        });
+        let (spot_check_after, time_limit) = (seconds(3), seconds(3600));
+        let options =
+            Options { home: Some(home.hint()), spot_check_after, time_limit, ..Options::default() };
+        let mut session = scene.join(&scene.device(&user.key, options)).await;
+        scene.say("held back").await;
+        let began = Instant::now();
+        assert_caught(&mut session).await;
+        assert!(began.elapsed() < seconds(4 * 6 + 10 + 1), "{:?}", began.elapsed());
+    });
+}
+
+#[test]
+fn asking_for_spot_checks_often_does_not_let_a_home_hold_them_all() {
+    run(async {
+        let (scene, home, _user, _, mut session) = resident_of(muted).await;
+        home.alter(|called, response| if is_check(&called) { only_waiting() } else { response });
+        scene.say("held back").await;
+        for _ in 0..4 {
+            session.spot_check();
+            let reading = async { while session.next().await.unwrap().is_some() {} };
+            assert!(timeout(seconds(5), reading).await.is_err());
+        }
+        assert!(session.is_connected() && !session.is_via_home());
     });
 }
