@@ -2,6 +2,7 @@
 //
 // A tail's frames are signed for everyone, so they cannot show that a relay is holding some back.
 
+import { LIMITS } from "../rules/limits.js";
 import type { StreamState } from "../verify/snapshot.js";
 import { verifyHeads } from "../verify/statement.js";
 import type { Head } from "../wire/entries.js";
@@ -14,11 +15,12 @@ const GRACE_MS = 10_000;
 /** The first check, and one in so many after it, also ask a second source for the chain. */
 const CHECKS_PER_SECOND_SOURCE = 40;
 
-/** The spot checks of one session. */
+/** The spot checks of one session. They keep to their times, however long a server holds one up. */
 export class SpotChecks {
   private made = 0;
-  /** Infinite while one is under way. */
   private dueAt: number;
+  /** The oldest, which is left the time to go around a home, and the newest. */
+  private underWay: AbortController[] = [];
   /** What the last one came to, until the tail has taken note. */
   private result: { heads: readonly Head[]; before: ReadonlyMap<Hash, Head> } | Forked | null = null;
   private owed: { readonly heads: readonly Head[]; graceMs: number } | null = null;
@@ -82,20 +84,27 @@ export class SpotChecks {
     return heads.every(isReached) && heads.filter(({ stream }) => followed.has(stream)).length >= followed.size;
   }
 
-  private async check(signal: AbortSignal): Promise<void> {
+  private async check(round: AbortSignal): Promise<void> {
     const { directory, reader, requester } = this.parts;
-    this.dueAt = Infinity;
-    if (this.made++ % CHECKS_PER_SECOND_SOURCE === 0) directory.askSecondSource();
+    const own = new AbortController();
+    const signal = AbortSignal.any([round, own.signal]);
+    this.underWay.splice(1, 1, own)[0]?.abort();
+    // Each is given a moment before another joins it.
+    const dueAt = this.nextDue();
+    this.dueAt = Math.max(dueAt, performance.now() + LIMITS.statusPeriodMs);
+    if (this.made % CHECKS_PER_SECOND_SOURCE === 0) directory.askSecondSource();
+    const number = ++this.made;
     const before = new Map(reader.heads);
     try {
       const { value, hangUp } = await requester.ask({ kind: "Heads" }, verifyHeads, signal);
       hangUp();
-      if (!signal.aborted) this.result = { heads: value.answer.statement.value.heads, before };
+      if (!signal.aborted) this.result ??= { heads: value.answer.statement.value.heads, before };
     } catch (error) {
       // With no answer there is nothing to hold against the tail.
       if (error instanceof Forked) this.result = error;
     }
-    this.dueAt = Math.min(this.dueAt, this.nextDue());
+    this.underWay = this.underWay.filter((other) => other !== own);
+    if (this.underWay.length === 0 && this.made === number) this.dueAt = Math.min(this.dueAt, dueAt);
     this.wake();
   }
 
