@@ -423,3 +423,34 @@ test("the largest message arrives whole, and one byte more is not sent", limit, 
   await group.sendText(group.id, text);
   await new Watch(session).until({ text });
 });
+
+for (const mode of ["Messages", "Heads"] as const) {
+  for (const isOnline of [false, true]) {
+    test(`a user's own removal comes once although they return: ${mode}, online: ${isOnline}`, limit, async () => {
+      const [name, key] = [`Return-${mode}-${isOnline}`, new SecretKey()];
+      const link = await cluster.found(name, "full");
+      const { group, session } = await direct({ key }).join(link, { mode });
+      const delivered: bigint[] = [];
+      const read = async (from: Session, isLast: (event: Event) => boolean) => {
+        for await (const event of from) {
+          if (event.kind === "Commits") delivered.push(...event.commits.map(({ position }) => position));
+          if (isLast(event)) break;
+        }
+      };
+      const { group: other, session: unread } = await direct().join(link);
+      unread.close();
+      const { position } = await other.sendText(group.id, "after a skip");
+      const kicked = position + 1n;
+      if (isOnline) await cluster.owner("kick", name, key.public);
+      // Online, the application stops before it gets `StreamRemoved`.
+      const end = isOnline ? kicked : position;
+      await read(session, (event) => event.kind === "Commits" && event.state.head.position >= end);
+      if (isOnline) assert.equal(delivered.at(-1), kicked);
+      else await cluster.owner("kick", name, key.public);
+      await read(await group.join(parseLink(link), { mode }), ({ kind }) => kind === "CaughtUp");
+      await read(await group.resume(), ({ kind }) => kind === "CaughtUp");
+      const since = delivered.filter((one) => one >= kicked).map((one) => Number(one - kicked));
+      assert.deepEqual(since.sort(), [0, 1]);
+    });
+  }
+}

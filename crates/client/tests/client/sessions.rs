@@ -253,3 +253,36 @@ fn only_delivery_moves_a_cursor_for_every_pair_of_modes() {
         });
     }
 }
+
+#[test]
+fn a_users_own_removal_comes_once_although_they_return_to_the_whole_history() {
+    const MODES: [TailMode; 2] = [TailMode::Messages, TailMode::Heads];
+    for (mode, is_online) in MODES.into_iter().flat_map(|mode| [(mode, false), (mode, true)]) {
+        run(async {
+            let world = Federation::new(Policy::Full).await;
+            let (user, session) = world.member(false).await;
+            let group = session.group().clone();
+            drop(session);
+            let light = View { tail: Some(mode), ..View::default() };
+            let mut session = group.resume(&light).await.unwrap();
+            catch_up(&mut session).await;
+            world.member(false).await;
+            let mut events = reach(&mut session, world.stream, world.post(1).await).await;
+            let session = is_online.then_some(session);
+            let kicked =
+                world.owner.kick(world.stream, user.client.user()).await.unwrap().position();
+            if let Some(mut session) = session {
+                // The application stops before it gets `StreamRemoved`.
+                events.extend(reach(&mut session, world.stream, kicked).await);
+                assert_eq!(positions(&events, world.stream).last(), Some(&kicked), "{mode:?}");
+            }
+            events.extend(catch_up(&mut group.join(&world.link, &light).await.unwrap()).await);
+            let last = world.post(1).await;
+            events.extend(catch_up(&mut group.resume(&View::default()).await.unwrap()).await);
+            let mut delivered = positions(&events, world.stream);
+            delivered.retain(|position| *position >= kicked);
+            delivered.sort();
+            assert_eq!(delivered, span(kicked..=last), "{mode:?}, online: {is_online}");
+        });
+    }
+}
