@@ -22,6 +22,12 @@ A light session delivered changes of settings, and whole gaps, beyond what it ha
 positions cannot record those. Storing them has no bound. So a session delivers only what its cursor records,
 and a later full one brings the rest. The price is that a light session reads settings from its follower.
 
+At first the user's own removal was exempt, because it ends the cursor. Simulation found two seeds in which it did not:
+the user came back to a group with full history, a light session met the removal in its gap, and a full one brought it
+again. It also came twice if the application stopped between the removal and `StreamRemoved`. Now a removal in a gap
+waits like any other change, and one in the tail moves the cursor past itself as it is handed over. Withholding that one
+too would leave a light session with no word of why it ended. Deleting the cursor there would lose `StreamRemoved` in a crash.
+
 ## Heads that nothing linked
 
 A listing has no proof of descent. Nor do two answers that were asked for from the same head, or the heads of two

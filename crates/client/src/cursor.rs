@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{Entry, PublicKey, StreamId, TailMode};
+use guildhall_protocol::{StreamId, TailMode};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// A place in one stream. Only delivery moves it, so it stays before what a light tail skips.
@@ -28,13 +28,12 @@ impl Cursor {
 
     /// Moves past `commits`, which is what a session in `mode` has of `start..end`, and takes out
     /// of them what another session delivers. That is the messages and purges that came before, and
-    /// whatever this cursor cannot record, except the removal of `user`, which ends it.
+    /// whatever this cursor cannot record.
     pub(crate) fn deliver(
         &mut self,
         mode: TailMode,
         (start, end): (u64, u64),
         commits: &mut Vec<Commit>,
-        user: PublicKey,
     ) {
         let unbroken_from = |first| {
             commits.iter().fold(first, |next, commit| next + u64::from(commit.position() == next))
@@ -53,10 +52,7 @@ impl Cursor {
         if mode != TailMode::Full || !repeated.is_empty() {
             commits.retain(|commit| match commit.header().class.is_counted() {
                 true => commit.position() < self.messages && !repeated.contains(&commit.position()),
-                false => {
-                    commit.position() < self.commits
-                        || commit.entry().and_then(Entry::removes) == Some(user)
-                }
+                false => commit.position() < self.commits,
             });
         }
     }

@@ -207,15 +207,14 @@ impl Session {
     fn hand_over(&self, Queued { mut event, start }: Queued) -> Event {
         let cursors = &mut self.group.knowledge().cursors.0;
         match &mut event {
-            Event::Commits { stream, head, commits, .. } => {
+            Event::Commits { stream, head, commits, origin } => {
                 let cursor = cursors.entry(*stream).or_insert(Cursor::at(start));
-                let mode = self.mode.unwrap_or(TailMode::Full);
-                cursor.deliver(
-                    mode,
-                    (start, head.position + 1),
-                    commits,
-                    self.group.client().user(),
-                );
+                // A removal in the tail ends the stream, so nothing is left to a later session.
+                // One in a gap does not: the user has come back since.
+                let is_last = *origin == Origin::Tail
+                    && commits.last().is_some_and(|commit| self.removes_user(commit));
+                let mode = self.mode.filter(|_| !is_last).unwrap_or(TailMode::Full);
+                cursor.deliver(mode, (start, head.position + 1), commits);
             }
             Event::StreamRemoved(stream) => drop(cursors.remove(stream)),
             _ => {}
@@ -345,10 +344,12 @@ impl Session {
         }
     }
 
+    fn removes_user(&self, commit: &Commit) -> bool {
+        commit.entry().and_then(Entry::removes) == Some(self.group.client().user())
+    }
+
     fn advanced(&mut self, head: Head, mut commits: Vec<Commit>) {
-        let user = Some(self.group.client().user());
-        let removal = |commit: &Commit| commit.entry().and_then(Entry::removes) == user;
-        let Some(index) = commits.iter().position(removal) else {
+        let Some(index) = commits.iter().position(|commit| self.removes_user(commit)) else {
             return self.deliver(head, commits, Origin::Tail);
         };
         commits.truncate(index + 1);

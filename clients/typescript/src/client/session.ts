@@ -239,7 +239,7 @@ export class Follower {
         continue;
       }
       for await (const commits of this.backlog(view)) {
-        yield this.deliver(commits, state, commits[0]?.position ?? size, commits.at(-1));
+        yield this.deliver(this.mode, commits, state, commits[0]?.position ?? size, commits.at(-1));
       }
       if (!this.parts.cursors.has(stream)) this.parts.cursors.set(stream, cursorAt(size));
     }
@@ -256,14 +256,19 @@ export class Follower {
     yield* reader.pages(head.stream, (page.at(-1) ?? head).position + 1n, size, this.round.signal);
   }
 
-  /** `commits` are what the session's mode has of the positions from `start` up to `through`. */
-  private deliver(commits: readonly Commit[], state: StreamState, start: bigint, through = state.head): Event {
+  /** `commits` are what `mode` has of the positions from `start` up to `through`. */
+  private deliver(
+    mode: TailMode,
+    commits: readonly Commit[],
+    state: StreamState,
+    start: bigint,
+    through = state.head,
+  ): Event {
     const { stream, position } = through;
     const before = this.parts.cursors.get(stream) ?? cursorAt(start);
-    const after = cursorAfter(before, this.mode, start, position + 1n, commits);
+    const after = cursorAfter(before, mode, start, position + 1n, commits);
     this.parts.cursors.set(stream, after);
-    // The user's removal ends the cursor, so nothing can repeat it.
-    const due = commits.filter((commit) => isDue(before, after, commit) || removes(commit, this.parts.user.key.public));
+    const due = commits.filter((commit) => isDue(before, after, commit));
     return { kind: "Commits", stream, commits: due, state };
   }
 
@@ -324,8 +329,10 @@ export class Follower {
       const start = from.position + 1n;
       this.followed.set(stream, state);
       reader.hold({ ...state.head, tenure: statement.value.tenure }, from, commits);
-      if (start <= state.head.position) yield this.deliver(commits, state, start);
-      if (commits.some((commit) => removes(commit, user.key.public))) yield this.remove(stream);
+      // A removal in the tail ends the stream, so nothing is left to a later session.
+      const isLast = commits.some((commit) => removes(commit, user.key.public));
+      if (start <= state.head.position) yield this.deliver(isLast ? "Full" : this.mode, commits, state, start);
+      if (isLast) yield this.remove(stream);
     }
   }
 }
