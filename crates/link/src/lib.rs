@@ -69,7 +69,7 @@ struct Health {
     /// Of the first byte of a live reply.
     rtt: Rtt,
     sent: u64,
-    /// Every replica has failed since one last answered.
+    /// Every replica has failed since one last answered with more than the chain.
     is_out: bool,
 }
 
@@ -220,7 +220,9 @@ impl Link {
                 Some((replica, result)) = attempts.next() => match result {
                     Ok(answer) => {
                         let mut health = self.health.lock();
-                        (health.preferred, health.is_out) = (replica, false);
+                        health.preferred = replica;
+                        // A replica gives the chain from memory, also while it can serve nothing else.
+                        health.is_out = health.is_out && matches!(decode_frame(&answer.0), Ok(Frame::Chain(_)));
                         return Ok(answer);
                     }
                     Err(error) => {

@@ -147,3 +147,29 @@ fn a_tail_whose_replica_freezes_goes_on_within_two_seconds_if_it_is_busy_or_is_t
         }
     }
 }
+
+#[test]
+fn thirty_direct_tails_back_off_in_twelve_seconds_without_a_quorum() {
+    run(async {
+        let (scene, mut sessions) = (Scene::new(Policy::Full).await, vec![]);
+        for _ in 0..30 {
+            sessions.push(scene.join(&scene.user()).await);
+        }
+        let last = scene.say("before").await;
+        join_all(sessions.iter_mut().map(|it| reach(it, scene.stream, last))).await;
+        let meter = scene.first.meter();
+        let outage = async {
+            split_replicas(&scene);
+            sleep(seconds(12)).await;
+            let opens = meter.calls(Called::is_open).len();
+            scene.world.heal();
+            sleep(seconds(3)).await;
+            scene.say("after").await;
+            opens
+        };
+        let reading = join_all(sessions.iter_mut().map(|it| reach(it, scene.stream, last + 1)));
+        let opens = tokio::join!(reading, outage).1;
+        // Each asks all three replicas once, and from then on one for each try.
+        assert!(opens <= 30 * (3 + 12), "{opens}");
+    });
+}
