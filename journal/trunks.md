@@ -33,6 +33,12 @@ Two things got worse for users. A home that is cut off from the authority is gon
   lookup made by the owner, on the trunk's own connection, 3 did, and the calm p99 fell from 515 to 365 ms.
 - **Full jitter has no floor.** Direct users made 18 to 24 tries for each request in an outage, since each try asked all three
   replicas. Doubling the backoff's cap was the wrong answer, and was taken back. Once all have failed, a try asks one.
+- **A slow reader never got back.** At 256 kbit/s with stalls, a resume took 49 s. Its snapshot carried up to 1,024 slots of
+  each gap, about 245 kB, and during a stall the client asked all three replicas and its home, so four copies shared the link. A
+  snapshot now carries 128 slots of a gap, and a link drops its other calls once one answer is coming. A gap of 129 to 1,024
+  slots costs one more round trip for it. The old lab held slow readers to no deadline, so nobody knows if this was new.
+- **A snapshot came after the news of a later tenure**, when a handoff fell between its check and its event. Only a run on a
+  starved machine showed it, as 17 clients that "went back". Tenures are now announced on either side of the snapshot.
 - **Changing tests to fit.** An independent review of the rewrite found five tests weakened without reason, and restored them.
 
 ## Runs of `avalanche.toml`
@@ -78,5 +84,7 @@ joins pass writes and subscriptions in the backlog.
 - The copy checks every signature now, and moves about 100,000 commits a second on two cores a replica.
 - Entering a circle still ends a tail, and the client opens it again.
 - The deadline does not travel with a request. A caller that leaves cancels its call.
-- A blackout still brings 3,939 connections. Whose they are was not counted.
+- A blackout still brings 3,939 connections, and `lanternfall.toml` 3,324. Whose they are was not counted.
+- In `lanternfall.toml` writes paused for up to 1,214 ms, of which the handoff explains 263. A home has no connection ready to
+  the authority's other replicas, which may be why a killed one costs so much.
 - In `long-tail.toml` the dead home's users exhaust the clients' sockets. The cause was not traced.
