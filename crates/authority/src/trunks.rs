@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{BoxFuture, select_ok};
 use futures::{FutureExt, StreamExt};
+use guildhall_flow::{RETRY_MAX, WAIT_LIMIT};
 use guildhall_machine::TenureId;
 use guildhall_protocol::limits::STATUS_PERIOD;
 use guildhall_protocol::{
@@ -13,6 +14,7 @@ use guildhall_protocol::{
 use guildhall_replica::{Answer, Shard, bad_request, one};
 use guildhall_tail::{Groups, Hub};
 use guildhall_trunk::{Down, End, Ending, Up};
+use tokio::time::{Instant, sleep};
 
 use crate::Authority;
 
@@ -24,14 +26,22 @@ impl Groups for Governed {
         let local = self.0.tenure(TenureId { group, number });
         let home = self.1.as_ref().map(|card| card.value.hint.server);
         Box::pin(async move {
-            let Err(reply) = local.current().await else {
-                home.inspect(|home| local.keep_card_of(*home));
-                return Ok(local.hub());
+            let give_up_at = Instant::now() + WAIT_LIMIT;
+            let is_unconfirmed = loop {
+                let Err(reply) = local.current().await else {
+                    home.inspect(|home| local.keep_card_of(*home));
+                    return Ok(local.hub());
+                };
+                // A group that this replica could not confirm may be fine at the next. One that is
+                // stuck at all of them must not keep the whole trunk moving.
+                let is_unavailable = Frame::problem(&reply.0) == Some(Problem::Unavailable);
+                let is_unconfirmed = is_unavailable && local.authority.confirm_any().await.is_err();
+                if !is_unavailable || is_unconfirmed || Instant::now() >= give_up_at {
+                    break is_unconfirmed;
+                }
+                // Logs come back from an outage one by one, and the trunk opens with the first.
+                sleep(RETRY_MAX).await;
             };
-            // A group that this replica could not confirm may be fine at the next. One that is
-            // stuck at all of them must not keep the whole trunk moving.
-            let is_unconfirmed = Frame::problem(&reply.0) == Some(Problem::Unavailable)
-                && local.authority.confirm_any().await.is_err();
             Err(match local.replica().chain_after(local.id) {
                 Some(part) => Ending::Group(End::Moved(part)),
                 None if is_unconfirmed => Ending::Replica,
@@ -118,7 +128,7 @@ impl Authority {
 /// Sends a log's readers to another replica whenever this one can no longer tell that it is current.
 pub async fn watch_quorum(shard: Shard) {
     loop {
-        tokio::time::sleep(STATUS_PERIOD).await;
+        sleep(STATUS_PERIOD).await;
         if !shard.state.hubs.is_idle() && shard.log.confirm().await.is_err() {
             shard.state.hubs.end_all();
         }
