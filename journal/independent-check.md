@@ -287,21 +287,99 @@ Three small things are open:
 The manual now says so, and an order refreshes the addresses again. That one line came after this round. Its author ran
 the check on it, with seeds 700 and 701, and every rule held.
 
+## The seventh round: dishonest servers
+
+It followed trunks, format 2 and the mends of leaks and crashes. Until then every server in the check was honest.
+
+### The authors' edits to the rules
+
+Six commits had changed `checks/`. All but one followed a change in the manual, or were stricter. That one let
+`NotMember` pass for any write to an absent stream, so a server that told absent circles from hidden ones by that
+refusal would have passed. The new rule `strangersLearnOfNoStream` ties it to the author's membership alone.
+
+### How it lies
+
+| Option | Why or why not |
+|---|---|
+| A lying transport inside the TypeScript client | It cannot reach the Rust client, or face an authority. |
+| A whole home in TypeScript | Most of it would be honest code, written a second time. |
+| A mock in front of a real home with the same key (chosen) | Both clients meet it over real TLS, and a lie is a few lines. With that key it also opens trunks. |
+
+A former authority is the real program on disks copied before the handoff. Its tenure key is found by searching them.
+The trunk's format is not in the manual, so it was taken from the Rust. The clients' routing and the authority's
+admission were read to choose attacks. What the rules expect is the design's.
+
+### Findings
+
+| | Found at | What happened | Story | Mended by |
+|---|---|---|---|---|
+| 1 | `f39a19e` | A home that dripped an answer, a byte every 400 ms, kept both clients from going direct. Dripping a spot check's answer held a tail too. | `stalls`, `stalledTails`, and their `shell` twins | `2ce3bcb` |
+| 2 | `f39a19e` | A home landed a handoff after the owner had been told that it failed, by passing on its copy of the order. | `orders` | An order names its attempt |
+| 3 | `5400eed` | The Rust client ignored a link's tenure once it had any chain. So a new link left a member with the former authority, and `join` exited 0. | `formerAuthority` | `1f628bb` |
+| 4 | `5400eed` | With a receipt from beyond a seal, the TypeScript client threw `Forked` at the true authority for good. | The same | `35a7068` |
+| 5 | `5400eed` | A member who was away can get a former authority's receipt for a write that is not saved. The manual's limit named only newcomers. | The same | Still so, and now [stated](../docs/promises.md#where-the-promises-end). A command also asks a second source. |
+| 6 | `5400eed` | A home used up its user's share of pages and large snapshots with old asks whose answers it never read. Direct requests got `Busy`. | `smothering` | `816a451` |
+| 7 | `573842b` | With no liar: a Rust join failed if the snapshot came over 2 s after the home's chain. | `shellStalls` | `5498645` |
+| 8 | `5036d75` | A former authority that was also the home stalled the TypeScript client twice over, so no other hint was asked in time. | `sulking` | `3b057d6` |
+
+Each was run again after its mend. No run showed a leak, a lost commit or a crash, and no home made a client accept anything false.
+
+### Runs
+
+These are debug builds, on 32 cores that other work kept at a load average of 30 to 90. Each seed ran once.
+
+| Build | Part, seed | Size | Rules; cases | Broken |
+|---|---|---|---|---|
+| `7c77206` | `stories`, 30 | All 18 | 9; 888 | 0 |
+| `7c77206` | `siege`, 31 | 120 s, 56 handoffs, 98 faults, 308 tricks | 28; 486,006 | 0 |
+| `7c77206` | `faults`, 32 | 60 s, 18 handoffs, 26 faults | 49; 1,043,091 | 0 |
+| `7c77206` | Upgrade from `c44e03b`, 33 | 1,500 messages, killed 512 commits into a copy | 3; 54 | 0 |
+| `ffea62c` | `stories`, 40 | The 15 that take under a minute | 8; 854 | 0 |
+| `ffea62c` | `siege`, 41 | 30 s, 12 handoffs, 21 faults | 28 | 0 |
+
+Earlier builds passed sieges 1, 2 and 14, faults 5 and 21, and upgrades 3 and 22. Under greed, others' slowest write
+took 0.9 s, and a replica held 129 MiB at most. The stories of `npm test` took 27 s on two cores.
+
+Each new rule fails on its doctored record. Three faults were also planted in the product, and taken out again:
+
+| Planted | Seen by |
+|---|---|
+| The authority does not check a reader's home | `prying`, `formerAuthority`, and the siege's `lootIsItsMembersOwn` |
+| A home does not check an ask's secret | `formerAuthority`: it read an old circle and a new one |
+| The TypeScript client does not check what a page withholds | `falseAnswers`: purged text was shown |
+
+### Wrong guesses
+
+- A join failed once with "no server is known", at a load average of 200. It looked like the machine. It was the
+  seventh finding, which a slow answer then showed every time.
+- Some lies met no client, which had given up on a busy mock and gone direct. A case now counts only if the mock sent
+  something other than the truth.
+- The first siege put one member in a circle in 40 s, since lies and long stalls took all of its users' time. Its
+  faults are now the brief ones, and each such user has a twin that goes direct.
+- The command line seemed to miss two commits of a circle that its user had just entered. They lay before the user's
+  acceptance, and nothing promises a tail those. The story now expects the circle from there on.
+- Once the command line asked a second source, some of its users in `sulking` never called the former authority. Such a
+  case is now left out, unless it fails.
+- The owner, whose reading is the truth, once found the former authority through a link's hints. It now asks only the true one.
+
 ## What it does not cover
 
 | Promise | Why not |
 |---|---|
-| Safety under partitions, full disks, lost unsynced writes and wrong clocks | It only signals processes and edits their files. |
-| A lying home or authority is caught, and a fork leaves evidence | Its servers are honest. |
+| Safety under partitions, full disks, lost unsynced writes and wrong clocks | It only signals processes and edits their files. A power cut is bytes added to a log. |
+| A lying current authority, or source or target of a handoff, is caught; evidence holds | Only homes and former authorities lie, and no evidence is checked. |
+| An honest home withstands forged frames on a trunk | Its former authority forks, but sends only what the real program does. |
+| Greed at full size; full disks; slow names; few open files | Its greedy member writes 102,400 messages and 20,480 purges, and makes 1,024 circles. |
+| An upgrade of a large group, or of a TypeScript client's saved state | The older build is driven by its command line, to about 1,500 commits. |
 | No byte shows hidden circles | It seeks their text and ids, and compares refusals. It does not compare two runs, or look at timing. |
 | An abandoned copy is announced | It sees the notices, but not whether a target got a copy. |
 | Erasure within 35 s; of salts, tenure keys and a home's memory | Disks are searched once, for messages only, 52 s after the load ends. |
 | An up-to-date tail ends with the removal commit | It cannot tell that a tail was up to date. |
-| The line's order and spacing; every other limit of load | It sees only that the crowd got in. A slow reader is never dropped. |
+| The order of turns; every other limit of load | It sees only that the crowd got in. A slow reader is never dropped. |
 | Recovery when many replicas overload one machine | It runs at most 11 replicas, under a light load. |
 | A full snapshot drops large circles first; 2,048 streams | All of its circles are large. |
 | Longer waits and ticks on a full link | It cannot slow a link. |
-| When the Rust client goes around a home, returns to it, and retries | It sees what the command line prints, and not its calls. |
+| When the Rust client returns to its home, and how it retries | It sees what the command line prints, and not its calls. |
 | Changing an address; passing ownership or renewing a key during faults | Not in the load |
 | Private addresses; limits of size, but for a message's | Its servers are all on loopback, and it sends few bad requests. |
 | The web listener and page; systemd; every figure of speed | Not run |
