@@ -293,7 +293,7 @@ It followed trunks, format 2 and the mends of leaks and crashes. Until then ever
 
 ### The authors' edits to the rules
 
-Six commits had changed `checks/`. All but one followed a change in the manual, or were stricter. That one let
+Seven commits had changed `checks/`. All but one followed a change in the manual, or were stricter. That one let
 `NotMember` pass for any write to an absent stream, so a server that told absent circles from hidden ones by that
 refusal would have passed. The new rule `strangersLearnOfNoStream` ties it to the author's membership alone.
 
