@@ -69,3 +69,11 @@ A run on real machines left some tails at the seal of a handoff, just before the
 stream before it looked at the tails, and had few tails at each home. It now looks first. A staged run with four tails at
 each replica of one home showed the same in 9 of 200 seeds, once the passing over of an old tenure's batches between a home's
 replicas was taken out again, and in none of 400 with it.
+
+## A lie that nobody could catch
+
+Two of 10,000 seeds failed with a member who believed a false refusal, or a snapshot with no stream. In both her home was the
+former authority. It kept the new chain from her, and signed under the tenure that she took for the present one, with that
+tenure's own key. No check of the answer can tell that from the truth, and only a second source corrects it later. The
+independent check found the same case. The move was meant to show that a client which knows a later tenure refuses an earlier
+one's word, so it now names the earlier tenure only to such a client. That narrows what the simulation tries.

@@ -42,6 +42,8 @@ struct Answer {
     ask: Option<Ask>,
     /// The tenure that was asked, until the answer's first frame has passed.
     tenure: Option<u32>,
+    /// The same for good, or 0. The caller has verified the chain that far.
+    asked: u32,
     /// The request, if it is part of a handoff.
     handoff: Option<PeerRequest>,
     real: Frames,
@@ -85,6 +87,7 @@ impl Handler for Front {
             role: handoff.as_ref().map_or(role, copies::role_of_receiver),
             liar: liar.clone(),
             tenure: named.map(|(_, tenure)| tenure),
+            asked: named.map_or(0, |(_, tenure)| tenure),
             caller,
             ask: request.as_ref().and_then(|request| Some(request.ask()?.value.clone())),
             handoff,
@@ -204,7 +207,7 @@ impl Answer {
                 part.records.pop().map(|_| Frame::Chain(part))
             }
             (Move::ShortenChain, _) => None,
-            _ => forgery::signed_by_earlier(dice, frame, |group, tenure| {
+            _ => forgery::signed_by_earlier(dice, (frame, self.asked), |group, tenure| {
                 liar.memory().key_before(group, tenure)
             }),
         };

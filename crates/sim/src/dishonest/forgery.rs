@@ -81,10 +81,11 @@ pub fn other_text(_: GroupId, _: StreamId, slot: &Slot) -> Option<Slot> {
 }
 
 /// An answer that hides a stream or refuses what was committed, signed with an earlier tenure's
-/// key. It names either that tenure or the true one.
+/// key. It names the true tenure, or the earlier one if the caller has `asked` for a later. To a
+/// caller who knows of none, the earlier one is the authority, and nothing tells its word from the truth.
 pub fn signed_by_earlier(
     dice: &Dice,
-    frame: &Frame,
+    (frame, asked): (&Frame, u32),
     key_before: impl FnOnce(GroupId, u32) -> Option<(u32, SecretKey)>,
 ) -> Option<Frame> {
     let mut frame = frame.clone();
@@ -102,6 +103,7 @@ pub fn signed_by_earlier(
     };
     let (earlier, key) = key_before(signed.value.group, signed.value.tenure)?;
     let tenure = dice.pick(&[earlier, signed.value.tenure]);
+    let tenure = if tenure < asked { tenure } else { signed.value.tenure };
     *signed = key.sign(Statement { tenure, ..signed.value.clone() });
     Some(frame)
 }
