@@ -1,8 +1,14 @@
 //! An outage or a handoff costs the authority no more than its users asked of it.
 
+use std::sync::Arc;
+
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use guildhall_client::Event;
+use guildhall_host::{Handler, Incoming, Response, Route};
 use guildhall_protocol::{Policy, Request};
+use guildhall_server::Server;
+use guildhall_testhost::World;
 use guildhall_trunk::Up;
 
 use crate::harness::*;
@@ -73,6 +79,48 @@ fn thirty_idle_tails_cause_no_open_in_twelve_seconds_without_a_quorum() {
             assert!(calls <= 3 * 12, "{calls}");
         });
     }
+}
+
+/// Answers no fellow replica's call for one log until a time.
+struct LateLog(Arc<Server>, usize, Instant);
+
+impl Handler for LateLog {
+    fn handle(self: Arc<Self>, call: Incoming) -> Response {
+        let is_for_log = call.route == Route::Replica && usize::from(call.body[0]) == self.1;
+        match is_for_log && Instant::now() < self.2 {
+            true => stream::empty().boxed(),
+            false => self.0.clone().handle(call),
+        }
+    }
+}
+
+#[test]
+fn a_tail_outlasts_an_outage_that_its_log_is_the_last_to_leave() {
+    run(async {
+        let (world, mut two_logs) = (World::new(1), config("first", 3));
+        two_logs.logs = 2;
+        let first = Site::new(&world, two_logs, false).await;
+        let scene = Scene::on(world, first, Policy::Full).await;
+        let home = scene.home("home").await;
+        let mut session = scene.join(&scene.resident(&home).await).await;
+        let last = scene.say("before").await;
+        reach(&mut session, scene.stream, last).await;
+        let meter = home.meter();
+        let outage = async {
+            split_replicas(&scene);
+            sleep(seconds(12)).await;
+            let log = scene.first.config.log_of(scene.owner.id());
+            for replica in scene.first.replicas() {
+                let late = LateLog(scene.first.server(replica), log, Instant::now() + seconds(4));
+                scene.first.node(replica).serve(Arc::new(late));
+            }
+            scene.world.heal();
+            sleep(seconds(6)).await;
+            scene.say("after").await
+        };
+        tokio::join!(reach(&mut session, scene.stream, last + 1), outage);
+        assert_eq!(meter.calls(Called::is_open).len(), 0);
+    });
 }
 
 #[test]
