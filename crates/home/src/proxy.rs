@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use guildhall_link::decode_frame;
 use guildhall_machine::{Known, TenureId};
 use guildhall_protocol::limits::STATUS_PERIOD;
 use guildhall_protocol::{
     Ask, Frame, Lookup, Operation, Positions, Problem, PublicKey, Relayed, Request, Signed, Submit,
-    Want, decode_message,
+    Want,
 };
 use guildhall_replica::{Answer, Load, Reader, Reply, one};
 use guildhall_tail::Tail;
@@ -70,7 +71,7 @@ impl Home {
             };
             let answer = match answer {
                 Err(reply) if is_elsewhere(&reply.0) && !request.is_order() => {
-                    if let Ok(Frame::Chain(part)) = decode_message(&reply.0[4..]) {
+                    if let Ok(Frame::Chain(part)) = decode_frame(&reply.0) {
                         self.replica.learn(group, &part);
                     }
                     (least, failure) = (id.number + 1, reply);
@@ -196,7 +197,7 @@ impl Home {
                 metrics::counter!("guildhall_cached_slots_served_total").increment(hits);
                 (statement, vec![*part], None)
             }
-            _ => match decode_message(&answer[4..]) {
+            _ => match decode_frame(&answer) {
                 Ok(Frame::Snapshot { statement, streams }) => (statement, streams, Some(answer)),
                 _ => return Ok(answer),
             },
