@@ -108,6 +108,18 @@ pub trait Net: Send + Sync + 'static {
 
     /// Makes later calls open new connections, as they must once the machine has changed network.
     fn forget_connections(&self) {}
+
+    /// Closes the connections to `address`, each as soon as its calls have ended.
+    fn close(&self, _address: &str) {}
+
+    /// A count that rises while bytes come from `address`, or leave a backlog for it. A frame
+    /// can take minutes on a slow link, so this, and not a whole frame, shows that a peer lives.
+    fn progress(&self, _address: &str) -> u64 {
+        0
+    }
+
+    /// Readies a link to `address` for the traffic that the one to `like` has now.
+    fn warm(&self, _server: ServerKey, _address: &str, _like: &str) {}
 }
 
 /// Answers calls.
