@@ -102,7 +102,15 @@ export async function formerAuthority({ root, keep, dice, note }: Stage): Promis
       const value = { user, home: parseHint(hearth.hint).server, group, known: 0, tenure: 0, hints: [] };
       for (const secret of [nonce, "00".repeat(16)]) {
         const lookup = { value, signature: "00".repeat(64) };
-        await atHome.send(versioned(Request, { kind: "ViaHome", lookup, request: { ...request, secret } }));
+        await atHome.send(
+          versioned(Request, {
+            kind: "ViaHome",
+            lookup,
+            request: { ...request, secret },
+            time_left_ms: 20_000,
+            chain: null,
+          }),
+        );
       }
     }
   };

@@ -82,7 +82,7 @@ async function* drip(scene: Scene) {
   yield* forEver(Uint8Array.of(0), scene);
 }
 
-const status = (value: "Waiting" | "Idle" | "UpstreamDown"): Frame => ({ kind: "Status", value });
+const status = (kind: "Waiting" | "Idle" | "UpstreamDown"): Frame => ({ kind: "Status", value: { kind } });
 const isMessage = (slot: Slot): slot is Slot & { kind: "Full" } =>
   slot.kind === "Full" && slot.entry.content.kind === "Message";
 

@@ -12,7 +12,7 @@ import { Request } from "../src/wire/requests.js";
 import { type Cluster, startCluster } from "./cluster.js";
 
 const limit = { timeout: 120_000 };
-const IDLE: Frame = { kind: "Status", value: "Idle" };
+const IDLE: Frame = { kind: "Status", value: { kind: "Idle" } };
 const pinned = new PinnedTransport();
 let cluster: Cluster;
 
@@ -101,7 +101,7 @@ describe("spot checks", { concurrency: true }, () => {
     const user = await member("Stalling", signal, options, async function* (frames, call) {
       for await (const frame of frames) {
         const isHeld = frame.kind === "Verdicts" && frame.value.value.verdicts.length === 0 && held++ < 3;
-        while (isHeld) yield await setTimeout(100, { kind: "Status", value: "Waiting" } as const, call);
+        while (isHeld) yield await setTimeout(100, { kind: "Status", value: { kind: "Waiting" } } as const, call);
         yield frame.kind === "Tail" ? IDLE : frame;
       }
     });
@@ -163,7 +163,7 @@ describe("spot checks", { concurrency: true }, () => {
   test("a home that only says to wait is gone around, also by the next request", limit, async ({ signal }) => {
     let isHolding = false;
     const user = await member("Holding", signal, { timeLimitMs: 10_000 }, async function* (frames, call) {
-      while (isHolding) yield await setTimeout(100, { kind: "Status", value: "Waiting" } as const, call);
+      while (isHolding) yield await setTimeout(100, { kind: "Status", value: { kind: "Waiting" } } as const, call);
       yield* frames;
     });
     isHolding = true;

@@ -28,7 +28,7 @@ const home = { server: new SecretKey().public, addresses: ["h0", "h1", "h2"] };
 
 const UNAVAILABLE: Frame = { kind: "Problem", value: { kind: "Unavailable" } };
 const busy = (retry_after_ms: number): Frame => ({ kind: "Problem", value: { kind: "Busy", retry_after_ms } });
-const status = (value: "Waiting" | "UpstreamDown"): Frame => ({ kind: "Status", value });
+const status = (kind: "Waiting" | "UpstreamDown"): Frame => ({ kind: "Status", value: { kind } });
 
 /** Stops the clocks, and makes every random draw a half. Gives the way to let time pass until a promise has settled. */
 function virtualTime(context: TestContext) {

@@ -198,7 +198,7 @@ impl Group {
     }
 
     pub(crate) fn via_home(&self, home: PublicKey, request: Relayed) -> Request {
-        Request::ViaHome { lookup: self.lookup(home), request }
+        Request::ViaHome { lookup: self.lookup(home), request, time_left_ms: u32::MAX, chain: None }
     }
 
     pub(crate) fn learn<'a>(

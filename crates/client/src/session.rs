@@ -9,7 +9,7 @@ use guildhall_flow::CALL_LIMIT;
 use guildhall_host::Task;
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::verify::{Commit, Follower, VerifiedSnapshot, VerifiedStream};
-use guildhall_protocol::{Entry, Head, Refusal, Status, StreamId, TailMode, Window};
+use guildhall_protocol::{Entry, Head, Refusal, StreamId, TailMode, Window};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::open::{Opened, Opener};
@@ -194,7 +194,7 @@ impl Session {
                     Ok(News::Advanced(head, commits)) => self.advanced(head, commits),
                     Ok(News::Chain) => self.announce_tenures(u32::MAX),
                     Ok(News::Offers) => self.events.push_back(Event::Offers.into()),
-                    Ok(News::Status(status)) => self.set_reachable(status != Status::UpstreamDown),
+                    Ok(News::Status(status)) => self.set_reachable(!status.is_down()),
                     Err(end) => self.ended(end)?,
                 }
             } else {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use guildhall_machine::Known;
-use guildhall_protocol::{Frame, GroupId, Hint, Lookup, Problem, PublicKey, Signed};
+use guildhall_protocol::{ChainPart, Frame, GroupId, Hint, Lookup, Problem, PublicKey, Signed};
 use guildhall_replica::{Answer, Load};
 
 use crate::{Home, Inquiry};
@@ -74,6 +74,24 @@ impl Home {
             self.introduce(user, -1)?;
         }
         Ok(found())
+    }
+
+    /// Files the chain that a user has handed in, if this server would else have to ask for it.
+    pub async fn take_chain(&self, lookup: &Signed<Lookup>, chain: ChainPart) -> Answer<()> {
+        let Lookup { group, tenure, .. } = lookup.value;
+        if self.leading_somewhere(group, tenure).is_some() {
+            return Ok(());
+        }
+        let user = self.caller_of_lookup(lookup).await?.user();
+        let is_new = self.replica.known(group).is_none();
+        if is_new {
+            self.introduce(user, 1)?;
+        }
+        self.replica.learn(group, &chain);
+        if is_new && self.replica.known(group).is_none() {
+            self.introduce(user, -1)?;
+        }
+        Ok(())
     }
 
     /// Changes the count of groups that `user` has had this replica file, unless that is too many.

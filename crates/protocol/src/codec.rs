@@ -88,6 +88,7 @@ pub enum Tag {
     Server = 31,
     Nonce = 32,
     Pages = 33,
+    Attestation = 34,
 }
 
 /// SHA-256 of `tag` followed by the encoding of `value`.

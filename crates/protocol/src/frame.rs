@@ -10,8 +10,8 @@ use crate::limits::{
     ENTRIES_MAX, LINK_HOMES_MAX, OFFERS_MAX, SNAPSHOT_STREAMS_MAX, TAIL_STEPS_MAX,
 };
 use crate::{
-    ChainPart, CommitId, GroupId, Hash, Header, Hint, Invite, MapProof, Member, Opening, PublicKey,
-    Refusal, Roots, Settings, Signed, Slot, Slots, StreamId, Tag, Time, bounded, hash,
+    ChainPart, CommitId, GroupId, Hash, Header, Hint, Invite, MapProof, Member, Nonce, Opening,
+    PublicKey, Refusal, Roots, Settings, Signed, Slot, Slots, StreamId, Tag, Time, bounded, hash,
 };
 
 const CHAIN_TAG: u8 = 0;
@@ -53,6 +53,8 @@ pub enum Frame {
     Status(Status),
     /// In a tail, unsigned: the reader's offers are not what this tail last showed them to be.
     Offers,
+    /// The answer to [`crate::Request::Attest`].
+    Attested(Signed<Attestation>),
 }
 
 impl Frame {
@@ -128,6 +130,25 @@ pub enum Status {
     Idle,
     /// The home cannot reach the authority. It holds the request or the tail until it can.
     UpstreamDown,
+    /// The same, and the home asks this user to have the authority sign this, and to bring it back.
+    Check(Attestation),
+    /// The same, but another user has reached the authority. So only the home is cut off.
+    CutOff,
+}
+
+impl Status {
+    /// Whether it says that the home cannot reach the authority.
+    pub fn is_down(self) -> bool {
+        !matches!(self, Self::Waiting | Self::Idle)
+    }
+}
+
+/// Signed by `server`, it shows that a quorum of its replicas was up after `nonce` was drawn.
+#[allow(missing_docs)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attestation {
+    pub server: PublicKey,
+    pub nonce: Nonce,
 }
 
 /// An unsigned answer. It is advice from whoever was asked, and says nothing about the group.
@@ -192,7 +213,7 @@ pub struct Statement {
     pub verdicts: Vec<Verdict>,
 }
 
-tagged!(Statement => Statement);
+tagged!(Statement => Statement, Attestation => Attestation);
 
 impl Statement {
     /// What a tenure signs for a tail frame that ends at `head`, whose commit has that `time`.

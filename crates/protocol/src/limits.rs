@@ -30,6 +30,8 @@ pub const ADDRESSES_MAX: usize = 8;
 pub const ADDRESS_BYTES_MAX: usize = 255;
 /// Hints in an invite or a lookup.
 pub const HINTS_MAX: usize = 8;
+/// Records of a chain that a request hands to a home. A longer one the home fetches itself.
+pub const HANDED_RECORDS_MAX: usize = 32;
 /// Members' homes that an authority names for a link.
 pub const LINK_HOMES_MAX: usize = 3;
 /// Entries in one request.

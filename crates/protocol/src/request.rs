@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::codec::tagged;
 use crate::limits::*;
 use crate::{
-    Addressed, ChainPart, Charter, Content, DecodeError, GroupId, Hash, Hint, Order, Positions,
-    PublicKey, Refusal, SecretKey, Signed, Statement, StreamId, Tag, Time, decode_versioned,
-    encode_versioned, hash,
+    Addressed, Attestation, ChainPart, Charter, Content, DecodeError, GroupId, Hash, Hint, Order,
+    Positions, PublicKey, Refusal, SecretKey, Signed, Statement, StreamId, Tag, Time,
+    decode_versioned, encode_versioned, hash,
 };
 
 /// Random bytes that tie an answer to one request.
@@ -39,7 +39,18 @@ pub enum Request {
     /// To a server that seems to be behind: a longer chain, or a head that it signed and lacks.
     Witness { group: GroupId, chain: ChainPart, statement: Option<Signed<Statement>> },
     /// To the user's home: a request to carry to the authority, which `lookup` helps it find.
-    ViaHome { lookup: Signed<Lookup>, request: Relayed },
+    /// The user waits `time_left_ms` more for the answer. `chain` saves a home that does not know
+    /// the group a call to the hints.
+    ViaHome {
+        lookup: Signed<Lookup>,
+        request: Relayed,
+        time_left_ms: u32,
+        chain: Option<ChainPart>,
+    },
+    /// To an authority, for a home that sent [`crate::Status::Check`]: sign this nonce.
+    Attest(Nonce),
+    /// To the replica of the home that sent it: what the authority signed.
+    Reached(Signed<Attestation>),
 }
 
 /// What a home carries. Its tenure is the least that may answer.
@@ -265,7 +276,7 @@ impl Request {
         };
         let (known, hints) = (u32::MAX, Vec::new());
         let lookup = user.sign(Lookup { user: user.public(), home, group, known, tenure, hints });
-        Self::ViaHome { lookup, request }
+        Self::ViaHome { lookup, request, time_left_ms: u32::MAX, chain: None }
     }
 
     /// The same for an ask that names a home, with the `secret` of its nonce. Any other goes bare.
@@ -322,6 +333,11 @@ impl Request {
             if let Some(rule) = rule.or(other) {
                 return Some(rule);
             }
+        }
+        if let Self::ViaHome { chain: Some(chain), .. } = self
+            && let Some(rule) = over(chain.records.len(), HANDED_RECORDS_MAX, "records")
+        {
+            return Some(rule);
         }
         if let Some(submit) = self.submit() {
             return over(submit.entries.len(), ENTRIES_MAX, "entries");

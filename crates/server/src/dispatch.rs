@@ -2,13 +2,17 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use guildhall_home::Inquiry;
 use guildhall_host::{Handler, Incoming, Response, Route};
 use guildhall_machine::TenureId;
-use guildhall_protocol::{DecodeError, Problem, PublicKey, Request, decode_versioned};
+use guildhall_protocol::{
+    Attestation, DecodeError, Frame, Problem, PublicKey, Request, decode_versioned,
+};
 use guildhall_replica::peer::REPLICA_TAG;
-use guildhall_replica::{Answer, Reply, bad_request, one, respond, upkeep};
+use guildhall_replica::{Answer, Load, Reply, bad_request, one, respond, upkeep};
+use tokio::time::{Instant, timeout_at};
 
 use crate::Server;
 
@@ -80,9 +84,23 @@ impl Server {
                 return self.authority.clone().submit(id, submit).await;
             }
             Request::Ask(ask) => return self.authority.clone().ask_direct(ask).await,
-            Request::ViaHome { lookup, request } => {
-                return self.home.clone().carry(lookup, request).await;
+            Request::ViaHome { lookup, request, time_left_ms, chain } => {
+                let deadline = Instant::now() + Duration::from_millis(time_left_ms.into());
+                let carry = async {
+                    if let Some(chain) = chain {
+                        self.home.take_chain(&lookup, chain).await?;
+                    }
+                    self.home.clone().carry(lookup, request).await
+                };
+                return timeout_at(deadline, carry).await.or(Err(Problem::Unavailable))?;
             }
+            Request::Attest(nonce) => {
+                let _ticket = self.replica.admission.admit(vec![Load::Replica])?;
+                self.authority.confirm_any().await?;
+                let key = &self.replica.config.key;
+                Frame::Attested(key.sign(Attestation { server: key.public(), nonce }))
+            }
+            Request::Reached(_) => Frame::Done,
             Request::Chain { group, known } => self.home.chain(group, known).await?,
             Request::Lookup(lookup) => self.home.lookup(lookup).await?,
             Request::Register(registration) => Box::pin(self.home.register(registration)).await?,

@@ -83,7 +83,13 @@ export class Requester {
         const signed = key.signed(hash.ask, ask);
         return {
           request: via
-            ? { kind: "ViaHome", lookup: this.directory.lookup(via), request: { kind: "Ask", ask: signed, secret } }
+            ? {
+                kind: "ViaHome",
+                lookup: this.directory.lookup(via),
+                request: { kind: "Ask", ask: signed, secret },
+                time_left_ms: 0xffff_ffff,
+                chain: null,
+              }
             : { kind: "Ask", value: signed },
           verify(chain, frame) {
             if (
@@ -118,7 +124,9 @@ export class Requester {
       const submit = { ...this.address(), nonce: randomHex(16), entries };
       const request = { kind: "Submit", value: submit } as const;
       return {
-        request: via ? { kind: "ViaHome", lookup: this.directory.lookup(via), request } : request,
+        request: via
+          ? { kind: "ViaHome", lookup: this.directory.lookup(via), request, time_left_ms: 0xffff_ffff, chain: null }
+          : request,
         verify: (chain, frame) => verifyReceipts(chain, submit, frame),
       };
     });

@@ -316,7 +316,7 @@ export class Follower {
       if (frame.kind === "Renew") return;
       if (frame.kind === "Problem") throw new Declined(frame.value);
       if (frame.kind === "Chain") directory.learn(frame.value);
-      if (frame.kind === "Status") yield* this.setReachable(frame.value !== "UpstreamDown");
+      if (frame.kind === "Status") yield* this.setReachable(["Waiting", "Idle"].includes(frame.value.kind));
       if (frame.kind === "Offers") yield { kind: "Offers" };
       yield* this.announce();
       if (frame.kind === "Chain" || frame.kind === "Status" || frame.kind === "Offers") continue;

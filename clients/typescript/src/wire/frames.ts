@@ -3,7 +3,7 @@
 import { bytes, choice, type Infer, list, option, string, struct, u8, u32, u64, variants } from "./bcs.js";
 import { Addressed, Head, Header, Opening } from "./entries.js";
 import { ChainPart, ChainRecord, Hint } from "./records.js";
-import { Hash, Invite, Key, Member, Roots, Settings, signed, token } from "./state.js";
+import { Hash, Invite, Key, Member, Roots, Salt, Settings, signed, token } from "./state.js";
 
 export const Refusal = choice(
   "NoAccess",
@@ -94,8 +94,13 @@ export const Problem = variants({
 });
 export type Problem = Infer<typeof Problem>;
 
+/** Signed by `server`, it shows that a quorum of its replicas was up after `nonce` was drawn. */
+export const Attestation = struct({ server: Key, nonce: Salt });
+export type Attestation = Infer<typeof Attestation>;
+
 /** A server's unsigned word that it is still there. */
-export const Status = choice("Waiting", "Idle", "UpstreamDown");
+export const Status = variants({ Waiting: {}, Idle: {}, UpstreamDown: {}, Check: { value: Attestation }, CutOff: {} });
+export type Status = Infer<typeof Status>;
 
 const statement = signed(Statement);
 
@@ -110,6 +115,7 @@ export const Frame = variants({
   Problem: { value: Problem },
   Status: { value: Status },
   Offers: {},
+  Attested: { value: signed(Attestation) },
 });
 export type Frame = Infer<typeof Frame>;
 

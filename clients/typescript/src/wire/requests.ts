@@ -2,7 +2,7 @@
 
 import { choice, type Infer, list, option, string, struct, u32, u64, variants } from "./bcs.js";
 import { Addressed } from "./entries.js";
-import { Statement } from "./frames.js";
+import { Attestation, Statement } from "./frames.js";
 import { ChainPart, Charter, Hint, Order } from "./records.js";
 import { Hash, Key, Salt, signed } from "./state.js";
 
@@ -57,6 +57,8 @@ export const Request = variants({
   Register: { value: signed(Registration) },
   Found: { value: signed(Charter) },
   Witness: { group: Hash, chain: ChainPart, statement: option(signed(Statement)) },
-  ViaHome: { lookup: signed(Lookup), request: Relayed },
+  ViaHome: { lookup: signed(Lookup), request: Relayed, time_left_ms: u32, chain: option(ChainPart) },
+  Attest: { value: Salt },
+  Reached: { value: signed(Attestation) },
 });
 export type Request = Infer<typeof Request>;

@@ -16,6 +16,10 @@ pub fn card() -> Card {
     Card { hint: hint(), serial: 3, name: "ember".into(), web }
 }
 
+fn attestation() -> Signed<Attestation> {
+    key("server 0").sign(Attestation { server: id("server 0"), nonce: [9; 16] })
+}
+
 fn of_case(name: &str) -> &'static crate::cases::Exchange {
     &CASES.iter().find(|case| case.name == name).unwrap().exchange
 }
@@ -29,6 +33,12 @@ pub fn requests() -> Vec<Request> {
     let ask = Ask { via: Some(home), ..moved.ask("ada", Operation::Open(Open::default())).value };
     let submit = of_case("submit: receipts and a refusal").request.submit().unwrap();
     let via_home = |request| Request::via_home(&key("ada"), home, request);
+    let handing = Request::ViaHome {
+        lookup: key("ada").sign(lookup.clone()),
+        request: Relayed::Ask { ask: key("ada").sign(ask.clone()), secret: [3; 16] },
+        time_left_ms: 19_500,
+        chain: Some(chain.clone()),
+    };
     let made = [
         Request::Chain { group, known: 2 },
         Request::Lookup(key("ada").sign(lookup)),
@@ -39,6 +49,9 @@ pub fn requests() -> Vec<Request> {
         via_home(Relayed::Ask { ask: key("ada").sign(ask), secret: [3; 16] }),
         via_home(Relayed::Submit(submit.clone())),
         Request::Ask(moved.ask("ada", Operation::Heads)),
+        handing,
+        Request::Attest(attestation().value.nonce),
+        Request::Reached(attestation()),
     ];
     let sent = [
         "submit: receipts and a refusal",
@@ -77,13 +90,20 @@ fn frames() -> Vec<Frame> {
         "tail: Messages, the seal inside the new tenure's frame",
     ];
     let answered = answered.map(|name| of_case(name).frames.last().unwrap().clone());
-    let statuses = [Status::Waiting, Status::Idle, Status::UpstreamDown].map(Frame::Status);
+    let statuses = [
+        Status::Waiting,
+        Status::Idle,
+        Status::UpstreamDown,
+        Status::Check(attestation().value),
+        Status::CutOff,
+    ]
+    .map(Frame::Status);
     [
         &answered[..],
         &[Frame::Renew, Frame::Done],
         &problems.map(Frame::Problem),
         &statuses,
-        &[Frame::Offers],
+        &[Frame::Offers, Frame::Attested(attestation())],
     ]
     .concat()
 }
