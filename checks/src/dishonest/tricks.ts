@@ -136,7 +136,7 @@ export const FALSE_ANSWERS = {
   saysNotAllowed: saying({ kind: "NotAllowed" }),
   saysAnotherVersion: saying({
     kind: "BadRequest",
-    value: "format version 2 is not supported; this release speaks version 3",
+    value: "format version 3 is not supported; this release speaks version 4",
   }),
   saysDone: instead(() => [{ kind: "Done" }]),
   saysNothing: instead(() => []),
@@ -227,7 +227,7 @@ export const FALSE_TAILS = {
     yield { kind: "Problem", value: { kind: "Full" } };
   }),
   tailSaysAnotherVersion: onTails(async function* () {
-    const value = "format version 2 is not supported; this release speaks version 3";
+    const value = "format version 3 is not supported; this release speaks version 4";
     yield { kind: "Problem", value: { kind: "BadRequest", value } };
   }),
   tailRenewsAtOnce: tailing(async function* () {

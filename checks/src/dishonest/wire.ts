@@ -24,7 +24,7 @@ import { Hash, Key, Signature, signed } from "../../../clients/typescript/dist/w
 
 export { Frame, Request, Slot };
 
-const WIRE_VERSION = 2;
+const WIRE_VERSION = 3;
 const DOWN_TAG = 0x7e;
 
 const Change = variants({

@@ -198,10 +198,10 @@ test("clients begin at different replicas", async () => {
 });
 
 test("a server of another wire version is named as that, at once", async (context) => {
-  const value = "format version 2 is not supported; this release speaks version 3; your program needs an upgrade";
+  const value = "format version 3 is not supported; this release speaks version 4; your program needs an upgrade";
   const mismatch: Frame = { kind: "Problem", value: { kind: "BadRequest", value } };
   const { client, group, settled, times } = await scene(context, () => mismatch, { home });
-  assert.deepEqual(await settled(group.snapshot()), new Incompatible(3));
+  assert.deepEqual(await settled(group.snapshot()), new Incompatible(4));
   assert.deepEqual([times("a1"), Date.now()], [[0], 0]);
-  assert.deepEqual(await settled(client.register("ada")), new Incompatible(3));
+  assert.deepEqual(await settled(client.register("ada")), new Incompatible(4));
 });

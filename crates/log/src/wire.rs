@@ -13,7 +13,8 @@ use crate::entry::{Ballot, CommandBatch, Entry, Mark, Position, count_through};
 use crate::gate::Standing;
 use crate::time::Reading;
 
-const VERSION: u8 = 2;
+/// The protocol's wire version, which a server checks before it passes a request to a log.
+const VERSION: u8 = 3;
 /// Far more than any log reaches, and far enough from overflow.
 const COUNTER_MAX: u64 = 1 << 60;
 

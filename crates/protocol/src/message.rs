@@ -15,7 +15,7 @@ use crate::{DecodeError, Problem, decode, encode};
 
 /// The version of requests and frames, among clients, servers and replicas. A release speaks one.
 /// It rises with any change that an addition cannot carry, a new format of entries included.
-pub const WIRE_VERSION: u8 = 2;
+pub const WIRE_VERSION: u8 = 3;
 
 /// A call between releases that speak different wire versions.
 ///

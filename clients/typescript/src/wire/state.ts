@@ -25,7 +25,7 @@ export const FORMAT_1: number = 1;
 /** The format of chain records. */
 export const RECORD_VERSION = 1;
 /** Of requests and frames. */
-export const WIRE_VERSION = 2;
+export const WIRE_VERSION = 3;
 
 export const Hash = fixed(32);
 export type Hash = Infer<typeof Hash>;
