@@ -270,19 +270,21 @@ impl<'a, Q: Question> Exchange<'a, Q> {
         let called = link.call_with(pulse, Route::Client, self.lane(), body).await;
         let was_sent = !called.as_ref().is_err_and(CallError::is_unsent);
         let answer = async {
-            let (frame, mut frames) = first_frame(group, called)?;
-            let Frame::Chain(part) = &frame else { return Ok((frame, frames)) };
-            group.learn(part, link)?;
-            // A home sends what the user lacks of the chain, and then the answer.
-            if via_home && let Some(next) = frames.next_prefixed().await.transpose() {
-                return first_frame(
-                    group,
-                    next.map(|next| (next, frames)).map_err(CallError::from),
-                );
+            let (mut frame, mut frames) = first_frame(group, called)?;
+            loop {
+                match &frame {
+                    Frame::Chain(part) => drop(group.learn(part, link)?),
+                    Frame::Status(_) => pulse.beat(),
+                    _ => return Ok((frame, frames)),
+                }
+                // A home sends what the user lacks of the chain before it waits for the answer.
+                let next = if via_home { frames.next_prefixed().await.transpose() } else { None };
+                let Some(next) = next else { return Ok((frame, frames)) };
+                let next = next.map(|next| (next, frames)).map_err(CallError::from);
+                (frame, frames) = first_frame(group, next)?;
             }
-            Ok((frame, frames))
         };
-        let answer = answer.await;
+        let answer: Result<_, Fault> = answer.await;
         calling.end(was_sent);
         let (frame, frames) = answer?;
         // Whatever an ended tenure says is dropped, so that a client never goes back to it.

@@ -35,21 +35,39 @@ impl Carried {
 }
 
 impl Home {
-    /// The answer, after what the user lacks of the chain that it was made under.
-    pub async fn carry(self: Arc<Self>, lookup: Signed<Lookup>, request: Relayed) -> Answer {
+    /// The answer. What the user lacks of the chain goes `ahead` of it, before each wait on another
+    /// server: a user who gives up on this home must not turn to a former authority.
+    pub async fn carry(
+        self: Arc<Self>,
+        lookup: Signed<Lookup>,
+        request: Relayed,
+        ahead: impl Fn(Frame),
+    ) -> Answer {
         let request = match request {
             Relayed::Submit(submit) => Carried::Submit(submit),
             Relayed::Ask { ask, secret } => {
                 Carried::Ask(OwnAsk::new(ask, &secret, self.replica.config.key.public())?)
             }
         };
-        let Lookup { group, known: had, tenure: mut least, .. } = lookup.value;
+        let Lookup { group, known: mut had, tenure: mut least, .. } = lookup.value;
         let (mut user, mut failure) = (None, Reply::from(Problem::UnknownGroup));
         // Each round asks a later tenure than the last, so the chain's length bounds them.
         loop {
+            // A chain with no card yet is sent again once it leads somewhere.
+            if self.leading_somewhere(group, least).is_none()
+                && let Some(known) = self.replica.known(group)
+                && known.tenure().number >= least
+                && known.chain.records().len() > had as usize
+            {
+                ahead(Frame::Chain(self.replica.chain_part(&known, had)));
+            }
             let Some(known) = Box::pin(self.find(&lookup, least)).await? else {
                 return Err(failure);
             };
+            if known.chain.records().len() > had as usize {
+                ahead(Frame::Chain(self.replica.chain_part(&known, had)));
+                had = known.chain.records().len() as u32;
+            }
             let id = known.tenure();
             let answer = if known.chain.current().server == self.replica.config.key.public() {
                 match request.clone() {
@@ -69,20 +87,15 @@ impl Home {
                     () = self.until_moved(&lookup, id, &upstream) => Err(Problem::UnknownGroup.into()),
                 }
             };
-            let answer = match answer {
+            match answer {
                 Err(reply) if is_elsewhere(&reply.0) && !request.is_order() => {
                     if let Ok(Frame::Chain(part)) = decode_frame(&reply.0) {
                         self.replica.learn(group, &part);
                     }
                     (least, failure) = (id.number + 1, reply);
-                    continue;
                 }
-                answer => answer.unwrap_or_else(|reply| one(reply.0)),
-            };
-            let is_news = known.chain.records().len() > had as usize;
-            let chain =
-                is_news.then(|| Frame::Chain(self.replica.chain_part(&known, had)).to_bytes());
-            return Ok(futures::stream::iter(chain).chain(answer).boxed());
+                answer => return answer,
+            }
         }
     }
 

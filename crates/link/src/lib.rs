@@ -50,7 +50,8 @@ impl Pulse {
         *self.0.lock()
     }
 
-    fn beat(&self) {
+    /// Notes a sign of life.
+    pub fn beat(&self) {
         *self.0.lock() = Some(Instant::now());
     }
 }

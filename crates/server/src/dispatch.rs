@@ -12,6 +12,7 @@ use guildhall_protocol::{
 };
 use guildhall_replica::peer::REPLICA_TAG;
 use guildhall_replica::{Answer, Load, Reply, bad_request, one, respond, upkeep};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Server;
@@ -36,12 +37,14 @@ impl Handler for Server {
         match (route, caller.map(PublicKey)) {
             _ if self.draining.load(Ordering::Relaxed) => one(Reply::from(Problem::Unavailable).0),
             (Route::Client, _) => match Request::from_bytes(&body) {
-                Ok(request) => match request.awaited_group() {
-                    Some(group) => self
-                        .clone()
-                        .with_status(group, self.holding(body.len(), |it| it.client(request))),
-                    None => respond(self.holding(body.len(), |it| it.client(request))),
-                },
+                Ok(request) => {
+                    let (group, (send, ahead)) = (request.awaited_group(), unbounded_channel());
+                    let answer = self.clone().holding(body.len(), |it| it.client(request, send));
+                    match group {
+                        Some(group) => self.with_status(group, ahead, answer),
+                        None => respond(answer),
+                    }
+                }
                 Err(error) => one(Reply::from(error).0),
             },
             (Route::Trunk, Some(home)) => respond(self.holding(body.len(), async move |it| {
@@ -77,7 +80,7 @@ impl Server {
         answer(self).await
     }
 
-    async fn client(self: Arc<Self>, request: Request) -> Answer {
+    async fn client(self: Arc<Self>, request: Request, ahead: UnboundedSender<Frame>) -> Answer {
         let frame = match request {
             Request::Submit(submit) => {
                 let id = TenureId { group: submit.group, number: submit.tenure };
@@ -90,7 +93,7 @@ impl Server {
                     if let Some(chain) = chain {
                         self.home.take_chain(&lookup, chain).await?;
                     }
-                    self.home.clone().carry(lookup, request).await
+                    self.home.clone().carry(lookup, request, |frame| drop(ahead.send(frame))).await
                 };
                 return timeout_at(deadline, carry).await.or(Err(Problem::Unavailable))?;
             }

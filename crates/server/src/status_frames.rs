@@ -1,43 +1,55 @@
 //! Tells a user whose request is slow that it is waiting, and not lost.
 
+use std::iter;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use guildhall_host::Response;
 use guildhall_protocol::limits::{FIRST_STATUS, STATUS_PERIOD};
 use guildhall_protocol::{Frame, GroupId, Problem, Status};
 use guildhall_replica::{Answer, one};
-use tokio::time::sleep;
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::{Instant, sleep_until};
 
 use crate::Server;
 
 impl Server {
-    /// The response that `answer` resolves to, with status frames until it does.
+    /// The response that `answer` resolves to, with status frames until it does. The frames in
+    /// `ahead` go out as they come, and before the answer.
     pub(crate) fn with_status(
         self: Arc<Self>,
         group: GroupId,
+        ahead: UnboundedReceiver<Frame>,
         answer: impl Future<Output = Answer> + Send + 'static,
     ) -> Response {
-        let next = move |waiting: Option<(futures::future::BoxFuture<'static, Answer>, _)>| {
+        let next = move |waiting: Option<(BoxFuture<'static, Answer>, UnboundedReceiver<_>, _)>| {
             let server = self.clone();
             async move {
-                let (mut answer, period) = waiting?;
-                let status = sleep(period).then(|()| Box::pin(server.request_status(group)));
+                let (mut answer, mut ahead, due) = waiting?;
+                let status = sleep_until(due).then(|()| Box::pin(server.request_status(group)));
                 let answer = tokio::select! {
                     biased;
                     answer = &mut answer => answer,
+                    Some(frame) = ahead.recv() => {
+                        return Some((one(Frame::to_bytes(&frame)), Some((answer, ahead, due))));
+                    }
                     status = status => match status {
                         Ok(status) => {
                             let frame = one(Frame::Status(status).to_bytes());
-                            return Some((frame, Some((answer, STATUS_PERIOD))));
+                            let due = Instant::now() + STATUS_PERIOD;
+                            return Some((frame, Some((answer, ahead, due))));
                         }
                         Err(problem) => Err(problem.into()),
                     },
                 };
-                Some((answer.unwrap_or_else(|reply| one(reply.0)), None))
+                let ahead = iter::from_fn(move || Some(ahead.try_recv().ok()?.to_bytes()));
+                let answer = answer.unwrap_or_else(|reply| one(reply.0));
+                Some((stream::iter(ahead).chain(answer).boxed(), None))
             }
         };
-        stream::unfold(Some((answer.boxed(), FIRST_STATUS)), next).flatten().boxed()
+        let waiting = (answer.boxed(), ahead, Instant::now() + FIRST_STATUS);
+        stream::unfold(Some(waiting), next).flatten().boxed()
     }
 
     /// "Wait" is said only by a replica that no other could do better than: one whose trunk is up,

@@ -162,10 +162,12 @@ export class Requester {
   private async accept<T>({ first, rest }: Connection, asked: number, question: Question<T>): Promise<Reply<T> | null> {
     const { directory } = this;
     let frame = unlessProblem(first);
-    if (frame.kind === "Chain") {
-      directory.learn(frame.value);
-      // A home sends what the user lacks of the chain, and then the answer.
-      if (question.request.kind === "ViaHome") frame = unlessProblem((await rest.next()).value ?? frame);
+    while (frame.kind === "Chain" || frame.kind === "Status") {
+      if (frame.kind === "Chain") directory.learn(frame.value);
+      // A home sends what the user lacks of the chain before it waits for the answer.
+      const next = question.request.kind === "ViaHome" ? (await rest.next()).value : null;
+      if (!next) break;
+      frame = unlessProblem(next);
     }
     // Whatever an ended tenure says is dropped, so that a client never goes back to it.
     const statement = frame.kind === "Verdicts" ? frame.value : "statement" in frame ? frame.statement : null;
