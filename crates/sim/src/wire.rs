@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
-use guildhall_host::{Call, Host, Lane, Net, NetError, Random, Reply, Route};
+use guildhall_host::{Call, Host, Lane, Net, NetError, Random, Reply, Route, ServerKey};
 use guildhall_protocol::WIRE_VERSION;
 use guildhall_server::peers::REPLICA_TAG;
 
@@ -40,6 +40,18 @@ pub fn tap(stage: &Arc<Stage>, address: &str, host: Host, only: Option<&str>) ->
 impl Net for Wire {
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
         Box::pin(self.clone().carry(call))
+    }
+
+    fn close(&self, address: &str) {
+        self.host.net.close(address);
+    }
+
+    fn progress(&self, address: &str) -> u64 {
+        self.host.net.progress(address)
+    }
+
+    fn warm(&self, server: ServerKey, address: &str, like: &str) {
+        self.host.net.warm(server, address, like);
     }
 }
 

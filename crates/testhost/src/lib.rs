@@ -20,12 +20,14 @@ mod net;
 mod node;
 mod random;
 mod traffic;
+mod uplink;
 mod world;
 
 pub use disk::{Image, MemoryDisk, WriteFault};
 pub use node::Node;
 pub use random::SeededRandom;
 pub use traffic::Usage;
+pub use uplink::Uplink;
 pub use world::{START_UNIX_SECONDS, World};
 
 /// Runs `test` on one thread, with a clock that jumps ahead whenever every task waits.

@@ -1,18 +1,21 @@
 //! Calls between the processes of a world.
 
 use std::pin::pin;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, Either, select};
 use futures::{StreamExt, stream};
-use guildhall_host::{Call, Incoming, Net, NetError, Reply, Response, Route};
+use guildhall_host::{Call, Incoming, Lane, Net, NetError, Reply, Response, Route, ServerKey};
 use tokio::sync::{mpsc, watch};
 
 use crate::node::{Process, ended};
-use crate::traffic::Connection;
+use crate::traffic::{Connection, Progress};
 
 /// How far a response runs ahead of its reader.
 const WINDOW_CHUNKS: usize = 16;
+/// A larger request waits in its socket, so that its leaving is progress.
+const BACKLOG_BYTES_MIN: usize = 16 << 10;
 
 /// `None` is the response's clean end.
 type Chunk = Option<Bytes>;
@@ -23,17 +26,51 @@ impl Net for Process {
         Box::pin(async move {
             let (from, to) = (process.node.state.address.clone(), call.address.clone());
             let world = process.node.world.clone();
-            let connection = world.connect(&process.connections, &from, (&to, call.lane)).await;
-            world.transmit(connection.as_ref(), [&from, &to], call.body.len()).await;
-            world.travel(&from, &to).await;
+            let connection = world.connect(&process, (&to, call.lane)).await;
+            let progress = process.progress_at(&to);
+            // A socket takes a small request at once, which shows nothing of the other end.
+            let is_backlog = call.body.len() > BACKLOG_BYTES_MIN;
+            let sending = if is_backlog { progress.clone() } else { Progress::default() };
+            match connection.as_ref().filter(|_| !world.hops(&from, &to).is_empty()) {
+                Some(Connection { sockets: [socket, _], .. }) => {
+                    let (body, ends) =
+                        (stream::iter([call.body.clone()]), [from.clone(), to.clone()]);
+                    world.cross((socket.clone(), sending), ends, body.boxed()).count().await;
+                }
+                None => {
+                    let by = (connection.as_ref(), sending);
+                    world.transmit(by, [&from, &to], call.body.len()).await;
+                    world.travel(&from, &to).await;
+                }
+            }
             let accepted = process.deliver(call, connection);
             world.until(|links| links.carries(&to, &from)).await;
-            Ok(reply(accepted?))
+            let accepted = accepted?;
+            // For the response's headers.
+            progress.fetch_add(1, Ordering::Relaxed);
+            Ok(reply(accepted))
         })
+    }
+
+    fn close(&self, address: &str) {
+        self.connections.lock().retain(|(to, _), _| **to != *address);
+    }
+
+    fn progress(&self, address: &str) -> u64 {
+        self.progress_at(address).load(Ordering::Relaxed)
+    }
+
+    fn warm(&self, _server: ServerKey, address: &str, _like: &str) {
+        let (process, to) = (self.clone(), address.into());
+        tokio::spawn(async move { process.node.world.connect(&process, (&to, Lane::Live)).await });
     }
 }
 
 impl Process {
+    fn progress_at(&self, address: &str) -> Progress {
+        self.progress.lock().entry(address.into()).or_default().clone()
+    }
+
     fn deliver(
         &self,
         call: Call,
@@ -76,13 +113,25 @@ impl Process {
         sender: mpsc::Sender<Chunk>,
     ) {
         let (world, caller) = (&self.node.world, self.node.address());
+        let progress = self.progress_at(&callee);
         let moving = pin!(async {
+            if let Some(by) = by.as_ref().filter(|_| !world.hops(&callee, caller).is_empty()) {
+                let (by, ends) =
+                    ((by.sockets[1].clone(), progress), [callee.clone(), caller.into()]);
+                let mut pieces =
+                    world.cross(by, ends, response).map(Some).chain(stream::iter([None]));
+                while let Some(piece) = pieces.next().await {
+                    let _ = sender.send(piece).await;
+                }
+                return;
+            }
             let chunks = response.map(Some).chain(stream::iter([None]));
             let mut bursts = chunks.ready_chunks(WINDOW_CHUNKS);
             while let Some(burst) = bursts.next().await {
                 let bytes = burst.iter().flatten().map(Bytes::len).sum();
-                world.transmit(by.as_ref(), [&callee, caller], bytes).await;
+                world.transmit((by.as_ref(), progress.clone()), [&callee, caller], bytes).await;
                 world.travel(&callee, caller).await;
+                progress.fetch_add(1, Ordering::Relaxed);
                 for chunk in burst {
                     let _ = sender.send(chunk).await;
                 }

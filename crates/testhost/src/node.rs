@@ -1,5 +1,6 @@
 //! A machine, and the process that runs on it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
@@ -10,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
-use crate::traffic::Connections;
+use crate::traffic::{Connections, Progress};
 use crate::{MemoryDisk, START_UNIX_SECONDS, SeededRandom, World};
 
 /// A machine at one address.
@@ -43,6 +44,7 @@ pub(crate) struct Process {
     pub key: Option<ServerKey>,
     pub alive: watch::Receiver<()>,
     pub connections: Arc<Connections>,
+    pub progress: Arc<Mutex<BTreeMap<String, Progress>>>,
 }
 
 impl NodeState {
@@ -64,8 +66,8 @@ impl Node {
         self.kill();
         let (sender, alive) = watch::channel(());
         *self.state.running.lock() = Some(Running { key, handler: None, alive: sender });
-        let process =
-            Arc::new(Process { node: self.clone(), key, alive, connections: Arc::default() });
+        let (connections, progress) = Default::default();
+        let process = Arc::new(Process { node: self.clone(), key, alive, connections, progress });
         Host {
             net: process.clone(),
             disk: self.state.disk.mount(),

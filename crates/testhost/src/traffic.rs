@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -9,12 +10,14 @@ use futures::future::{BoxFuture, Shared};
 use guildhall_host::Lane;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use crate::World;
+use crate::node::Process;
+use crate::uplink::{Socket, book, until_near};
 
 /// What one packet carries.
-const PACKET_BYTES: usize = 1400;
+pub(crate) const PACKET_BYTES: usize = 1400;
 /// TCP's, and then TLS's.
 const HANDSHAKE_ROUND_TRIPS: u64 = 2;
 
@@ -43,6 +46,9 @@ struct Link {
 /// One process's connections, by address and lane.
 pub(crate) type Connections = Mutex<BTreeMap<(Arc<str>, Lane), Connection>>;
 
+/// See [`guildhall_host::Net::progress`].
+pub(crate) type Progress = Arc<AtomicU64>;
+
 #[derive(Clone)]
 pub(crate) struct Connection {
     /// Closes when the process that accepted the connection ends.
@@ -51,6 +57,8 @@ pub(crate) struct Connection {
     /// One for each direction, held while a message's packets pass. Each thus has one packet at a
     /// time in a link's queue, and so gets an equal share of the link, as with TCP.
     turns: [Arc<tokio::sync::Mutex<()>>; 2],
+    /// The same across an uplink: from the caller, and back.
+    pub sockets: [Arc<Socket>; 2],
 }
 
 impl World {
@@ -74,13 +82,13 @@ impl World {
         self.0.traffic.lock().links.get(address).map_or(Usage::default(), |link| link.usage)
     }
 
-    /// The open connection from `from` to `to`, among the calling process's `own`.
+    /// The open connection from `caller` to `to`.
     pub(crate) async fn connect(
         &self,
-        own: &Connections,
-        from: &Arc<str>,
+        caller: &Process,
         (to, lane): (&Arc<str>, Lane),
     ) -> Option<Connection> {
+        let (own, from) = (&caller.connections, &caller.node.state.address);
         let callee = self.existing(to)?.running.lock().as_ref()?.alive.subscribe();
         let connection = {
             let mut own = own.lock();
@@ -89,7 +97,9 @@ impl World {
                 Some(open) => open.clone(),
                 None => {
                     let handshake = self.handshake(from.clone(), to.clone()).shared();
-                    let connection = Connection { callee, handshake, turns: Default::default() };
+                    let sockets = [(); 2].map(|()| Socket::new(caller.key.is_some()));
+                    let connection =
+                        Connection { callee, handshake, turns: Default::default(), sockets };
                     own.insert(key, connection.clone());
                     connection
                 }
@@ -110,7 +120,7 @@ impl World {
         let task = tokio::spawn(async move {
             for flight in 0..flights {
                 let (sender, receiver) = if flight % 2 == 0 { (&from, &to) } else { (&to, &from) };
-                world.pass((packets + flight) / flights, [sender, receiver]).await;
+                world.pass((packets + flight) / flights, [sender, receiver], &<_>::default()).await;
                 world.travel(sender, receiver).await;
             }
         });
@@ -119,7 +129,12 @@ impl World {
 
     /// Takes as long as the links of `ends` need for a message. What has been handed to a
     /// connection uses them even if its call is dropped meanwhile.
-    pub(crate) async fn transmit(&self, by: Option<&Connection>, ends: [&str; 2], bytes: usize) {
+    pub(crate) async fn transmit(
+        &self,
+        (by, progress): (Option<&Connection>, Progress),
+        ends: [&str; 2],
+        bytes: usize,
+    ) {
         if !ends.iter().any(|end| self.0.traffic.lock().links.contains_key(*end)) {
             return;
         }
@@ -128,25 +143,31 @@ impl World {
         let [from, to] = ends.map(String::from);
         let task = tokio::spawn(async move {
             let _turn = turn.lock().await;
-            world.pass(bytes.div_ceil(PACKET_BYTES).max(1) as u64 + 1, [&from, &to]).await;
+            world
+                .pass(bytes.div_ceil(PACKET_BYTES).max(1) as u64 + 1, [&from, &to], &progress)
+                .await;
         });
         let _ = task.await;
     }
 
-    async fn pass(&self, packets: u64, ends: [&str; 2]) {
-        for end in (0..packets).flat_map(|_| ends) {
-            let turn = self.0.traffic.lock().links.get_mut(end).map(|link| {
-                let turn = link.busy_until.max(Instant::now());
-                link.busy_until = turn + link.packet_time;
-                link.usage.packets += 1;
-                turn
-            });
-            // Timers round up to whole milliseconds, which would cap a connection at 1,000 a second.
-            if let Some(early) = turn.map(|turn| turn - Duration::from_millis(1))
-                && early > Instant::now()
-            {
-                sleep_until(early).await;
+    async fn pass(&self, packets: u64, ends: [&str; 2], progress: &Progress) {
+        for _ in 0..packets {
+            for end in ends {
+                let turn = self.0.traffic.lock().links.get_mut(end).map(|link| {
+                    link.usage.packets += 1;
+                    book(&mut link.busy_until, link.packet_time)
+                });
+                if let Some(turn) = turn {
+                    until_near(turn).await;
+                }
             }
+            self.note_progress(ends, progress);
         }
+    }
+
+    /// Counts a packet, unless it is held up.
+    pub(crate) fn note_progress(&self, [from, to]: [&str; 2], progress: &Progress) {
+        let is_carried = self.0.links.borrow().carries(from, to);
+        progress.fetch_add(is_carried.into(), Ordering::Relaxed);
     }
 }

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use crate::node::NodeState;
 use crate::traffic::Traffic;
+use crate::uplink::Sites;
 use crate::{Node, SeededRandom};
 
 /// What a right clock shows when a world is made.
@@ -24,6 +25,7 @@ pub(crate) struct WorldState {
     pub began: Instant,
     pub links: watch::Sender<Links>,
     pub traffic: Mutex<Traffic>,
+    pub sites: Mutex<Sites>,
     nodes: Mutex<BTreeMap<Arc<str>, Arc<NodeState>>>,
     delay: Mutex<(Duration, Duration)>,
     queues: Mutex<BTreeMap<String, Duration>>,
@@ -53,6 +55,7 @@ impl World {
             began: Instant::now(),
             links: watch::Sender::default(),
             traffic: Mutex::default(),
+            sites: Mutex::default(),
             nodes: Mutex::default(),
             delay: Mutex::default(),
             queues: Mutex::default(),
@@ -114,6 +117,7 @@ impl World {
         let (least, most) = *self.0.delay.lock();
         let queued: Duration =
             [from, to].iter().filter_map(|end| self.0.queues.lock().get(*end).copied()).sum();
+        let queued = queued + self.uplink_delay(from, to);
         self.delay(least + queued, most + queued).await;
         self.until(|links| links.carries(from, to)).await;
     }

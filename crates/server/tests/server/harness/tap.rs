@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
-use guildhall_host::{Call, Net, NetError, Reply};
+use guildhall_host::{Call, Net, NetError, Reply, ServerKey};
 use guildhall_protocol::{PublicKey, Request};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -74,5 +74,17 @@ impl Net for Tap {
             let start = reply.take(1).map(move |chunk| Ok(chunk?.split_to(cut)));
             Ok(start.chain(stream::iter([Err(NetError::Broken("cut".into()))])).boxed())
         })
+    }
+
+    fn close(&self, address: &str) {
+        self.net.close(address);
+    }
+
+    fn progress(&self, address: &str) -> u64 {
+        self.net.progress(address)
+    }
+
+    fn warm(&self, server: ServerKey, address: &str, like: &str) {
+        self.net.warm(server, address, like);
     }
 }
