@@ -1,9 +1,10 @@
-// The Node transport. It is the only file that imports from Node, and is exported as "guildhall/node".
+// The Node transport. Only it and its dialler import from Node. It is exported as "guildhall/node".
 
 import { once } from "node:events";
 import * as http2 from "node:http2";
 import * as tls from "node:tls";
 import { splitAddress } from "../rules/link.js";
+import { dial } from "./dial.js";
 import { CALL_PATH, type Call, type Server, type Transport } from "./transport.js";
 
 const ED25519_SPKI_PREFIX = "302a300506032b6570032100";
@@ -88,23 +89,25 @@ async function connect({ server, address, lane }: Call): Promise<Connection> {
   const target = splitAddress(address);
   if (!target) throw new Error("the address is not host:port");
   const servername = `${lane}.invalid`;
+  const signal = AbortSignal.timeout(CONNECT_LIMIT_MS);
   // The pin below takes the place of a certificate authority. TLS still proves that the server has the key.
   const socket = tls.connect({
-    ...target,
+    socket: await dial(target, signal),
     servername,
+    // The only group that servers take. Where Node would offer another first, that costs a round trip.
+    ecdhCurve: "X25519",
     ALPNProtocols: ["h2"],
     minVersion: "TLSv1.3",
     rejectUnauthorized: false,
   });
   try {
-    await once(socket, "secureConnect", { signal: AbortSignal.timeout(CONNECT_LIMIT_MS) });
+    await once(socket, "secureConnect", { signal });
     const key = socket.getPeerX509Certificate()?.publicKey.export({ type: "spki", format: "der" }).toString("hex");
     if (key !== ED25519_SPKI_PREFIX + server) throw new Error("another server's key answers at this address");
   } catch (error) {
     socket.destroy();
     throw error;
   }
-  socket.setNoDelay(true);
   const settings = { initialWindowSize: WINDOW_BYTES };
   const session = http2.connect(`https://${servername}`, { createConnection: () => socket, settings });
   // Each call on a failed session gets the error itself.

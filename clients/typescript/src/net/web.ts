@@ -13,7 +13,8 @@ export class WebTransport implements Transport {
       body,
       signal,
       redirect: "error",
-      credentials: "omit",
+      // With "omit", a browser would not reuse the connection that brought the page. Other origins still get none.
+      credentials: "same-origin",
       referrerPolicy: "no-referrer",
     } as const;
     const response = await fetch(address + CALL_PATH, options);

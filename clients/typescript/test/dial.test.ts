@@ -1,0 +1,74 @@
+// What a new connection costs, against listeners on loopback.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { type AddressInfo, createServer, Socket } from "node:net";
+import { type TestContext, test } from "node:test";
+import { firstToConnect } from "../src/net/dial.js";
+import { PinnedTransport } from "../src/net/pinned.js";
+
+/** Attempts that connect, fail or hang after so many milliseconds. Gives the winner's index, and when it won. */
+async function race(context: TestContext, ...fates: [number, "connect" | "error" | "hang"][]) {
+  context.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  const sockets: Socket[] = [];
+  const attempts = fates.map(([ms, fate]) => () => {
+    const socket = new Socket();
+    setTimeout(() => socket.destroyed || socket.emit(fate, new Error("refused")), ms);
+    sockets.push(socket);
+    return socket;
+  });
+  const outcomes: (number | string)[] = [];
+  firstToConnect(attempts, new AbortController().signal).then(
+    (winner) => outcomes.push(sockets.indexOf(winner)),
+    (error) => outcomes.push(error.message),
+  );
+  for (await new Promise(setImmediate); outcomes.length === 0; await new Promise(setImmediate))
+    context.mock.timers.tick(10);
+  return { outcome: outcomes[0], atMs: Date.now(), open: sockets.map(({ destroyed }) => !destroyed) };
+}
+
+test("a near address is the only one tried", async (context) => {
+  assert.deepEqual(await race(context, [80, "connect"], [10, "connect"]), { outcome: 0, atMs: 80, open: [true] });
+});
+
+test("a far address is not given up for the next", async (context) => {
+  assert.deepEqual(await race(context, [300, "connect"], [10, "error"]), {
+    outcome: 0,
+    atMs: 300,
+    open: [true, false],
+  });
+});
+
+test("a dead address costs its head start, and one that refuses costs nothing", async (context) => {
+  const raced = await race(context, [0, "hang"], [10, "error"], [80, "connect"]);
+  assert.deepEqual(raced, { outcome: 2, atMs: 340, open: [false, false, true] });
+});
+
+test("addresses that all refuse fail with the first reason", async (context) => {
+  assert.deepEqual(await race(context, [10, "error"], [10, "error"]), {
+    outcome: "refused",
+    atMs: 20,
+    open: [false, false],
+  });
+});
+
+test("the first hello has a key share for X25519, so that no server asks for another", async () => {
+  const listener = createServer().listen(0, "127.0.0.1");
+  await once(listener, "listening");
+  const address = `127.0.0.1:${(listener.address() as AddressInfo).port}`;
+  const call = {
+    server: "",
+    address,
+    lane: "live",
+    body: new Uint8Array(),
+    signal: new AbortController().signal,
+  } as const;
+  const failed = assert.rejects(new PinnedTransport().call(call)[Symbol.asyncIterator]().next());
+  const [socket] = await once(listener, "connection");
+  const [hello] = await once(socket, "data");
+  socket.destroy();
+  listener.close();
+  await failed;
+  // The extension `key_share` with one entry: group 0x001d, of 32 bytes.
+  assert.match(hello.toString("hex"), /003300260024001d0020/);
+});
