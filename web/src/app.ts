@@ -2,7 +2,7 @@
 
 import { Client, Forked, type InviteLink, parseLink, type SecretKey, WebTransport } from "guildhall";
 import { Checks } from "./checks.js";
-import { byId, element, quoted, short } from "./dom.js";
+import { byId, element, ignoreRepeatedClicks, quoted, short } from "./dom.js";
 import { Hall } from "./hall.js";
 import { clearProblem, showProblem } from "./problems.js";
 import { loadGroups, loadKey, loadName, saveGroup, saveName } from "./storage.js";
@@ -106,6 +106,7 @@ function readFragment(): string {
 
 async function start(): Promise<void> {
   addEventListener("hashchange", () => location.reload());
+  ignoreRepeatedClicks();
   const key = loadKey();
   const home = await fetchHome();
   showMe(key, home);

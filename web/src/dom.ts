@@ -18,6 +18,19 @@ export function button(className: string, onClick: () => void, ...children: (Nod
   return made;
 }
 
+/**
+ * The second click of a double click does nothing anywhere. The first may have put another button under the pointer,
+ * so no button can guard itself.
+ */
+export function ignoreRepeatedClicks(): void {
+  const ignore = (event: MouseEvent) => {
+    if (event.detail <= 1) return;
+    event.preventDefault();
+    event.stopPropagation();
+  };
+  addEventListener("click", ignore, { capture: true });
+}
+
 export function byId<Found extends HTMLElement = HTMLElement>(id: string): Found {
   const found = document.getElementById(id);
   if (!found) throw new Error(`the page has no #${id}`);

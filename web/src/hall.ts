@@ -11,15 +11,15 @@ import {
   type Session,
   type StreamState,
   type StreamView,
-  Unreachable,
 } from "guildhall";
 import type { Checks } from "./checks.js";
 import { Composer } from "./composer.js";
 import { button, byId, count, element, nextTask, quoted } from "./dom.js";
+import { Liveness } from "./liveness.js";
 import { Offers } from "./offers.js";
 import { Outbox } from "./outbox.js";
 import { People } from "./people.js";
-import { explain, showProblem } from "./problems.js";
+import { showProblem } from "./problems.js";
 import type { RowContext } from "./rows.js";
 import { saveGroup } from "./storage.js";
 import { Timeline } from "./timeline.js";
@@ -32,16 +32,13 @@ interface Stream {
   unread: number;
 }
 
-function showOutage(isOut: boolean): void {
-  byId("outage").textContent = isOut ? "This group cannot be reached. It will catch up by itself." : "";
-}
-
 export class Hall {
   private readonly streams = new Map<Hash, Stream>();
   private readonly people: People;
   private readonly context: RowContext;
   private readonly composer: Composer;
   private readonly outbox: Outbox;
+  private readonly liveness: Liveness;
   /** Changes only by the user's choice, so it may be a stream that they have been removed from. */
   private selected: Hash;
   private verifiedCommits = 0;
@@ -57,9 +54,15 @@ export class Hall {
     this.people = new People(group);
     this.context = { me, checks, people: this.people, retract: (commit) => this.retract(commit) };
     this.composer = new Composer(group.id, (stream, text) => this.send(stream, text));
-    this.outbox = new Outbox(group, (stream) => {
-      this.streams.get(stream)?.timeline.scrollToEnd();
-      this.save();
+    this.liveness = new Liveness(checks);
+    this.outbox = new Outbox(group, {
+      shown: (stream) => this.streams.get(stream)?.timeline.covered ?? null,
+      reveal: (stream) => this.streams.get(stream)?.timeline.scrollToEnd(),
+      setBehind: (isBehind) => {
+        this.liveness.setBehind(isBehind);
+        // A receipt is kept until the tail bears it out.
+        if (isBehind) this.save();
+      },
     });
   }
 
@@ -75,19 +78,22 @@ export class Hall {
     }
     const offers = new Offers(this.group, this.people);
     byId("notice").after(offers.root);
-    // A connection that died while the device slept or changed networks would take half a minute to fall silent.
-    addEventListener("online", session.reconnect);
-    document.addEventListener("visibilitychange", () => document.hidden || session.reconnect());
-    for await (const event of session) {
-      this.handle(event);
-      offers.handle(event);
-      this.draw();
-      this.save();
-      await nextTask();
+    this.liveness.watch(session);
+    try {
+      for await (const event of session) {
+        this.handle(event);
+        this.liveness.handle(event);
+        this.outbox.settle();
+        offers.handle(event);
+        this.draw();
+        this.save();
+        await nextTask();
+      }
+    } finally {
+      this.liveness.end();
     }
     this.composer.close();
     offers.root.remove();
-    this.checks.set("tail", "waiting", "Ended");
     byId("notice").replaceChildren("You are no longer a member of this group.");
   }
 
@@ -102,8 +108,6 @@ export class Hall {
       case "Snapshot":
         if (group.chain) checks.showChain(group.chain, group);
         checks.showSnapshot(event.snapshot);
-        checks.set("tail", "running", "Catching up");
-        showOutage(false);
         for (const view of event.snapshot.streams) this.open(view);
         break;
       case "Commits":
@@ -111,7 +115,6 @@ export class Hall {
         break;
       case "CaughtUp":
         this.caughtUp = true;
-        checks.set("tail", "passed", "Each commit links to the last");
         break;
       case "StreamRemoved":
         this.close(event.stream);
@@ -123,15 +126,6 @@ export class Hall {
           checks.server(event.chain.current.server),
           ". The owner and both servers signed for it.",
         );
-        break;
-      case "Reachable":
-        showOutage(!event.isReachable);
-        if (event.isReachable) checks.set("tail", "passed", "Each commit links to the last");
-        else checks.set("tail", "running", "Your home is waiting for the authority");
-        break;
-      case "Reconnecting":
-        if (event.cause instanceof Unreachable) showOutage(true);
-        checks.set("tail", "running", `Reconnecting. ${explain(event.cause)}`);
         break;
     }
   }
@@ -229,8 +223,7 @@ export class Hall {
     this.outbox.add(id, stream.state.settings.name, text);
   }
 
-  private retract({ stream, position, entry }: Commit): void {
-    if (entry)
-      this.group.write(stream, { kind: "Retract", position, salt_hash: hash.salt(entry.salt) }).catch(showProblem);
+  private async retract({ stream, position, entry }: Commit): Promise<void> {
+    if (entry) await this.group.write(stream, { kind: "Retract", position, salt_hash: hash.salt(entry.salt) });
   }
 }

@@ -3,12 +3,14 @@
 import type { Event, Group, Offer } from "guildhall";
 import { button, count, element, quoted } from "./dom.js";
 import type { People } from "./people.js";
-import { showProblem } from "./problems.js";
+import { once } from "./problems.js";
 
 const SHOWN_MAX = 20;
 
 export class Offers {
   readonly root = element("ul", "");
+  /** An offer keeps its row, so that one which is being answered cannot be answered again. */
+  private rows = new Map<string, HTMLElement>();
   private drawn = "";
   private asked = 0;
   private mayHaveAny = false;
@@ -43,18 +45,18 @@ export class Offers {
     this.drawn = JSON.stringify(offers);
     const newest = offers.sort((a, b) => b.expires - a.expires).slice(0, SHOWN_MAX);
     const rest = offers.length - newest.length;
+    const named = newest.map((offer) => [JSON.stringify(offer), offer] as const);
+    this.rows = new Map(named.map(([name, offer]) => [name, this.rows.get(name) ?? this.row(offer)]));
     this.root.replaceChildren(
-      ...newest.map((offer) => this.row(offer)),
+      ...this.rows.values(),
       ...(rest > 0 ? [element("li", "offer", `and ${count(rest, "older offer")}`)] : []),
     );
   }
 
   private row({ circle, name, maker }: Offer): HTMLElement {
     const answer = async (kind: "Accept" | "Decline") => {
-      row.inert = true;
-      await this.group.write(circle, { kind }).catch(showProblem);
+      await once(row, () => this.group.write(circle, { kind }));
       await this.refresh();
-      row.inert = false;
     };
     const answers = (["Accept", "Decline"] as const).map((kind) => button("link", () => answer(kind), kind));
     const row = element(

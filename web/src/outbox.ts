@@ -1,4 +1,4 @@
-// Messages between the composer and their receipts. Each stays on screen until it is saved or the user drops it.
+// Messages between the composer and the timeline. Each stays on screen until the tail shows it or the user drops it.
 
 import {
   type Addressed,
@@ -13,79 +13,119 @@ import {
 import { button, byId, element, quoted } from "./dom.js";
 import { explain, showProblem } from "./problems.js";
 
-interface Unsent {
+interface Message {
   readonly stream: Hash;
   readonly streamName: string;
   readonly text: string;
   readonly row: HTMLElement;
-  /** Set while it may have been saved. Sending it again submits the same entry, which lands once. */
+  /** Set while it may be saved. Sending it again submits the same entry, which lands once. */
   entry: Addressed | null;
+  /** The signature of every entry that has carried it, since one that has expired may have landed before. */
+  readonly signatures: Set<string>;
+  /** Where its receipt puts it. */
+  position: bigint | null;
+}
+
+export interface Screen {
+  /** The positions that a stream's timeline has covered, up to and without `end`. Null if the user is not in it. */
+  shown(stream: Hash): { readonly floor: bigint; readonly end: bigint } | null;
+  /** A message has moved into its stream's timeline. */
+  reveal(stream: Hash): void;
+  /** Whether some message is saved, and the tail has yet to bring it. */
+  setBehind(isBehind: boolean): void;
 }
 
 export class Outbox {
-  private readonly unsent = new Set<Unsent>();
+  private readonly messages = new Set<Message>();
   /** Each stream's last send. The next one waits for it, so that messages land in the order typed. */
   private readonly lastSends = new Map<Hash, Promise<void>>();
 
   constructor(
     private readonly group: Group,
-    private readonly onReceipt: (stream: Hash) => void,
+    private readonly screen: Screen,
   ) {
     addEventListener("beforeunload", (event) => {
-      if (this.unsent.size > 0) event.preventDefault();
+      if ([...this.messages].some(({ position }) => position === null)) event.preventDefault();
     });
   }
 
   add(stream: Hash, streamName: string, text: string): void {
-    const message = { stream, streamName, text, row: element("li", ""), entry: null };
-    this.unsent.add(message);
-    byId("outbox").append(message.row);
+    const row = element("li", "");
+    const message = { stream, streamName, text, row, entry: null, signatures: new Set<string>(), position: null };
+    this.messages.add(message);
+    byId("outbox").append(row);
     this.enqueue(message);
   }
 
   /** A message that the tail shows is saved, whether or not its receipt came. */
   saw(commits: readonly Commit[]): void {
-    for (const message of this.unsent) {
-      const sent = message.entry?.entry;
-      if (sent && commits.some(({ entry }) => entry?.signature === sent.signature)) this.remove(message);
-    }
+    for (const message of this.messages)
+      message.position ??=
+        commits.find(({ entry }) => entry && message.signatures.has(entry.signature))?.position ?? null;
   }
 
-  private enqueue(message: Unsent): void {
+  /** Holds each saved message against the screen. Its position decides, since a purge may have taken its entry. */
+  settle(): void {
+    let isBehind = false;
+    for (const message of this.messages) {
+      const { stream, streamName, position, row } = message;
+      if (position === null) continue;
+      const shown = this.screen.shown(stream);
+      if (!shown || position < shown.floor) {
+        const words = ["Saved in ", quoted(streamName), ", where you can no longer read it."];
+        if (row.className !== "unreadable")
+          this.draw(message, "unreadable", ...words, this.remover(message, "Dismiss"));
+      } else if (position < shown.end) {
+        this.remove(message);
+        this.screen.reveal(stream);
+      } else {
+        isBehind = true;
+        if (row.className !== "saved") this.draw(message, "saved", "Saved in ", quoted(streamName));
+      }
+    }
+    this.screen.setBehind(isBehind);
+  }
+
+  private enqueue(message: Message): void {
     this.draw(message, "waiting", "Sending to ", quoted(message.streamName));
     const turn = this.lastSends.get(message.stream) ?? Promise.resolve();
     const sent = turn.then(() => this.send(message)).catch((error) => this.fail(message, error));
     this.lastSends.set(message.stream, sent);
   }
 
-  private async send(message: Unsent): Promise<void> {
+  private async send(message: Message): Promise<void> {
     const { stream, text } = message;
     const body = new TextEncoder().encode(text);
     const entry =
       message.entry ?? (await this.group.sign(stream, { kind: "Message", content_type: "text/plain", body }));
     message.entry = entry;
-    const [result] = await this.group.submit([entry]);
+    message.signatures.add(entry.entry.signature);
+    const [result = "Misplaced"] = await this.group.submit([entry]);
     message.entry = null;
     if (typeof result === "string") throw errorForEntry(entry, result);
-    this.remove(message);
-    this.onReceipt(stream);
+    message.position = result.position;
+    this.settle();
   }
 
-  private fail(message: Unsent, error: unknown): void {
+  private fail(message: Message, error: unknown): void {
+    if (message.position !== null) return;
     if (!(error instanceof OutcomeUnknown || error instanceof Refused || error instanceof NotMember))
       showProblem(error);
-    const again = button("link", () => this.enqueue(message), "Send again");
-    const discard = button("link", () => this.remove(message), "Discard");
-    this.draw(message, "failed", "To ", quoted(message.streamName), `: ${explain(error)}`, again, discard);
+    const answers = [button("link", () => this.enqueue(message), "Send again"), this.remover(message, "Discard")];
+    this.draw(message, "failed", "To ", quoted(message.streamName), `: ${explain(error)}`, ...answers);
   }
 
-  private draw({ row, text }: Unsent, state: string, ...status: (Node | string)[]): void {
+  private remover(message: Message, label: string): HTMLElement {
+    return button("link", () => this.remove(message), label);
+  }
+
+  private draw({ row, text }: Message, state: string, ...status: (Node | string)[]): void {
     row.className = state;
     row.replaceChildren(element("p", "unsent", quoted(text)), element("small", "", ...status));
   }
 
-  private remove(message: Unsent): void {
-    this.unsent.delete(message);
+  private remove(message: Message): void {
+    this.messages.delete(message);
     message.row.remove();
   }
 }

@@ -32,6 +32,17 @@ export function showProblem(error: unknown): void {
   if (evidence) box.append(button("link", () => download(evidence), "Save the evidence"));
 }
 
+/** Runs a write for the buttons in `controls`, which take no other press unless it fails. */
+export async function once(controls: HTMLElement, write: () => Promise<unknown>): Promise<void> {
+  controls.inert = true;
+  try {
+    await write();
+  } catch (error) {
+    controls.inert = false;
+    showProblem(error);
+  }
+}
+
 export function clearProblem(): void {
   byId("problem").replaceChildren();
 }

@@ -4,12 +4,13 @@ import type { Commit, Content, Key, Setting } from "guildhall";
 import type { Checks } from "./checks.js";
 import { button, count, element, quoted } from "./dom.js";
 import type { People } from "./people.js";
+import { once } from "./problems.js";
 
 export interface RowContext {
   readonly me: Key;
   readonly people: People;
   readonly checks: Checks;
-  retract(commit: Commit): void;
+  retract(commit: Commit): Promise<void>;
 }
 
 type Words = (Node | string)[];
@@ -48,7 +49,10 @@ export function commitRow(commit: Commit, context: RowContext): HTMLElement {
     : element("p", "opaque", `${count(content.body.length, "byte")} of `, quoted(content.content_type));
   text.dir = "auto";
   const heading = element("div", "", people.label(author));
-  if (author === context.me) heading.append(button("link retract", () => context.retract(commit), "Retract"));
+  if (author === context.me) {
+    const retract = button("link retract", () => once(retract, () => context.retract(commit)), "Retract");
+    heading.append(retract);
+  }
   return row("message", commit, people.avatar(author), element("div", "body", heading, text));
 }
 

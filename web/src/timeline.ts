@@ -27,6 +27,12 @@ export class Timeline {
     private readonly readBefore: (end: bigint) => Promise<readonly Commit[]>,
   ) {}
 
+  /** From the floor up to and without the next position that the tail will bring. */
+  get covered(): { floor: bigint; end: bigint } {
+    const { floor } = this.member;
+    return { floor, end: (this.rows.at(-1)?.commit.position ?? floor - 1n) + 1n };
+  }
+
   append(commits: readonly Commit[]): void {
     const { root } = this;
     const following = root.scrollHeight - root.scrollTop - root.clientHeight < 80;

@@ -1,56 +1,10 @@
 // The page in headless Chromium, as the `guildhall` program serves it.
 
 import assert from "node:assert/strict";
-import { after, before, type TestContext, test } from "node:test";
-import type { Browser, Page, Route } from "playwright-core";
+import { test } from "node:test";
 import { decode } from "../../clients/typescript/src/wire/bcs.js";
 import { Request } from "../../clients/typescript/src/wire/requests.js";
-import { type Cluster, startCluster } from "../../clients/typescript/test/cluster.js";
-import { launch } from "./browser.js";
-
-let cluster: Cluster;
-let browser: Browser;
-
-before(async () => {
-  browser = await launch();
-  cluster = await startCluster();
-});
-
-after(async () => {
-  await browser?.close();
-  await cluster?.stop();
-});
-
-/** A page in a browser that has never been here. The test fails if the page throws or opens a dialog. */
-async function newcomer(context: TestContext): Promise<Page> {
-  const page = await browser.newPage();
-  page.setDefaultTimeout(60_000);
-  const surprises: string[] = [];
-  page.on("pageerror", (error) => surprises.push(error.message));
-  page.on("dialog", (dialog) => surprises.push(dialog.message()));
-  context.after(async () => {
-    await page.close();
-    assert.deepEqual(surprises, []);
-  });
-  return page;
-}
-
-async function join(page: Page, link: string, name = "Wren"): Promise<void> {
-  await page.goto(link.startsWith("http") ? link : `${new URL(cluster.web).origin}/#${link}`);
-  await page.getByLabel("Your name").fill(name);
-  await page.getByRole("button", { name: "Join" }).click();
-}
-
-async function say(page: Page, text: string): Promise<void> {
-  await page.getByLabel("Message").fill(text);
-  await page.getByLabel("Message").press("Enter");
-  await sees(page, ".text", text);
-  assert.equal(await page.getByLabel("Message").inputValue(), "");
-}
-
-function sees(page: Page, selector: string, hasText: string | RegExp = ""): Promise<void> {
-  return page.locator(`${selector}:visible`, { hasText }).first().waitFor();
-}
+import { cluster, interceptWrites, join, messages, newcomer, say, sees } from "./stage.js";
 
 test("the demo's address joins, verifies, and pages back to the floor", async (context) => {
   const page = await newcomer(context);
@@ -128,21 +82,6 @@ test("a handoff and a purge show as they happen, and a reload returns as the sam
   await cluster.owner("kick", "Moving", me ?? "");
   await sees(page, "#notice", "no longer a member");
 });
-
-/** The texts of a stream's messages, as its owner reads them. */
-async function messages(place: string): Promise<string[]> {
-  return (await cluster.lines("owner", "history", place)).flatMap(({ text }) => text ?? []);
-}
-
-/** Holds each `Submit` back until `handle` lets it go on, whether it goes through the home or direct. */
-function interceptWrites(page: Page, handle: (route: Route) => Promise<void>) {
-  return page.route("**/v1/client", (route) => {
-    const request = decode(Request, route.request().postDataBuffer()?.subarray(1) ?? assert.fail());
-    return (request.kind === "ViaHome" ? request.request : request).kind === "Submit"
-      ? handle(route)
-      : route.continue();
-  });
-}
 
 test("a draft stays with its stream, and goes nowhere once the user is removed from it", async (context) => {
   const page = await newcomer(context);
@@ -291,4 +230,17 @@ test("the page opens its tail again when it comes back online or into view", asy
     await opened;
     await say(page, `after ${name}`);
   }
+});
+
+test("the first call travels on a connection that brought the page", async (context) => {
+  const page = await newcomer(context);
+  const devtools = await page.context().newCDPSession(page);
+  const reused: boolean[] = [];
+  devtools.on("Network.responseReceived", ({ response }) => {
+    if (response.url.endsWith("/v1/client")) reused.push(response.connectionReused);
+  });
+  await devtools.send("Network.enable");
+  await join(page, await cluster.found("Reusing"));
+  await sees(page, "#check-tail.passed");
+  assert.equal(reused[0], true);
 });
