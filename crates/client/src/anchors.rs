@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use guildhall_protocol::verify::{Lie, VerifiedSnapshot, Verifier};
 use guildhall_protocol::{
-    Addressed, Ask, Chain, Content, Evidence, Head, Operation, Signed, Statement, StreamId,
-    StreamSnapshot,
+    Addressed, Ask, Chain, Evidence, Head, Operation, Signed, Statement, StreamId, StreamSnapshot,
 };
 
 use crate::heads::{SignedHead, fork};
@@ -83,7 +82,7 @@ impl Anchors {
             checked => checked,
         };
         let snapshot = snapshot.map_err(|lie| match lie {
-            Lie::Rollback | Lie::Fork => self.accuse(group, verifier.chain, lie, &kept, parts),
+            Lie::Rollback | Lie::Fork => self.accuse(verifier.chain, lie, &kept, parts),
             lie => lie.into(),
         })?;
         let knowledge = &mut *group.knowledge();
@@ -113,7 +112,6 @@ impl Anchors {
     /// Makes the most of a signed snapshot that does not continue what was verified.
     fn accuse(
         &self,
-        group: &Group,
         chain: &Chain,
         lie: Lie,
         statement: &Signed<Statement>,
@@ -123,7 +121,7 @@ impl Anchors {
             let position = old.head.position;
             let Some((head, part)) = part_for(old, &statement.value, parts) else { continue };
             if let Some(evidence) = beyond_seal(chain, old, part) {
-                return group.yield_to_seal(evidence).into();
+                return Error::Forked(Box::new(evidence)).into();
             }
             let rival = head.position == position && head.id != old.head.id;
             let evidence = rival.then(|| fork(chain, old, statement));
@@ -136,33 +134,6 @@ impl Anchors {
         statements.dedup_by(|one, other| Arc::ptr_eq(one, other));
         statements.truncate(WITNESSES_MAX);
         Setback::Disowned(lie, statements)
-    }
-}
-
-impl Group {
-    /// A seal outranks a head beyond it, so the next snapshot is accepted from there.
-    pub(crate) fn yield_to_seal(&self, evidence: Evidence) -> Error {
-        if let Evidence::BeyondSeal { seal, .. } = &evidence
-            && let Content::Seal { position, .. } = seal.entry.content
-        {
-            self.rewind(seal.stream, position);
-        }
-        Error::Forked(Box::new(evidence))
-    }
-
-    /// Gives up a stream's heads, and has it delivered again from `position`.
-    pub(crate) fn rewind(&self, stream: StreamId, position: u64) {
-        let mut knowledge = self.knowledge();
-        knowledge.heads.forget(stream);
-        knowledge.cursors.0.entry(stream).and_modify(|it| *it = it.capped(position));
-        knowledge.rewinds.push((stream, position));
-    }
-
-    /// Each stream in which a former authority was found to have signed commits that its seal
-    /// leaves out, with the position from which it is delivered again. An application that stores
-    /// commits or cursors apart drops its own from there on. The list only grows, and is not stored.
-    pub fn rewinds(&self) -> Vec<(StreamId, u64)> {
-        self.knowledge().rewinds.clone()
     }
 }
 

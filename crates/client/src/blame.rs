@@ -1,92 +1,205 @@
 //! Who lied, when the authority's history lacks a head that an earlier tenure signed.
 //!
-//! A tenure's seal vouches for all that comes before it. If that is without a head which the same
-//! tenure signed, the server that handed the group on left commits out, and the present one is not
-//! to blame. A failed proof of descent cannot show this, since anyone can spoil one. The seal then
-//! outranks that head, or a former authority could stop its readers for good.
+//! A tenure's seal names the commit before it, and that commit's tree vouches for all the rest. If
+//! that history is without a head which the same tenure signed, the server that handed the group on
+//! left commits out, and the present one is not to blame. A failed proof of descent cannot show
+//! this, since anyone can spoil one. The seal then outranks that tenure's heads, or a former
+//! authority could stop its readers for good.
 
-use futures::FutureExt;
+use std::collections::BTreeMap;
+
 use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, stream};
+use guildhall_protocol::limits::READS_MAX;
 use guildhall_protocol::verify::{Commit, Lie};
-use guildhall_protocol::{Addressed, Chain, Content, Evidence, Head, StreamId, Window};
+use guildhall_protocol::{
+    Addressed, Chain, Content, Entry, Evidence, Head, Refusal, StreamId, Window,
+};
 
-use crate::heads::SignedHead;
-use crate::{Error, Group, GroupState};
+use crate::heads::{Heads, SignedHead};
+use crate::{Error, Fault, Group, GroupState, Incident};
+
+/// A head that its own tenure's sealed history lacks.
+struct Disowned {
+    old: SignedHead,
+    /// From here on, what was delivered may be false.
+    position: u64,
+    error: Error,
+    /// What the authority showed of the sealed history, which it is held to from now on.
+    shown: Heads,
+}
 
 impl Group {
-    /// `error`, or the earlier tenure's fault that explains it.
+    /// `error`, or the earlier tenure's fault that explains it. If that cannot be looked into, it
+    /// is the reason why, and nobody is blamed.
     pub(crate) fn blame(&self, error: Error) -> BoxFuture<'_, Error> {
         let search = async move {
-            let is_about_heads = match &error {
-                Error::Lied { lie, .. } => matches!(lie, Lie::Rollback | Lie::Fork),
-                Error::Forked(evidence) => matches!(**evidence, Evidence::Fork { .. }),
-                _ => false,
+            let (evidence, is_about_heads) = match &error {
+                Error::Lied { lie, .. } => (None, matches!(lie, Lie::Rollback | Lie::Fork)),
+                Error::Forked(evidence) => (Some(&**evidence), true),
+                _ => (None, false),
             };
             let Some(chain) = self.chain().filter(|_| is_about_heads) else { return error };
-            let is_earlier =
-                |old: &&SignedHead| old.statement.value.tenure < chain.current().number;
-            let earlier = Vec::from_iter(self.knowledge().heads.all().filter(is_earlier).cloned());
-            // It takes the authority's history as it is, and holds its answers to each other.
-            let reader =
-                self.client().restore(GroupState { heads: Default::default(), ..self.state() });
-            let faults = async {
-                for old in earlier {
-                    if let Some(fault) = self.fault_of_signer(&reader, &chain, old).await {
-                        return Some(fault);
-                    }
-                }
-                None
-            };
+            let silent = Incident { server: chain.current().server, fault: Fault::Silent };
             let limit = self.client().options().time_limit;
-            let fault = tokio::time::timeout(limit, faults).await.ok().flatten();
-            fault.filter(|_| !matches!(error, Error::Forked(_))).unwrap_or(error)
+            let found = tokio::time::timeout(limit, self.find_disowned(&chain, evidence)).await;
+            let explanation = match found.unwrap_or_else(|_| Err(silent.into())) {
+                Ok(Some(disowned)) => self.give_up(disowned),
+                Ok(None) => return error,
+                // Evidence against a former tenure must not cover for the present one.
+                Err(lie @ Error::Lied { .. }) if is_beyond_seal(evidence) => return lie,
+                Err(unsettled) => unsettled,
+            };
+            if evidence.is_some() { error } else { explanation }
         };
         search.boxed()
     }
 
-    /// `None` unless the tenure that signed `old` is shown to have sealed a history without it.
-    async fn fault_of_signer(
+    /// Looks into the stream that `evidence` is about, or else into all.
+    async fn find_disowned(
         &self,
-        reader: &Group,
         chain: &Chain,
-        old: SignedHead,
-    ) -> Option<Error> {
-        let (Head { stream, position, .. }, tenure) =
-            (old.head, chain.tenure(old.statement.value.tenure)?);
-        let reading = reader.read(stream, Window::From { start: position, count: 1 }).await.ok()?;
+        evidence: Option<&Evidence>,
+    ) -> Result<Option<Disowned>, Error> {
+        let named = evidence.and_then(|evidence| Some(evidence.check().ok()?.stream));
+        let mut earlier = BTreeMap::<StreamId, Vec<SignedHead>>::new();
+        for old in self.knowledge().heads.all() {
+            if old.tenure() < chain.current().number && named.is_none_or(|it| it == old.head.stream)
+            {
+                earlier.entry(old.head.stream).or_default().push(old.clone());
+            }
+        }
+        let blank = GroupState { heads: Default::default(), ..self.state() };
+        let mut inquiries = Vec::new();
+        for (stream, heads) in earlier {
+            let reader = self.client().restore(blank.clone());
+            inquiries.push(Inquiry { reader, chain, stream, evidence }.run(heads));
+        }
+        let mut findings = stream::iter(inquiries).buffered(READS_MAX);
+        while let Some(finding) = findings.next().await {
+            match finding {
+                // A stream that the user has left has no head in the answer that failed.
+                Ok(None) | Err(Error::Refused(Refusal::NoAccess)) => {}
+                finding => return finding,
+            }
+        }
+        Ok(None)
+    }
+
+    /// Drops the guilty tenure's heads of one stream, and has it delivered again. What any other
+    /// tenure signed still binds.
+    fn give_up(&self, Disowned { old, position, error, shown }: Disowned) -> Error {
+        let (stream, mut knowledge) = (old.head.stream, self.knowledge());
+        knowledge.heads.forget_tenure(stream, old.tenure());
+        knowledge.heads.merge(shown, &Heads::default());
+        knowledge.cursors.0.entry(stream).and_modify(|it| *it = it.capped(position));
+        knowledge.rewinds.push((stream, position));
+        error
+    }
+
+    /// Each stream in which a former authority was found to have signed commits that its seal
+    /// leaves out, with the position from which it is delivered again. An application that stores
+    /// commits or cursors apart drops its own from there on. The list only grows, and is not stored.
+    pub fn rewinds(&self) -> Vec<(StreamId, u64)> {
+        self.knowledge().rewinds.clone()
+    }
+}
+
+fn is_beyond_seal(evidence: Option<&Evidence>) -> bool {
+    matches!(evidence, Some(Evidence::BeyondSeal { .. }))
+}
+
+/// The reading of one stream's history as the authority tells it now.
+struct Inquiry<'a> {
+    /// It begins with no heads, and holds each answer to those before it.
+    reader: Group,
+    chain: &'a Chain,
+    stream: StreamId,
+    evidence: Option<&'a Evidence>,
+}
+
+impl Inquiry<'_> {
+    /// Finds the first of `heads` that its tenure's sealed history lacks.
+    async fn run(self, mut heads: Vec<SignedHead>) -> Result<Option<Disowned>, Error> {
+        heads.sort_by_key(|old| old.head.position);
+        for old in heads {
+            if let Some((position, error)) = self.fault_of_signer(&old).await? {
+                let shown = std::mem::take(&mut self.reader.knowledge().heads);
+                return Ok(Some(Disowned { old, position, error, shown }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// `None` if the authority's history has `old`. An error if it is not the sealed one.
+    async fn fault_of_signer(&self, old: &SignedHead) -> Result<Option<(u64, Error)>, Error> {
+        let Head { stream, position, id } = old.head;
+        let tenure = self.chain.tenure(old.tenure()).ok_or_else(|| self.forked())?;
+        let reading = self.reader.read(stream, Window::From { start: position, count: 1 }).await?;
         let readable = reading.stream.readable();
-        if position < readable.start || reading.page.iter().any(|it| it.id() == old.head.id) {
-            return None;
+        if position < readable.start || reading.page.iter().any(|it| it.id() == id) {
+            return Ok(None);
         }
         let (mut low, mut high) = (readable.start, readable.end - 1);
         while low < high {
             let middle = low.midpoint(high);
-            match commit_at(reader, stream, middle).await?.header().next_tenure() > tenure.number {
+            match self.commit_at(middle).await?.header().next_tenure() > tenure.number {
                 true => high = middle,
                 false => low = middle + 1,
             }
         }
-        let seal = commit_at(reader, stream, low).await?;
-        let entry = seal.entry()?.clone();
-        let is_true = matches!(entry.content, Content::Seal { position, previous, .. }
-                if (position, previous) == (low, seal.header().previous))
-            && entry.author == tenure.key
-            && entry.author_claim(&entry.hashes(self.id(), stream)).holds();
-        is_true.then(|| match low < position {
-            true => self.yield_to_seal(Evidence::BeyondSeal {
-                chain: chain.clone(),
-                statement: (*old.statement).clone(),
-                seal: Addressed { stream, entry },
-            }),
-            false => {
-                self.rewind(stream, position);
-                Error::Lied { server: tenure.server, lie: Lie::Fork }
-            }
-        })
+        if low == readable.start {
+            return self.sealed_below(low, old).map(Some);
+        }
+        // The verifier has held a seal's entry to its place, and to its header's tenure.
+        let seal = self.commit_at(low).await?;
+        let is_seal = |entry: &&Entry| {
+            matches!(entry.content, Content::Seal { .. })
+                && entry.author == tenure.key
+                && entry.author_claim(&entry.hashes(self.reader.id(), stream)).holds()
+        };
+        let entry = seal.entry().filter(is_seal).ok_or_else(|| self.forked())?.clone();
+        // A true seal can be set on any tree. Only the commit that it names ties the two together,
+        // so the disputed position is read again under a head that is proven to hold that commit.
+        if self.commit_at(low - 1).await?.id() != seal.header().previous
+            || position < low && self.commit_at(position).await?.id() == id
+        {
+            return Err(self.forked());
+        }
+        let error = if position > low {
+            let (chain, statement) = (self.chain.clone(), (*old.statement).clone());
+            let seal = Addressed { stream, entry };
+            Error::Forked(Box::new(Evidence::BeyondSeal { chain, statement, seal }))
+        } else if position == low && old.statement.value.request.is_none() {
+            // A tail's head may be this very seal, in a slot that the authority has changed.
+            Error::Disputed { stream, position }
+        } else {
+            Error::Lied { server: tenure.server, lie: Lie::Fork }
+        };
+        Ok(Some((position.min(low), error)))
     }
-}
 
-async fn commit_at(reader: &Group, stream: StreamId, start: u64) -> Option<Commit> {
-    let mut page = reader.read(stream, Window::From { start, count: 1 }).await.ok()?.page;
-    page.pop().filter(|commit| commit.position() == start)
+    /// The tenure of `old` is said to have ended below the user's `floor`. Nothing there can be
+    /// read, so only evidence settles it.
+    fn sealed_below(&self, floor: u64, old: &SignedHead) -> Result<(u64, Error), Error> {
+        match self.evidence {
+            Some(evidence @ Evidence::BeyondSeal { statement, seal, .. })
+                if statement.value.tenure == old.tenure()
+                    && matches!(seal.entry.content, Content::Seal { position, .. } if position < floor) =>
+            {
+                Ok((floor, Error::Forked(Box::new(evidence.clone()))))
+            }
+            _ => Err(Error::Disputed { stream: self.stream, position: old.head.position }),
+        }
+    }
+
+    async fn commit_at(&self, start: u64) -> Result<Commit, Error> {
+        let mut page = self.reader.read(self.stream, Window::From { start, count: 1 }).await?.page;
+        // Only leaving and coming back meanwhile moves a floor past it.
+        page.pop().filter(|commit| commit.position() == start).ok_or(Refusal::NoAccess.into())
+    }
+
+    fn forked(&self) -> Error {
+        self.reader.authority_lied(Lie::Fork)
+    }
 }

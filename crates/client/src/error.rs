@@ -5,7 +5,8 @@ use std::fmt;
 use guildhall_host::NetError;
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
-    Addressed, Evidence, HandoffOutcome, Mismatch, Problem, PublicKey, Refusal, WIRE_VERSION,
+    Addressed, Evidence, HandoffOutcome, Mismatch, Problem, PublicKey, Refusal, StreamId,
+    WIRE_VERSION,
 };
 
 use crate::{AuditFault, CallError};
@@ -29,6 +30,13 @@ pub enum Error {
     /// The authority signed two histories. Anyone can check the evidence offline.
     #[error("the authority signed two histories; keep the evidence and show it to the owner")]
     Forked(Box<Evidence>),
+    /// A former authority and the present one disagree on a commit, and what the user holds does
+    /// not show which of them lied.
+    #[error(
+        "the present authority and a former one disagree on position {position} of stream \
+         {stream:.12}; tell the group's owner"
+    )]
+    Disputed { stream: StreamId, position: u64 },
     /// The authority signed a refusal. An entry that met this is never committed.
     #[error("refused: {}; {}", .0, after_refusal(*.0))]
     Refused(Refusal),

@@ -32,7 +32,8 @@ pub enum Event {
     StreamRemoved(StreamId),
     /// The group has a new authority.
     Handoff(Tenure),
-    /// The user's home has lost the authority, or found it again. The tail stays open meanwhile.
+    /// The authority cannot be reached, by the home's word or for a spot check, or it can again.
+    /// The tail stays open meanwhile, and may be behind.
     Reachable(bool),
     /// The user's [offers](crate::Group::offers) have changed, or they had some at the last snapshot.
     Offers,

@@ -16,6 +16,13 @@ pub(crate) struct SignedHead {
     pub statement: Arc<Signed<Statement>>,
 }
 
+impl SignedHead {
+    /// The tenure that signed it.
+    pub fn tenure(&self) -> u32 {
+        self.statement.value.tenure
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Heads {
     /// Each is proven to descend from the one that it replaced.
@@ -102,6 +109,14 @@ impl Heads {
     pub fn forget(&mut self, stream: StreamId) {
         self.proven.remove(&stream);
         self.receipts.remove(stream, |_| true);
+    }
+
+    /// Drops the heads of `stream` that `tenure` signed.
+    pub fn forget_tenure(&mut self, stream: StreamId, tenure: u32) {
+        let signed = self.of(stream).filter(|old| old.tenure() == tenure);
+        let signed = Vec::from_iter(signed.map(|old| old.head));
+        self.receipts.remove(stream, |head| signed.contains(head));
+        self.proven.retain(|id, old| *id != stream || old.tenure() != tenure);
     }
 
     /// Adds the heads of `other`, except those of `base`, which these have already been held to.

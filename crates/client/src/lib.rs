@@ -50,6 +50,7 @@ mod query;
 mod question;
 mod receipts;
 mod search;
+mod second_source;
 mod session;
 mod spot_check;
 mod state;

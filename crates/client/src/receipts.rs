@@ -109,10 +109,14 @@ impl Group {
             let turn = self.knowledge().heads.receipts.turn.clone();
             let _turn = turn.lock().await;
             let Some(window) = next() else { break };
-            match self.read_page(stream, window, &*self.client().options().authors).await {
-                // The user has left the stream, and can no longer be shown any of it.
+            let read = || self.read_page(stream, window, &*self.client().options().authors);
+            match read().await {
+                // A refusal settles nothing. Only a snapshot shows that the user has left.
                 Err(Error::Refused(Refusal::NoAccess)) => {
-                    self.knowledge().heads.receipts.remove(stream, |_| true);
+                    self.forget_streams_left().await?;
+                    if next() == Some(window) {
+                        read().await?;
+                    }
                 }
                 read => drop(read?),
             }

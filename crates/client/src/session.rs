@@ -33,13 +33,14 @@ enum Done {
 
 struct Queued {
     event: Event,
-    /// For [`Event::Commits`], the first position that it covers, delivered or skipped.
-    start: u64,
+    /// For [`Event::Commits`], the first position that it covers, delivered or skipped. For the two
+    /// events of a rejoin, the new floor.
+    start: Option<u64>,
 }
 
 impl From<Event> for Queued {
     fn from(event: Event) -> Self {
-        Self { event, start: 0 }
+        Self { event, start: None }
     }
 }
 
@@ -79,6 +80,8 @@ pub struct Session {
     /// If the tail goes around the user's home: for how long at least, and until when.
     detour: Option<(Duration, Instant)>,
     spot_checks: SpotChecks,
+    /// Whether the tail's server last said that it cannot reach the authority.
+    is_upstream_down: bool,
     /// What the application was last told of the authority.
     is_reachable: bool,
 }
@@ -94,6 +97,7 @@ impl Session {
         let (snapshot, now) = (Arc::new(snapshot), Instant::now());
         let mut session = Self {
             spot_checks: SpotChecks::new(&group),
+            is_upstream_down: false,
             is_reachable: true,
             rewinds: group.rewinds().len(),
             group,
@@ -171,21 +175,17 @@ impl Session {
             } else if let Some(tail) = &mut self.tail {
                 self.spot_checks.excuse(self.unread_since.elapsed());
                 let reading = Reading(&mut self.unread_since);
-                let had = |stream| self.snapshot.stream(stream).is_some();
-                let behind = self.spot_checks.behind(tail.heads(), had);
+                let behind = self.spot_checks.behind(tail);
                 let detour = self.detour.map(|(_, until)| until);
                 let news = tokio::select! {
                     biased;
                     () = until(behind) => Err(End::Behind),
                     () = until(detour) => Err(End::Renew),
                     // Before the tail, which a home could keep ready for good.
-                    is_consistent = self.spot_checks.next(&self.group) => {
+                    checked = self.spot_checks.next(&self.group) => {
                         // A home that had to be gone around for it is no way for the tail either.
                         let is_left = tail.connection.via_home && self.group.is_home_resting();
-                        if is_consistent && !is_left {
-                            continue;
-                        }
-                        Err(End::Renew)
+                        checked.and(if is_left { Err(End::Renew) } else { Ok(News::Checked) })
                     }
                     news = tail.next(&self.group) => news,
                 };
@@ -194,7 +194,8 @@ impl Session {
                     Ok(News::Advanced(head, commits)) => self.advanced(head, commits),
                     Ok(News::Chain) => self.announce_tenures(u32::MAX),
                     Ok(News::Offers) => self.events.push_back(Event::Offers.into()),
-                    Ok(News::Status(status)) => self.set_reachable(!status.is_down()),
+                    Ok(News::Status(status)) => self.set_upstream_down(status.is_down()),
+                    Ok(News::Checked) => self.tell_reachable(),
                     Err(end) => self.ended(end)?,
                 }
             } else {
@@ -206,8 +207,8 @@ impl Session {
     /// Moves the group's cursor past what the application is about to get.
     fn hand_over(&self, Queued { mut event, start }: Queued) -> Event {
         let cursors = &mut self.group.knowledge().cursors.0;
-        match &mut event {
-            Event::Commits { stream, head, commits, origin } => {
+        match (&mut event, start) {
+            (Event::Commits { stream, head, commits, origin }, Some(start)) => {
                 let cursor = cursors.entry(*stream).or_insert(Cursor::at(start));
                 // A removal in the tail ends the stream, so nothing is left to a later session.
                 // One in a gap does not: the user has come back since.
@@ -216,7 +217,11 @@ impl Session {
                 let mode = self.mode.filter(|_| !is_last).unwrap_or(TailMode::Full);
                 cursor.deliver(mode, (start, head.position + 1), commits);
             }
-            Event::StreamRemoved(stream) => drop(cursors.remove(stream)),
+            (Event::StreamRemoved(stream), None) => drop(cursors.remove(stream)),
+            // What was delivered from the new floor on stays delivered.
+            (Event::StreamAdded(stream), Some(floor)) => {
+                cursors.entry(*stream).and_modify(|it| *it = it.map(|next| next.max(floor)));
+            }
             _ => {}
         }
         event
@@ -233,7 +238,7 @@ impl Session {
                 self.opened_at = Instant::now();
                 self.unread_since = self.opened_at;
                 self.spot_checks.settle();
-                self.set_reachable(true);
+                self.set_upstream_down(false);
                 self.plan_detour();
                 // The group may have moved on since the snapshot, which must not look like going back.
                 self.announce_tenures(self.snapshot.statement().value.tenure);
@@ -270,10 +275,14 @@ impl Session {
             let rejoined =
                 cursor.is_some_and(|cursor| match previous.and_then(|old| old.stream(id)) {
                     Some(old) => old.member().joined != member.joined,
-                    None => (1..member.floor).contains(&cursor),
+                    // A light session starts later than the first commit that was not delivered.
+                    None => (1..member.floor)
+                        .contains(&self.group.cursor(id).map_or(cursor, |it| it.commits)),
                 });
-            self.events.extend(rejoined.then_some(Event::StreamRemoved(id).into()));
-            if rejoined || resumed && cursor.is_none() {
+            if rejoined {
+                let events = [Event::StreamRemoved(id), Event::StreamAdded(id)];
+                self.events.extend(events.map(|event| Queued { event, start: Some(member.floor) }));
+            } else if resumed && cursor.is_none() {
                 self.events.push_back(Event::StreamAdded(id).into());
             }
             self.absorb_stream(stream, page, cursor, resumed);
@@ -317,7 +326,7 @@ impl Session {
         let (stream, end) = (head.stream, head.position + 1);
         let start = self.cursors.insert(stream, end).unwrap_or(end);
         let event = Event::Commits { stream, head, commits, origin };
-        self.events.push_back(Queued { event, start });
+        self.events.push_back(Queued { event, start: Some(start) });
     }
 
     fn read_gap(&mut self, gap: Head) {
@@ -355,13 +364,22 @@ impl Session {
             return self.deliver(head, commits, Origin::Tail);
         };
         commits.truncate(index + 1);
-        self.deliver(commits[index].header().head(), commits, Origin::Tail);
+        let removal = commits[index].header().head();
+        self.deliver(removal, commits, Origin::Tail);
         self.cursors.remove(&head.stream);
-        self.tail.iter_mut().for_each(|tail| tail.unfollow(head.stream));
+        self.tail.iter_mut().for_each(|tail| tail.unfollow(removal));
         self.events.push_back(Event::StreamRemoved(head.stream).into());
     }
 
-    fn set_reachable(&mut self, is_reachable: bool) {
+    fn set_upstream_down(&mut self, is_down: bool) {
+        if std::mem::replace(&mut self.is_upstream_down, is_down) && !is_down {
+            self.spot_checks.retry(&self.group);
+        }
+        self.tell_reachable();
+    }
+
+    fn tell_reachable(&mut self) {
+        let is_reachable = !self.is_upstream_down && self.spot_checks.is_answered();
         if std::mem::replace(&mut self.is_reachable, is_reachable) != is_reachable {
             self.events.push_back(Event::Reachable(is_reachable).into());
         }

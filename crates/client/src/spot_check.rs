@@ -5,59 +5,87 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, select_all};
+use futures::FutureExt;
+use futures::future::{RemoteHandle, select_all};
 use guildhall_protocol::limits::STATUS_PERIOD;
-use guildhall_protocol::{Head, Operation, StreamId};
+use guildhall_protocol::{Head, Operation, Statement};
 use tokio::time::{Instant, Sleep, sleep};
 
-use crate::Group;
 use crate::query::Query;
 use crate::question::Routing;
-use crate::search::is_home;
+use crate::second_source::SecondSource;
+use crate::tail::{End, Tail};
+use crate::{Error, Group};
 
 /// How long a tail has to bring what a spot check showed. Time in which the application is not
 /// reading does not count.
 const GRACE: Duration = Duration::from_secs(10);
-/// The first spot check, and one in so many after it, also ask a second source for the chain.
-const CHECKS_PER_SECOND_SOURCE: u32 = 40;
-
-fn heads_query() -> Query<Vec<Head>> {
-    Query::new(Operation::Heads, Routing::Live, |verifier, ask, signed| {
-        verifier.heads(ask, signed).map(|_| signed.value.heads.clone())
-    })
-}
-
-/// What the authority said, and what the reader had verified before it was asked.
-pub(crate) struct Shown {
-    heads: Vec<Head>,
-    before: Vec<Head>,
-    asked_at: Instant,
-}
 
 /// The spot checks of one session. They keep to their times, however long a server holds one up.
+///
+/// A check passes only once the tail has brought what it showed. One that fails for good ends the
+/// tail, so that a snapshot takes its place. One that gets no answer leaves the tail open, but
+/// [unconfirmed](Self::is_answered).
 pub(crate) struct SpotChecks {
-    made: u32,
     /// When the last one began, and how long after that the next is due.
     planned: (Instant, Duration),
     is_hastened: bool,
-    /// The oldest, which is left the time to go around a home, and the newest.
-    under_way: Vec<BoxFuture<'static, Option<Shown>>>,
+    /// The oldest, which is left the time to go around a home, and the newest, each with when it
+    /// began. They run by themselves, so a slow application does not make them fail.
+    under_way: Vec<(Instant, RemoteHandle<Result<Shown, Error>>)>,
     /// What the tail has yet to bring, and by when.
-    owed: Option<(Vec<Head>, Instant)>,
-    /// When the last snapshot came. A check from before it may list other streams than the tail has.
-    settled_at: Instant,
+    owed: Option<(Statement, Instant)>,
+    is_answered: bool,
+    second_source: SecondSource,
+}
+
+/// What the authority said, and what it had signed for the reader before it was asked.
+struct Shown {
+    statement: Statement,
+    before: Vec<Head>,
+}
+
+impl Shown {
+    async fn ask(group: Group, before: Vec<Head>) -> Result<Self, Error> {
+        let mut query = Query::new(Operation::Heads, Routing::Live, |verifier, ask, signed| {
+            verifier.heads(ask, signed).map(|_| signed.value.clone())
+        });
+        Ok(Self { statement: group.exchange(&mut query).await?, before })
+    }
+
+    fn goes_back(&self) -> bool {
+        let now = BTreeMap::from_iter(self.statement.heads.iter().map(|it| (it.stream, it)));
+        self.before.iter().any(|old| {
+            now.get(&old.stream).is_some_and(|&head| head.position <= old.position && head != old)
+        })
+    }
 }
 
 impl SpotChecks {
     pub fn new(group: &Group) -> Self {
-        let (made, is_hastened, under_way, owed) = Default::default();
-        let (planned, settled_at) = (Self::plan(group), Instant::now());
-        Self { made, planned, is_hastened, under_way, owed, settled_at }
+        let (is_hastened, under_way, owed, second_source) = Default::default();
+        let planned = Self::plan(group);
+        Self { planned, is_hastened, under_way, owed, is_answered: true, second_source }
+    }
+
+    /// Whether the authority has answered since a check last went unanswered. Without that,
+    /// nothing shows that the tail is live, whatever its server says.
+    pub fn is_answered(&self) -> bool {
+        self.is_answered
     }
 
     /// Makes the next one at once.
     pub fn hasten(&mut self) {
         self.is_hastened = true;
+    }
+
+    /// The home says that an outage is over. If that cost a check, another follows soon: at a
+    /// random time, since all of the home's users hear it at once.
+    pub fn retry(&mut self, group: &Group) {
+        if !self.is_answered {
+            let (began, wait) = self.planned;
+            self.planned.1 = wait.min(began.elapsed() + group.client().jitter(GRACE));
+        }
     }
 
     fn plan(group: &Group) -> (Instant, Duration) {
@@ -73,47 +101,48 @@ impl SpotChecks {
     }
 
     fn begin(&mut self, group: &Group) {
-        if self.made.is_multiple_of(CHECKS_PER_SECOND_SOURCE) {
-            tokio::spawn(group.clone().ask_second_source());
-        }
-        (self.made, self.planned, self.is_hastened) = (self.made + 1, Self::plan(group), false);
-        let before = group.knowledge().heads.proven.values().map(|it| it.head).collect();
-        let (group, asked_at) = (group.clone(), Instant::now());
+        self.second_source.ask_if_due(group);
+        (self.planned, self.is_hastened) = (Self::plan(group), false);
+        let before = group.knowledge().heads.all().map(|it| it.head).collect();
+        let (check, outcome) = Shown::ask(group.clone(), before).remote_handle();
+        tokio::spawn(check);
         self.under_way.truncate(1);
-        self.under_way.push(Box::pin(async move {
-            let heads = group.exchange(&mut heads_query()).await.ok()?;
-            Some(Shown { heads, before, asked_at })
-        }));
+        self.under_way.push((Instant::now(), outcome));
     }
 
-    /// Waits for the next one to end. Returns `false` if the authority went back on a head that
-    /// was verified before, which a new snapshot will make the most of. Safe to cancel.
-    pub async fn next(&mut self, group: &Group) -> bool {
+    /// Waits for the next one to end or to be overdue. Safe to cancel.
+    pub async fn next(&mut self, group: &Group) -> Result<(), End> {
         if self.is_hastened {
             self.begin(group);
         }
-        let (shown, index) = loop {
+        let (outcome, index) = loop {
             let (due, is_any) = (self.until_due(), !self.under_way.is_empty());
-            let ended = async { select_all(&mut self.under_way).await };
+            let ended = async { select_all(self.under_way.iter_mut().map(|it| &mut it.1)).await };
             tokio::select! {
                 biased;
-                (shown, index, _) = ended, if is_any => break (shown, index),
+                (outcome, index, _) = ended, if is_any => break (outcome, index),
                 () = due => {}
             }
             self.begin(group);
+            // Under a long time limit, a check that is held up would never fail.
+            if self.under_way[0].0.elapsed() > GRACE && std::mem::take(&mut self.is_answered) {
+                return Ok(());
+            }
         };
-        drop(self.under_way.remove(index));
-        let Some(Shown { heads, before, asked_at }) = shown else { return true };
-        let contradicts = |head: &Head| {
-            let old = before.binary_search_by_key(&head.stream, |old| old.stream);
-            old.is_ok_and(|at| head.position <= before[at].position && *head != before[at])
-        };
-        let is_consistent = !heads.iter().any(contradicts);
-        // What an earlier check showed stays due when it was.
-        if asked_at >= self.settled_at {
-            self.owed.get_or_insert((heads, Instant::now() + GRACE));
+        self.under_way.drain(..=index);
+        match outcome {
+            // A new snapshot will make the most of it.
+            Ok(shown) if shown.goes_back() => return Err(End::Renew),
+            Ok(shown) => {
+                self.is_answered = true;
+                // What an earlier check showed stays due when it was.
+                self.owed.get_or_insert((shown.statement, Instant::now() + GRACE));
+            }
+            Err(error) if error.is_passing() => self.is_answered = false,
+            Err(error @ Error::Forked(_)) => return Err(End::Final(error)),
+            Err(_) => return Err(End::Renew),
         }
-        is_consistent
+        Ok(())
     }
 
     /// Notes that the application was not reading for `away`.
@@ -121,52 +150,15 @@ impl SpotChecks {
         self.owed.iter_mut().for_each(|(_, due)| *due += away);
     }
 
-    /// A new snapshot has overtaken what was owed.
+    /// A new snapshot has overtaken every check so far, which may list other streams than it does.
     pub fn settle(&mut self) {
-        (self.owed, self.settled_at) = (None, Instant::now());
+        (self.owed, self.is_answered) = (None, true);
+        self.under_way.clear();
     }
 
-    /// If the tail still owes anything, until when. It is `following` some streams up to some
-    /// heads, and began with the streams that it `had`.
-    pub fn behind(
-        &mut self,
-        following: impl ExactSizeIterator<Item = Head>,
-        had: impl Fn(StreamId) -> bool,
-    ) -> Option<Instant> {
-        let (owed, due) = self.owed.as_ref()?;
-        let reached = BTreeMap::from_iter(following.map(|it| (it.stream, it.position)));
-        // A stream that the tail had and no longer follows has ended with the reader's removal.
-        let is_met = |head: &Head| {
-            reached.get(&head.stream).map_or(had(head.stream), |at| *at >= head.position)
-        };
-        let still_in = owed.iter().filter(|head| reached.contains_key(&head.stream)).count();
-        if still_in < reached.len() || !owed.iter().all(is_met) {
-            return Some(*due);
-        }
-        self.owed = None;
-        None
-    }
-}
-
-impl Group {
-    /// Asks one server other than the user's home for the chain. The server that answers the user
-    /// may be a former authority, which would never tell of its successor. A session does this by
-    /// itself. Run it beside other calls, which then move on to any later tenure that it finds.
-    pub async fn ask_second_source(self) {
-        let client = self.client();
-        let mut links =
-            Vec::from_iter(self.knowledge().directory.sources().map(|it| client.link(it)));
-        links.retain(|link| !is_home(&self, link));
-        // The authority is spared if another source is known.
-        let authority = self.chain().map(|chain| chain.current().server);
-        if links.iter().any(|link| Some(link.server()) != authority) {
-            links.retain(|link| Some(link.server()) != authority);
-        }
-        let Some(link) = links.get(client.random().below(links.len() as u64) as usize) else {
-            return;
-        };
-        if let Ok(Ok(part)) = tokio::time::timeout(GRACE, self.ask_chain(link)).await {
-            let _ = self.learn(&part, link);
-        }
+    /// If `tail` still owes anything, until when.
+    pub fn behind(&mut self, tail: &Tail) -> Option<Instant> {
+        self.owed.take_if(|(shown, _)| tail.has_reached(shown));
+        self.owed.as_ref().map(|(_, due)| *due)
     }
 }

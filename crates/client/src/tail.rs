@@ -13,7 +13,7 @@ use guildhall_protocol::limits::{IDLE_STATUS_PERIOD, STATUS_PERIOD};
 use guildhall_protocol::verify::{
     Commit, Follower, Lie, SignedFrame, VerifiedSnapshot, VerifiedStream, Verifier,
 };
-use guildhall_protocol::{Frame, Head, Status, StreamId, TailMode};
+use guildhall_protocol::{Frame, Head, Statement, Status, StreamId, TailMode};
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::heads::SignedHead;
@@ -34,6 +34,8 @@ fn decode_received(received: Received) -> Result<Frame, End> {
 pub(crate) struct Tail {
     pub connection: Connection,
     streams: BTreeMap<StreamId, Follower>,
+    /// The streams that ended with the reader's removal, each with its position.
+    removals: BTreeMap<StreamId, u64>,
     /// Frames that have been taken in, and what came after them if it was no tail frame.
     signed: VecDeque<Result<SignedFrame, Lie>>,
     after: Option<Result<Frame, End>>,
@@ -49,6 +51,8 @@ pub(crate) enum News {
     Chain,
     Status(Status),
     Offers,
+    /// Not from the tail: one of its spot checks has ended, or is overdue.
+    Checked,
 }
 
 /// Why a tail is over.
@@ -72,21 +76,30 @@ impl Tail {
         let follower = |stream: &VerifiedStream| (stream.id(), Follower::new(stream, mode));
         let (streams, watch) =
             (snapshot.streams().iter().map(follower).collect(), sleep(STATUS_PERIOD));
-        let (signed, after, period) = (VecDeque::new(), None, STATUS_PERIOD);
-        Self { connection, streams, signed, after, period, watch: Box::pin(watch) }
+        let ((removals, signed, after), period) = (Default::default(), STATUS_PERIOD);
+        Self { connection, streams, removals, signed, after, period, watch: Box::pin(watch) }
     }
 
     pub fn follower(&self, stream: StreamId) -> Option<&Follower> {
         self.streams.get(&stream)
     }
 
-    /// How far each stream has been verified.
-    pub fn heads(&self) -> impl ExactSizeIterator<Item = Head> {
-        self.streams.values().map(Follower::head)
+    /// Whether it has brought all that a spot check has `shown`, and follows nothing else.
+    pub fn has_reached(&self, shown: &Statement) -> bool {
+        let is_met = |head: &Head| match self.streams.get(&head.stream).map(Follower::tip) {
+            // A former authority can sign any number of commits, but none of its successor's.
+            Some(tip) => tip.size() > head.position && tip.tenure() >= shown.tenure,
+            // A head beyond the removal means that the reader has come back.
+            None => self.removals.get(&head.stream).is_some_and(|&at| head.position < at),
+        };
+        let still_in = shown.heads.iter().filter(|head| self.streams.contains_key(&head.stream));
+        still_in.count() >= self.streams.len() && shown.heads.iter().all(is_met)
     }
 
-    pub fn unfollow(&mut self, stream: StreamId) {
-        self.streams.remove(&stream);
+    /// Ends a stream at the commit that removed the reader.
+    pub fn unfollow(&mut self, removal: Head) {
+        self.streams.remove(&removal.stream);
+        self.removals.insert(removal.stream, removal.position);
     }
 
     /// Waits for the next news. Safe to cancel.

@@ -79,7 +79,9 @@ impl From<Error> for Failure {
         match error {
             Error::Unreachable { .. } | Error::Busy { .. } => failure(Kind::Unreachable),
             Error::InviteInvalid => failure(Kind::InviteNotValid),
-            Error::Lied { .. } | Error::AuditFailed { .. } => failure(Kind::ServerLied),
+            Error::Lied { .. } | Error::Disputed { .. } | Error::AuditFailed { .. } => {
+                failure(Kind::ServerLied)
+            }
             Error::Forked(evidence) => {
                 Self { evidence: Some(evidence), ..failure(Kind::ServerLied) }
             }

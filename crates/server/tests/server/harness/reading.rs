@@ -4,7 +4,7 @@ use guildhall_client::{Direction, Event, Group, Session};
 use guildhall_protocol::verify::Commit;
 use guildhall_protocol::{CommitId, Content, StreamId};
 
-use super::{seconds, timeout};
+use super::{Duration, seconds, timeout};
 
 /// Events up to and including the first that is `last`.
 pub async fn until(session: &mut Session, last: impl Fn(&Event) -> bool) -> Vec<Event> {
@@ -27,6 +27,18 @@ pub async fn reach(session: &mut Session, stream: StreamId, position: u64) -> Ve
         _ => false,
     };
     until(session, there).await
+}
+
+/// The events of a whole `spell`.
+pub async fn read_for(session: &mut Session, spell: Duration) -> Vec<Event> {
+    let mut events = Vec::new();
+    let reading = async {
+        while let Some(event) = session.next().await.unwrap() {
+            events.push(event);
+        }
+    };
+    assert!(timeout(spell, reading).await.is_err(), "the session goes on");
+    events
 }
 
 pub fn delivered(events: &[Event], of: StreamId) -> Vec<Commit> {

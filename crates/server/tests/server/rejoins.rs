@@ -1,0 +1,45 @@
+//! A member who left and came back is told so once, and gets each commit once.
+
+use guildhall_client::{Event, Options, View};
+use guildhall_protocol::{Policy, Setting, TailMode};
+
+use crate::harness::*;
+
+#[test]
+fn a_floor_between_the_two_positions_of_a_cursor_repeats_nothing() {
+    use TailMode::{Full, Heads, Messages};
+    for modes in [[Messages, Full], [Full, Messages], [Heads, Full]] {
+        run(async {
+            let scene = Scene::new(Policy::SinceJoin).await;
+            let (user, id) = (scene.member().await, scene.stream);
+            let view = |mode| View { tail: Some(mode), ..View::default() };
+            let mut session = user.group.resume(&view(Messages)).await.unwrap();
+            catch_up(&mut session).await;
+            scene.member().await;
+            let floor =
+                scene.owner.set(id, Setting::History(Policy::Full)).await.unwrap().position();
+            let one = scene.say("one").await;
+            let mut events = reach(&mut session, id, one).await;
+            drop(session);
+            let cursor = user.group.cursor(id).unwrap();
+            assert!(cursor.commits < floor && floor < cursor.messages);
+
+            let other = scene.device(&user.key, Options::default());
+            other.group.leave(id).await.unwrap();
+            let two = scene.say("two").await;
+            scene.join(&other).await;
+            for mode in modes {
+                let group = user.group.client().restore(user.group.state());
+                let later = catch_up(&mut group.resume(&view(mode)).await.unwrap()).await;
+                user.group.restore_cursor(id, group.cursor(id).unwrap());
+                events.extend(later);
+            }
+            let count = |is_it: fn(&Event) -> bool| events.iter().filter(|it| is_it(it)).count();
+            let removed = count(|event| matches!(event, Event::StreamRemoved(_)));
+            let added = count(|event| matches!(event, Event::StreamAdded(_)));
+            let mut got = positions(&delivered(&events, id));
+            got.sort();
+            assert_eq!((removed, added, got), (1, 1, span(floor..=two + 1)), "{modes:?}");
+        });
+    }
+}

@@ -1,0 +1,186 @@
+//! Whom a member blames, and what they give up, when two tenures tell different histories.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use guildhall_client::{Error, Options, View};
+use guildhall_protocol::verify::{Commit, Lie};
+use guildhall_protocol::{
+    Class, Entry, Frame, Hash, HeadProof, Inclusion, Opening, Operation, Policy, Problem, Slot,
+    Slots, Span, Statement, Tip, Verdict, decode, tree,
+};
+
+use crate::harness::*;
+
+/// Has `second`, the authority of tenure 1, serve the group-wide stream with the slots that
+/// `change` gives, under a tree rebuilt for them. The seal's entry stays the source's own.
+async fn rebuild(scene: &Scene, second: &Site, change: impl Fn(&Commit) -> Option<Slot>) {
+    let (group, id, key) = (scene.owner.id(), scene.stream, scene.tenure_key(second, 1));
+    let (mut tip, mut seal, mut last) = (Tip::start(group, id, 0), 0, None);
+    let (mut openings, mut slots, mut ids) = (Vec::new(), Vec::new(), Vec::<Hash>::new());
+    for commit in history(&scene.owner, id).await {
+        let slot = change(&commit).unwrap_or_else(|| commit.slot().clone());
+        if commit.header().class == Class::Seal {
+            let opening = Opening { previous: commit.header().previous, ..tip.opening() };
+            (tip, seal) = (Tip::open(group, id, &opening).unwrap(), commit.position());
+        }
+        openings.push(tip.opening());
+        last = Some(tip.append(&slot).unwrap().0);
+        ids.push(tip.previous().into());
+        slots.push(slot);
+    }
+    let (header, roots, size) = (last.unwrap(), *tip.roots(), ids.len() as u64);
+    let rewrite = Arc::new(move |frame: Bytes, known: Option<u64>| {
+        let Ok(Frame::Snapshot { statement, mut streams }) = decode(&frame[4..]) else {
+            return frame;
+        };
+        let subtree =
+            |node: tree::Node| tree::subtree(&ids[node.start as usize..node.end() as usize]);
+        let closing = |end| tree::closing(end, size).map(subtree).collect();
+        let span = |old: &Span| {
+            let (start, end) = (old.opening.position, old.opening.position + old.slots.count());
+            // A page may stop short, so none crosses the seal.
+            let end = if start < seal { end.min(seal) } else { end };
+            let slots = Slots::from_iter(&slots[start as usize..end as usize]);
+            Span { opening: openings[start as usize].clone(), slots, closing: closing(end) }
+        };
+        let (part, peaks) = (&mut streams[0], |at: u64| openings[at as usize].peaks.clone());
+        part.head = Some(HeadProof { header, peaks: peaks(size - 1), roots });
+        part.seal = part.seal.as_ref().map(span);
+        part.known = known.map(|at| Inclusion { peaks: peaks(at), closing: closing(at + 1) });
+        part.page.iter_mut().for_each(|page| page.span = span(&page.span));
+        let (heads, verdicts) = (vec![header.head()], Vec::from_iter(Verdict::on_pages(&streams)));
+        let statement = key.sign(Statement { heads, verdicts, ..statement.value });
+        Frame::Snapshot { statement, streams }.to_bytes()
+    });
+    second.alter(move |called, response| {
+        let known = match called.operation() {
+            Some(Operation::Read(want)) => want.known,
+            Some(Operation::Open(open)) => open.wants.first().and_then(|want| want.known),
+            _ => None,
+        };
+        let rewrite = rewrite.clone();
+        response.map(move |frame| rewrite(frame, known)).boxed()
+    });
+}
+
+/// Hands the group on. The first server then acts as if it had not.
+async fn pretend(scene: &Scene, second: &Site) {
+    scene.first.settle().await;
+    let before = scene.first.back_up();
+    scene.owner.hand_off(&second.hint()).await.unwrap();
+    sleep(seconds(600)).await;
+    scene.first.restore(&before).await;
+}
+
+#[test]
+fn an_authority_that_swaps_a_saved_commit_from_before_its_tenure_is_the_one_blamed() {
+    for (later, is_read) in [(0, false), (0, true), (1, false), (5, false), (5, true)] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (member, puppet, id) = (scene.member().await, scene.member().await, scene.stream);
+            let saved = member.group.send_text(id, "SAVED").await.unwrap().position();
+            if is_read {
+                member.group.snapshot().await.unwrap();
+            }
+            scene.chatter(later).await;
+            let second = scene.hand_off("second").await;
+            scene.chatter(3).await;
+            let swap = |commit: &Commit| {
+                let (time, group) = (commit.slot().time(), scene.owner.id());
+                let entry = Entry::sign(&puppet.key, group, id, [9; 16], time, text("OTHER"));
+                (commit.position() == saved).then_some(Slot::Full { time, entry, changes: vec![] })
+            };
+            rebuild(&scene, &second, swap).await;
+            for _ in 0..2 {
+                let lied = Error::Lied { server: second.key(), lie: Lie::Fork };
+                assert_eq!(member.group.snapshot().await.err(), Some(lied));
+            }
+            assert_eq!(member.group.rewinds(), []);
+        });
+    }
+}
+
+#[test]
+fn an_authority_that_redates_the_seal_does_not_get_its_source_blamed() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (member, id) = (scene.user(), scene.stream);
+        let mut session = scene.join(&member).await;
+        let last = scene.say("last").await;
+        reach(&mut session, id, last).await;
+        sleep(seconds(5)).await;
+        let second = scene.hand_off("second").await;
+        reach(&mut session, id, last + 1).await;
+        drop(session);
+        scene.chatter(3).await;
+        let redate = |commit: &Commit| match commit.slot().clone() {
+            Slot::Full { time, entry, changes } if commit.header().class == Class::Seal => {
+                Some(Slot::Full { time: time - 1, entry, changes })
+            }
+            _ => None,
+        };
+        rebuild(&scene, &second, redate).await;
+        let disputed = Error::Disputed { stream: id, position: last + 1 };
+        assert_eq!(member.group.snapshot().await.err(), Some(disputed));
+    });
+}
+
+/// A member who holds a receipt that the first server gave after it had handed the group on.
+async fn duped() -> (Scene, Site, User) {
+    let scene = Scene::new(Policy::Full).await;
+    let (member, second) = (scene.member().await, scene.site("second").await);
+    pretend(&scene, &second).await;
+    member.group.send_text(scene.stream, "false receipt").await.unwrap();
+    scene.first.crash_all();
+    member.group.add_hint(second.hint());
+    scene.chatter(3).await;
+    (scene, second, member)
+}
+
+#[test]
+fn a_receipt_of_the_present_authority_outlives_a_former_ones_false_head() {
+    run(async {
+        let (scene, second, member) = duped().await;
+        second.settle().await;
+        let before = second.back_up();
+        let receipt = member.group.send_text(scene.stream, "SAVED").await.unwrap();
+        assert_eq!(receipt.header().tenure, 1);
+        second.restore(&before).await;
+        let other = scene.device(&key_of("owner"), Options::default());
+        other.group.add_hint(second.hint());
+        for _ in 0..3 {
+            other.group.send_text(scene.stream, "other").await.unwrap();
+        }
+        for guilty in [&scene.first, &second] {
+            let lied = Error::Lied { server: guilty.key(), lie: Lie::Fork };
+            assert_eq!(member.group.snapshot().await.err(), Some(lied));
+        }
+        // It has been shown its own receipt.
+        let stopped = Error::Stopped { server: second.key() };
+        assert_eq!(member.group.snapshot().await.err(), Some(stopped));
+    });
+}
+
+#[test]
+fn nobody_is_blamed_while_the_sealed_history_cannot_be_read() {
+    run(async {
+        let (scene, second, member) = duped().await;
+        let reads = AtomicU32::new(0);
+        second.alter(move |called, response| match called.operation() {
+            // The first is the check of the receipt.
+            Some(Operation::Read(_)) if reads.fetch_add(1, Ordering::Relaxed) > 0 => {
+                let busy = Frame::Problem(Problem::Busy { retry_after_ms: 500 });
+                stream::iter([busy.to_bytes()]).boxed()
+            }
+            _ => response,
+        });
+        assert!(member.group.snapshot().await.unwrap_err().is_passing());
+        second.alter(|_, response| response);
+        let lied = Error::Lied { server: scene.first.key(), lie: Lie::Fork };
+        assert_eq!(member.group.snapshot().await.err(), Some(lied));
+        member.group.resume(&View::default()).await.unwrap();
+    });
+}
