@@ -49,6 +49,8 @@ mod progress;
 mod query;
 mod question;
 mod receipts;
+#[cfg_attr(not(test), allow(dead_code, unused_imports))]
+mod router;
 mod search;
 mod second_source;
 mod session;

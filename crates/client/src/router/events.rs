@@ -1,0 +1,149 @@
+//! What the router is told, and what it decides.
+
+/// Milliseconds: a length of time, or a moment on the caller's own clock.
+pub(crate) type Ms = u64;
+/// Names a group or a request. The caller chooses it.
+pub(crate) type Id = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(test, derive(serde::Serialize))]
+pub(crate) enum Way {
+    Home,
+    Direct,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(test, derive(serde::Serialize))]
+pub(crate) enum Kind {
+    Plain,
+    /// Opens a tail again. Nobody is waiting for it, and a whole crowd may be doing the same.
+    Reopen,
+    /// Goes to the authority if that can be reached, because a home's copy may be old.
+    Direct,
+}
+
+/// Why a call brought no answer, or a tail ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(test, derive(serde::Serialize))]
+pub(crate) enum Failure {
+    /// The server asked for this much patience.
+    Busy(Ms),
+    /// The server runs, and cannot answer now. Or it ended the tail, or the connection broke.
+    Unavailable,
+    /// No replica took a connection.
+    Unreachable,
+    /// The server knows less of the chain than is needed.
+    Behind,
+    /// The home says that it alone cannot reach the authority.
+    CutOff,
+    /// The server's own no.
+    Declined,
+    /// It lied, held commits back, or is not the user's home.
+    Lied,
+    /// The authority went back on a head that it signed, which no other way would mend.
+    Disowned,
+}
+
+/// How a probe, a check or a call to a source ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(test, derive(serde::Serialize))]
+pub(crate) enum Outcome {
+    /// With a verified answer.
+    Answered,
+    /// The server runs, and had no answer in time.
+    Waiting,
+    Silent,
+    /// Any other way.
+    Failed,
+}
+
+/// News of one group. What names a request or a way that is no longer current is ignored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(test, derive(serde::Serialize))]
+pub(crate) enum Event {
+    /// Only time has passed.
+    Tick,
+    /// `is_located` says that a usable chain and an address of its last server are known.
+    Begin {
+        request: Id,
+        kind: Kind,
+        limit: Option<Ms>,
+        is_located: bool,
+    },
+    /// The server has given no sign of life for longer than a failover takes. The call goes on.
+    Silent {
+        request: Id,
+        way: Way,
+    },
+    /// It has given one, and so many more bytes of the reply.
+    Heard {
+        request: Id,
+        bytes: u64,
+    },
+    Failed {
+        request: Id,
+        way: Way,
+        failure: Failure,
+    },
+    /// Until its end, the request is now an open tail.
+    Answered {
+        request: Id,
+        way: Way,
+    },
+    /// The home has told a tail that it cannot reach the authority, or that it can again.
+    Upstream {
+        request: Id,
+        is_down: bool,
+    },
+    End {
+        request: Id,
+    },
+    /// The home asks for the authority's signature over a nonce.
+    Challenged,
+    /// The group has a new authority, or the authority new addresses.
+    Moved {
+        is_located: bool,
+    },
+    /// There is a new source.
+    Hinted,
+    Probed {
+        outcome: Outcome,
+    },
+    Searched {
+        outcome: Outcome,
+        is_last: bool,
+    },
+    Checked {
+        outcome: Outcome,
+    },
+    /// The user has mended what the home refused them for.
+    Mended,
+    /// The group is no longer used.
+    Forget,
+}
+
+/// What to do for one group. A probe and a search are its errands, and it has one at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(test, derive(serde::Serialize))]
+pub(crate) enum Decision {
+    /// Drop the request's call, if it has one, and make this one.
+    Send { request: Id, way: Way },
+    /// Drop the request's call. A later decision says what comes next.
+    Recall { request: Id },
+    /// End the request with what has gone wrong.
+    Fail { request: Id },
+    /// End the tail, and open it again.
+    Reopen { request: Id },
+    /// Ask one replica of the authority for its signed time.
+    Probe { limit: Ms },
+    /// Ask the source at this index for the chain, and close the connection.
+    Search { source: u32, limit: Ms },
+    /// Drop the errand, and do not report it.
+    Cancel,
+    /// Ask for the signed time through one replica of the home, which sends its chain first.
+    Check { limit: Ms },
+    /// Fetch the signature that the home asked for from one replica, and close the connection.
+    Vouch,
+    /// Close the connections of that way.
+    Close { way: Way },
+}

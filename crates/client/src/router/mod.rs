@@ -1,0 +1,221 @@
+//! Which way each request and tail goes, and when. There is no I/O and no clock here.
+//!
+//! `docs/protocol.md` has the rule, and `vectors/routes.json` holds both libraries to it. Whatever
+//! one client does in trouble, all the users of a home do at once.
+
+mod events;
+mod request;
+mod route;
+mod step;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+pub(crate) use events::{Decision, Event, Failure, Id, Kind, Ms, Outcome, Way};
+use request::{Request, State};
+use route::{Detour, Errand, Route};
+use step::*;
+
+/// One client's routing, for all its groups.
+pub(crate) struct Router {
+    has_home: bool,
+    outage_limit: Ms,
+    routes: BTreeMap<Id, Route>,
+    /// The home is silent or takes no calls, which is so for every group.
+    away: Option<Detour>,
+    /// The group that the one check of the home is under way for.
+    checking: Option<Id>,
+    /// The earliest next check for a request's sake, and the next in any case.
+    check_due: (Ms, Ms),
+}
+
+impl Router {
+    pub fn new(has_home: bool, outage_limit: Ms) -> Self {
+        let (routes, away, checking, check_due) = Default::default();
+        Self { has_home, outage_limit, routes, away, checking, check_due }
+    }
+
+    /// Takes an event of `group`, with a time that never falls and a uniform random number.
+    /// Returns what to do for which group, and when to come back with [`Event::Tick`].
+    pub fn handle(
+        &mut self,
+        (now, random): (Ms, u16),
+        group: Id,
+        event: Event,
+    ) -> (Vec<(Id, Decision)>, Option<Ms>) {
+        let mut step = Step { now, random, group, decisions: Vec::new(), wake: None };
+        let was_at_home = !self.routes.values().any(|route| self.is_away(route));
+        self.take(&mut step, event);
+        if was_at_home {
+            self.check_due = (now + CHECK_GAP, step.after(REST));
+        }
+        // Only what is still waited for after the event may wake the router.
+        step.wake = None;
+        self.settle(&mut step);
+        (step.decisions, step.wake)
+    }
+
+    fn is_away(&self, route: &Route) -> bool {
+        self.away.or(route.detour).is_some()
+    }
+
+    fn take(&mut self, step: &mut Step, event: Event) {
+        if let Event::Begin { request, kind, limit, is_located } = event {
+            return self.begin(step, request, kind, limit, is_located);
+        }
+        let Some(route) = self.routes.get_mut(&step.group) else { return };
+        let is_on = |route: &Route, id, way| {
+            let request = route.requests.get(&id);
+            request.is_some_and(|it| it.way == way && !matches!(it.state, State::Due(_)))
+        };
+        match event {
+            Event::Silent { request, way } if is_on(route, request, way) => {
+                let at = if way == Way::Home { step.after((0, SPREAD)) } else { step.now };
+                route.requests.entry(request).and_modify(|it| _ = it.silent_at.get_or_insert(at));
+            }
+            Event::Heard { request, bytes } => {
+                let Some(request) = route.requests.get_mut(&request) else { return };
+                request.silent_at = None;
+                request.is_lost &= request.state != State::Sent;
+                request.earn(bytes / BYTES_PER_MS);
+            }
+            Event::Failed { request, way, failure } if is_on(route, request, way) => {
+                route.fail(step, request, failure);
+                if (way, failure) == (Way::Home, Failure::Unreachable) {
+                    self.leave(step, true);
+                }
+            }
+            Event::Answered { request, way } => {
+                let Some(request) = route.requests.get_mut(&request) else { return };
+                (request.way, request.state) = (way, State::Open(step.now));
+                (request.held_at, request.silent_at, request.is_lost) = (None, None, false);
+                route.failures = 0;
+                if way == Way::Home {
+                    (route.probes, route.probe_due, route.vouched.0) = (0, (0, 0), 0);
+                } else {
+                    // The connection is there, so the others need not wait their turn.
+                    route.detour.iter_mut().chain(&mut self.away).for_each(|it| it.crowd = None);
+                }
+                if !route.requests.values().any(|request| request.is_lost) {
+                    route.restart_search(step);
+                }
+            }
+            Event::Upstream { request, is_down } => {
+                let Some(request) = route.requests.get_mut(&request) else { return };
+                request.held_at = is_down.then(|| request.held_at.unwrap_or(step.after(PROBE_GAP)));
+            }
+            Event::End { request } => _ = route.requests.remove(&request),
+            Event::Challenged if route.is_located && step.now >= route.vouched.1 => {
+                route.vouched = (route.vouched.0 + 1, step.now + vouch_gap(route.vouched.0));
+                step.decide(Decision::Vouch);
+            }
+            Event::Moved { is_located } => route.relocate(step, is_located),
+            Event::Hinted => route.restart_search(step),
+            Event::Probed { outcome } if route.errand == Some(Errand::Probe) => {
+                route.errand = None;
+                match (outcome, route.doubts(step)) {
+                    (Outcome::Answered, (true, _)) => self.leave(step, false),
+                    (Outcome::Answered, _) => route.detour = Some(Detour::new(step, REST, false)),
+                    _ => route.probe_failed(step),
+                }
+            }
+            Event::Searched { outcome, is_last } if route.errand == Some(Errand::Search) => {
+                route.errand = None;
+                route.searched(step, outcome, is_last);
+            }
+            Event::Checked { outcome } if self.checking == Some(step.group) => {
+                (self.checking, self.check_due) = (None, (step.now + CHECK_GAP, step.after(REST)));
+                route.home_may_help = matches!(outcome, Outcome::Waiting | Outcome::Silent);
+                let is_over = |it: &mut Detour| route.is_stuck || step.now >= it.until;
+                match outcome {
+                    Outcome::Answered => {
+                        _ = (self.away.take_if(is_over), route.detour.take_if(is_over))
+                    }
+                    // An outage of the authority is waited out at the home.
+                    Outcome::Waiting => _ = self.away.take_if(|_| route.is_stuck),
+                    _ if self.away.is_some() => step.decide(Decision::Close { way: Way::Home }),
+                    _ => {}
+                }
+            }
+            Event::Mended => route.detour = None,
+            Event::Forget => {
+                route.requests.clear();
+                route.run_errands(step);
+                if self.has_home {
+                    route.hang_up(step);
+                }
+                self.routes.remove(&step.group);
+                self.checking.take_if(|group| *group == step.group);
+            }
+            _ => {}
+        }
+    }
+
+    fn begin(&mut self, step: &Step, id: Id, kind: Kind, limit: Option<Ms>, is_located: bool) {
+        // With nothing under way the home was not checked, so it gets the benefit of the doubt.
+        let has_lapsed = |detour: &mut Detour| kind != Kind::Reopen && step.now >= detour.until;
+        if self.routes.values().all(|route| route.requests.is_empty()) {
+            self.away.take_if(has_lapsed);
+        }
+        let route = self.routes.entry(step.group).or_default();
+        if route.requests.is_empty() {
+            route.detour.take_if(has_lapsed);
+        }
+        let due = match (kind, route.streak.0.saturating_sub(STREAK_FREE)) {
+            (Kind::Reopen, over @ 1..) => step.after_backoff(over, PAUSE_MAX),
+            _ => step.now,
+        };
+        let is_at_home = self.has_home && self.away.or(route.detour).is_none();
+        let way = if is_at_home && kind != Kind::Direct { Way::Home } else { Way::Direct };
+        route.requests.insert(id, Request::new(step, kind, limit, way, due));
+        route.is_located = is_located;
+        // The server that is called may be a former authority, and the home may know.
+        route.wants_check |= kind != Kind::Reopen;
+    }
+
+    /// Takes the whole client away from its home.
+    fn leave(&mut self, step: &mut Step, is_crowd: bool) {
+        self.away = Some(Detour::new(step, REST, is_crowd));
+        step.decide(Decision::Close { way: Way::Home });
+    }
+
+    /// Decides all that follows from the state and the time.
+    fn settle(&mut self, step: &mut Step) {
+        for (&group, route) in &mut self.routes {
+            step.group = group;
+            route.send(step, self.has_home, self.away);
+            route.run_errands(step);
+            let is_away = self.away.or(route.detour).is_some();
+            route.wants_check &= is_away;
+            let awaits_home = route.wants_check || self.checking == Some(group);
+            if !(awaits_home || is_away && route.home_may_help) {
+                route.give_up(step, self.outage_limit);
+            }
+            if self.has_home && !is_away {
+                route.hang_up(step);
+            }
+        }
+        if self.checking.is_none() {
+            self.check(step);
+        }
+    }
+
+    /// One check at a time watches for the home's return. The groups take turns.
+    fn check(&mut self, step: &mut Step) {
+        let is_checked = |route: &Route| {
+            self.away.or(route.detour).is_some()
+                && (route.wants_check || !route.requests.is_empty())
+        };
+        let routes = self.routes.iter_mut().filter(|(_, route)| is_checked(route));
+        let Some((&group, route)) = routes.min_by_key(|(_, it)| (!it.wants_check, it.checked_at))
+        else {
+            return;
+        };
+        if step.has_come(if route.wants_check { self.check_due.0 } else { self.check_due.1 }) {
+            (route.wants_check, route.checked_at) = (false, step.now);
+            (self.checking, step.group) = (Some(group), group);
+            step.decide(Decision::Check { limit: errand_limit(route.search.rounds) });
+        }
+    }
+}

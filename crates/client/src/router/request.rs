@@ -1,0 +1,92 @@
+//! One request or tail, as the router sees it.
+
+use super::events::{Kind, Ms, Way};
+use super::step::{HOLD_MAX, PAUSE_MAX, Step};
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum State {
+    /// It may be sent from this moment on.
+    Due(Ms),
+    Sent,
+    /// A tail, since this moment.
+    Open(Ms),
+}
+
+pub(super) struct Request {
+    pub kind: Kind,
+    pub way: Way,
+    pub state: State,
+    limit: Option<Ms>,
+    began: Ms,
+    /// Time that its replies' bytes have added to the limit.
+    earned: Ms,
+    /// From then on its way is doubted, whatever signs of life it gives, since a liar can give any.
+    pub held_at: Option<Ms>,
+    /// The server is silent, and from then on that is acted on.
+    pub silent_at: Option<Ms>,
+    /// The authority was not found where it was sought.
+    pub is_lost: bool,
+    /// Ways that have refused it for good.
+    pub barred: Vec<Way>,
+    /// Until then, some server had shown that it might answer.
+    pub hope: Ms,
+    /// How often it has been told `Busy`.
+    pub refusals: u32,
+}
+
+impl Request {
+    pub fn new(step: &Step, kind: Kind, limit: Option<Ms>, way: Way, due: Ms) -> Self {
+        let mut request = Self {
+            kind,
+            way,
+            state: State::Due(due),
+            limit,
+            began: step.now,
+            earned: 0,
+            held_at: None,
+            silent_at: None,
+            is_lost: false,
+            barred: Vec::new(),
+            hope: due,
+            refusals: 0,
+        };
+        request.turn(step, way, due);
+        request
+    }
+
+    pub fn deadline(&self) -> Option<Ms> {
+        self.limit.filter(|_| !self.is_open()).map(|limit| self.began + limit + self.earned)
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.state, State::Open(_))
+    }
+
+    /// A request gets a few tries within its time limit, however long the outage.
+    pub fn pause_max(&self) -> Ms {
+        self.limit.map_or(PAUSE_MAX, |limit| PAUSE_MAX.min(limit / 2))
+    }
+
+    /// Starts afresh on `way`, which gets 60 to 85% of the time that is left.
+    pub fn turn(&mut self, step: &Step, way: Way, due: Ms) {
+        (self.way, self.state, self.hope) = (way, State::Due(due), due);
+        (self.silent_at, self.is_lost) = (None, false);
+        let left = self.deadline().map(|deadline| deadline.saturating_sub(step.now).min(HOLD_MAX));
+        self.held_at = left.map(|left| step.after((left * 60 / 100, left * 85 / 100)));
+    }
+
+    /// At most doubles the limit, so that a liar cannot buy time without end.
+    pub fn earn(&mut self, time: Ms) {
+        let time = time.min(self.limit.unwrap_or(0) - self.earned);
+        self.earned += time;
+        self.held_at = self.held_at.map(|at| at + time);
+    }
+
+    pub fn is_silent(&self, step: &mut Step) -> bool {
+        self.silent_at.is_some_and(|at| step.has_come(at))
+    }
+
+    pub fn is_held(&self, step: &mut Step) -> bool {
+        self.held_at.is_some_and(|at| step.has_come(at))
+    }
+}

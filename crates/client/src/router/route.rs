@@ -1,0 +1,292 @@
+//! One group's requests and tails, and the errands that find a way for them.
+
+use std::collections::BTreeMap;
+
+use super::events::{Decision, Failure, Id, Kind, Ms, Outcome, Way};
+use super::request::{Request, State};
+use super::step::*;
+
+/// A time away from the home.
+#[derive(Clone, Copy)]
+pub(super) struct Detour {
+    /// The home is not gone back to sooner, unless the authority cannot be reached without it.
+    pub until: Ms,
+    /// When it began and a random number, for as long as the user must wait their turn in a crowd.
+    pub crowd: Option<(Ms, u16)>,
+}
+
+impl Detour {
+    pub fn new(step: &Step, rest: Span, is_crowd: bool) -> Self {
+        Self { until: step.after(rest), crowd: is_crowd.then_some((step.now, step.random)) }
+    }
+
+    fn turn_of(&self, kind: Kind) -> Ms {
+        let spread = if kind == Kind::Reopen { TAIL_SPREAD } else { SPREAD };
+        self.crowd.map_or(0, |(began, random)| began + share(spread, random))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Errand {
+    Probe,
+    Search,
+}
+
+/// Going through the sources, one at a time.
+#[derive(Default)]
+pub(super) struct Search {
+    source: u32,
+    pub rounds: u32,
+    due: Ms,
+    /// Whether a source of the latest round may answer later.
+    has_hope: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Route {
+    pub requests: BTreeMap<Id, Request>,
+    pub is_located: bool,
+    /// For this group alone.
+    pub detour: Option<Detour>,
+    /// Calls that have failed since one was answered. All requests share the count, or in a long
+    /// outage each new one would begin with quick tries again.
+    pub failures: u32,
+    /// How many tails in a row were brief, and when the first of them ended.
+    pub streak: (u32, Ms),
+    pub errand: Option<Errand>,
+    pub search: Search,
+    /// Probes that have failed in a row.
+    pub probes: u32,
+    /// The earliest next probe for a silent home, and for one that says to wait.
+    pub probe_due: (Ms, Ms),
+    /// Signatures fetched for the home, and the earliest next.
+    pub vouched: (u32, Ms),
+    pub wants_check: bool,
+    pub checked_at: Ms,
+    /// Whether the last check left hope that the home will answer.
+    pub home_may_help: bool,
+    /// A request has no way but direct, and is not getting through.
+    pub is_stuck: bool,
+    is_connected: bool,
+}
+
+impl Route {
+    pub fn fail(&mut self, step: &Step, id: Id, failure: Failure) {
+        let Some(request) = self.requests.get_mut(&id) else { return };
+        let (way, opened) = (request.way, request.state);
+        let mut due = step.now;
+        match failure {
+            Failure::Busy(asked) => {
+                request.refusals += 1;
+                due = step.after_backoff(request.refusals, request.pause_max());
+                due += asked.min(PAUSE_MAX);
+            }
+            Failure::Unavailable | Failure::Unreachable | Failure::Behind | Failure::CutOff => {
+                self.failures += 1;
+                due = step.after_backoff(self.failures, request.pause_max());
+            }
+            Failure::Declined | Failure::Lied => request.barred.push(way),
+            Failure::Disowned => request.barred.extend([Way::Home, Way::Direct]),
+        }
+        (request.state, request.silent_at) = (State::Due(due), None);
+        if matches!(failure, Failure::Busy(_) | Failure::Unavailable) {
+            request.hope = due;
+        } else if way == Way::Direct {
+            request.is_lost = true;
+        }
+        let mut rest = match failure {
+            Failure::Behind | Failure::CutOff | Failure::Declined => Some(REST),
+            Failure::Lied => Some(LONG_REST),
+            _ => None,
+        };
+        if let State::Open(since) = opened {
+            self.requests.remove(&id);
+            let (count, began) = self.streak;
+            let goes_on = count > 0 && step.now < since + BRIEF;
+            self.streak = if goes_on { (count + 1, began) } else { (1, step.now) };
+            if goes_on && count >= STREAK_FREE && step.now > began + STREAK_MAX {
+                rest = rest.or(Some(REST));
+            }
+        }
+        if let (Way::Home, Some(rest)) = (way, rest) {
+            self.detour = Some(Detour::new(step, rest, failure == Failure::CutOff));
+        }
+    }
+
+    pub fn relocate(&mut self, step: &mut Step, is_located: bool) {
+        // What the home itself has said is no news to it, and no reason to doubt it sooner.
+        let is_found = self.errand == Some(Errand::Search);
+        for (&id, request) in self.requests.iter_mut().filter(|(_, it)| !it.is_open()) {
+            request.barred.retain(|way| *way != Way::Direct);
+            if request.way == Way::Direct {
+                if request.state == State::Sent && !is_located {
+                    step.decide(Decision::Recall { request: id });
+                }
+                request.turn(step, Way::Direct, step.now);
+            } else if std::mem::take(&mut request.is_lost) && request.silent_at.is_none() {
+                request.state = State::Due(step.now);
+            }
+        }
+        if is_found {
+            (self.probes, self.probe_due) = (0, (0, 0));
+        }
+        (self.is_located, self.failures) = (is_located, 0);
+        self.restart_search(step);
+    }
+
+    pub fn restart_search(&mut self, step: &mut Step) {
+        if self.errand.take_if(|errand| *errand == Errand::Search).is_some() {
+            step.decide(Decision::Cancel);
+        }
+        self.search = Search::default();
+    }
+
+    /// The authority cannot be reached from here either, so it may be somewhere else by now.
+    pub fn probe_failed(&mut self, step: &mut Step) {
+        self.probes += 1;
+        self.probe_due = (step.after_backoff(self.probes, PAUSE_MAX), step.after(PROBE_GAP));
+        for request in self.requests.values_mut().filter(|it| !it.is_open()) {
+            request.is_lost |= request.is_silent(step) || request.is_held(step);
+        }
+    }
+
+    pub fn searched(&mut self, step: &Step, outcome: Outcome, is_last: bool) {
+        let search = &mut self.search;
+        search.has_hope |= matches!(outcome, Outcome::Waiting | Outcome::Silent);
+        search.source += 1;
+        if !is_last {
+            return;
+        }
+        search.due = match self.is_located {
+            true => step.after(round_gap(search.rounds)),
+            false => step.after_backoff(search.rounds + 1, PAUSE_MAX),
+        };
+        (search.source, search.rounds) = (0, search.rounds + 1);
+        for request in self.requests.values_mut() {
+            request.is_lost &= request.way == Way::Direct;
+            if request.kind == Kind::Direct && !self.is_located {
+                request.kind = Kind::Plain;
+            }
+        }
+    }
+
+    /// Whether the home is silent, and whether it has held a request or a tail for too long.
+    pub fn doubts(&self, step: &mut Step) -> (bool, bool) {
+        let at_home = self.requests.values().filter(|request| request.way == Way::Home);
+        at_home.fold((false, false), |(is_silent, is_held), request| {
+            (is_silent | request.is_silent(step), is_held | request.is_held(step))
+        })
+    }
+
+    /// Sends each request that is due the way that it should go now. `away` is the whole client's.
+    pub fn send(&mut self, step: &mut Step, has_home: bool, away: Option<Detour>) {
+        let detour = self.detour.or(away);
+        let usual = if has_home && detour.is_none() { Way::Home } else { Way::Direct };
+        self.is_stuck = false;
+        self.requests.retain(|&id, request| {
+            if request.deadline().is_some_and(|deadline| step.has_come(deadline)) {
+                step.decide(Decision::Fail { request: id });
+                return false;
+            }
+            if request.is_open() {
+                let stays = request.way == usual;
+                if !stays {
+                    step.decide(Decision::Reopen { request: id });
+                }
+                return stays;
+            }
+            let is_failing = |it: &Request, step: &mut Step| {
+                it.way == Way::Direct && (it.is_lost || it.is_silent(step) || it.is_held(step))
+            };
+            if request.kind == Kind::Direct && self.is_located && is_failing(request, step) {
+                request.kind = Kind::Plain;
+            }
+            let goes_direct = request.kind == Kind::Direct || request.barred.contains(&Way::Home);
+            let way = if goes_direct { Way::Direct } else { usual };
+            let was_sent = request.state == State::Sent;
+            if way != request.way {
+                request.turn(step, way, step.now);
+            }
+            let turn = detour.map_or(0, |detour| detour.turn_of(request.kind));
+            let is_blocked =
+                way == Way::Direct && (!self.is_located || request.barred.contains(&way));
+            if let State::Due(due) = request.state {
+                request.hope = request.hope.max(turn);
+                let is_its_turn = step.has_come(turn);
+                request.is_lost |= is_blocked && is_its_turn;
+                if !is_blocked && is_its_turn && step.has_come(due) {
+                    request.state = State::Sent;
+                    self.is_connected |= way == Way::Direct;
+                    step.decide(Decision::Send { request: id, way });
+                } else if was_sent {
+                    step.decide(Decision::Recall { request: id });
+                }
+            }
+            self.is_stuck |= is_failing(request, step);
+            true
+        });
+    }
+
+    /// Begins the errand that is needed, or ends one that no longer is.
+    pub fn run_errands(&mut self, step: &mut Step) {
+        let (is_silent, is_held) = self.doubts(step);
+        let mut is_probe_due = self.errand.is_none()
+            && (is_silent && step.has_come(self.probe_due.0)
+                || is_held && step.has_come(self.probe_due.1));
+        if is_probe_due && !self.is_located {
+            self.probe_failed(step);
+            is_probe_due = false;
+        }
+        let is_lost = self.is_stuck || self.requests.values().any(|request| request.is_lost);
+        let is_needed = |errand| match errand {
+            Errand::Search => is_lost,
+            Errand::Probe => is_silent || is_held,
+        };
+        if self.errand.take_if(|errand| !is_needed(*errand)).is_some() {
+            step.decide(Decision::Cancel);
+        }
+        if !is_lost {
+            self.search.source = 0;
+        }
+        if self.errand.is_none() && is_lost && step.has_come(self.search.due) {
+            let Search { source, rounds, .. } = self.search;
+            if source == 0 {
+                (self.search.has_hope, self.wants_check) = (false, true);
+            }
+            self.errand = Some(Errand::Search);
+            step.decide(Decision::Search { source, limit: errand_limit(rounds) });
+        } else if is_probe_due {
+            (self.errand, self.is_connected) = (Some(Errand::Probe), true);
+            // Also one that is dropped has cost the authority a handshake.
+            self.probe_due.1 = step.after(PROBE_GAP);
+            step.decide(Decision::Probe { limit: errand_limit(self.probes) });
+        }
+    }
+
+    /// Ends the requests that no server can help. Only between rounds of the search.
+    pub fn give_up(&mut self, step: &mut Step, outage_limit: Ms) {
+        if self.errand.is_some() || self.search.has_hope {
+            return;
+        }
+        self.requests.retain(|&id, request| {
+            let is_hopeless = request.way == Way::Direct
+                && request.is_lost
+                && request.state != State::Sent
+                && (request.barred.contains(&Way::Direct)
+                    || step.has_come(request.hope + outage_limit));
+            if is_hopeless {
+                step.decide(Decision::Fail { request: id });
+            }
+            !is_hopeless
+        });
+    }
+
+    /// For a group that goes through the home.
+    pub fn hang_up(&mut self, step: &mut Step) {
+        let is_used = self.errand == Some(Errand::Probe)
+            || self.requests.values().any(|request| request.way == Way::Direct);
+        if !is_used && std::mem::take(&mut self.is_connected) {
+            step.decide(Decision::Close { way: Way::Direct });
+        }
+    }
+}

@@ -1,0 +1,350 @@
+//! Runs the router against model servers, checks what it does, and records it in the vectors.
+
+use std::collections::BTreeMap;
+
+use serde_json::json;
+
+use super::*;
+
+/// What a model server does with every call.
+#[derive(Clone, Copy, PartialEq)]
+enum Does {
+    Answer,
+    Wait,
+    Nothing,
+    Fail(Failure),
+}
+
+const ROUND_TRIP: Ms = 80;
+const SILENCE: Ms = 1850;
+const LIMIT: Option<Ms> = Some(20_000);
+const DEAD: Does = Does::Fail(Failure::Unreachable);
+
+struct Model {
+    router: Router,
+    dice: u64,
+    now: Ms,
+    wake: Option<Ms>,
+    home: Does,
+    authority: Does,
+    is_located: bool,
+    /// What will happen, and to which group.
+    coming: Vec<(Ms, Id, Event)>,
+    /// Each request's number, and whether it is a tail.
+    requests: BTreeMap<Id, bool>,
+    decisions: Vec<(Ms, Decision)>,
+    steps: Vec<String>,
+}
+
+impl Model {
+    fn new(has_home: bool, seed: u64) -> Self {
+        let (wake, coming, requests, decisions, steps) = Default::default();
+        let (router, home, authority) = (Router::new(has_home, 2000), Does::Answer, Does::Answer);
+        let (dice, now, is_located) = (seed, 0, true);
+        Self {
+            router,
+            dice,
+            now,
+            wake,
+            home,
+            authority,
+            is_located,
+            coming,
+            requests,
+            decisions,
+            steps,
+        }
+    }
+
+    fn roll(&mut self) -> u16 {
+        self.dice = self.dice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        (self.dice >> 48) as u16
+    }
+
+    fn begin(&mut self, group: Id, kind: Kind, limit: Option<Ms>, is_tail: bool) -> Id {
+        let (request, is_located) = (self.requests.len() as Id, self.is_located);
+        self.requests.insert(request, is_tail);
+        self.tell(group, Event::Begin { request, kind, limit, is_located });
+        request
+    }
+
+    fn write(&mut self, group: Id) -> Id {
+        self.begin(group, Kind::Plain, LIMIT, false)
+    }
+
+    fn follow(&mut self, group: Id) -> Id {
+        let tail = self.begin(group, Kind::Plain, LIMIT, true);
+        self.run(1000);
+        tail
+    }
+
+    fn tell(&mut self, group: Id, event: Event) {
+        let (now, random) = (self.now, self.roll());
+        let (decisions, wake) = self.router.handle((now, random), group, event);
+        assert!(wake.is_none_or(|wake| wake > now));
+        self.steps.push(json!([now, random, group, event, decisions, wake]).to_string());
+        self.wake = wake;
+        for (group, decision) in decisions {
+            self.decisions.push((now, decision));
+            self.obey(group, decision);
+        }
+        match event {
+            Event::Answered { request, .. } if !self.requests[&request] => {
+                self.tell(group, Event::End { request })
+            }
+            _ => {}
+        }
+    }
+
+    fn obey(&mut self, group: Id, decision: Decision) {
+        let errand = |does, limit| match does {
+            Does::Answer => (ROUND_TRIP, Outcome::Answered),
+            Does::Wait => (limit, Outcome::Waiting),
+            Does::Nothing => (limit, Outcome::Silent),
+            Does::Fail(_) => (ROUND_TRIP, Outcome::Failed),
+        };
+        self.coming.retain(|&(_, of, event)| match (decision, event) {
+            (
+                Decision::Send { request, .. }
+                | Decision::Recall { request }
+                | Decision::Fail { request },
+                Event::Answered { request: it, .. }
+                | Event::Silent { request: it, .. }
+                | Event::Failed { request: it, .. },
+            ) => request != it,
+            (Decision::Cancel, Event::Probed { .. } | Event::Searched { .. }) => of != group,
+            _ => true,
+        });
+        let (wait, event) = match decision {
+            Decision::Send { request, way } => {
+                match if way == Way::Home { self.home } else { self.authority } {
+                    Does::Answer => (ROUND_TRIP, Event::Answered { request, way }),
+                    Does::Wait => return,
+                    Does::Nothing => (SILENCE, Event::Silent { request, way }),
+                    Does::Fail(failure) => (ROUND_TRIP, Event::Failed { request, way, failure }),
+                }
+            }
+            Decision::Reopen { .. } => return drop(self.begin(group, Kind::Reopen, LIMIT, true)),
+            Decision::Probe { limit } => {
+                let (wait, outcome) = errand(self.authority, limit);
+                (wait, Event::Probed { outcome })
+            }
+            Decision::Check { limit } => {
+                let (wait, outcome) = errand(self.home, limit);
+                (wait, Event::Checked { outcome })
+            }
+            Decision::Search { source: 1, .. } if !self.is_located && self.authority != DEAD => {
+                self.is_located = true;
+                (ROUND_TRIP, Event::Moved { is_located: true })
+            }
+            Decision::Search { source, .. } => {
+                (ROUND_TRIP, Event::Searched { outcome: Outcome::Failed, is_last: source == 2 })
+            }
+            _ => return,
+        };
+        self.coming.push((self.now + wait, group, event));
+    }
+
+    fn run(&mut self, span: Ms) {
+        let end = self.now + span;
+        loop {
+            let next = self.coming.iter().enumerate().min_by_key(|(_, it)| it.0);
+            let next = next.map(|(index, it)| (it.0, Some(index))).into_iter();
+            let next = next.chain(self.wake.map(|wake| (wake, None))).min_by_key(|it| it.0);
+            let Some((now, index)) = next.filter(|(at, _)| *at <= end) else { break };
+            let (_, group, event) = index.map_or((0, 0, Event::Tick), |it| self.coming.remove(it));
+            self.now = now;
+            self.tell(group, event);
+        }
+        self.now = end;
+    }
+
+    fn times(&self, is_meant: impl Fn(Decision) -> bool) -> Vec<Ms> {
+        self.decisions.iter().filter(|it| is_meant(it.1)).map(|it| it.0).collect()
+    }
+
+    fn sends(&self, meant: Way) -> Vec<Ms> {
+        self.times(|it| matches!(it, Decision::Send { way, .. } if way == meant))
+    }
+}
+
+macro_rules! times {
+    ($model:expr, $decision:pat) => {
+        $model.times(|it| matches!(it, $decision))
+    };
+}
+
+fn a_dead_home(it: &mut Model) {
+    let (_, _) = (it.follow(1), it.follow(2));
+    it.home = DEAD;
+    it.write(1);
+    it.run(200_000);
+    let direct = it.sends(Way::Direct);
+    assert!(direct.len() == 3 && direct[0] <= 2580 && direct[2] <= 2660, "{direct:?}");
+    assert!(times!(it, Decision::Check { .. }).len() <= 6);
+    assert_eq!(times!(it, Decision::Search { .. } | Decision::Probe { .. }), [0; 0]);
+    it.home = Does::Answer;
+    it.run(61_000);
+    assert_eq!(it.sends(Way::Home).len(), 5);
+    assert_eq!(times!(it, Decision::Close { way: Way::Direct }).len(), 2);
+}
+
+fn a_frozen_home(it: &mut Model) {
+    it.follow(1);
+    it.home = Does::Nothing;
+    it.write(1);
+    it.run(3000);
+    let direct = it.sends(Way::Direct);
+    assert!(direct.len() == 2 && direct[0] == direct[1] && direct[0] <= 3430, "{direct:?}");
+    it.write(1);
+    it.run(5000);
+    assert_eq!((it.sends(Way::Direct)[2], times!(it, Decision::Check { .. }).len()), (4000, 1));
+}
+
+fn a_stalled_link(it: &mut Model) {
+    (it.home, it.authority) = (Does::Nothing, Does::Nothing);
+    let request = it.write(1);
+    it.run(8000);
+    for _ in 0..20 {
+        it.tell(1, Event::Heard { request, bytes: 18_000 });
+        it.run(1000);
+    }
+    it.tell(1, Event::Answered { request, way: Way::Home });
+    assert_eq!(times!(it, Decision::Send { .. } | Decision::Fail { .. }), [0]);
+    assert!(times!(it, Decision::Probe { .. }).iter().all(|at| *at <= 8000));
+}
+
+fn an_outage_of_the_authority(it: &mut Model) {
+    let request = it.follow(1);
+    (it.home, it.authority) = (Does::Wait, Does::Nothing);
+    it.tell(1, Event::Upstream { request, is_down: true });
+    for _ in 0..15 {
+        it.write(1);
+        it.run(20_000);
+    }
+    let probes = times!(it, Decision::Probe { .. });
+    assert!(probes[0] <= 18_000 && probes.windows(2).all(|it| it[1] - it[0] >= 60_000));
+    assert_eq!((it.sends(Way::Direct).len(), times!(it, Decision::Fail { .. }).len()), (0, 15));
+    assert!(times!(it, Decision::Search { .. }).len() <= 3 * probes.len());
+}
+
+fn a_home_that_only_says_to_wait(it: &mut Model) {
+    (it.home, it.is_located) = (Does::Wait, false);
+    it.write(1);
+    it.run(20_000);
+    assert!((12_000..17_500).contains(&it.sends(Way::Direct)[0]));
+    assert_eq!(times!(it, Decision::Fail { .. }), [0; 0]);
+}
+
+fn a_home_that_is_cut_off(it: &mut Model) {
+    let (request, _) = (it.follow(1), it.follow(2));
+    it.home = Does::Wait;
+    (0..9).for_each(|_| it.tell(1, Event::Challenged));
+    it.tell(1, Event::Failed { request, way: Way::Home, failure: Failure::CutOff });
+    it.begin(1, Kind::Reopen, LIMIT, true);
+    it.run(200_000);
+    assert!(matches!(it.sends(Way::Direct)[..], [2000..=4000]));
+    assert_eq!((it.sends(Way::Home).len(), times!(it, Decision::Vouch).len()), (2, 1));
+}
+
+fn a_home_that_lies(it: &mut Model) {
+    it.home = Does::Fail(Failure::Lied);
+    it.follow(1);
+    it.home = Does::Answer;
+    it.run(730_000);
+    assert_eq!(it.sends(Way::Direct), [ROUND_TRIP]);
+    assert!(matches!(it.sends(Way::Home)[..], [0, 600_000..730_000]));
+}
+
+fn nobody_takes_calls(it: &mut Model) {
+    (it.home, it.authority) = (DEAD, DEAD);
+    it.write(1);
+    it.run(20_000);
+    assert!(matches!(times!(it, Decision::Fail { .. })[..], [2000..4000]));
+    assert_eq!(it.wake, None);
+}
+
+/// Reaches what the stories above do not.
+fn anything(it: &mut Model) {
+    use Failure::*;
+    let failures = [Busy(300), Unavailable, Unreachable, Behind, CutOff, Declined, Lied, Disowned];
+    for _ in 0..40 {
+        let [choice, a, b] = [(); 3].map(|()| usize::from(it.roll()));
+        let (group, way) = (a as Id % 2, [Way::Home, Way::Direct][b % 2]);
+        let request = (it.requests.len() as Id).saturating_sub(1 + b as Id / 2 % 2);
+        let failure = failures[a / 2 % 8];
+        let does = [Does::Answer, Does::Wait, Does::Nothing, Does::Fail(failure)][b % 4];
+        let kind = [Kind::Plain, Kind::Plain, Kind::Reopen, Kind::Direct][b % 4];
+        match choice % 16 {
+            0..=4 => drop(it.begin(group, kind, LIMIT.filter(|_| a % 9 > 0), b % 3 == 0)),
+            5 | 6 => it.home = does,
+            7 | 8 => it.authority = does,
+            9 => it.tell(group, Event::Failed { request, way, failure }),
+            10 => it.tell(group, Event::Heard { request, bytes: a as u64 }),
+            11 => it.tell(group, Event::Upstream { request, is_down: a % 3 > 0 }),
+            12 => it.tell(group, Event::End { request }),
+            13 => {
+                it.is_located = b % 2 == 0;
+                it.tell(group, Event::Moved { is_located: it.is_located })
+            }
+            _ => it.tell(
+                group,
+                [Event::Hinted, Event::Challenged, Event::Mended, Event::Forget][b % 4],
+            ),
+        }
+        it.run([0, 50, 700, 3000][choice / 16 % 4]);
+    }
+    (0..2).for_each(|group| it.tell(group, Event::Forget));
+    assert_eq!(it.wake, None);
+}
+
+fn brief_tails(it: &mut Model) {
+    while it.sends(Way::Direct).is_empty() {
+        let request = it.begin(1, Kind::Reopen, LIMIT, true);
+        while times!(it, Decision::Send { .. }).len() as Id == request {
+            it.run(100);
+        }
+        it.run(100);
+        it.tell(1, Event::Failed { request, way: Way::Home, failure: Failure::Unavailable });
+    }
+    assert!(it.requests.len() < 30 && it.now > 10_000);
+}
+
+macro_rules! named {
+    ($($story:ident),*) => { [$((stringify!($story), $story as fn(&mut Model))),*] };
+}
+
+#[test]
+fn each_story_holds_for_any_chances_and_the_vectors_are_up_to_date() {
+    let stories = named![
+        a_dead_home,
+        a_frozen_home,
+        a_stalled_link,
+        an_outage_of_the_authority,
+        a_home_that_only_says_to_wait,
+        a_home_that_is_cut_off,
+        a_home_that_lies,
+        nobody_takes_calls,
+        brief_tails,
+        anything
+    ];
+    let mut cases = Vec::new();
+    for (name, story) in stories {
+        for seed in 1..=100 {
+            let has_home = name != "anything" || seed % 4 > 0;
+            let mut model = Model::new(has_home, seed);
+            story(&mut model);
+            if seed == 1 || name == "anything" && seed <= 12 {
+                let head = format!(r#""name":"{name}","has_home":{has_home},"outage_limit":2000"#);
+                cases.push(format!("{{{head},\"steps\":[\n{}\n]}}", model.steps.join(",\n")));
+            }
+        }
+    }
+    let text = format!("{{\"cases\":[\n{}\n]}}\n", cases.join(",\n"));
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/routes.json");
+    if std::env::var_os("UPDATE_VECTORS").is_some() {
+        std::fs::write(path, &text).unwrap();
+    }
+    let committed = std::fs::read_to_string(path).unwrap_or_default().replace("\r\n", "\n");
+    assert!(committed == text, "vectors/routes.json differs; see vectors/README.md");
+}
