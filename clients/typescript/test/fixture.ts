@@ -1,4 +1,4 @@
-// The servers of fixtures/format-1. Each start is a restore of the same backup.
+// The servers of an archive in fixtures/. Each start is a restore of the same backup.
 
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
@@ -13,10 +13,10 @@ import { build, findProgram } from "./cluster.js";
 
 export type Fixture = Awaited<ReturnType<typeof startFixture>>;
 
-export async function startFixture() {
-  const helper = build("--workspace", "--example", "serve_format_1");
+export async function startFixture(format = 1) {
+  const helper = build("--workspace", "--example", "serve_released");
   const program = findProgram();
-  const servers = spawn(helper, [program], { stdio: ["pipe", "pipe", "inherit"] });
+  const servers = spawn(helper, [program, String(format)], { stdio: ["pipe", "pipe", "inherit"] });
   const exited = once(servers, "exit");
   const { value: line } = await createInterface(servers.stdout)[Symbol.asyncIterator]().next();
   assert.ok(line, "the fixture's servers did not start");

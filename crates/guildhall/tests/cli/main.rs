@@ -2,10 +2,10 @@
 
 mod demo;
 mod fixture;
-mod format_1;
 mod governance;
 mod members;
 mod offline;
 mod open_files;
 mod operating;
+mod released;
 mod serving;

@@ -1,4 +1,4 @@
-//! Starts the servers of `fixtures/format-1`, for the Rust tests and the TypeScript ones.
+//! Starts the servers of an archive in `fixtures/`, for the Rust tests and the TypeScript ones.
 
 use std::fs;
 use std::path::Path;
@@ -9,15 +9,15 @@ use guildhall::config::{Config, FILE_NAME};
 use guildhall::local::LocalServer;
 use guildhall_protocol::{Hash, SecretKey};
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/format-1/data.tar.gz");
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
 /// Only a hang takes this long.
 const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Unpacks the fixture into `directory`, and returns once ember, frost and hearth serve their old
 /// data on free ports.
-pub fn start(program: &Path, directory: &Path) -> [LocalServer; 3] {
-    let mut tar = Command::new("tar");
-    assert!(tar.args(["-xzf", ARCHIVE, "-C"]).arg(directory).status().unwrap().success());
+pub fn start(program: &Path, format: u8, directory: &Path) -> [LocalServer; 3] {
+    let (mut tar, archive) = (Command::new("tar"), format!("{FIXTURES}/format-{format}.tar.gz"));
+    assert!(tar.args(["-xzf", &archive, "-C"]).arg(directory).status().unwrap().success());
     let mut servers = ["ember", "frost", "hearth"].map(|name| adopt(program, directory, name));
     servers.iter_mut().for_each(|server| server.start_all().unwrap());
     let began = Instant::now();

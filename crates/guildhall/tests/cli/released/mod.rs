@@ -1,4 +1,4 @@
-//! What release 0.1.0 wrote opens whole. `fixtures/format-1/README.md` says what it holds.
+//! What each release wrote opens whole. `fixtures/README.md` says what it holds.
 
 mod servers;
 
@@ -14,7 +14,29 @@ use serde_json::Value;
 
 use crate::fixture::{PROGRAM, World, assert_consecutive, start, stop_all};
 
-const PLACES: [&str; 4] = ["Guild", "Guild/Staff", "Guild/Fleeting", "Guild/Orphaned"];
+/// Runs the cases that hold for every format on one of them.
+macro_rules! cases_of {
+    ($module:ident, $format:literal) => {
+        mod $module {
+            cases_of!(@each $format:
+                servers_hold_every_commit_and_state_also_after_a_restart,
+                profiles_accounts_and_links_go_on_working,
+                the_library_resumes_from_its_saved_state,
+                old_history_takes_new_writes_and_is_handed_off,
+                an_old_link_whose_maker_was_banned_admits_nobody
+            );
+        }
+    };
+    (@each $format:literal: $($case:ident),*) => {$(
+        #[test]
+        fn $case() {
+            super::$case(super::Released::start($format));
+        }
+    )*};
+}
+
+cases_of!(format_1, 1);
+cases_of!(format_2, 2);
 
 struct Released {
     ember: LocalServer,
@@ -25,14 +47,19 @@ struct Released {
 
 impl Released {
     /// The servers are up, and the members have been told their new addresses.
-    fn start() -> Self {
+    fn start(format: u8) -> Self {
         let world = World::new();
-        let [ember, frost, hearth] = servers::start(PROGRAM.as_ref(), world.path());
+        let [ember, frost, hearth] = servers::start(PROGRAM.as_ref(), format, world.path());
         for name in ["ada", "bob", "dee"] {
             world.user(name).ok(&format!("--direct group show Guild --server {}", frost.hint));
         }
         for group in ["Stays", "Leaving"] {
             world.user("ada").ok(&format!("group show {group} --server {}", ember.hint));
+        }
+        if format >= 2 {
+            for name in ["ada", "bob"] {
+                world.user(name).ok(&format!("--direct group show Moved --server {}", frost.hint));
+            }
         }
         Self { ember, frost, hearth, world }
     }
@@ -76,8 +103,10 @@ impl Released {
     }
 
     fn audit(&self) {
-        for place in PLACES.into_iter().chain(["Stays", "Leaving"]) {
-            self.world.user("ada").ok(&format!("audit {place}"));
+        for (user, command, _) in self.recorded() {
+            if let Some(place) = command.strip_prefix("history ") {
+                self.world.user(&user).ok(&format!("audit {place}"));
+            }
         }
     }
 }
@@ -90,9 +119,7 @@ fn includes(now: &Value, then: &Value) -> bool {
     }
 }
 
-#[test]
-fn servers_hold_every_commit_and_state_also_after_a_restart() {
-    let mut released = Released::start();
+fn servers_hold_every_commit_and_state_also_after_a_restart(mut released: Released) {
     released.assert_as_recorded("");
     released.audit();
     let then: Value = serde_json::from_str(&released.read("recorded/group.json")).unwrap();
@@ -109,9 +136,7 @@ fn servers_hold_every_commit_and_state_also_after_a_restart() {
     released.assert_as_recorded("");
 }
 
-#[test]
-fn profiles_accounts_and_links_go_on_working() {
-    let released = Released::start();
+fn profiles_accounts_and_links_go_on_working(released: Released) {
     let Released { world, frost, hearth, .. } = &released;
     let resumed = world.user("dee").json("tail Guild --resume --no-follow");
     assert_consecutive(&resumed);
@@ -140,9 +165,8 @@ fn profiles_accounts_and_links_go_on_working() {
     spam.fails(&command, Kind::Refused, "banned");
 }
 
-#[tokio::test]
-async fn the_library_resumes_from_its_saved_state() {
-    let released = Released::start();
+#[tokio::main(flavor = "current_thread")]
+async fn the_library_resumes_from_its_saved_state(released: Released) {
     let bytes = fs::read(released.world.path().join("libraries/rust.bcs")).unwrap();
     let json = serde_json::from_str(&released.read("libraries/rust.json")).unwrap();
     let states: [GroupState; 2] = [json, decode(&bytes).unwrap()];
@@ -165,9 +189,7 @@ async fn the_library_resumes_from_its_saved_state() {
     }
 }
 
-#[test]
-fn old_history_takes_new_writes_and_is_handed_off() {
-    let released = Released::start();
+fn old_history_takes_new_writes_and_is_handed_off(released: Released) {
     let (ada, bob) = (released.world.user("ada"), released.world.user("bob"));
     for place in ["Guild", "Guild/Staff", "Guild/Orphaned", "Stays", "Leaving"] {
         ada.ok(&format!("send {place} before"));
@@ -185,9 +207,7 @@ fn old_history_takes_new_writes_and_is_handed_off() {
     released.audit();
 }
 
-#[test]
-fn an_old_link_whose_maker_was_banned_admits_nobody() {
-    let released = Released::start();
+fn an_old_link_whose_maker_was_banned_admits_nobody(released: Released) {
     let user = released.world.user("disguised");
     user.ok(&format!("register {} disguised", released.frost.hint));
     let join = |link| format!("join {}", released.read(&format!("links/{link}")));
@@ -195,5 +215,21 @@ fn an_old_link_whose_maker_was_banned_admits_nobody() {
     user.ok(&join("after-handoff"));
     user.ok(&join("banned-maker"));
     assert!(user.json("circle list Guild").is_empty());
+    released.audit();
+}
+
+#[test]
+fn a_handoff_that_only_the_logs_hold_stands_and_so_does_an_open_offer() {
+    let released = Released::start(2);
+    let Released { world, ember, frost, .. } = &released;
+    let (ada, dee, newcomer) = (world.user("ada"), world.user("dee"), world.user("newcomer"));
+    assert_eq!(ada.column("send Moved/Along at the target", "tenure"), [1]);
+    newcomer.ok(&format!("register {} newcomer", frost.hint));
+    newcomer.ok(&format!("join {}", released.read("links/moved")));
+    assert_eq!(newcomer.messages("Moved"), ["after a handoff that only the log holds"]);
+    assert_eq!(ada.column(&format!("handoff Moved {}", ember.hint), "tenure"), [2]);
+    assert!(dee.ok("offers Guild").contains("Staff"));
+    dee.ok("decline Guild/Staff");
+    assert!(dee.json("offers Guild").is_empty());
     released.audit();
 }

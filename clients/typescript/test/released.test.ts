@@ -1,0 +1,56 @@
+// What each release wrote opens whole. fixtures/README.md says what it holds.
+
+import assert from "node:assert/strict";
+import { after, before, describe, test } from "node:test";
+import { type Commit, SecretKey } from "../src/index.js";
+import { type Fixture, startFixture } from "./fixture.js";
+
+const limit = { timeout: 120_000 };
+
+for (const format of [1, 2]) describe(`format ${format}`, () => cases(format));
+
+function cases(format: number): void {
+  let fixture: Fixture;
+
+  before(async () => {
+    fixture = await startFixture(format);
+  });
+
+  after(() => fixture.stop());
+
+  /** The group-wide stream, as the release printed it. */
+  function recorded(): { id: string; kind: string; text?: string }[] {
+    const answers = fixture.read("recorded/answers.jsonl").trim().split("\n");
+    return answers.map((line) => JSON.parse(line)).find(({ command }) => command === "history Guild").lines;
+  }
+
+  test("a saved group resumes at the first commit that was not delivered", limit, async () => {
+    const client = await fixture.client("tess", new SecretKey(fixture.read("users/tess/user.key")));
+    const group = client.restore(fixture.read("libraries/typescript"));
+    // Her roster entry names no home, so her requests go direct, to the addresses that the home gives.
+    await group.locate();
+    const ids = [];
+    for await (const event of await group.resume()) {
+      if (event.kind === "Commits") ids.push(...event.commits.map(({ id }) => id));
+      if (event.kind === "CaughtUp") break;
+    }
+    const unread = recorded().slice(recorded().findIndex(({ text }) => text === "from the TypeScript library"));
+    assert.deepEqual(
+      ids.slice(0, unread.length),
+      unread.map(({ id }) => id),
+    );
+    await group.sendText(group.id, "back again");
+  });
+
+  test("a link from before the handoff admits, and all of the old history verifies", limit, async () => {
+    const client = await fixture.client("newcomer", new SecretKey());
+    const { group, session } = await client.join(fixture.read("links/before-handoff"));
+    session.close();
+    const commits: Commit[] = [];
+    for await (const page of group.pages(group.id, 0n, BigInt(recorded().length))) commits.push(...page);
+    assert.deepEqual(
+      commits.map(({ id, entry }) => [id, !entry]),
+      recorded().map(({ id, kind }) => [id, kind === "withheld"]),
+    );
+  });
+}
