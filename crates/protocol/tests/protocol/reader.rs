@@ -148,7 +148,7 @@ fn spell_salts(value: &mut Value) {
         Value::Object(fields) => {
             for (name, field) in fields {
                 match name.as_str() {
-                    "salt" | "nonce" | "secret" if field.is_array() => {
+                    "salt" | "nonce" | "secret" | "Attest" if field.is_array() => {
                         let bytes: Vec<u8> = serde_json::from_value(field.take()).unwrap();
                         *field = hex::encode(bytes).into();
                     }
