@@ -124,7 +124,10 @@ impl Model {
                     Does::Fail(failure) => (ROUND_TRIP, Event::Failed { request, way, failure }),
                 }
             }
-            Decision::Reopen { .. } => return drop(self.begin(group, Kind::Reopen, LIMIT, true)),
+            Decision::Reopen { .. } => {
+                self.begin(group, Kind::Reopen, LIMIT, true);
+                return;
+            }
             Decision::Probe { limit } => {
                 let (wait, outcome) = errand(self.authority, limit);
                 (wait, Event::Probed { outcome })
@@ -276,7 +279,7 @@ fn anything(it: &mut Model) {
         let does = [Does::Answer, Does::Wait, Does::Nothing, Does::Fail(failure)][b % 4];
         let kind = [Kind::Plain, Kind::Plain, Kind::Reopen, Kind::Direct][b % 4];
         match choice % 16 {
-            0..=4 => drop(it.begin(group, kind, LIMIT.filter(|_| a % 9 > 0), b % 3 == 0)),
+            0..=4 => _ = it.begin(group, kind, LIMIT.filter(|_| a % 9 > 0), b % 3 == 0),
             5 | 6 => it.home = does,
             7 | 8 => it.authority = does,
             9 => it.tell(group, Event::Failed { request, way, failure }),
