@@ -51,6 +51,11 @@ export function capped({ commits, messages }: Cursor, position: bigint): Cursor 
   return { commits: smaller(commits, position), messages: smaller(messages, position) };
 }
 
+/** `cursor`, with everything before `position` passed over. */
+export function raised({ commits, messages }: Cursor, position: bigint): Cursor {
+  return { commits: larger(commits, position), messages: larger(messages, position) };
+}
+
 export function smaller(one: bigint, other: bigint): bigint {
   return one < other ? one : other;
 }

@@ -121,14 +121,15 @@ export class Directory {
     });
   }
 
-  /** The user's home may be a deposed authority, which would never tell of its successor. */
-  askSecondSource(): void {
-    const others = this.sourceLinks().filter(({ server }) => server !== this.user.home?.server);
-    // The authority is spared if another source is known.
-    const spare = others.filter(({ server }) => server !== this.chain?.current.server);
-    const links = spare.length > 0 ? spare : others;
+  /**
+   * The server that answers the user may be a former authority, which would never tell of its successor. So this asks
+   * one other than that and the home, if any is known. Gives whether it had a true chain.
+   */
+  async askSecondSource(): Promise<boolean> {
+    const answering = [this.user.home?.server, this.chain?.current.server];
+    const links = this.sourceLinks().filter(({ server }) => !answering.includes(server));
     const link = links[Math.floor(Math.random() * links.length)];
-    if (link) void this.ask(link);
+    return link !== undefined && (await this.ask(link)).length === 0;
   }
 
   private sourceLinks(): Link[] {

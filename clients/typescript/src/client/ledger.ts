@@ -16,15 +16,16 @@ const HEADS_MAX = 4096;
 /** Receipts, pages and the tail are each verified alone. This is where they meet. */
 export class Ledger {
   readonly receipts = new Receipts();
-  private readonly heads = new Map<string, { id: Hash; statement: VerifiedStatement | null }>();
+  private readonly heads = new Map<string, { id: Hash; signer: number; statement: VerifiedStatement | null }>();
 
   /** Throws `Forked` if the statement, or a commit under it, contradicts what came before. */
   record(chain: Chain, statement: VerifiedStatement, commits: readonly Commit[] = []): void {
-    for (const head of vouched(statement)) this.note(chain, head, statement);
-    for (const commit of commits) this.note(chain, commit, null);
+    const { tenure } = statement.value;
+    for (const head of vouched(statement)) this.note(chain, head, tenure, statement);
+    for (const commit of commits) this.note(chain, commit, tenure, null);
     for (const verdict of statement.value.verdicts) {
       if (verdict.kind !== "Committed") continue;
-      this.receipts.add({ ...headNamedBy(verdict.value), tenure: statement.value.tenure }, verdict.value.previous);
+      this.receipts.add({ ...headNamedBy(verdict.value), tenure }, verdict.value.previous);
     }
     for (const name of this.heads.keys()) {
       if (this.heads.size <= HEADS_MAX) break;
@@ -35,16 +36,19 @@ export class Ledger {
   /** Evidence that `head` lies beyond `seal`, if it does and its statement is still here. */
   beyondSeal({ group, records }: Chain, head: Head, { stream, position, entry }: Commit): Uint8Array | null {
     const statement = this.heads.get(`${stream} ${head.position}`)?.statement;
-    if (!statement || !entry || head.position <= position) return null;
+    if (!statement || !entry || head.stream !== stream || head.position <= position) return null;
     return encode(Evidence, { kind: "BeyondSeal", group, records, statement, seal: { stream, entry } });
   }
 
-  forget(stream: Hash): void {
-    this.receipts.remove(stream, () => true);
-    for (const name of this.heads.keys()) if (name.startsWith(stream)) this.heads.delete(name);
+  /** Drops what `tenure` signed of `stream`. */
+  forget(stream: Hash, tenure: number): void {
+    this.receipts.remove(stream, (receipt) => receipt.tenure === tenure);
+    for (const [name, { signer }] of this.heads)
+      if (name.startsWith(stream) && signer === tenure) this.heads.delete(name);
   }
 
-  private note({ group, records }: Chain, { stream, position, id }: Head, second: VerifiedStatement | null): void {
+  private note({ group, records }: Chain, head: Head, signer: number, second: VerifiedStatement | null): void {
+    const { stream, position, id } = head;
     const name = `${stream} ${position}`;
     const earlier = this.heads.get(name);
     const first = earlier?.statement;
@@ -52,6 +56,6 @@ export class Ledger {
       throw new Forked(first && second ? encode(Evidence, { kind: "Fork", group, records, first, second }) : null);
     }
     if (this.receipts.of(stream).some((kept) => kept.position === position && kept.id !== id)) throw new Forked(null);
-    if (!first) this.heads.set(name, { id, statement: second });
+    if (!first) this.heads.set(name, { id, signer, statement: second });
   }
 }

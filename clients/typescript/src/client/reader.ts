@@ -16,7 +16,7 @@ import { Forked, Refused } from "./errors.js";
 import { type Held, RECEIPTS_MAX } from "./receipts.js";
 import type { Reply, Requester } from "./requester.js";
 import type { Won } from "./router.js";
-import { isAboutHeads, sealWithout } from "./seals.js";
+import { type History, isAboutHeads, sealWithout } from "./seals.js";
 
 /** Small enough that checking a page's signatures does not hold up a browser for long. */
 export const PAGE_SLOTS = 200;
@@ -33,6 +33,8 @@ export type Opening = Omit<Extract<Operation, { kind: "Open" }>, "kind" | "wants
   readonly expected: readonly Hash[];
   windowOf(stream: Hash): Window;
 };
+
+const BARE: Opening = { joins: [], tail: null, expected: [], windowOf: () => NO_SLOTS };
 
 export class GroupReader {
   /** Each stream's last verified head. Every later one must descend from it. */
@@ -60,10 +62,15 @@ export class GroupReader {
     else receipts.add(head);
   }
 
-  async open({ expected, windowOf, joins, tail }: Opening, signal: AbortSignal): Promise<Won<Reply<Snapshot>>> {
+  /** One request. Receipts are not checked. */
+  private snapshotOf({ expected, windowOf, joins, tail }: Opening, signal: AbortSignal): Promise<Won<Reply<Snapshot>>> {
     const streams = [...new Set([...this.heads.keys(), ...expected])];
     const wants = streams.map((stream) => this.want(stream, windowOf(stream)));
-    const won = await this.snapshot({ kind: "Open", joins, wants, tail }, signal);
+    return this.snapshot({ kind: "Open", joins, wants, tail }, signal);
+  }
+
+  async open(opening: Opening, signal: AbortSignal): Promise<Won<Reply<Snapshot>>> {
+    const won = await this.snapshotOf(opening, signal);
     try {
       for (const { state } of won.value.answer.streams) await this.checkReceipts(state.head, signal);
     } catch (error) {
@@ -75,10 +82,7 @@ export class GroupReader {
 
   /** The user's streams, with no pages and no tail. */
   async probe(signal: AbortSignal): Promise<Snapshot> {
-    const { value, hangUp } = await this.open(
-      { joins: [], tail: null, expected: [], windowOf: () => NO_SLOTS },
-      signal,
-    );
+    const { value, hangUp } = await this.open(BARE, signal);
     hangUp();
     return value.answer;
   }
@@ -106,16 +110,24 @@ export class GroupReader {
     for (let window = next(); window; window = next()) {
       const running = this.checks.get(stream);
       if (running) {
+        // Its own caller gets its error. If it fails, this one reads the same window.
         await running.catch(() => {});
         continue;
       }
-      const reading = this.readPage(stream, window, signal).finally(() => this.checks.delete(stream));
+      const reading = this.readWindow(stream, window, signal).finally(() => this.checks.delete(stream));
       this.checks.set(stream, reading);
-      await reading.catch((error: unknown) => {
-        if (!(error instanceof Refused && error.refusal === "NoAccess")) throw error;
-        // The user has left the stream, and can no longer be shown any of it.
-        this.requester.ledger.receipts.remove(stream, () => true);
-      });
+      await reading;
+    }
+  }
+
+  private async readWindow(stream: Hash, window: Window, signal: AbortSignal): Promise<void> {
+    try {
+      await this.readPage(stream, window, signal);
+    } catch (error) {
+      if (!isNoAccess(error)) throw error;
+      // A refusal settles nothing. Only a snapshot shows that the user has left, and it drops the receipts.
+      (await this.snapshotOf(BARE, signal)).hangUp();
+      if (this.requester.ledger.receipts.of(stream).length > 0) await this.readPage(stream, window, signal);
     }
   }
 
@@ -186,7 +198,10 @@ export class GroupReader {
     return { stream, known: this.heads.get(stream)?.position ?? null, window };
   }
 
-  /** Throws `error`, or `Forked` if an ended tenure explains it. The next call then goes on from the sealed history. */
+  /**
+   * Throws `error`, or `Forked` if an ended tenure explains it. The next call then goes on from the sealed history. If
+   * that cannot be looked into, it throws the reason why.
+   */
   private async yieldToSeals(error: unknown, signal: AbortSignal): Promise<never> {
     const { chain, ledger } = this.requester;
     if (!chain || !isAboutHeads(error)) throw error;
@@ -194,28 +209,41 @@ export class GroupReader {
     const reader = new GroupReader(this.requester.blank());
     const isEarlier = ({ tenure }: Held) => tenure < chain.current.number;
     const earlier = [...this.heads.values(), ...ledger.receipts.all()].filter(isEarlier);
+    earlier.sort((one, other) => Number(one.position - other.position));
     const found: Forked[] = error instanceof Forked ? [error] : [];
     for (const stream of new Set(earlier.map(({ stream }) => stream))) {
-      const readAt = (start: bigint) => reader.readPage(stream, { kind: "From", start, count: 1 }, signal);
+      const history: History = {
+        readAt: (start) => reader.readPage(stream, { kind: "From", start, count: 1 }, signal),
+        latestSeal: async () =>
+          (await reader.probe(signal)).streams.find(({ state }) => state.head.stream === stream)?.seal ?? null,
+      };
       try {
         for (const old of earlier.filter((old) => old.stream === stream)) {
-          const seal = await sealWithout(old, readAt);
+          const seal = await sealWithout(old, history);
           if (!seal) continue;
-          found.push(new Forked(ledger.beyondSeal(chain, old, seal)));
-          this.rewind(stream, smaller(old.position, seal.position));
+          const evidence = earlier.map((it) => (it.tenure === old.tenure ? ledger.beyondSeal(chain, it, seal) : null));
+          found.push(new Forked(evidence.find(Boolean) ?? null));
+          this.giveUp(old, smaller(old.position, seal.position), reader.heads.get(stream));
           break;
         }
       } catch (failed) {
-        if (!(failed instanceof Refused)) break;
+        // A stream that the user has left has no head in the answer that failed.
+        if (isNoAccess(failed)) continue;
+        if (found.length === 0) throw failed;
+        break;
       }
     }
     throw found.find(({ evidence }) => evidence) ?? found[0] ?? error;
   }
 
-  /** Gives up a stream's heads, and has it delivered again from `position`. */
-  private rewind(stream: Hash, position: bigint): void {
-    this.heads.delete(stream);
-    this.requester.ledger.forget(stream);
+  /**
+   * Drops the guilty tenure's heads of one stream, and has it delivered again from `position`. What any other tenure
+   * signed still binds, and so does the head under which the sealed history was `shown`.
+   */
+  private giveUp({ stream, tenure }: Held, position: bigint, shown: Held | undefined): void {
+    if (this.heads.get(stream)?.tenure === tenure) this.heads.delete(stream);
+    this.requester.ledger.forget(stream, tenure);
+    if (shown) this.hold(shown);
     const cursor = this.cursors.get(stream);
     if (cursor) this.cursors.set(stream, capped(cursor, position));
   }
@@ -258,6 +286,10 @@ export class GroupReader {
     }
     return won;
   }
+}
+
+function isNoAccess(error: unknown): boolean {
+  return error instanceof Refused && error.refusal === "NoAccess";
 }
 
 /** No head may be earlier than what the authority had signed for its stream when it was asked. */

@@ -1,8 +1,9 @@
 // A seal outranks whatever else its tenure signed.
 //
-// A tenure's seal vouches for all that comes before it, and ends the stream there. A head of that tenure which the
-// sealed history lacks is proof against it, and not against the present one. Holding on to that head would let a former
-// authority stop its readers for good. A failed proof of descent cannot show this, since anyone can spoil one.
+// A tenure's seal names the commit before it, whose tree vouches for all the rest, and ends the stream there. A head of
+// that tenure which the sealed history lacks is proof against it, and not against the present one. Holding on to that
+// head would let a former authority stop its readers for good. A failed proof of descent cannot show this, since anyone
+// can spoil one.
 
 import { Lie } from "../lie.js";
 import { nextTenure } from "../rules/tip.js";
@@ -17,8 +18,15 @@ export function isAboutHeads(error: unknown): boolean {
   return error instanceof Forked || (error instanceof Unreachable && causes(error.errors).some(isBreak));
 }
 
-/** The seal of the tenure that signed `old`, if it sealed a history without it. `readAt` asks for one position. */
-export async function sealWithout(old: Held, readAt: (start: bigint) => Promise<StreamView>): Promise<Commit | null> {
+/** One stream as the authority tells it now. Each answer is held to those before it. */
+export interface History {
+  readAt(position: bigint): Promise<StreamView>;
+  /** It comes with a snapshot, also from below the reader's floor. */
+  latestSeal(): Promise<Commit | null>;
+}
+
+/** The seal of the tenure that signed `old`, if the authority's history is proven to be the sealed one and lacks it. */
+export async function sealWithout(old: Held, { readAt, latestSeal }: History): Promise<Commit | null> {
   const { state, member, page } = await readAt(old.position);
   if (old.position < member.floor || page.some(({ id }) => id === old.id)) return null;
   const commitAt = async (start: bigint) => (await readAt(start)).page.find(({ position }) => position === start);
@@ -31,6 +39,13 @@ export async function sealWithout(old: Held, readAt: (start: bigint) => Promise<
     else low = middle + 1n;
   }
   // A verified seal has its own tenure's signature, over its position and the id before it.
-  const seal = await commitAt(low);
-  return seal?.entry?.content.kind === "Seal" && seal.header.tenure === old.tenure ? seal : null;
+  const seal = low === member.floor ? await latestSeal() : await commitAt(low);
+  if (seal?.entry?.content.kind !== "Seal" || seal.header.tenure !== old.tenure) return null;
+  if (seal.position < member.floor) return seal;
+  // A true seal can be set on any tree. Only the commit that it names ties the two together, so the disputed position
+  // is read again under a head that is proven to hold that commit.
+  if ((await commitAt(seal.position - 1n))?.id !== seal.header.previous) return null;
+  if (old.position > seal.position) return seal;
+  const rival = await commitAt(old.position);
+  return rival && rival.id !== old.id ? seal : null;
 }

@@ -10,7 +10,7 @@ import type { Addressed } from "../wire/entries.js";
 import type { Frame } from "../wire/frames.js";
 import type { TailMode, Window } from "../wire/requests.js";
 import type { Hash, Key } from "../wire/state.js";
-import { type Cursor, cursorAfter, cursorAt, isDue } from "./cursors.js";
+import { type Cursor, cursorAfter, cursorAt, isDue, raised } from "./cursors.js";
 import type { Directory, User } from "./directory.js";
 import { Declined, Forked, Full, Incompatible, Refused, Stopped, Withheld } from "./errors.js";
 import { type GroupReader, NO_SLOTS, newest, PAGE_SLOTS } from "./reader.js";
@@ -43,7 +43,7 @@ export type Event =
   | { readonly kind: "StreamRemoved"; readonly stream: Hash }
   /** The group has a new authority: `chain.current`. */
   | { readonly kind: "Handoff"; readonly chain: Chain }
-  /** The home has lost touch with the authority, or is in touch again. The tail stays open meanwhile. */
+  /** The authority cannot be reached, by the home's word or for a spot check, or can again. The tail stays open. */
   | { readonly kind: "Reachable"; readonly isReachable: boolean }
   /** The user's `offers()` have changed, or they had some at the last snapshot. */
   | { readonly kind: "Offers" }
@@ -88,6 +88,9 @@ export class Follower {
   private readonly spotChecks: SpotChecks;
   /** Makes a tail that waits for a frame look at its spot checks. */
   private wake = () => {};
+  /** Whether the tail's server last said that it cannot reach the authority. */
+  private isUpstreamDown = false;
+  /** What the application was last told. */
   private isReachable = true;
   private readonly mode: TailMode;
   private readonly screen: Window;
@@ -207,7 +210,14 @@ export class Follower {
     this.detour = isViaHome || !this.parts.user.home ? null : { spanMs, until };
   }
 
-  private *setReachable(isReachable: boolean): Generator<Event> {
+  private *setUpstreamDown(isDown: boolean): Generator<Event> {
+    if (this.isUpstreamDown && !isDown) this.spotChecks.retry();
+    this.isUpstreamDown = isDown;
+    yield* this.tellReachable();
+  }
+
+  private *tellReachable(): Generator<Event> {
+    const isReachable = !this.isUpstreamDown && this.spotChecks.isAnswered;
     if (this.isReachable === isReachable) return;
     this.isReachable = isReachable;
     yield { kind: "Reachable", isReachable };
@@ -220,13 +230,14 @@ export class Follower {
   }
 
   private async *catchUp(snapshot: Snapshot, chain: Chain): AsyncGenerator<Event> {
-    yield* this.setReachable(true);
+    this.spotChecks.settle();
+    yield* this.setUpstreamDown(false);
     // The group may have moved on since the snapshot, which must not look like going back.
     yield* this.announce(chain);
     this.followed.clear();
     for (const { state } of snapshot.streams) this.followed.set(state.head.stream, state);
-    this.spotChecks.settle(this.followed.keys());
     for (const stream of [...this.parts.cursors.keys()]) if (!this.followed.has(stream)) yield this.remove(stream);
+    for (const view of snapshot.streams) yield* this.skipToFloor(view);
     yield { kind: "Snapshot", snapshot };
     yield* this.announce();
     for (const view of snapshot.streams) {
@@ -245,6 +256,14 @@ export class Follower {
       if (!this.parts.cursors.has(stream)) this.parts.cursors.set(stream, cursorAt(size));
     }
     yield { kind: "CaughtUp" };
+  }
+
+  /** A cursor below the floor means that the user left and came back. What was delivered from there on stays so. */
+  private *skipToFloor({ state: { head }, member }: StreamView): Generator<Event> {
+    const cursor = this.parts.cursors.get(head.stream);
+    if (!cursor || cursor.commits >= member.floor) return;
+    this.parts.cursors.set(head.stream, raised(cursor, member.floor));
+    yield { kind: "StreamRemoved", stream: head.stream };
   }
 
   /** From the cursor, or the start of the first screen, to the head. The snapshot's page may be any part of that. */
@@ -280,13 +299,15 @@ export class Follower {
   }
 
   /** The tail's next frame, which was promised within `periodMs`. Null once it is time to resume. */
-  private async nextFrame({ rest, pulse, link, isViaHome }: Opened, periodMs: number) {
+  private async *nextFrame({ rest, pulse, link, isViaHome }: Opened, periodMs: number) {
     const { signal } = this.round;
     // Any byte counts, because a large frame on a slow link is late and not lost.
     const limits = { periodMs: periodMs + LIMITS.statusPeriodMs / 2, marginMs: link.marginMs() };
     let coming: Promise<IteratorResult<Frame, void> | null> | undefined;
     for (;;) {
-      const [checkMs, start] = [this.spotChecks.poll(this.followed, isViaHome, signal), performance.now()];
+      const checkMs = this.spotChecks.poll(this.followed, isViaHome, signal);
+      yield* this.tellReachable();
+      const start = performance.now();
       const detourMs = (this.detour?.until ?? Infinity) - start;
       if (checkMs === null || detourMs <= 0) return null;
       coming ??= pulse.watch(rest.next(), limits, signal);
@@ -306,17 +327,20 @@ export class Follower {
     const { directory, requester, reader, user } = this.parts;
     const openedUnder = opened.value.chain;
     for (let isIdle = false; this.followed.size > 0; ) {
-      const next = await this.nextFrame(opened, isIdle ? LIMITS.idleStatusPeriodMs : LIMITS.statusPeriodMs);
+      const next: IteratorResult<Frame, void> | null = yield* this.nextFrame(
+        opened,
+        isIdle ? LIMITS.idleStatusPeriodMs : LIMITS.statusPeriodMs,
+      );
       if (!next) return;
       const chain = directory.chain ?? openedUnder;
       if (next.done && chain.current.number > openedUnder.current.number) return;
       if (next.done) throw new Error("the server ended the tail");
-      const frame = next.value;
+      const frame: Frame = next.value;
       isIdle = frame.kind === "Status";
       if (frame.kind === "Renew") return;
       if (frame.kind === "Problem") throw new Declined(frame.value);
       if (frame.kind === "Chain") directory.learn(frame.value);
-      if (frame.kind === "Status") yield* this.setReachable(["Waiting", "Idle"].includes(frame.value.kind));
+      if (frame.kind === "Status") yield* this.setUpstreamDown(!["Waiting", "Idle"].includes(frame.value.kind));
       if (frame.kind === "Offers") yield { kind: "Offers" };
       yield* this.announce();
       if (frame.kind === "Chain" || frame.kind === "Status" || frame.kind === "Offers") continue;
@@ -331,9 +355,11 @@ export class Follower {
       this.followed.set(stream, state);
       reader.hold({ ...state.head, tenure: statement.value.tenure }, from, commits);
       // A removal in the tail ends the stream, so nothing is left to a later session.
-      const isLast = commits.some((commit) => removes(commit, user.key.public));
-      if (start <= state.head.position) yield this.deliver(isLast ? "Full" : this.mode, commits, state, start);
-      if (isLast) yield this.remove(stream);
+      const removal = commits.find((commit) => removes(commit, user.key.public));
+      if (start <= state.head.position) yield this.deliver(removal ? "Full" : this.mode, commits, state, start);
+      if (!removal) continue;
+      this.spotChecks.noteRemoval(removal);
+      yield this.remove(stream);
     }
   }
 }

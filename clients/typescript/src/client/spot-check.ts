@@ -6,26 +6,38 @@ import { LIMITS } from "../rules/limits.js";
 import type { StreamState } from "../verify/snapshot.js";
 import { verifyHeads } from "../verify/statement.js";
 import type { Head } from "../wire/entries.js";
+import type { Statement } from "../wire/frames.js";
 import type { Hash } from "../wire/state.js";
-import { Forked, Withheld } from "./errors.js";
+import { Forked, Unreachable, Withheld } from "./errors.js";
 import type { GroupParts } from "./session.js";
 
 /** How long a tail has to bring what a check showed. Only waiting for it counts, so a slow reader blames nobody. */
 const GRACE_MS = 10_000;
-/** The first check, and one in so many after it, also ask a second source for the chain. */
+/** Checks from one answer of a second source to the next question. */
 const CHECKS_PER_SECOND_SOURCE = 40;
 
-/** The spot checks of one session. They keep to their times, however long a server holds one up. */
+/** What the authority said, with what it had signed for the reader before it was asked. Or why it said nothing. */
+type Outcome = { readonly shown: Statement; readonly before: readonly Head[] } | { readonly error: unknown };
+
+/**
+ * The spot checks of one session. They keep to their times, however long a server holds one up.
+ *
+ * A check passes only once the tail has brought what it showed. One that fails for good ends the tail, so that a
+ * snapshot takes its place. One that gets no answer leaves the tail open, but unconfirmed.
+ */
 export class SpotChecks {
-  private made = 0;
+  /** Whether the authority has answered since a check last went unanswered. Nothing else shows that the tail is live. */
+  isAnswered = true;
   private dueAt: number;
   /** The oldest, which is left the time to go around a home, and the newest. */
-  private underWay: AbortController[] = [];
-  /** What the last one came to, until the tail has taken note. */
-  private result: { heads: readonly Head[]; before: ReadonlyMap<Hash, Head> } | Forked | null = null;
-  private owed: { readonly heads: readonly Head[]; graceMs: number } | null = null;
-  /** The streams that the open tail began with. */
-  private began = new Set<Hash>();
+  private underWay: { readonly began: number; readonly own: AbortController }[] = [];
+  /** What they came to, until the tail has taken note. */
+  private outcomes: Outcome[] = [];
+  private owed: { readonly shown: Statement; graceMs: number } | null = null;
+  /** The streams of the open tail that ended with the reader's removal, each with its position. */
+  private readonly removals = new Map<Hash, bigint>();
+  /** A second source is asked at the first check, and after one more, two, four and so on until one has answered. */
+  private secondSource = { checksLeft: 0, nextWait: 1 };
 
   constructor(
     private readonly parts: GroupParts,
@@ -39,11 +51,20 @@ export class SpotChecks {
     this.wake();
   }
 
+  /** The home says that an outage is over. If that cost a check, another follows at a random time soon. */
+  retry(): void {
+    if (!this.isAnswered) this.dueAt = Math.min(this.dueAt, performance.now() + GRACE_MS * Math.random());
+  }
+
   /** A new snapshot has overtaken all that was shown. */
-  settle(streams: Iterable<Hash>): void {
-    this.began = new Set(streams);
-    this.owed = null;
-    if (!(this.result instanceof Forked)) this.result = null;
+  settle(): void {
+    this.removals.clear();
+    [this.owed, this.isAnswered] = [null, true];
+    this.outcomes = this.outcomes.filter((outcome) => "error" in outcome && outcome.error instanceof Forked);
+  }
+
+  noteRemoval({ stream, position }: Head): void {
+    this.removals.set(stream, position);
   }
 
   waited(ms: number): void {
@@ -55,60 +76,84 @@ export class SpotChecks {
    * tail must be opened anew. Throws `Withheld` if the tail is too late with what a check showed.
    */
   poll(followed: ReadonlyMap<Hash, StreamState>, isViaHome: boolean, signal: AbortSignal): number | null {
-    const { result } = this;
-    this.result = null;
-    if (result instanceof Forked) throw result;
-    if (result) {
+    for (const outcome of this.outcomes.splice(0)) {
+      if ("error" in outcome) {
+        if (outcome.error instanceof Forked) throw outcome.error;
+        if (!(outcome.error instanceof Unreachable)) return null;
+        this.isAnswered = false;
+        continue;
+      }
       // A new snapshot makes the most of a head that has gone back.
-      const wentBack = ({ stream, position, id }: Head) => {
-        const old = result.before.get(stream);
-        return old !== undefined && position <= old.position && id !== old.id;
-      };
+      if (goesBack(outcome.shown, outcome.before)) return null;
       // A home that had to be gone around for the check is no way for the tail either.
-      if (result.heads.some(wentBack) || (isViaHome && this.parts.router.isHomeResting)) return null;
+      if (isViaHome && this.parts.router.isHomeResting) return null;
+      this.isAnswered = true;
       // What an earlier check showed stays due when it was.
-      this.owed ??= { heads: result.heads, graceMs: GRACE_MS };
+      this.owed ??= { shown: outcome.shown, graceMs: GRACE_MS };
     }
-    if (this.owed && this.isMet(this.owed.heads, followed)) this.owed = null;
+    if (this.owed && this.isMet(this.owed.shown, followed)) this.owed = null;
     if (this.owed && this.owed.graceMs <= 0) throw new Withheld();
-    if (performance.now() >= this.dueAt) void this.check(signal);
+    const now = performance.now();
+    if (now >= this.dueAt) {
+      // Under a long time limit, a check that is held up would never fail.
+      if (now - (this.underWay[0]?.began ?? now) > GRACE_MS) this.isAnswered = false;
+      void this.check(signal);
+    }
     return Math.min(this.dueAt - performance.now(), this.owed?.graceMs ?? Infinity);
   }
 
-  /** A stream that the tail began with and no longer follows has ended with the reader's removal. */
-  private isMet(heads: readonly Head[], followed: ReadonlyMap<Hash, StreamState>): boolean {
+  private isMet({ heads, tenure }: Statement, followed: ReadonlyMap<Hash, StreamState>): boolean {
     const isReached = ({ stream, position }: Head) => {
       const state = followed.get(stream);
-      return state ? state.head.position >= position : this.began.has(stream);
+      // A head beyond the removal means that the reader has come back.
+      if (!state) return position < (this.removals.get(stream) ?? 0n);
+      // A former authority can sign any number of commits, but none of its successor's.
+      return state.head.position >= position && state.tip.tenure >= tenure;
     };
     return heads.every(isReached) && heads.filter(({ stream }) => followed.has(stream)).length >= followed.size;
   }
 
   private async check(round: AbortSignal): Promise<void> {
-    const { directory, reader, requester } = this.parts;
-    const own = new AbortController();
-    const signal = AbortSignal.any([round, own.signal]);
-    this.underWay.splice(1, 1, own)[0]?.abort();
+    const { reader, requester } = this.parts;
+    const check = { began: performance.now(), own: new AbortController() };
+    const signal = AbortSignal.any([round, check.own.signal]);
+    this.underWay.splice(1, 1, check)[0]?.own.abort();
     // Each is given a moment before another joins it.
     const dueAt = this.nextDue();
     this.dueAt = Math.max(dueAt, performance.now() + LIMITS.statusPeriodMs);
-    if (this.made % CHECKS_PER_SECOND_SOURCE === 0) directory.askSecondSource();
-    const number = ++this.made;
-    const before = new Map(reader.heads);
-    try {
-      const { value, hangUp } = await requester.ask({ kind: "Heads" }, verifyHeads, signal);
-      hangUp();
-      if (!signal.aborted) this.result ??= { heads: value.answer.statement.value.heads, before };
-    } catch (error) {
-      // With no answer there is nothing to hold against the tail.
-      if (error instanceof Forked) this.result = error;
-    }
-    this.underWay = this.underWay.filter((other) => other !== own);
-    if (this.underWay.length === 0 && this.made === number) this.dueAt = Math.min(this.dueAt, dueAt);
+    if (--this.secondSource.checksLeft <= 0) void this.askSecondSource();
+    const before = [...reader.heads.values(), ...requester.ledger.receipts.all()];
+    const outcome = await requester.ask({ kind: "Heads" }, verifyHeads, signal).then(
+      ({ value, hangUp }): Outcome => {
+        hangUp();
+        return { shown: value.answer.statement.value, before };
+      },
+      (error: unknown) => ({ error }),
+    );
+    if (!signal.aborted || ("error" in outcome && outcome.error instanceof Forked)) this.outcomes.push(outcome);
+    // It has overtaken any older one.
+    for (const { own } of this.underWay.splice(0, this.underWay.indexOf(check) + 1)) own.abort();
+    if (this.underWay.length === 0) this.dueAt = Math.min(this.dueAt, dueAt);
     this.wake();
+  }
+
+  private async askSecondSource(): Promise<void> {
+    const { nextWait } = this.secondSource;
+    this.secondSource.checksLeft = Infinity;
+    this.secondSource = (await this.parts.directory.askSecondSource())
+      ? { checksLeft: CHECKS_PER_SECOND_SOURCE, nextWait: 1 }
+      : { checksLeft: nextWait, nextWait: Math.min(nextWait * 2, CHECKS_PER_SECOND_SOURCE / 2) };
   }
 
   private nextDue(): number {
     return performance.now() + this.parts.user.spotCheckAfterMs * (1 + Math.random());
   }
+}
+
+function goesBack({ heads }: Statement, before: readonly Head[]): boolean {
+  const shown = new Map(heads.map((head) => [head.stream, head]));
+  return before.some((old) => {
+    const head = shown.get(old.stream);
+    return head !== undefined && head.position <= old.position && head.id !== old.id;
+  });
 }

@@ -1,0 +1,85 @@
+// What a member gives up when two tenures tell different histories.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import type { Held } from "../src/client/receipts.js";
+import { readSaved, writeSaved } from "../src/client/saved.js";
+import { sealWithout } from "../src/client/seals.js";
+import { Forked, SecretKey, Unreachable } from "../src/index.js";
+import type { StreamView } from "../src/verify/snapshot.js";
+import { type Cluster, startCluster } from "./cluster.js";
+import { pinned, resident, WAITING } from "./resident.js";
+
+const limit = { timeout: 120_000 };
+let cluster: Cluster;
+
+before(async () => {
+  cluster = await startCluster();
+});
+
+after(async () => {
+  pinned.close();
+  await cluster.stop();
+});
+
+/** A member with a receipt in each of two tenures, and the way to a copy of them that holds made-up ones. */
+async function handedOff(name: string, signal: AbortSignal) {
+  const reads = { left: Infinity };
+  const user = await resident(cluster, name, signal, { timeLimitMs: 3000, isConfined: true }, async function* (frames) {
+    for await (const frame of frames) yield frame.kind === "Snapshot" && reads.left-- <= 0 ? WAITING : frame;
+  });
+  const { group } = user;
+  user.session.close();
+  const former = { ...(await group.sendText(group.id, "before")), tenure: 0 };
+  await group.sendText(group.id, "between");
+  await user.owner("handoff", name, cluster.frost);
+  const present = { ...(await group.sendText(group.id, "after")), tenure: 1 };
+  await group.sendText(group.id, "last");
+  const holding = (...receipts: Held[]) =>
+    user.client.restore(writeSaved({ ...readSaved(group.save()), heads: [], receipts }));
+  return { ...user, former, present, holding, reads };
+}
+
+function falsified(held: Held): Held {
+  return { ...held, id: new SecretKey().public };
+}
+
+test("a receipt of the present authority outlives a former one's false head", limit, async ({ signal }) => {
+  const { former, present, holding } = await handedOff("Two", signal);
+  const [duped, robbed] = [holding(falsified(former), present), holding(falsified(former), falsified(present))];
+  for (const group of [duped, robbed]) await assert.rejects(group.snapshot(), Forked);
+  await duped.snapshot();
+  await assert.rejects(robbed.snapshot(), Forked);
+});
+
+test("a seal that is set on another tree shows nothing against its signer", limit, async ({ signal }) => {
+  const { group, former } = await handedOff("Rebuilt", signal);
+  const readAt = (start: bigint) => group.read(group.id, { kind: "From", start, count: 1 });
+  /** As after a swap of the saved message: every id from there to the seal is new. */
+  const rebuilt = async (start: bigint) => {
+    const view = await readAt(start);
+    const page = view.page.map((it) => (it.header.class === "Message" ? { ...it, id: falsified(former).id } : it));
+    return { ...view, page } as StreamView;
+  };
+  const latestSeal = async () => null;
+  assert.equal((await sealWithout(falsified(former), { readAt, latestSeal }))?.position, former.position + 2n);
+  assert.equal(await sealWithout(former, { readAt: rebuilt, latestSeal }), null);
+});
+
+test("a false head is given up also if the member has come back since the seal", limit, async ({ signal }) => {
+  const { former, holding, owner, key, client } = await handedOff("Late", signal);
+  await owner("kick", "Late", key.public);
+  const { group, session } = await client.join((await owner("invite", "create", "Late")).link);
+  session.close();
+  const { position } = await group.sendText(group.id, "back");
+  const duped = holding(falsified({ ...former, position }));
+  await assert.rejects(duped.snapshot(), Forked);
+  await duped.snapshot();
+});
+
+test("nobody is blamed while the sealed history cannot be read", limit, async ({ signal }) => {
+  const { former, holding, reads, client } = await handedOff("Unread", signal);
+  const duped = client.restore(writeSaved({ ...readSaved(holding().save()), heads: [falsified(former)] }));
+  reads.left = 1;
+  await assert.rejects(duped.snapshot(), (error) => error instanceof Unreachable && !/Fork/.test(error.message));
+});
