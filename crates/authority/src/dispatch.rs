@@ -51,8 +51,8 @@ impl Authority {
             PeerRequest::Refusals { tenure, attempt, rows } => {
                 handoff::refusals(&self.tenure(tenure), caller, attempt, rows).await?
             }
-            PeerRequest::Fits { tenure, attempt, bytes } => {
-                handoff::fits(&self.tenure(tenure), caller, attempt, bytes).await?
+            PeerRequest::Fits { tenure, attempt, bytes, footprint } => {
+                handoff::fits(&self.tenure(tenure), caller, attempt, (bytes, footprint)).await?
             }
             PeerRequest::Cards { tenure, attempt, cards } => {
                 handoff::cards(&self.tenure(tenure), caller, attempt, cards).await?

@@ -7,6 +7,7 @@
 mod aside;
 mod disk;
 mod frames;
+mod memory;
 mod net;
 mod open_files;
 mod system;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 pub use aside::{erase_set_aside, set_aside};
 pub use disk::{Disk, File, FreeSpace, SystemDisk};
 pub use frames::Frames;
+pub use memory::system_memory_bytes;
 pub use net::{Call, Handler, Incoming, Lane, Net, NetError, Reply, Response, Route, ServerKey};
 pub use open_files::OpenFiles;
 pub use system::{Clock, Random, SystemClock, SystemRandom};
@@ -35,4 +37,6 @@ pub struct Host {
     pub random: Arc<dyn Random>,
     /// Places to run work that must stay off the live threads.
     pub threads: Arc<dyn Threads>,
+    /// The memory that the process may count on.
+    pub memory_bytes: u64,
 }

@@ -18,6 +18,7 @@ mod directory;
 mod finality;
 #[cfg(any(test, feature = "fixture"))]
 pub mod fixture;
+pub mod footprint;
 mod format;
 mod format1;
 mod group;

@@ -14,8 +14,6 @@ use super::{
 };
 use crate::history::Stream;
 
-/// A copy waits while this much of it is only in memory.
-const UNSAVED_BYTES_MAX: usize = 128 << 20;
 /// The most circles that one user of a copy may be in. Entering one, and being removed from the
 /// group, take time in proportion. Format 1 did not hold to [`CIRCLES_MAX`], and while one stream is
 /// ahead of another a user can seem to be in twice as many as they are.
@@ -48,9 +46,9 @@ impl View {
         }
     }
 
-    /// Whether the copy takes no more until a checkpoint has stored its blocks.
-    pub fn awaits_checkpoint(&self, id: TenureId) -> bool {
-        self.unsaved_copies.get(&id).is_some_and(|bytes| *bytes >= UNSAVED_BYTES_MAX)
+    /// How much of the copies' blocks no checkpoint has stored.
+    pub fn unsaved_copy_bytes(&self) -> usize {
+        self.unsaved_copies.values().sum()
     }
 
     /// Stops counting what the checkpoint of `saved`, an earlier view, has stored of copies.

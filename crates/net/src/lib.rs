@@ -52,6 +52,7 @@ pub fn system_host(mut options: NetOptions) -> Host {
         clock: Arc::new(SystemClock),
         random: Arc::new(SystemRandom),
         threads,
+        memory_bytes: guildhall_host::system_memory_bytes(),
     }
 }
 

@@ -13,6 +13,10 @@ pub struct Makers {
 }
 
 impl Makers {
+    pub(crate) fn rows(&self) -> u64 {
+        self.origins.len() + self.firsts.len()
+    }
+
     /// Takes the stream's next entry. Messages and joins may be left out.
     pub fn note(&mut self, entry: &Entry, position: u64) {
         let loser = match entry.content {

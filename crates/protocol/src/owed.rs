@@ -7,14 +7,36 @@ use crate::{Positions, ReplayError, Slot};
 
 /// For each purge still to come, the runs of slots that name it. Cloning is cheap.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Owed(OrdMap<u64, Vector<Positions>>);
+#[serde(from = "Runs", into = "Runs")]
+pub struct Owed(Runs, usize);
+
+type Runs = OrdMap<u64, Vector<Positions>>;
+
+impl From<Runs> for Owed {
+    fn from(runs: Runs) -> Self {
+        let count = runs.values().map(Vector::len).sum();
+        Self(runs, count)
+    }
+}
+
+impl From<Owed> for Runs {
+    fn from(owed: Owed) -> Self {
+        owed.0
+    }
+}
 
 impl Owed {
+    /// How many runs of slots await a purge.
+    pub fn runs(&self) -> usize {
+        self.1
+    }
+
     /// Notes the slot at `position`, and settles what was owed by that position.
     pub fn read(&mut self, position: u64, slot: &Slot) -> Result<(), ReplayError> {
         if !self.0.is_empty()
             && let Some(runs) = self.0.remove(&position)
         {
+            self.1 -= runs.len();
             let purged = slot.entry().map(|entry| entry.content.purged()).unwrap_or_default();
             // The first position of a run that the purge leaves out. It steps by whole ranges.
             let uncovered = |Positions { mut start, end }| {
@@ -38,7 +60,10 @@ impl Owed {
             let runs = self.0.entry(purge).or_default();
             match runs.back_mut() {
                 Some(run) if run.end == position => run.end += 1,
-                _ => runs.push_back(position..position + 1),
+                _ => {
+                    runs.push_back(position..position + 1);
+                    self.1 += 1;
+                }
             }
         }
         Ok(())
@@ -67,7 +92,7 @@ mod tests {
         let settle = |ranges| {
             let (key, content) = (SecretKey::from_seed([1; 32]), Content::Purge { ranges });
             let entry = Entry::sign(&key, GroupId::ZERO, StreamId::ZERO, [0; 16], 0, content);
-            let mut owed = Owed(OrdMap::unit(END, Vector::from_iter([2..3, 5..END])));
+            let mut owed = Owed::from(OrdMap::unit(END, Vector::from_iter([2..3, 5..END])));
             owed.read(END, &Slot::Full { time: 0, entry, changes: Vec::new() })
         };
         assert_eq!(settle(vec![2..3, 4..9, 9..END]), Ok(()));

@@ -90,6 +90,11 @@ impl State {
         Self { settings, roster, bans, invites, makers: Makers::default() }
     }
 
+    /// How many rows all its maps have.
+    pub fn rows(&self) -> u64 {
+        self.roster.len() + self.bans.len() + self.invites.len() + self.makers.rows()
+    }
+
     /// The invite under `key`, if it admits anyone at `time`.
     pub fn live_invite(&self, key: &PublicKey, time: Time) -> Option<&Invite> {
         let maker = |invite: &Invite| self.roster.get(&invite.origin?.maker);

@@ -59,6 +59,8 @@ pub enum Load {
     Copy(StreamId),
     /// Pieces of all the copies that one server is sending.
     Copies(PublicKey),
+    /// Bytes of the pieces of all copies. [`crate::memory`] counts them.
+    CopyBytes,
     /// Parts of one reader's large snapshots that have not been sent yet.
     ReaderSnapshots(Reader),
     /// The same, of all readers.
@@ -92,6 +94,7 @@ impl Load {
             Self::Replica => ("replica_in_flight", 1 << 16, 1000),
             Self::Copy(_) => ("pieces_per_copy", COPY_PIECES_MAX, 100),
             Self::Copies(_) => ("pieces_per_source", 1024, 100),
+            Self::CopyBytes => ("copy_bytes", usize::MAX, 100),
             Self::ReaderSnapshots(_) => {
                 ("snapshot_bytes_per_reader", (24 << 20) / SNAPSHOT_PART_BYTES, 500)
             }
@@ -124,7 +127,7 @@ impl Admission {
             [Load::HomePages, Load::Tails, Load::Lookups, Load::Copies].map(|load| load(user));
         let by_reader =
             [Load::Pages, Load::ReaderSnapshots].map(|load| load(Reader { user, relay: None }));
-        let queues = [Load::Opens, Load::Checks];
+        let queues = [Load::Opens, Load::Checks, Load::CopyBytes];
         let shared = [Load::Requests, Load::History, Load::Errands, Load::Replica, Load::Snapshots];
         for load in by_stream.into_iter().chain(by_key).chain(by_reader).chain(queues).chain(shared)
         {

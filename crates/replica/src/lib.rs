@@ -10,6 +10,7 @@
 //! | `directory` | The chains that this server knows |
 //! | `admission`, `signatures` | Limits on work in progress, and signatures checked in batches |
 //! | `disk`, `space` | Measuring the disk, and keeping its reserve |
+//! | `memory` | How much of it handoffs may take |
 //! | `answer`, [`peer`], `versions` | How a call ends, and what servers say to each other |
 //! | [`upkeep`] | Retention, erasure, repair and comparison |
 //! | [`seed`] | Builds a replica's data offline |
@@ -29,6 +30,7 @@ mod driver;
 mod fixture;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
+mod memory;
 mod open;
 pub mod peer;
 mod replica;
@@ -44,6 +46,7 @@ pub use admission::{COPY_PIECES_MAX, Load, Reader, SNAPSHOT_PART_BYTES, Ticket};
 pub use answer::{Answer, Reply, bad_request, one, respond};
 pub use config::{Allow, Config};
 pub use disk::Floor;
+pub use memory::{HeldRequest, MemoryBooking};
 pub use open::OpenError;
 pub use replica::Replica;
 pub use shard::Shard;

@@ -37,8 +37,9 @@ pub enum PeerRequest {
     Fate { tenure: TenureId, attempt: u64 },
     /// By a handoff's source, before it asks for Ready: entries that must stay refused.
     Refusals { tenure: TenureId, attempt: u64, rows: Vec<Refused> },
-    /// By a handoff's source, once the target has accepted: is there room for this much more?
-    Fits { tenure: TenureId, attempt: u64, bytes: u64 },
+    /// By a handoff's source, once the target has accepted: is there room for this much more, on
+    /// disk and in memory?
+    Fits { tenure: TenureId, attempt: u64, bytes: u64, footprint: u64 },
     /// By a handoff's source: where the homes in the roster can be called.
     Cards { tenure: TenureId, attempt: u64, cards: Vec<Arc<Signed<Card>>> },
 }
@@ -90,6 +91,8 @@ pub enum ReplicaRequest {
     Announce { tenure: TenureId, successor: Signed<Card> },
     /// The room that replica `from` has, and a question about the answerer's.
     Space { from: usize, reading: Reading },
+    /// The same, of memory.
+    Memory { from: usize, bytes: u64 },
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.
@@ -113,6 +116,7 @@ pub enum PeerFrame {
     Block(Block),
     Digests(Digests),
     Space(Reading),
+    Memory(u64),
 }
 
 #[doc(hidden)]

@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::admission::Admission;
 use crate::disk::Volumes;
+use crate::memory::{Memory, introduce};
 use crate::open::open_shard;
 use crate::shard::Shard;
 use crate::signatures::Signatures;
@@ -29,6 +30,7 @@ pub struct Replica {
     pub signatures: Signatures,
     pub admission: Admission,
     pub space: Space,
+    pub memory: Memory,
     pub versions: Versions,
     pub fanout: Arc<Fanout>,
     /// Chains that were just learned, and are still on their way into the log.
@@ -76,6 +78,7 @@ impl Replica {
         let space = space.map_err(OpenError::Space)?;
         let replica = Arc::new(Self {
             space,
+            memory: Memory::new(shards.iter().map(|shard| shard.state.clone()).collect()),
             host,
             config,
             shards,
@@ -99,6 +102,7 @@ impl Replica {
         for (index, peer) in replica.config.peers().enumerate() {
             let shared = replica.clone();
             replica.spawn(async move { shared.space.keep_exchanging(index, peer).await });
+            replica.spawn(introduce(replica.clone(), peer));
         }
         Ok(replica)
     }

@@ -1,7 +1,7 @@
 //! What one log's machine shares with the rest of the replica.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use guildhall_host::Host;
@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::Config;
 use crate::checkpoints::Checkpoints;
 use crate::disk::Usage;
+use crate::memory::unsaved_bytes_max;
 use crate::peer::Digests;
 
 const PAGE_BEAT: Duration = Duration::from_millis(10);
@@ -33,6 +34,8 @@ pub struct ShardState {
     pub config: Arc<Config>,
     pub archive: Archive,
     views: watch::Sender<Arc<View>>,
+    /// That of the latest view.
+    footprint: AtomicU64,
     /// Changes whenever a tenure changes phase.
     pub phases: watch::Sender<()>,
     /// While this replica leads: takes the tenures that may have homes to tell of their chain.
@@ -61,6 +64,7 @@ impl ShardState {
             config,
             checkpoints: Checkpoints::new(&archive, &view),
             archive,
+            footprint: view.footprint_after(&View::default(), 0).into(),
             views: watch::Sender::new(Arc::new(view)),
             phases: watch::Sender::new(()),
             untold: Mutex::default(),
@@ -82,9 +86,22 @@ impl ShardState {
         self.views.subscribe()
     }
 
+    /// About what the log's groups keep in memory.
+    pub fn footprint(&self) -> u64 {
+        self.footprint.load(Ordering::Relaxed)
+    }
+
+    /// Whether copies take no more until a checkpoint has stored the blocks that `view` holds of them.
+    pub fn copies_await_checkpoint(&self, view: &View) -> bool {
+        view.unsaved_copy_bytes() >= unsaved_bytes_max(self.host.memory_bytes, self.config.logs)
+    }
+
+    /// Only the log's machine publishes.
     pub fn publish(&self, view: Arc<View>, changes: Changes) {
         // Under the lock, so that whoever sees the view has been told whose access it changes.
         let mut old = view;
+        let footprint = old.footprint_after(&self.view(), self.footprint());
+        self.footprint.store(footprint, Ordering::Relaxed);
         self.views.send_modify(|view| {
             std::mem::swap(view, &mut old);
             wake_tails(&self.hubs, &self.fanout, view, &changes);

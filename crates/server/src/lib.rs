@@ -25,6 +25,6 @@ pub use status::{GroupStatus, Status};
 /// What a test needs to call as another server. It may change in any release.
 #[doc(hidden)]
 pub mod peers {
-    pub use guildhall_machine::{NextStep, Run, TenureId};
+    pub use guildhall_machine::{NextStep, Refused, Run, TenureId};
     pub use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest, REPLICA_TAG, ReplicaRequest};
 }

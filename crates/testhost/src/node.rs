@@ -74,6 +74,7 @@ impl Node {
             clock: process.clone(),
             random: Arc::new(self.state.random.fork()),
             threads: process,
+            memory_bytes: 16 << 30,
         }
     }
 

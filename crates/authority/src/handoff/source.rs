@@ -251,12 +251,13 @@ impl Driver {
     /// The size counts hidden circles. So it is told only to a target that has accepted, which the
     /// copy would show as much, and of which the members will hear.
     async fn ask_for_room(&self, group: Arc<Group>) -> Result<(), Failure> {
-        let size = move |archive: &_, _| Ok(group.size_bytes(archive));
-        let bytes = self.local.shard().state.read_for_copy(size).await.map_err(again)?;
+        let size = move |archive: &_, _| Ok((group.size_bytes(archive), group.footprint()));
+        let (bytes, footprint) =
+            self.local.shard().state.read_for_copy(size).await.map_err(again)?;
         // The first request of a smaller copy asks the same.
         if bytes > CHUNK_BYTES as u64 {
             let (tenure, attempt) = (self.local.id.next(), self.number);
-            self.call(PeerRequest::Fits { tenure, attempt, bytes }).await?;
+            self.call(PeerRequest::Fits { tenure, attempt, bytes, footprint }).await?;
         }
         Ok(())
     }

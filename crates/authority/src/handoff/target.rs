@@ -9,7 +9,7 @@ use guildhall_host::{Lane, Route};
 use guildhall_link::Link;
 use guildhall_machine::{
     Checked, Command, Group, Hashed, HomeStep, Incoming, Known, NextStep, Outcome, Refused, Run,
-    TargetStep, TenureId, View,
+    TargetStep, TenureId, View, footprint,
 };
 use guildhall_protocol::{
     Card, Chain, ChainError, Frame, Hint, Order, Problem, PublicKey, Record, SecretKey, Signed,
@@ -18,7 +18,9 @@ use guildhall_protocol::{
 use guildhall_replica::peer::{
     Heard, Part, PeerFrame, PeerRequest, ReplicaRequest, all_replicas_say,
 };
-use guildhall_replica::{Answer, Booking, COMMAND_BYTES, Floor, Load, Ticket, bad_request};
+use guildhall_replica::{
+    Answer, Booking, COMMAND_BYTES, Floor, HeldRequest, Load, MemoryBooking, Ticket, bad_request,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::copy::weight;
@@ -86,6 +88,7 @@ pub async fn offer(
     }
     let _booking =
         authority.replica.space.book(Floor::Copies, records.len() * COMMAND_BYTES).await?;
+    let _memory = authority.replica.memory.book(footprint::of_offer(records.len())).await?;
     let chain =
         authority.replica.host.threads.bulk(move || Chain::verify(id.group, &records)).await;
     let chain = chain.map_err(unverified)?;
@@ -98,19 +101,36 @@ pub async fn offer(
     Ok(held(&shard.view()).unwrap_or(PeerFrame::No))
 }
 
-/// `Full` if `bytes` more of the caller's copy would not fit. They are counted again as they come.
+/// `Full` if the caller's copy would not fit the disks or the memory. It is counted again as it comes.
 pub async fn fits(
     local: &LocalTenure,
     caller: PublicKey,
     attempt: u64,
-    bytes: u64,
+    (bytes, footprint): (u64, u64),
 ) -> Answer<PeerFrame> {
     let _ticket = local.replica().admission.admit(vec![Load::Errands])?;
     if incoming(&*local.shard().confirmed_view().await?, local.id, attempt, caller).is_none() {
         return Ok(PeerFrame::No);
     }
-    let space = &local.replica().space;
-    if space.fits(bytes) { Ok(PeerFrame::Yes) } else { Err(space.refuse().into()) }
+    let replica = local.replica();
+    if !replica.memory.fits(footprint) {
+        return Err(lack_of_memory(local).into());
+    }
+    if replica.space.fits(bytes) { Ok(PeerFrame::Yes) } else { Err(replica.space.refuse().into()) }
+}
+
+/// Tells the operator why a copy is refused.
+fn lack_of_memory(local: &LocalTenure) -> Problem {
+    let memory = &local.replica().memory;
+    let (held_bytes, limit_bytes) = (memory.held_bytes(), memory.limit_bytes());
+    tracing::warn!(group = %local.id.group, held_bytes, limit_bytes, "no memory for a handoff's copy");
+    Problem::Full
+}
+
+/// Room for `bytes` more of a copy.
+async fn book_memory(local: &LocalTenure, bytes: u64) -> Result<MemoryBooking<'_>, Problem> {
+    let booked = local.replica().memory.book(bytes).await;
+    booked.map_err(|problem| if problem == Problem::Full { lack_of_memory(local) } else { problem })
 }
 
 /// A ready copy may have been released, so its seals are taken even into the reserve, a few times.
@@ -140,7 +160,8 @@ async fn await_turn(
         let reaches = |run: &Run| {
             run.start <= group.streams.get(&run.stream).map_or(0, |stream| stream.size())
         };
-        runs.iter().map(Hashed::run).all(reaches) && !view.awaits_checkpoint(local.id)
+        runs.iter().map(Hashed::run).all(reaches)
+            && !local.shard().state.copies_await_checkpoint(view)
     };
     let copy =
         |view: &View| incoming(view, local.id, attempt, source).map(|(group, _)| group.clone());
@@ -189,9 +210,9 @@ pub async fn copy(
     then: NextStep,
 ) -> Answer<PeerFrame> {
     let (shard, id) = (local.shard(), local.id);
-    let _ticket = admit_piece(local, caller, attempt).await?;
-    let propose = async |step| shard.propose(&Command::Target { tenure: id, attempt, step }).await;
     let bytes = weight(&parts);
+    let _ticket = admit_piece(local, caller, attempt, bytes).await?;
+    let propose = async |step| shard.propose(&Command::Target { tenure: id, attempt, step }).await;
     let runs = match verify(local, parts, &then).await {
         Ok(runs) => runs,
         Err(flaw) => {
@@ -203,6 +224,12 @@ pub async fn copy(
     let mut outcome = Outcome::NotNow;
     if let Some(group) = await_turn(local, caller, attempt, &runs).await? {
         let _booking = book(local, &group, caller, bytes).await?;
+        // A ready copy takes nothing but a seal for each stream, and must never refuse those.
+        let growth = runs.iter().map(Hashed::growth).sum();
+        let _memory = match group.is_unfinished_copy() {
+            true => Some(book_memory(local, growth).await?),
+            false => None,
+        };
         let runs = beyond(local, group, runs).await?;
         outcome = propose(TargetStep::Import { runs, then: then.clone() }).await?;
     }
@@ -231,7 +258,7 @@ fn gone(local: &LocalTenure) -> Answer<PeerFrame> {
 }
 
 /// Keeps the cards of the roster's homes. `No` alike for a tenure that is not here, a caller who is
-/// not its source, and a full disk.
+/// not its source, and a lack of room.
 pub async fn cards(
     local: &LocalTenure,
     caller: PublicKey,
@@ -249,6 +276,9 @@ pub async fn cards(
     };
     let group = shard.confirmed_view().await?.groups.get(&id).cloned().filter(is_from_caller);
     let Some(group) = group.filter(|_| local.replica().space.has_room(Floor::Additions)) else {
+        return Ok(PeerFrame::No);
+    };
+    let Ok(_memory) = local.replica().memory.book(footprint::of_cards(cards.len())).await else {
         return Ok(PeerFrame::No);
     };
     let verify = move || {
@@ -306,7 +336,8 @@ pub async fn await_fate(local: LocalTenure, attempt: u64, source: Hint) {
             .filter(|chain| chain.records().starts_with(tenure.chain.records()))
             .find_map(|chain| Some(chain.tenure(id.number)?.key));
         let even_ready = named.map_or(is_dead, |named| named != tenure.key.public());
-        let is_in_the_way = !authority.replica.space.has_room(Floor::Additions)
+        let is_in_the_way = !(authority.replica.space.has_room(Floor::Additions)
+            && authority.replica.memory.has_room())
             && tenure.incoming().is_some_and(|copy| copy.ready.is_none());
         if even_ready || is_in_the_way || heard.elapsed() > ABANDONED {
             let step = TargetStep::Discard { even_ready };
@@ -323,15 +354,21 @@ pub async fn refusals(
     attempt: u64,
     rows: Vec<Refused>,
 ) -> Answer<PeerFrame> {
-    let _ticket = admit_piece(local, caller, attempt).await?;
+    let _ticket = admit_piece(local, caller, attempt, size_of_val(&rows[..])).await?;
     let _booking = local.replica().space.book(Floor::Copies, size_of_val(&rows[..])).await?;
+    let _memory = book_memory(local, footprint::of_refusals(rows.len())).await?;
     let command = Command::Target { tenure: local.id, attempt, step: TargetStep::Refusals(rows) };
     let is_taken = matches!(local.shard().propose(&command).await?, Outcome::Done);
     Ok(if is_taken { PeerFrame::Yes } else { PeerFrame::No })
 }
 
 /// Ends the request unless `caller` is sending this attempt's copy: with `Yes` if that is over.
-async fn admit_piece(local: &LocalTenure, caller: PublicKey, attempt: u64) -> Answer<Ticket> {
+async fn admit_piece(
+    local: &LocalTenure,
+    caller: PublicKey,
+    attempt: u64,
+    bytes: usize,
+) -> Answer<(Ticket, HeldRequest)> {
     let (shard, id, admission) = (local.shard(), local.id, &local.replica().admission);
     let is_expected = || incoming(&shard.view(), id, attempt, caller).is_some();
     if !is_expected() {
@@ -343,5 +380,7 @@ async fn admit_piece(local: &LocalTenure, caller: PublicKey, attempt: u64) -> An
         let has_activated = shard.view().has_activated(id);
         return Err(if has_activated { PeerFrame::Yes } else { gone(local)? }.into());
     }
-    admission.admit(vec![Load::Copy(id.group.stream()), Load::Copies(caller)])
+    let ticket = admission.admit(vec![Load::Copy(id.group.stream()), Load::Copies(caller)])?;
+    let held = local.replica().memory.hold_request(id, bytes);
+    Ok((ticket, held.ok_or_else(|| admission.refuse(Load::CopyBytes))?))
 }

@@ -61,6 +61,11 @@ impl OpenBlock {
         self.pieces.iter().map(Bytes::len).sum::<usize>() + self.last_piece.len()
     }
 
+    /// With its ids, its room to grow, and the last checkpoint's copy of what views do not share.
+    pub fn footprint(&self) -> usize {
+        self.bytes() + 2 * self.last_piece.len() + 3 * size_of_val(&self.ids[..])
+    }
+
     /// Whether a checkpoint stores its slots as a block, and not with the stream's state.
     pub fn is_large(&self) -> bool {
         self.bytes() > HELD_BYTES_MAX

@@ -10,7 +10,10 @@ use imbl::OrdMap;
 /// Replicas forget expired entries at different moments, and one may hold as withheld a slot that
 /// another saw whole. [`Self::find`] gives them all one answer for a deadline that has not passed.
 #[derive(Clone, Debug, Default)]
-pub struct Retries(OrdMap<Time, Bucket>);
+pub struct Retries {
+    buckets: OrdMap<Time, Bucket>,
+    count: usize,
+}
 
 #[derive(Clone, Debug)]
 struct Bucket {
@@ -35,7 +38,7 @@ impl Retries {
     /// The position of the entry with this hash and deadline.
     pub fn find(&self, entry: &Hash, deadline: Time) -> Option<u64> {
         let buckets = [deadline, coarse(deadline), coarse(deadline.saturating_add(DEADLINE_S_MAX))];
-        let found = buckets.iter().filter_map(|at| self.0.get(at)?.entries.get(&key(entry)));
+        let found = buckets.iter().filter_map(|at| self.buckets.get(at)?.entries.get(&key(entry)));
         found.filter(|(_, latest)| deadline <= *latest).map(|(position, _)| *position).max()
     }
 
@@ -48,19 +51,25 @@ impl Retries {
         let latest = deadline.unwrap_or(slot.time().saturating_add(DEADLINE_S_MAX));
         if latest >= now {
             let new = || Bucket { first_position: position, entries: OrdMap::new() };
-            let bucket = self.0.entry(deadline.unwrap_or(coarse(latest))).or_insert_with(new);
-            bucket.entries.insert(key(&entry()), (position, latest));
+            let bucket = self.buckets.entry(deadline.unwrap_or(coarse(latest))).or_insert_with(new);
+            let is_new = bucket.entries.insert(key(&entry()), (position, latest)).is_none();
+            self.count += usize::from(is_new);
         }
     }
 
     pub fn forget(&mut self, now: Time) {
-        while let Some(&(expired, _)) = self.0.get_min().filter(|(at, _)| *at < now) {
-            self.0.remove(&expired);
+        while let Some(&(expired, _)) = self.buckets.get_min().filter(|(at, _)| *at < now) {
+            self.count -= self.buckets.remove(&expired).map_or(0, |bucket| bucket.entries.len());
         }
+    }
+
+    /// How many entries are remembered, and under how many deadlines.
+    pub fn counts(&self) -> (usize, usize) {
+        (self.count, self.buckets.len())
     }
 
     /// The first position that is remembered.
     pub fn oldest(&self) -> Option<u64> {
-        self.0.values().map(|bucket| bucket.first_position).min()
+        self.buckets.values().map(|bucket| bucket.first_position).min()
     }
 }

@@ -2,6 +2,7 @@
 //! the allocator, and work by the bytes that are allocated or written, so no test reads a clock.
 
 mod checkpoints;
+mod footprints;
 mod purges;
 mod requests;
 pub mod rig;

@@ -27,6 +27,8 @@ pub struct Rig {
     /// The group that is written to.
     pub id: TenureId,
     pub now: Time,
+    /// How far ahead the entries' deadlines lie.
+    pub lifetime_s: Time,
     template: Entry,
     salts: u128,
     directory: TempDir,
@@ -89,7 +91,18 @@ impl Rig {
         let template =
             Entry::sign(&key(OWNER), id.group, StreamId::ZERO, [0; 16], 0, Content::Leave);
         let (now, salts, files) = (1_000_000, 0, BTreeMap::new());
-        let mut rig = Self { machine, state, id, now, template, salts, directory, runtime, files };
+        let mut rig = Self {
+            machine,
+            state,
+            id,
+            now,
+            lifetime_s: 0,
+            template,
+            salts,
+            directory,
+            runtime,
+            files,
+        };
         rig.found();
         rig
     }
@@ -142,7 +155,13 @@ impl Rig {
     }
 
     fn entry(&mut self, author: PublicKey, content: Content) -> Entry {
-        Entry { author, salt: self.salt(), deadline: self.now, content, ..self.template.clone() }
+        Entry {
+            author,
+            salt: self.salt(),
+            deadline: self.now + self.lifetime_s,
+            content,
+            ..self.template.clone()
+        }
     }
 
     /// Commits entries in requests of the largest count.

@@ -115,8 +115,7 @@ impl guildhall_log::Machine for Machine {
         let erasing = self.awaits_erasure() || self.state.checkpoints.has_strays();
         let rewriting = self.state.checkpoints.rewrite.load(Ordering::Relaxed);
         // A copy that waits adds no more bytes, so it could never make a checkpoint due by those.
-        let has_waiting_copy =
-            self.view.unsaved_copies.keys().any(|id| self.view.awaits_checkpoint(*id));
+        let has_waiting_copy = self.state.copies_await_checkpoint(&self.view);
         // Replicas apply the same bytes, and should not all be busy saving at one moment.
         let due_bytes = CHECKPOINT_BYTES.max(4 * state_bytes);
         self.bytes_since >= due_bytes - due_bytes / 8 * self.state.config.replica

@@ -62,13 +62,15 @@ fn a_copy_that_waits_for_a_checkpoint_gets_one_however_large_the_states_are() {
     run(async {
         let (mut machine, id) = target();
         machine.state.checkpoints.state_bytes.store(2 * CHECKPOINT_BYTES, Ordering::Relaxed);
-        while !machine.view.awaits_checkpoint(id) {
+        while !machine.state.copies_await_checkpoint(&machine.view) {
             assert!(!machine.wants_checkpoint());
             import_blocks(&mut machine, id, 512);
         }
         assert!(machine.wants_checkpoint());
         machine.checkpoint(Vec::new()).await.unwrap();
         machine.checkpoint_saved();
-        assert!(!machine.view.awaits_checkpoint(id) && !machine.wants_checkpoint());
+        assert!(
+            !machine.state.copies_await_checkpoint(&machine.view) && !machine.wants_checkpoint()
+        );
     });
 }

@@ -85,6 +85,10 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
         ReplicaRequest::Space { from, reading } => {
             return Ok(PeerFrame::Space(replica.space.answer(from, reading)));
         }
+        ReplicaRequest::Memory { from, bytes } => {
+            replica.memory.note(from, bytes);
+            return Ok(PeerFrame::Memory(replica.host.memory_bytes));
+        }
         ReplicaRequest::Holds { tenure } => {
             let holds = replica.shard(tenure.group).view().has_activated(tenure);
             return Ok(if holds { PeerFrame::Yes } else { PeerFrame::No });

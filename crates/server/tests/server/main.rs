@@ -20,6 +20,7 @@ mod joining;
 mod leaps;
 mod loopback;
 mod many_circles;
+mod memory;
 mod ordering;
 mod outages;
 mod overload;

@@ -10,7 +10,12 @@ use crate::harness::*;
 const SNAPSHOT_BYTES_MAX: u64 = 14 << 20;
 
 /// `maker` makes `count` circles, and commits `contents` in each.
-async fn make(scene: &Scene, maker: &User, count: usize, contents: &[Content]) -> Vec<StreamId> {
+pub async fn make(
+    scene: &Scene,
+    maker: &User,
+    count: usize,
+    contents: &[Content],
+) -> Vec<StreamId> {
     let (wire, mut circles) = (scene.wire(None), Vec::new());
     for _ in 0..count {
         let create = Content::Create {

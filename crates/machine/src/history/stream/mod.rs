@@ -224,6 +224,16 @@ impl Stream {
         self.unsaved.values().map(|block| block.slots.0.len()).sum::<usize>() + self.open.bytes()
     }
 
+    /// What the block that is not full takes. A checkpoint leaves up to 32 KiB of its slots.
+    pub(crate) fn open_bytes(&self) -> usize {
+        self.open.footprint()
+    }
+
+    /// How many entries the retry index holds, and under how many deadlines.
+    pub(crate) fn retry_counts(&self) -> (usize, usize) {
+        self.retries.counts()
+    }
+
     pub fn save(&self) -> SavedStream {
         let (expired, retries_from) = (self.expired, self.retries.oldest().unwrap_or(self.size()));
         let (state, head, owed) = (self.state().clone(), *self.head(), self.owed.clone());

@@ -59,6 +59,8 @@ pub struct Site {
     pub config: Config,
     /// Whether salts and tenure keys are the same in every run, whatever else is drawn.
     predictable: bool,
+    /// Of the replicas that have less than usual, from their next start.
+    pub memory_bytes: Mutex<[Option<u64>; 3]>,
     running: Mutex<Vec<Option<Arc<Server>>>>,
     seeds: Arc<Mutex<Vec<[u8; 32]>>>,
 }
@@ -66,8 +68,14 @@ pub struct Site {
 impl Site {
     pub async fn new(world: &World, config: Config, predictable: bool) -> Self {
         let running = Mutex::new(vec![None; config.replicas.len()]);
-        let site =
-            Self { world: world.clone(), config, predictable, running, seeds: <_>::default() };
+        let site = Self {
+            world: world.clone(),
+            config,
+            predictable,
+            running,
+            memory_bytes: <_>::default(),
+            seeds: <_>::default(),
+        };
         site.start_all().await;
         site
     }
@@ -139,7 +147,8 @@ impl Site {
         let random = Some(host.random.clone()).filter(|_| !self.predictable);
         let random = Arc::new(Dice { random, constant: self.key().0, seeds: self.seeds.clone() });
         let config = Config { replica, ..self.config.clone() };
-        let server = Server::open(Host { random, ..host }, config).await?;
+        let memory_bytes = self.memory_bytes.lock()[replica].unwrap_or(host.memory_bytes);
+        let server = Server::open(Host { random, memory_bytes, ..host }, config).await?;
         node.serve(server.clone());
         self.running.lock()[replica] = Some(server);
         Ok(())

@@ -1,0 +1,160 @@
+//! Keeps handoffs from taking more memory than the smallest of a server's replicas has.
+//!
+//! As with the disk, room is judged before a command is proposed and never in the machine. So all
+//! replicas apply the same commands alike, whatever their memory, and so does a later start.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use guildhall_flow::{CALL_LIMIT, UPKEEP_PERIOD};
+use guildhall_machine::{TenureId, footprint};
+use guildhall_protocol::Problem;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use crate::Replica;
+use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
+use crate::shard_state::ShardState;
+
+/// A copy is refused once all groups together take this part of the memory. A checkpoint keeps an
+/// older version of them and encodes another, and the groups that are served need room to grow.
+const GROUPS_DIVISOR: u64 = 4;
+/// The requests that carry copies may take this part, and each is held in about three forms.
+const REQUESTS_DIVISOR: u64 = 32;
+/// The blocks of copies that wait for a checkpoint may take this part, in all logs together.
+const UNSAVED_DIVISOR: u64 = 16;
+const UNSAVED_BYTES_MAX: u64 = 128 << 20;
+
+/// How much of copies one of so many `logs` may hold unsaved before they wait for a checkpoint.
+pub(crate) fn unsaved_bytes_max(memory_bytes: u64, logs: u8) -> usize {
+    (memory_bytes / UNSAVED_DIVISOR / u64::from(logs)).min(UNSAVED_BYTES_MAX) as usize
+}
+
+pub struct Memory {
+    logs: Vec<Arc<ShardState>>,
+    /// Each replica's memory. One that has not said yet is taken to have as much as this one.
+    replica_bytes: Vec<AtomicU64>,
+    /// The most that the commands which were let in here, and are not applied yet, can add.
+    booked_bytes: Mutex<u64>,
+    landed: Notify,
+    requests: Arc<Mutex<Requests>>,
+}
+
+/// The bytes of the requests that carry copies: of all, and of each that has any.
+#[derive(Default)]
+struct Requests {
+    bytes: u64,
+    by_copy: BTreeMap<TenureId, u64>,
+}
+
+/// Room for a command, held until it has been applied.
+pub struct MemoryBooking<'a>(&'a Memory, u64);
+
+impl Drop for MemoryBooking<'_> {
+    fn drop(&mut self) {
+        *self.0.booked_bytes.lock() -= self.1;
+        self.0.landed.notify_waiters();
+    }
+}
+
+/// Counts a request's bytes until it is dropped.
+pub struct HeldRequest(Arc<Mutex<Requests>>, TenureId, u64);
+
+impl Drop for HeldRequest {
+    fn drop(&mut self) {
+        let (requests, Self(_, copy, bytes)) = (&mut *self.0.lock(), &*self);
+        requests.bytes -= bytes;
+        let left = requests.by_copy.remove(copy).unwrap_or(0) - bytes;
+        requests.by_copy.extend((left > 0).then_some((*copy, left)));
+    }
+}
+
+impl Memory {
+    pub(crate) fn new(logs: Vec<Arc<ShardState>>) -> Self {
+        let (own, replicas) = (logs[0].host.memory_bytes, &logs[0].config.replicas);
+        let replica_bytes = replicas.iter().map(|_| AtomicU64::new(own)).collect();
+        let (booked_bytes, landed, requests) = Default::default();
+        Self { logs, replica_bytes, booked_bytes, landed, requests }
+    }
+
+    fn least_bytes(&self) -> u64 {
+        self.replica_bytes.iter().map(|bytes| bytes.load(Ordering::Relaxed)).min().unwrap_or(0)
+    }
+
+    /// The footprint of all groups at which copies are refused.
+    pub fn limit_bytes(&self) -> u64 {
+        self.least_bytes() / GROUPS_DIVISOR
+    }
+
+    /// The footprint of all groups, copies included.
+    pub fn held_bytes(&self) -> u64 {
+        self.logs.iter().map(|log| log.footprint()).sum()
+    }
+
+    fn room(&self) -> Option<u64> {
+        self.limit_bytes().checked_sub(self.held_bytes())
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.room().is_some()
+    }
+
+    /// Whether a copy with this footprint would fit. The room is rounded down to sixteenths of the
+    /// limit, or a source could follow this server's growth by asking about one size after another.
+    pub fn fits(&self, bytes: u64) -> bool {
+        let step = (self.limit_bytes() / 16).max(1);
+        self.room().is_some_and(|room| bytes <= room - room % step)
+    }
+
+    /// Lets in a command that adds at most `bytes`. A refusal does not depend on their number.
+    pub async fn book(&self, bytes: u64) -> Result<MemoryBooking<'_>, Problem> {
+        let turn = async {
+            loop {
+                let (landed, room) = (self.landed.notified(), self.room().ok_or(Problem::Full)?);
+                {
+                    // Three replicas let commands in at once.
+                    let booked = &mut *self.booked_bytes.lock();
+                    if *booked == 0 || *booked + bytes <= room / 3 {
+                        *booked += bytes;
+                        return Ok(MemoryBooking(self, bytes));
+                    }
+                }
+                landed.await;
+            }
+        };
+        timeout(CALL_LIMIT, turn).await.unwrap_or(Err(Problem::Unavailable))
+    }
+
+    /// Counts a request that carries a part of `copy`, unless too many bytes of those are here.
+    pub fn hold_request(&self, copy: TenureId, bytes: usize) -> Option<HeldRequest> {
+        let (requests, bytes) = (&mut *self.requests.lock(), bytes.max(1) as u64);
+        let own = requests.by_copy.get(&copy).copied().unwrap_or(0);
+        if own >= footprint::REQUEST_BYTES
+            && requests.bytes >= self.least_bytes() / REQUESTS_DIVISOR
+        {
+            return None;
+        }
+        requests.bytes += bytes;
+        requests.by_copy.insert(copy, own + bytes);
+        Some(HeldRequest(self.requests.clone(), copy, bytes))
+    }
+
+    /// Takes a fellow replica's word for its memory.
+    pub(crate) fn note(&self, replica: usize, bytes: u64) {
+        self.replica_bytes.get(replica).inspect(|known| known.store(bytes, Ordering::Relaxed));
+    }
+}
+
+/// Tells `peer` of this replica's memory and learns of its, which holds until either starts again.
+pub(crate) async fn introduce(replica: Arc<Replica>, peer: usize) {
+    let (host, config) = (&replica.host, &replica.config);
+    let request = ReplicaRequest::Memory { from: config.replica, bytes: host.memory_bytes };
+    loop {
+        if let Some(PeerFrame::Memory(bytes)) = ask_replica(host, config, peer, &request).await {
+            return replica.memory.note(peer, bytes);
+        }
+        sleep(UPKEEP_PERIOD).await;
+    }
+}
