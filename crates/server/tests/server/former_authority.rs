@@ -40,12 +40,15 @@ async fn hand_off_and_pretend(scene: &Scene) -> Site {
     scene.owner.hand_off(&second.hint()).await.unwrap();
     sleep(seconds(600)).await;
     scene.first.restore(&before).await;
+    // The second server keeps calling the home with its chain, until `through_home` lets it.
     scene.world.heal();
+    second.each(|node| scene.world.cut(node.address(), "home:0"));
     second
 }
 
 /// Another device of `user`, which has heard of the handoff to `second`.
 fn through_home(scene: &Scene, user: &User, (home, second): (&Site, &Site)) -> Group {
+    scene.world.heal();
     let options = Options { home: Some(home.hint()), ..Options::default() };
     let device = scene.device(&user.key, options).group.client().restore(scene.owner.state());
     device.add_hint(second.hint());
