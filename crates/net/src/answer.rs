@@ -1,35 +1,41 @@
 //! Answers one call on an HTTP/2 stream.
 
 use std::future::poll_fn;
-use std::mem;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
-use guildhall_host::Response;
 use h2::server::SendResponse;
 use h2::{RecvStream, SendStream};
-use http::{Request, StatusCode};
+use http::{HeaderValue, Request, StatusCode};
 use tokio::task::coop::consume_budget;
 use tokio::time::timeout;
 
+use crate::chunks::{Chunks, Gone};
+use crate::deal::{Dealer, Outlet};
 use crate::gate::{Gate, Peer};
-
-/// Small chunks are joined up to this size. Larger ones are sent without a copy.
-const BATCH_BYTES: usize = 8 << 10;
-const BATCH_CHUNKS_MAX: usize = 256;
-
-/// The caller went away or stopped reading. Dropping the stream resets it.
-struct Gone;
+use crate::gauge::Gauge;
+use crate::pieces::{BACKLOG, PIECES, STRIPE_PATH};
 
 pub(crate) async fn answer(
     gate: Arc<Gate>,
-    peer: Peer,
+    (peer, gauge): (Peer, Arc<Gauge>),
     request: Box<Request<RecvStream>>,
     mut respond: SendResponse<Bytes>,
 ) {
+    let pieces = request.headers().get(PIECES).and_then(|it| it.to_str().ok()?.parse::<u64>().ok());
+    let pieces = peer.key.zip(pieces);
+    if request.uri().path() == STRIPE_PATH {
+        match pieces.and_then(|name| gate.dealers.find(name)) {
+            None => drop(respond.send_response(head(StatusCode::NOT_FOUND), true)),
+            Some(dealer) => {
+                let stream = respond.send_response(head(StatusCode::OK), false);
+                drop(stream.map(|stream| dealer.send(Outlet::new(stream, gauge))));
+            }
+        }
+        return;
+    }
     // Boxed, so that a response that stays open for days does not keep room for reading.
     let admitted = Box::pin(async {
         let (head, mut body) = { request }.into_parts();
@@ -41,11 +47,34 @@ pub(crate) async fn answer(
         });
         gate.admit(&peer, head, chunks).await
     });
-    match admitted.await {
-        Ok(mut admitted) => {
-            let _ = relay(&mut admitted.response, respond, gate.limits.stall_timeout).await;
+    let mut admitted = match admitted.await {
+        Ok(admitted) => admitted,
+        Err(status) => return drop(respond.send_response(head(status), true)),
+    };
+    let (chunks, stall_timeout) =
+        (&mut Chunks::new(&mut admitted.response), gate.limits.stall_timeout);
+    // The head waits for the first chunk. Sent alone, it would cost both ends a wake of its own.
+    let Ok(first) = next(chunks, |context| respond.poll_reset(context).map(drop)).await else {
+        return;
+    };
+    let mut head = head(StatusCode::OK);
+    if let Some((caller, _)) = pieces {
+        let (window, size) = (gauge.window(), first.len() as i64);
+        // A stripe takes a round trip to open, and by then one more window has left anyway.
+        if !chunks.has_ended() || size > window.room.max(0) + window.size {
+            let (number, entry) = gate.dealers.enter(caller);
+            head.headers_mut().insert(PIECES, number.into());
+            let Ok(stream) = respond.send_response(head, false) else { return };
+            let dealer = Dealer::new(entry, Outlet::new(stream, gauge), stall_timeout);
+            return drop(Box::pin(dealer.run(first, chunks)).await);
         }
-        Err(status) => drop(respond.send_response(head(status), true)),
+        if window.room < size.min(window.size) {
+            head.headers_mut().insert(BACKLOG, HeaderValue::from_static("1"));
+        }
+        gauge.handed(first.len());
+    }
+    if let Ok(mut stream) = respond.send_response(head, false) {
+        let _ = relay(first, chunks, &mut stream, stall_timeout).await;
     }
 }
 
@@ -56,66 +85,30 @@ fn head(status: StatusCode) -> http::Response<()> {
 }
 
 async fn relay(
-    response: &mut Response,
-    mut respond: SendResponse<Bytes>,
+    mut bytes: Bytes,
+    chunks: &mut Chunks<'_>,
+    stream: &mut SendStream<Bytes>,
     stall_timeout: Duration,
 ) -> Result<(), Gone> {
-    // The head waits for the first chunk. Sent alone, it would cost both ends a wake of its own.
-    let mut batch = next_batch(response, |context| respond.poll_reset(context).map(drop)).await?;
-    let stream = &mut respond.send_response(head(StatusCode::OK), false).or(Err(Gone))?;
     loop {
-        let ReadyChunks { joined, last, ends } = batch;
-        send(stream, joined, false, stall_timeout).await?;
-        send(stream, last, ends, stall_timeout).await?;
-        if ends {
+        send(stream, bytes, chunks.has_ended(), stall_timeout).await?;
+        if chunks.has_ended() {
             return Ok(());
         }
         consume_budget().await;
-        batch = next_batch(response, |context| stream.poll_reset(context).map(drop)).await?;
+        bytes = next(chunks, |context| stream.poll_reset(context).map(drop)).await?;
     }
 }
 
-async fn next_batch(
-    response: &mut Response,
+async fn next(
+    chunks: &mut Chunks<'_>,
     mut poll_reset: impl FnMut(&mut Context) -> Poll<()>,
-) -> Result<ReadyChunks, Gone> {
+) -> Result<Bytes, Gone> {
     poll_fn(|context| match poll_reset(context) {
         Poll::Ready(()) => Poll::Ready(Err(Gone)),
-        Poll::Pending => poll_batch(response, context).map(Ok),
+        Poll::Pending => chunks.poll_next(context).map(Ok),
     })
     .await
-}
-
-/// The chunks that were ready together.
-#[derive(Default)]
-struct ReadyChunks {
-    joined: Bytes,
-    last: Bytes,
-    ends: bool,
-}
-
-fn poll_batch(response: &mut Response, context: &mut Context) -> Poll<ReadyChunks> {
-    let (mut joined, mut batch) = (Vec::new(), ReadyChunks::default());
-    for count in 0..BATCH_CHUNKS_MAX {
-        match response.poll_next_unpin(context) {
-            Poll::Ready(Some(chunk)) => {
-                joined.extend_from_slice(&mem::replace(&mut batch.last, chunk));
-            }
-            Poll::Ready(None) => batch.ends = true,
-            Poll::Pending if count == 0 => return Poll::Pending,
-            Poll::Pending => break,
-        }
-        if batch.ends || joined.len() + batch.last.len() >= BATCH_BYTES {
-            break;
-        }
-    }
-    if !joined.is_empty() && batch.last.len() < BATCH_BYTES {
-        joined.extend_from_slice(&batch.last);
-        batch.last = joined.into();
-    } else {
-        batch.joined = joined.into();
-    }
-    Poll::Ready(batch)
 }
 
 /// Hands over only what the reader has room for, so nothing piles up behind a slow one.

@@ -16,9 +16,11 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Duration, Instant, sleep, timeout};
 
 use crate::drive::{FRAME_BYTES_MAX, HEADER_BYTES_MAX, SERVER_CALLS_MAX, STREAM_ERRORS_MAX};
-use crate::link::{ByteStream, Session, SharedSession};
+use crate::gauge::Gauge;
 use crate::listen::socket_for;
 use crate::path::Path;
+use crate::session::{ByteStream, Session, SharedSession};
+use crate::tcp::{self, Descriptor};
 use crate::{Identity, NetOptions, SERVER_PREFIX, address, lane_name};
 
 /// The largest that HTTP/2 allows, so that unread replies leave room for the others.
@@ -63,8 +65,8 @@ pub(crate) struct Target {
     pub(crate) server: ServerKey,
     pub(crate) address: Arc<str>,
     pub(crate) lane: Lane,
-    /// A connection opened for replicas must not carry a hinted call to a private address.
-    pub(crate) allow_private: bool,
+    /// A connection to a fellow replica may lead to a private address, so it carries nothing else.
+    pub(crate) is_replica: bool,
 }
 
 /// A socket's place in [`NetOptions::sockets`]. Those to fellow replicas need none.
@@ -81,14 +83,16 @@ async fn step<T, E: ToString>(
 
 pub(crate) async fn connect(
     (target, path): (&Target, &Path),
-    is_replica: bool,
+    gauge: Arc<Gauge>,
     options: &NetOptions,
 ) -> Result<(SendRequest<Bytes>, Connection<SharedSession>, SharedSession, Place), NetError> {
+    let is_replica = target.is_replica;
     let (found, _) =
         step((path, options), options.resolver.find(&target.address, is_replica)).await?;
-    let candidates = address::allowed(found, target.allow_private, options.allow_loopback)?;
+    let allow_private = options.allow_private_addresses || is_replica;
+    let candidates = address::allowed(found, allow_private, options.allow_loopback)?;
     let dialling = dial_any(candidates, target.lane, is_replica, options);
-    let ((mut socket, place), took) = step((path, options), dialling).await?;
+    let ((mut socket, descriptor, place), took) = step((path, options), dialling).await?;
     path.sample(took);
     let prefix = if options.identity.is_some() { SERVER_PREFIX } else { "" };
     let name =
@@ -101,7 +105,7 @@ pub(crate) async fn connect(
     if session.peer_key() != Some(target.server) {
         return Err(NetError::WrongKey);
     }
-    let link = SharedSession::new(session, socket);
+    let link = SharedSession::new(session, (socket, descriptor), gauge);
     let (sender, connection) = h2::client::Builder::new()
         .enable_push(false)
         .initial_window_size(reply_window_bytes(target.lane))
@@ -130,15 +134,23 @@ async fn dial_any(
     lane: Lane,
     is_replica: bool,
     options: &NetOptions,
-) -> io::Result<(Box<dyn ByteStream>, Place)> {
+) -> io::Result<(Box<dyn ByteStream>, Option<Descriptor>, Place)> {
     let dial = async |address| {
         let place = (!is_replica).then(|| options.sockets.clone().try_acquire_owned());
         let place = place.transpose().map_err(|_| io::Error::other("too many open connections"))?;
-        let socket: Box<dyn ByteStream> = match &options.dial {
-            Some(dial) => dial.dial(address, lane).await?,
-            None => Box::new(connect_from(options.source_ip, address).await?),
-        };
-        Ok((socket, place))
+        if let Some(dial) = &options.dial {
+            return Ok((dial.dial(address, lane).await?, None, place));
+        }
+        let socket = connect_from(options.source_ip, address).await?;
+        if options.identity.is_some() && !is_replica {
+            tcp::keep_alive(&socket)?;
+            tcp::hold_backlog(&socket)?;
+        }
+        if lane == Lane::Copy {
+            tcp::ask_for_bbr(&socket);
+        }
+        let descriptor = Some(Descriptor::of(&socket));
+        Ok((Box::new(socket) as Box<dyn ByteStream>, descriptor, place))
     };
     let mut attempts = FuturesUnordered::new();
     let mut candidates = candidates.into_iter();

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use futures::task::AtomicWaker;
 use h2::PingPong;
 
-use crate::link::SharedSession;
+use crate::session::SharedSession;
 use crate::watch::{Patience, Usage, Watch};
 
 /// A connection that keeps finding work lets other tasks run after this many rounds.
@@ -36,7 +36,7 @@ pub(crate) async fn drive(
     pings: Option<PingPong>,
     patience: Patience,
 ) {
-    let mut watch = Watch::new(pings, patience);
+    let mut watch = Watch::new(pings, patience, link.gauge().clone());
     let wakes = Arc::new(Wakes::default());
     let waker = Waker::from(wakes.clone());
     std::future::poll_fn(|task| {

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
+use crate::deal::Dealers;
 use crate::path;
 
 /// Requests this small are not counted, so a flood of large ones cannot shut out joins.
@@ -84,6 +85,7 @@ impl Default for Limits {
 /// The way from one listener to the handler.
 pub(crate) struct Gate {
     pub(crate) limits: Limits,
+    pub(crate) dealers: Dealers,
     own_key: Option<ServerKey>,
     handler: Arc<dyn Handler>,
     calls: Arc<Semaphore>,
@@ -115,8 +117,9 @@ impl Gate {
         let permits = |count: usize| Semaphore::new(count.min(Semaphore::MAX_PERMITS));
         let calls = Arc::new(permits(limits.calls_max));
         let request_bytes = permits(limits.request_buffer_bytes_max);
-        let (greedy_calls, keys) = (Arc::new(permits(limits.calls_max / 2)), Mutex::default());
-        Self { limits, own_key, handler, calls, greedy_calls, keys, request_bytes }
+        let greedy_calls = Arc::new(permits(limits.calls_max / 2));
+        let (dealers, keys) = Default::default();
+        Self { limits, dealers, own_key, handler, calls, greedy_calls, keys, request_bytes }
     }
 
     /// The peer at the other end of a new connection.

@@ -1,252 +1,160 @@
-//! A TLS session that gathers writes, so that whatever is ready together costs one system call.
+//! The connections to one address on one lane.
 //!
-//! The HTTP/2 library flushes after nearly every data frame. A [`SharedSession`] ignores those flushes,
-//! and sends when its driver has nothing more to add. It holds no buffer of its own while idle.
+//! One lost packet in a thousand holds a CUBIC connection of 80 ms to 0.7 MB/s, so between servers
+//! a link is a pool. It starts with one connection, doubles as [`Growth`] allows, and shrinks as
+//! further ones fall idle.
 
-use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
-use std::mem::{self, MaybeUninit};
-use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
 
-use bytes::{Buf, Bytes};
-use guildhall_host::ServerKey;
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::Instant;
 
-use crate::identity::certificate_key;
+use crate::NetOptions;
+use crate::connect::Target;
+use crate::connection::{Connection, Open};
+use crate::gauge::Gauge;
+use crate::growth::{Backlog, Growth};
+use crate::path::Path;
+use crate::pieces::CONNECTIONS_MAX;
 
-const READ_BYTES: usize = 64 << 10;
-const RECORD_BYTES: usize = 16 << 10;
-/// Writers wait once this much is encrypted and unsent.
-const UNSENT_BYTES_MAX: usize = 128 << 10;
-
-/// What TLS runs over.
-pub trait ByteStream: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
-
-impl<T: AsyncRead + AsyncWrite + Unpin + Send + 'static> ByteStream for T {}
-
-/// TLS state without its socket, so that it can move to another runtime.
-pub(crate) struct Session {
-    tls: rustls::Connection,
-    /// Ciphertext that was read ahead, because rustls takes 4 KiB at a time.
-    unread: Bytes,
-    /// Plaintext that waits for more.
-    gathered: Vec<u8>,
-    unsent_bytes: usize,
-    blocked: bool,
-    peer_was_active: bool,
+/// What all links of a process share.
+pub(crate) struct Dialler {
+    pub options: NetOptions,
+    /// A live connection must not end up on the history threads because they called first.
+    pub live: Option<Handle>,
+    /// One permit for each connection past a link's first, so that pools crowd out no new link.
+    pub spares: Arc<Semaphore>,
 }
 
-impl Session {
-    /// Completes a handshake. A client's last flight, with its certificate, is left unsent: it
-    /// goes out with the first request, or never if the server proved the wrong key.
-    pub(crate) async fn handshake(
-        mut tls: rustls::Connection,
-        socket: &mut dyn ByteStream,
-    ) -> io::Result<Self> {
-        tls.set_buffer_limit(None);
-        let mut session = Self {
-            tls,
-            unread: Bytes::new(),
-            gathered: Vec::new(),
-            unsent_bytes: 0,
-            blocked: false,
-            peer_was_active: false,
+/// What a connection carries. A backlog of pieces never holds up a call.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Calls,
+    Stripes,
+}
+
+#[derive(Default)]
+struct Set {
+    connections: Vec<Arc<Connection>>,
+    growth: Growth,
+}
+
+/// See the module.
+pub(crate) struct Link {
+    pub dialler: Arc<Dialler>,
+    pub target: Target,
+    pub path: Path,
+    /// By [`Kind`].
+    sets: Mutex<[Set; 2]>,
+    warmed: watch::Sender<()>,
+}
+
+impl Link {
+    pub fn new(dialler: Arc<Dialler>, target: Target, path: Path) -> Arc<Self> {
+        let (sets, warmed) = Default::default();
+        Arc::new(Self { dialler, target, path, sets, warmed })
+    }
+
+    /// A place on the first connection.
+    pub fn first(self: &Arc<Self>) -> Open {
+        let connections = &mut self.sets.lock()[Kind::Calls as usize].connections;
+        if connections.is_empty() {
+            connections.push(Connection::start(self, None));
+        }
+        Open::new(connections[0].clone())
+    }
+
+    /// A place on the connection that can send `bytes` soonest, and then has fewest replies to
+    /// bring. Also says whether they will wait behind others even there.
+    pub fn least_busy(self: &Arc<Self>, bytes: usize) -> (Open, bool) {
+        let sets = self.sets.lock();
+        let mut best: Option<((i64, usize), _, _)> = None;
+        for connection in sets[Kind::Calls as usize].connections.iter().filter(|it| it.is_open()) {
+            let window = connection.gauge.window();
+            let load = (window.wait_for(bytes), connection.awaiting());
+            if best.is_none_or(|(least, ..)| load < least) {
+                best = Some((load, connection, window));
+            }
+            if load == (0, 0) {
+                break;
+            }
+        }
+        let chosen = best.map(|(_, connection, window)| {
+            (Open::new(connection.clone()), window.room < window.size.min(bytes as i64))
+        });
+        drop(sets);
+        chosen.unwrap_or_else(|| (self.first(), false))
+    }
+
+    pub fn for_stripes(&self) -> Vec<Arc<Connection>> {
+        self.sets.lock()[Kind::Stripes as usize].connections.clone()
+    }
+
+    /// Bytes have just come from the peer, and show that there has been a backlog `since` then.
+    pub fn saw_backlog(self: &Arc<Self>, kind: Kind, since: Instant) {
+        let Set { connections, growth } = &mut self.sets.lock()[kind as usize];
+        if connections.len() >= CONNECTIONS_MAX || !connections.iter().all(|it| it.is_open()) {
+            return;
+        }
+        let backlog = Backlog {
+            since: since.into_std(),
+            now: Instant::now().into_std(),
+            moved: connections.iter().map(|it| it.gauge.moved()).sum(),
+            period: self.path.period(),
         };
-        std::future::poll_fn(|context| {
-            while session.tls.is_handshaking() {
-                if session.unread.is_empty() {
-                    ready!(session.poll_send(socket, context))?;
-                }
-                ready!(session.poll_receive(socket, context))?;
-            }
-            Poll::Ready(io::Result::Ok(()))
-        })
-        .await?;
-        Ok(session)
-    }
-
-    /// The key that the peer proved.
-    pub(crate) fn peer_key(&self) -> Option<ServerKey> {
-        certificate_key(self.tls.peer_certificates()?.first()?).ok()
-    }
-
-    /// Gives rustls more ciphertext.
-    fn poll_receive(
-        &mut self,
-        socket: &mut dyn ByteStream,
-        context: &mut Context,
-    ) -> Poll<io::Result<()>> {
-        if self.unread.is_empty() {
-            let mut space = [MaybeUninit::uninit(); READ_BYTES];
-            let mut buffer = ReadBuf::uninit(&mut space);
-            ready!(Pin::new(&mut *socket).poll_read(context, &mut buffer))?;
-            self.unread = Bytes::copy_from_slice(buffer.filled());
-        }
-        let count = self.tls.read_tls(&mut &self.unread[..])?;
-        if count == 0 {
-            return Poll::Ready(Err(io::Error::new(
-                ErrorKind::UnexpectedEof,
-                "closed by the peer",
-            )));
-        }
-        self.peer_was_active = true;
-        self.unread.advance(count);
-        if self.unread.is_empty() {
-            self.unread = Bytes::new();
-        }
-        if let Err(error) = self.tls.process_new_packets() {
-            // The alert tells the peer why, if the socket has room.
-            let _ = self.poll_send(socket, context);
-            return Poll::Ready(Err(io::Error::new(ErrorKind::InvalidData, error)));
-        }
-        Poll::Ready(Ok(()))
-    }
-
-    /// Encrypts what was gathered, followed by `more`.
-    fn seal(&mut self, more: &[IoSlice]) -> io::Result<()> {
-        let gathered = mem::take(&mut self.gathered);
-        let parts = [&[IoSlice::new(&gathered)], more].concat();
-        self.unsent_bytes += self.tls.writer().write_vectored(&parts)?;
-        Ok(())
-    }
-
-    /// Sends everything.
-    fn poll_send(
-        &mut self,
-        socket: &mut dyn ByteStream,
-        context: &mut Context,
-    ) -> Poll<io::Result<()>> {
-        if !self.gathered.is_empty() {
-            self.seal(&[])?;
-        }
-        while self.tls.wants_write() {
-            match self.tls.write_tls(&mut Polled { socket, context }) {
-                Ok(0) => return Poll::Ready(Err(ErrorKind::WriteZero.into())),
-                // Room in a socket that was full shows that the peer reads.
-                Ok(_) => self.peer_was_active |= mem::take(&mut self.blocked),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                    self.blocked = tokio::task::coop::has_budget_remaining();
-                    return Poll::Pending;
-                }
-                Err(error) => return Poll::Ready(Err(error)),
-            }
-        }
-        self.unsent_bytes = 0;
-        Pin::new(socket).poll_flush(context)
-    }
-}
-
-/// Lets rustls write to a socket that may not be ready.
-struct Polled<'a, 'b> {
-    socket: &'a mut dyn ByteStream,
-    context: &'a mut Context<'b>,
-}
-
-impl Write for Polled<'_, '_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.write_vectored(&[IoSlice::new(bytes)])
-    }
-
-    fn write_vectored(&mut self, parts: &[IoSlice]) -> io::Result<usize> {
-        match Pin::new(&mut *self.socket).poll_write_vectored(self.context, parts) {
-            Poll::Ready(result) => result,
-            Poll::Pending => Err(ErrorKind::WouldBlock.into()),
+        let grows = match connections.len() {
+            0 | 1 => growth.begins(backlog),
+            _ => growth.continues(backlog),
+        };
+        if grows {
+            let size = 2 * connections.len().max(1);
+            self.grow(connections, size);
         }
     }
 
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
-/// A session on its socket, shared by the HTTP/2 connection and its driver. Both run in one
-/// task, so the lock is never contended.
-#[derive(Clone)]
-pub(crate) struct SharedSession(Arc<Mutex<(Session, Box<dyn ByteStream>)>>);
-
-impl SharedSession {
-    pub(crate) fn new(session: Session, socket: Box<dyn ByteStream>) -> Self {
-        Self(Arc::new(Mutex::new((session, socket))))
-    }
-
-    /// Sends all that was written.
-    pub(crate) fn poll_send(&self, context: &mut Context) -> Poll<io::Result<()>> {
-        let (session, socket) = &mut *self.0.lock();
-        session.poll_send(socket.as_mut(), context)
-    }
-
-    /// Whether the peer gave a sign of life since this was last asked.
-    pub(crate) fn take_activity(&self) -> bool {
-        mem::take(&mut self.0.lock().0.peer_was_active)
-    }
-}
-
-impl AsyncRead for SharedSession {
-    fn poll_read(
-        self: Pin<&mut Self>,
-        context: &mut Context,
-        buffer: &mut ReadBuf,
-    ) -> Poll<io::Result<()>> {
-        let (session, socket) = &mut *self.0.lock();
-        loop {
-            let mut reader = session.tls.reader();
-            match reader.fill_buf() {
-                Ok(plaintext) => {
-                    let count = plaintext.len().min(buffer.remaining());
-                    buffer.put_slice(&plaintext[..count]);
-                    reader.consume(count);
-                    return Poll::Ready(Ok(()));
-                }
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                Err(error) => return Poll::Ready(Err(error)),
-            }
-            ready!(session.poll_receive(socket.as_mut(), context))?;
+    fn grow(self: &Arc<Self>, connections: &mut Vec<Arc<Connection>>, size: usize) {
+        while connections.len() < size.min(CONNECTIONS_MAX)
+            && let Ok(spare) = self.dialler.spares.clone().try_acquire_owned()
+        {
+            metrics::counter!("guildhall_pool_connections_opened_total").increment(1);
+            connections.push(Connection::start(self, Some(spare)));
         }
     }
-}
 
-impl AsyncWrite for SharedSession {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        context: &mut Context,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    /// How many connections there are of each [`Kind`].
+    pub fn sizes(&self) -> [usize; 2] {
+        self.sets.lock().each_ref().map(|set| set.connections.len())
     }
 
-    fn poll_write_vectored(
-        self: Pin<&mut Self>,
-        context: &mut Context,
-        parts: &[IoSlice],
-    ) -> Poll<io::Result<usize>> {
-        let (session, socket) = &mut *self.0.lock();
-        if session.unsent_bytes >= UNSENT_BYTES_MAX {
-            ready!(session.poll_send(socket.as_mut(), context))?;
+    /// Grows to `sizes`, and has open replies take the stripes.
+    pub fn warm(self: &Arc<Self>, sizes: [usize; 2]) {
+        drop(self.first());
+        for (set, size) in self.sets.lock().iter_mut().zip(sizes) {
+            self.grow(&mut set.connections, size);
         }
-        let count = parts.iter().map(|part| part.len()).sum();
-        if session.gathered.len() + count >= RECORD_BYTES {
-            session.seal(parts)?;
-        } else {
-            session.gathered.reserve(count);
-            parts.iter().for_each(|part| session.gathered.extend_from_slice(part));
+        self.warmed.send_replace(());
+    }
+
+    /// Yields after each later [`Self::warm`].
+    pub fn warmings(&self) -> BoxStream<'static, ()> {
+        let next = async |mut warmed: watch::Receiver<()>| {
+            warmed.changed().await.ok().map(|()| ((), warmed))
+        };
+        stream::unfold(self.warmed.subscribe(), next).boxed()
+    }
+
+    /// Gives the connection with this gauge no more calls.
+    pub fn remove(&self, gauge: &Arc<Gauge>) {
+        for set in self.sets.lock().iter_mut() {
+            set.connections.retain(|connection| !Arc::ptr_eq(&connection.gauge, gauge));
         }
-        Poll::Ready(Ok(count))
     }
 
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
-
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
-    }
-
-    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        let (session, socket) = &mut *self.0.lock();
-        session.seal(&[])?;
-        session.tls.send_close_notify();
-        session.poll_send(socket.as_mut(), context)
+    pub fn is_unused(&self) -> bool {
+        self.sets.lock().iter().flat_map(|set| &set.connections).all(|it| it.is_unused())
     }
 }

@@ -15,6 +15,8 @@ use tokio::task::JoinSet;
 
 /// The kernel lowers this to its own limit.
 const BACKLOG: u32 = 65_535;
+/// Eight bytes of the kernel's memory each.
+const DESCRIPTORS_RESERVED: usize = 1 << 16;
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 /// A listener says at most this often that it refuses connections.
 const WARN_PAUSE: Duration = Duration::from_secs(60);
@@ -89,13 +91,19 @@ pub(crate) fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
 }
 
 /// Raises this process's limit on open files as far as it may, and returns the limit in force.
-/// Call it before [`Limits::default`](crate::Limits::default).
+/// Call it before [`Limits::default`](crate::Limits::default), and before any thread starts.
+///
+/// It also grows the table of descriptors. Linux otherwise doubles that on demand, and in a process
+/// with threads each doubling holds up `accept` and `socket` for some 30 ms.
 pub fn raise_open_file_limit() -> usize {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
-    OpenFiles::of_process().0
+    let limit = OpenFiles::of_process().0;
+    let last = limit.min(DESCRIPTORS_RESERVED).saturating_sub(1);
+    drop(rustix::io::fcntl_dupfd_cloexec(io::stderr(), last as i32));
+    limit
 }
 
 /// Runs a task for each connection, and tells it how many more connections there is room for.

@@ -1,10 +1,13 @@
 //! What is known of the way to one peer, and the time limits that follow from it.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use guildhall_flow::Rtt;
 use parking_lot::Mutex;
+
+use crate::gauge::Gauge;
 
 /// A limit allows for this many of the estimator's timeouts, so a packet may be lost three times.
 const TIMEOUTS: u32 = 4;
@@ -13,21 +16,50 @@ const STRETCHED_MAX: Duration = Duration::from_secs(60);
 
 /// Shared by the connections to one address. It is fed by handshakes and pings.
 #[derive(Clone, Default)]
-pub(crate) struct Path(Arc<Mutex<Rtt>>);
+pub(crate) struct Path(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    rtt: Mutex<Rtt>,
+    gauges: Mutex<Vec<Weak<Gauge>>>,
+    progress: Arc<AtomicU64>,
+}
 
 impl Path {
     pub fn sample(&self, took: Duration) {
-        self.0.lock().sample(took);
+        self.0.rtt.lock().sample(took);
     }
 
     /// How long to wait for one round trip: at least `floor`.
     pub fn limit(&self, floor: Duration) -> Duration {
-        let rtt = *self.0.lock();
+        let rtt = *self.0.rtt.lock();
         if rtt.is_unknown() {
             floor
         } else {
             (rtt.timeout() * TIMEOUTS).min(STRETCHED_MAX).max(floor)
         }
+    }
+
+    /// Long enough for a connection's rate to show: about four round trips of a long path.
+    pub fn period(&self) -> Duration {
+        2 * self.0.rtt.lock().timeout()
+    }
+
+    /// For a new connection on this path.
+    pub fn new_gauge(&self) -> Arc<Gauge> {
+        let (gauge, mut all) =
+            (Arc::new(Gauge::new(self.0.progress.clone())), self.0.gauges.lock());
+        all.retain(|gauge| gauge.strong_count() > 0);
+        all.push(Arc::downgrade(&gauge));
+        gauge
+    }
+
+    /// See [`guildhall_host::Net::progress`].
+    pub fn progress(&self) -> u64 {
+        for gauge in self.0.gauges.lock().iter().filter_map(Weak::upgrade) {
+            gauge.count_acknowledged();
+        }
+        self.0.progress.load(Ordering::Relaxed)
     }
 
     pub fn is_unused(&self) -> bool {

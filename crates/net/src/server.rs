@@ -15,10 +15,12 @@ use tokio::time::timeout;
 use crate::answer::answer;
 use crate::drive::{self, Endpoint, drive};
 use crate::gate::{Gate, Limits, Peer};
+use crate::gauge::Gauge;
 use crate::handshakes::{Claim, Handshakes, hello};
-use crate::link::{Session, SharedSession};
 use crate::listen::{Connections, Refusals, accept_all};
 use crate::path::Path;
+use crate::session::{Session, SharedSession};
+use crate::tcp::{self, Descriptor};
 use crate::watch::{Patience, Usage};
 use crate::{Identity, SERVER_PREFIX, lane_name};
 
@@ -115,18 +117,17 @@ impl Server {
         if !gate.is_replica(caller) {
             check_room(gate.limits.kept_for_replicas())?;
         }
+        if caller.is_some() && !gate.is_replica(caller) {
+            tcp::hold_backlog(&socket)?;
+        }
         if !is_history {
-            return Ok(Box::pin(converse(
-                gate,
-                caller,
-                SharedSession::new(session, Box::new(socket)),
-            )));
+            return Ok(Box::pin(converse(gate, caller, attach(session, socket))));
         }
         // The socket moves too, or live threads would still handle its readiness.
         let (socket, session) = (socket.into_std()?, Box::new(session));
         let mut task = Task(self.threads.spawn_history(Box::pin(async move {
             if let Ok(socket) = TcpStream::from_std(socket) {
-                converse(gate, caller, SharedSession::new(*session, Box::new(socket))).await;
+                converse(gate, caller, attach(*session, socket)).await;
             }
         })));
         Ok(Box::pin(async move { drop((&mut task.0).await) }))
@@ -143,30 +144,43 @@ fn read_name(name: &str) -> (Claim, bool) {
     (claim, lane == lane_name(Lane::History))
 }
 
+fn attach(session: Session, socket: TcpStream) -> SharedSession {
+    let descriptor = Some(Descriptor::of(&socket));
+    SharedSession::new(session, (Box::new(socket), descriptor), Arc::default())
+}
+
 async fn converse(gate: Arc<Gate>, caller: Option<ServerKey>, link: SharedSession) {
     let limits = gate.limits;
     let mut answering = {
-        let start = settings(caller, &limits).handshake(link.clone());
+        let start = settings(caller, &gate).handshake(link.clone());
         let Ok(Ok(http)) = Box::pin(timeout(limits.handshake_timeout, start)).await else { return };
-        Box::new(Answering { http, peer: gate.peer(caller), gate, calls: FuturesUnordered::new() })
+        let peer = (gate.peer(caller), link.gauge().clone());
+        Box::new(Answering { http, peer, gate, calls: FuturesUnordered::new() })
     };
     let factor = if caller.is_some() { SERVER_IDLE_FACTOR } else { 1 };
     let silence = limits.silence_timeout;
     let (half, idle_after) = (silence / 2, silence * factor);
-    let patience =
-        Patience { dead_after: half, quiet_after: half, idle_after, path: Path::default() };
+    let patience = Patience {
+        dead_after: half,
+        delivered_factor: 1,
+        quiet_after: half,
+        idle_after,
+        path: Path::default(),
+    };
     let pings = answering.http.ping_pong();
     drive(&mut *answering, link, pings, patience).await;
 }
 
-fn settings(caller: Option<ServerKey>, limits: &Limits) -> h2::server::Builder {
+fn settings(caller: Option<ServerKey>, gate: &Gate) -> h2::server::Builder {
     let mut settings = h2::server::Builder::new();
     let (calls_max, window_bytes, unsent_bytes_max) = match caller {
-        None => (limits.anonymous_calls_max, 1 << 20, 64 << 10),
+        None => (gate.limits.anonymous_calls_max, 1 << 20, 64 << 10),
         Some(_) => {
             settings.max_frame_size(drive::FRAME_BYTES_MAX);
             settings.max_local_error_reset_streams(Some(drive::STREAM_ERRORS_MAX));
-            (drive::SERVER_CALLS_MAX, 16 << 20, 256 << 10)
+            // What another server's reply has handed over can no longer go by a stripe.
+            let unsent_bytes_max = if gate.is_replica(caller) { 256 << 10 } else { 32 << 10 };
+            (drive::SERVER_CALLS_MAX, 16 << 20, unsent_bytes_max)
         }
     };
     settings
@@ -183,7 +197,7 @@ fn settings(caller: Option<ServerKey>, limits: &Limits) -> h2::server::Builder {
 struct Answering {
     http: h2::server::Connection<SharedSession, Bytes>,
     gate: Arc<Gate>,
-    peer: Peer,
+    peer: (Peer, Arc<Gauge>),
     /// A user's few calls run inside the connection's task, so their frames cross no threads.
     /// A server's many calls get a task each, and use every core.
     calls: FuturesUnordered<BoxFuture<'static, ()>>,
@@ -197,7 +211,7 @@ impl Endpoint for Answering {
             while let Poll::Ready(next) = self.http.poll_accept(context) {
                 let Some(Ok((request, respond))) = next else { return Poll::Ready(()) };
                 let call = answer(self.gate.clone(), self.peer.clone(), Box::new(request), respond);
-                if self.peer.key.is_some() {
+                if self.peer.0.key.is_some() {
                     tokio::spawn(call);
                 } else {
                     self.calls.push(Box::pin(call));

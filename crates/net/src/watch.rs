@@ -1,12 +1,14 @@
 //! Tells when a connection is dead or idle.
 
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use h2::{Ping, PingPong};
 use tokio::time::{Instant, Sleep, sleep};
 
+use crate::gauge::Gauge;
 use crate::path::Path;
 
 /// Silence is counted in checks, not by the clock, so a pause of this process blames no peer.
@@ -27,6 +29,8 @@ pub(crate) enum Usage {
 pub(crate) struct Patience {
     /// While something is expected, despite a ping. The path stretches it.
     pub(crate) dead_after: Duration,
+    /// Times that, while the peer's host has acknowledged everything. So only its process is slow.
+    pub(crate) delivered_factor: u32,
     /// While calls are merely open. Then a pong is expected.
     pub(crate) quiet_after: Duration,
     /// While none is.
@@ -37,6 +41,9 @@ pub(crate) struct Patience {
 pub(crate) struct Watch {
     patience: Patience,
     pings: Option<PingPong>,
+    gauge: Arc<Gauge>,
+    /// As of the last check.
+    acknowledged: u64,
     pinged_at: Option<Instant>,
     silent_checks: u32,
     /// Most connections expect nothing, so such a one is not checked until its usage rises above
@@ -54,10 +61,20 @@ impl Patience {
 }
 
 impl Watch {
-    pub(crate) fn new(pings: Option<PingPong>, patience: Patience) -> Self {
+    pub(crate) fn new(pings: Option<PingPong>, patience: Patience, gauge: Arc<Gauge>) -> Self {
         let timer = Box::pin(sleep(patience.period()));
-        let (pinged_at, silent_checks, resting, is_owed) = Default::default();
-        Self { patience, pings, pinged_at, silent_checks, resting, is_owed, timer }
+        let (acknowledged, pinged_at, silent_checks, resting, is_owed) = Default::default();
+        Self {
+            patience,
+            pings,
+            gauge,
+            acknowledged,
+            pinged_at,
+            silent_checks,
+            resting,
+            is_owed,
+            timer,
+        }
     }
 
     /// Ready when the connection should end. Must be polled whenever the connection has worked.
@@ -92,7 +109,7 @@ impl Watch {
                 Usage::Open if self.silent_checks > 0 => Usage::Awaiting,
                 usage => usage,
             };
-            match (take_activity(), usage) {
+            match (take_activity() || usage == Usage::Awaiting && self.take_upload(), usage) {
                 (true, _) => self.silent_checks = 0,
                 (false, Usage::Awaiting) => {
                     self.silent_checks += 1;
@@ -104,11 +121,19 @@ impl Watch {
                     (self.resting, wait) = (Some(usage), rest.saturating_sub(wait));
                 }
             }
-            if self.silent_checks >= SILENT_CHECKS_MAX {
+            if self.silent_checks >= SILENT_CHECKS_MAX * self.patience.delivered_factor
+                || self.silent_checks >= SILENT_CHECKS_MAX && !self.gauge.is_delivered()
+            {
                 return Poll::Ready(());
             }
             self.timer.as_mut().reset(Instant::now() + wait);
         }
+    }
+
+    /// Whether the peer has taken some of a backlog since the last check.
+    fn take_upload(&mut self) -> bool {
+        let now = self.gauge.count_acknowledged();
+        now > std::mem::replace(&mut self.acknowledged, now)
     }
 
     fn ping(&mut self) {
@@ -138,7 +163,12 @@ mod tests {
 
     fn watch() -> Watch {
         let [dead_after, quiet_after, idle_after] = [3, 60, 600].map(Duration::from_secs);
-        Watch::new(None, Patience { dead_after, quiet_after, idle_after, path: Path::default() })
+        let (path, gauge) = Default::default();
+        Watch::new(
+            None,
+            Patience { dead_after, delivered_factor: 1, quiet_after, idle_after, path },
+            gauge,
+        )
     }
 
     /// Watches a silent peer. Returns how often the connection was woken.

@@ -25,9 +25,9 @@ use tokio_rustls::server::TlsStream;
 use crate::drive::HEADER_BYTES_MAX;
 use crate::gate::{Admitted, Gate, Limits, Peer};
 use crate::handshakes::{Claim, Handshakes, hello};
-use crate::link::ByteStream;
 use crate::listen::{Connections, Refusals, accept_all};
 use crate::path;
+use crate::session::ByteStream;
 
 /// A page runs only this server's files, and may call any server that a group leads it to.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use guildhall_host::{Call, Net, NetError, Reply, Route};
+use guildhall_host::{Call, Net, NetError, Reply, Route, ServerKey};
 use guildhall_protocol::Hint;
 
 /// Sends those calls to the replicas' own addresses. The public ones may be private addresses,
@@ -19,14 +19,35 @@ pub struct OwnCalls {
     pub outside: Arc<dyn Net>,
 }
 
+impl OwnCalls {
+    /// A caller that tries each public address in turn then tries each replica in turn.
+    fn replica_at(&self, public: &str) -> &Arc<str> {
+        let index = self.public.addresses.iter().position(|address| address == public);
+        &self.replicas[index.unwrap_or(0) % self.replicas.len()]
+    }
+}
+
 impl Net for OwnCalls {
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
         if call.server != self.public.server.0 || call.route == Route::Replica {
             return self.outside.call(call);
         }
-        // A caller that tries each public address in turn then tries each replica in turn.
-        let index = self.public.addresses.iter().position(|address| **address == *call.address);
-        let address = self.replicas[index.unwrap_or(0) % self.replicas.len()].clone();
-        self.inside.call(Call { address, ..call })
+        self.inside.call(Call { address: self.replica_at(&call.address).clone(), ..call })
+    }
+
+    fn close(&self, address: &str) {
+        self.outside.close(address);
+    }
+
+    fn progress(&self, address: &str) -> u64 {
+        let is_own = self.public.addresses.iter().any(|own| own == address);
+        let inside = is_own.then(|| self.inside.progress(self.replica_at(address)));
+        self.outside.progress(address) + inside.unwrap_or(0)
+    }
+
+    fn warm(&self, server: ServerKey, address: &str, like: &str) {
+        if server != self.public.server.0 {
+            self.outside.warm(server, address, like);
+        }
     }
 }

@@ -51,6 +51,9 @@ impl Handler for Script {
             b"trickle" => {
                 stream::iter(0..TRICKLE_BYTES).then(|_| drip()).chain(stream::pending()).boxed()
             }
+            b"count" => {
+                stream::iter((0..).step_by(30_011)).map(|at| counting(at, 30_011).into()).boxed()
+            }
             b"flood" => stream::repeat_with(move || {
                 self.flooded_bytes.fetch_add(FLOOD_CHUNK_BYTES, SeqCst);
                 Bytes::from_static(&[7; FLOOD_CHUNK_BYTES])
@@ -60,6 +63,11 @@ impl Handler for Script {
         };
         response.inspect(move |_| drop(open.clone())).boxed()
     }
+}
+
+/// A part of a sequence in which a piece that is out of place shows.
+pub fn counting(start: usize, size: usize) -> Vec<u8> {
+    (start..start + size).map(|at| (at ^ at >> 8 ^ at >> 16) as u8).collect()
 }
 
 /// One byte, after the connection has had a chance to send the one before.

@@ -4,5 +4,6 @@ mod calls;
 mod failures;
 mod fixture;
 mod limits;
+mod pools;
 mod threads;
 mod web;

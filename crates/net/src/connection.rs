@@ -1,0 +1,236 @@
+//! One outgoing connection, and the calls on it.
+
+use std::pin::Pin;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use futures::future::Shared;
+use futures::{FutureExt, Stream};
+use guildhall_host::{Lane, NetError, Task};
+use h2::RecvStream;
+use h2::client::{ResponseFuture, SendRequest};
+use http::uri::{Authority, PathAndQuery, Scheme};
+use http::{HeaderValue, Request, Uri, header};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use crate::connect::connect;
+use crate::drive::{Endpoint, drive};
+use crate::gauge::Gauge;
+use crate::lane_name;
+use crate::link::{Dialler, Link};
+use crate::pieces::{LINGER, PIECES};
+use crate::session::SharedSession;
+use crate::watch::{Patience, Usage};
+
+/// Live work may keep a healthy peer's history threads waiting for seconds.
+const HISTORY_PATIENCE_FACTOR: u32 = 10;
+
+type Opened = Result<SendRequest<Bytes>, NetError>;
+
+/// Held by its link and by each open call. The last to let go closes it.
+pub(crate) struct Connection {
+    opened: Shared<oneshot::Receiver<Opened>>,
+    lane: Lane,
+    pub gauge: Arc<Gauge>,
+    counts: Arc<Counts>,
+    _task: Task,
+}
+
+#[derive(Default)]
+struct Counts {
+    open: AtomicUsize,
+    /// Calls whose replies have not begun.
+    awaiting: AtomicUsize,
+}
+
+impl Connection {
+    /// Starts to connect. A link's connections past its first each hold a `spare`.
+    pub fn start(link: &Arc<Link>, spare: Option<OwnedSemaphorePermit>) -> Arc<Self> {
+        let Dialler { options, live, .. } = &*link.dialler;
+        let (sender, opened) = oneshot::channel();
+        let (gauge, counts) = (link.path.new_gauge(), Arc::<Counts>::default());
+        let mut task = run(link, (gauge.clone(), counts.clone()), spare, sender).boxed();
+        if let Some(dial) = &options.dial {
+            task = dial.wrap(task);
+        }
+        let lane = link.target.lane;
+        let task = match (&options.threads, live) {
+            (Some(threads), _) if lane == Lane::History => threads.spawn_history(task),
+            (_, Some(live)) => live.spawn(task),
+            (_, None) => tokio::spawn(task),
+        };
+        Arc::new(Self { opened: opened.shared(), lane, gauge, counts, _task: Task(task) })
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.opened.clone().now_or_never(), Some(Ok(Ok(_))))
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.counts.open.load(Relaxed) == 0
+    }
+
+    pub fn awaiting(&self) -> usize {
+        self.counts.awaiting.load(Relaxed)
+    }
+}
+
+/// A connection's whole life. It leaves its link before its callers learn of a failure, so that
+/// their next call opens a new one.
+fn run(
+    link: &Arc<Link>,
+    (gauge, counts): (Arc<Gauge>, Arc<Counts>),
+    spare: Option<OwnedSemaphorePermit>,
+    opened: oneshot::Sender<Opened>,
+) -> impl Future<Output = ()> + use<> {
+    let (dialler, target, path) = (link.dialler.clone(), link.target.clone(), link.path.clone());
+    let link: Weak<Link> = Arc::downgrade(link);
+    async move {
+        let options = &dialler.options;
+        let leave = || link.upgrade().inspect(|link| link.remove(&gauge));
+        let (sender, mut http, session, _socket_place) =
+            match Box::pin(connect((&target, &path), gauge.clone(), options)).await {
+                Ok(parts) => parts,
+                Err(error) => return drop((leave(), opened.send(Err(error)))),
+            };
+        drop(opened.send(Ok(sender)));
+        // Lets the first request share a packet with the end of the handshake.
+        tokio::task::yield_now().await;
+        let patience = Patience {
+            dead_after: options.dead_after,
+            delivered_factor: if target.lane == Lane::History {
+                HISTORY_PATIENCE_FACTOR
+            } else {
+                1
+            },
+            quiet_after: options.idle_after,
+            idle_after: if spare.is_some() { LINGER } else { options.idle_after },
+            path,
+        };
+        let pings = http.ping_pong();
+        let calling = &mut Calling { http: &mut http, counts: &counts, lane: target.lane };
+        drive(calling, session, pings, patience).await;
+        leave();
+    }
+}
+
+struct Calling<'a> {
+    http: &'a mut h2::client::Connection<SharedSession>,
+    counts: &'a Counts,
+    lane: Lane,
+}
+
+impl Endpoint for Calling<'_> {
+    fn poll_work(&mut self, context: &mut Context) -> Poll<()> {
+        self.http.poll_unpin(context).map(drop)
+    }
+
+    fn usage(&self) -> Usage {
+        match (self.counts.open.load(Relaxed), self.counts.awaiting.load(Relaxed), self.lane) {
+            (0, ..) => Usage::None,
+            (_, 0, Lane::Live) => Usage::Open,
+            _ => Usage::Awaiting,
+        }
+    }
+}
+
+/// A call's place on a connection.
+pub(crate) struct Open {
+    pub connection: Arc<Connection>,
+    is_awaiting: bool,
+}
+
+/// Why nothing was sent.
+pub(crate) enum Unsent {
+    Unopened(NetError),
+    /// A new connection may do better.
+    Closing(NetError),
+}
+
+impl Open {
+    pub fn new(connection: Arc<Connection>) -> Self {
+        connection.counts.open.fetch_add(1, Relaxed);
+        connection.counts.awaiting.fetch_add(1, Relaxed);
+        Self { connection, is_awaiting: true }
+    }
+
+    /// Sends a request once the connection is open. `pieces` is the value of that header.
+    pub async fn send(
+        &mut self,
+        path: &'static str,
+        pieces: Option<HeaderValue>,
+        body: Bytes,
+    ) -> Result<ResponseFuture, Unsent> {
+        let Connection { opened, lane, gauge, .. } = &*self.connection;
+        let opened = opened.clone().await.map_err(broken).flatten();
+        let mut sender = opened.map_err(Unsent::Unopened)?;
+        let mut request = Uri::builder()
+            .scheme(Scheme::HTTPS)
+            .authority(Authority::from_static(lane_name(*lane)))
+            .path_and_query(PathAndQuery::from_static(path))
+            .build()
+            .and_then(|uri| Request::post(uri).header(header::CONTENT_LENGTH, body.len()).body(()))
+            .expect("every part is a valid constant");
+        request.headers_mut().extend(pieces.map(|pieces| (PIECES, pieces)));
+        let sent = sender.send_request(request, body.is_empty());
+        let (response, mut stream) = sent.map_err(|error| Unsent::Closing(broken(error)))?;
+        if !body.is_empty() {
+            gauge.handed(body.len());
+            // A failure from here on reaches the caller through `response`.
+            let _ = stream.send_data(body, true);
+        }
+        Ok(response)
+    }
+
+    fn stop_awaiting(&mut self) {
+        if std::mem::take(&mut self.is_awaiting) {
+            self.connection.counts.awaiting.fetch_sub(1, Relaxed);
+        }
+    }
+}
+
+impl Drop for Open {
+    fn drop(&mut self) {
+        self.stop_awaiting();
+        self.connection.counts.open.fetch_sub(1, Relaxed);
+    }
+}
+
+/// A reply, which lets go of its connection when it ends.
+pub(crate) struct Body(Option<(RecvStream, Open)>);
+
+impl Body {
+    pub fn new(stream: RecvStream, mut call: Open) -> Self {
+        call.stop_awaiting();
+        Self(Some((stream, call)))
+    }
+}
+
+impl Stream for Body {
+    type Item = Result<Bytes, NetError>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
+        while let Some((stream, _)) = &mut self.0 {
+            match ready!(stream.poll_data(context)) {
+                Some(Ok(chunk)) if chunk.is_empty() => {}
+                Some(Ok(chunk)) => {
+                    // This fails only on a broken stream, which the next poll reports.
+                    let _ = stream.flow_control().release_capacity(chunk.len());
+                    return Poll::Ready(Some(Ok(chunk)));
+                }
+                end => {
+                    self.0 = None;
+                    return Poll::Ready(end.map(|failure| failure.map_err(broken)));
+                }
+            }
+        }
+        Poll::Ready(None)
+    }
+}
+
+pub(crate) fn broken(error: impl ToString) -> NetError {
+    NetError::Broken(error.to_string())
+}

@@ -1,0 +1,123 @@
+//! What is asked of the kernel's TCP beyond reading and writing. None of it needs a privilege or
+//! a setting, and only Linux gives the part that concerns sending.
+
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::TcpStream;
+
+/// Probes keep a firewall's memory of a quiet connection fresh, and find out if it has lost it.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(20))
+    .with_interval(Duration::from_secs(3))
+    .with_retries(4);
+
+/// The sending side of a socket, in bytes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Sending {
+    /// The smaller of the congestion window and the peer's.
+    pub window: i64,
+    /// What is left of those, less what is still unsent.
+    pub room: i64,
+    pub has_backlog: bool,
+    pub is_delivered: bool,
+    pub acknowledged: u64,
+}
+
+/// For a connection that a server makes to another.
+pub(crate) fn keep_alive(socket: &TcpStream) -> std::io::Result<()> {
+    SockRef::from(socket).set_tcp_keepalive(&KEEPALIVE)
+}
+
+#[cfg(target_os = "linux")]
+pub(crate) use linux::*;
+
+#[cfg(target_os = "linux")]
+mod linux {
+    use std::os::fd::{AsRawFd, RawFd};
+
+    use super::*;
+
+    /// The congestion window of a new connection, and of one that has been idle, in packets.
+    const FIRST_WINDOW: u32 = 10;
+    /// The kernel takes no more while so much is unsent.
+    const UNSENT_BYTES_MAX: u32 = 16 << 10;
+
+    /// Names a socket that something else keeps open.
+    pub(crate) struct Descriptor(RawFd);
+
+    impl Descriptor {
+        pub fn of(socket: &TcpStream) -> Self {
+            Self(socket.as_raw_fd())
+        }
+
+        #[allow(unsafe_code)]
+        fn info(&self) -> Option<libc::tcp_info> {
+            let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
+            // SAFETY: the structure is all integers, and the kernel writes at most `size` bytes.
+            unsafe {
+                let mut info: libc::tcp_info = std::mem::zeroed();
+                let to = (&raw mut info).cast();
+                let status = libc::getsockopt(self.0, libc::SOL_TCP, libc::TCP_INFO, to, &mut size);
+                (status == 0).then_some(info)
+            }
+        }
+
+        pub fn sending(&self) -> Option<Sending> {
+            let info = self.info()?;
+            let bytes = |packets: u32| i64::from(packets) * i64::from(info.tcpi_snd_mss);
+            // The kernel shrinks an idle connection's window only when it next sends.
+            let is_idle = info.tcpi_unacked == 0 && info.tcpi_last_data_sent > info.tcpi_rto / 1000;
+            let congestion = info.tcpi_snd_cwnd.min(if is_idle { FIRST_WINDOW } else { u32::MAX });
+            let in_flight = (info.tcpi_unacked + info.tcpi_retrans)
+                .saturating_sub(info.tcpi_sacked + info.tcpi_lost);
+            let first_sent = info.tcpi_bytes_sent - info.tcpi_bytes_retrans;
+            let unacknowledged = first_sent.saturating_sub(info.tcpi_bytes_acked) as i64;
+            let peers = i64::from(info.tcpi_snd_wnd);
+            let room = (bytes(congestion) - bytes(in_flight)).min(peers - unacknowledged);
+            Some(Sending {
+                window: bytes(congestion).min(peers),
+                room: room - i64::from(info.tcpi_notsent_bytes),
+                has_backlog: info.tcpi_notsent_bytes > 0,
+                is_delivered: info.tcpi_unacked == 0,
+                acknowledged: info.tcpi_bytes_acked,
+            })
+        }
+    }
+
+    /// Keeps a backlog out of the kernel, so that it can still go by another connection.
+    pub(crate) fn hold_backlog(socket: &TcpStream) -> std::io::Result<()> {
+        SockRef::from(socket).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)
+    }
+
+    /// BBR does not slow down for a stray loss. Stock Linux refuses it, and nothing depends on it.
+    pub(crate) fn ask_for_bbr(socket: &TcpStream) {
+        let _ = SockRef::from(socket).set_tcp_congestion(b"bbr");
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) use elsewhere::*;
+
+#[cfg(not(target_os = "linux"))]
+mod elsewhere {
+    use super::*;
+
+    pub(crate) struct Descriptor;
+
+    impl Descriptor {
+        pub fn of(_: &TcpStream) -> Self {
+            Self
+        }
+
+        pub fn sending(&self) -> Option<Sending> {
+            None
+        }
+    }
+
+    pub(crate) fn hold_backlog(_: &TcpStream) -> std::io::Result<()> {
+        Ok(())
+    }
+
+    pub(crate) fn ask_for_bbr(_: &TcpStream) {}
+}

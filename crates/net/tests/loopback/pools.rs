@@ -1,0 +1,124 @@
+//! A link between servers, over connections that each carry only so much.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{FutureExt, StreamExt};
+use guildhall_host::{Call, Net, NetError, Reply, Route};
+use guildhall_net::{HttpNet, Limits, NetOptions};
+use tokio::time::sleep;
+
+use crate::fixture::*;
+
+/// At most 3 MB/s each way on each connection.
+fn narrow() -> Tap {
+    Tap(Arc::new(Traffic { pause: Duration::from_millis(5), ..Traffic::default() }))
+}
+
+fn trunk(server: &Server, body: impl Into<bytes::Bytes>) -> Call {
+    Call { route: Route::Trunk, ..server.call(body) }
+}
+
+/// Reads on from byte `at` of the counting reply, and checks every byte.
+async fn read_until(reply: &mut Reply, at: &mut usize, is_done: impl Fn(usize) -> bool) {
+    soon(async {
+        while !is_done(*at) {
+            let chunk = reply.next().await.unwrap().unwrap();
+            assert!(chunk == counting(*at, chunk.len()), "wrong bytes at {at}");
+            *at += chunk.len();
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_reply_with_a_backlog_spreads_up_to_the_cap_and_keeps_its_order() {
+    let (server, tap) = (Server::start(Limits::default()), narrow());
+    let net = tap.net(peer([2; 32]));
+    let (reply, at) = (&mut net.call(trunk(&server, "count")).await.unwrap(), &mut 0);
+    read_until(reply, at, |_| tap.dialled() > 4).await;
+    let end = *at + (30 << 20);
+    read_until(reply, at, |at| at > end).await;
+    assert!(tap.dialled() <= 1 + 16, "{} connections", tap.dialled());
+    assert_eq!(fetch(&net, trunk(&server, "mixed")).await.unwrap(), mixed_chunks().concat());
+}
+
+#[tokio::test]
+async fn dropping_a_spread_reply_drops_its_response() {
+    let (server, tap) = (Server::start(Limits::default()), narrow());
+    let net = tap.net(peer([2; 32]));
+    let mut reply = net.call(trunk(&server, "count")).await.unwrap();
+    read_until(&mut reply, &mut 0, |_| tap.dialled() > 3).await;
+    drop(reply);
+    until(|| server.script.open_responses() == 0).await;
+    drop(net);
+    until(|| tap.closed() == tap.dialled()).await;
+}
+
+#[tokio::test]
+async fn a_spread_reply_breaks_when_its_server_goes() {
+    let (server, tap) = (Server::start(Limits::default()), narrow());
+    let net = tap.net(peer([2; 32]));
+    let mut reply = net.call(trunk(&server, "count")).await.unwrap();
+    read_until(&mut reply, &mut 0, |_| tap.dialled() > 3).await;
+    drop(server);
+    let last = soon(reply.collect::<Vec<_>>()).await.pop();
+    assert!(matches!(last, Some(Err(NetError::Broken(_)))), "{last:?}");
+}
+
+#[tokio::test]
+async fn small_calls_and_users_keep_to_one_connection() {
+    let (server, tap) = (Server::start(Limits::default()), narrow());
+    let net = tap.net(peer([2; 32]));
+    for echo in join_all((0..100).map(|_| fetch(&net, trunk(&server, "small")))).await {
+        assert_eq!(echo.unwrap(), b"small");
+    }
+    assert_eq!(tap.dialled(), 1);
+    let mut reply = tap.net(NetOptions::user()).call(server.call("count")).await.unwrap();
+    read_until(&mut reply, &mut 0, |at| at > 4 << 20).await;
+    assert_eq!(tap.dialled(), 2);
+}
+
+#[tokio::test]
+async fn a_silent_peer_gets_no_further_connection_and_shows_no_progress() {
+    let (server, tap) = (Server::start(Limits::default()), Tap::default());
+    let (net, address) = (tap.net(peer([2; 32])), server.address.to_string());
+    fetch(&net, trunk(&server, vec![1; 1000])).await.unwrap();
+    tap.0.frozen.send_replace(true);
+    let before = net.progress(&address);
+    let mut calls = join_all((0..50).map(|_| fetch(&net, trunk(&server, vec![1; 200_000]))));
+    assert!((&mut calls).now_or_never().is_none());
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!((tap.dialled(), net.progress(&address)), (1, before));
+    tap.0.frozen.send_replace(false);
+    assert!(calls.await.iter().all(Result::is_ok));
+    assert!(net.progress(&address) > before);
+}
+
+#[tokio::test]
+async fn a_warmed_link_has_as_many_connections_as_its_model() {
+    let (old, new, tap) =
+        (Server::start(Limits::default()), Server::start(Limits::default()), narrow());
+    let net = tap.net(peer([2; 32]));
+    let mut reply = net.call(trunk(&old, "count")).await.unwrap();
+    read_until(&mut reply, &mut 0, |_| tap.dialled() > 2).await;
+    let (call, size) = (trunk(&new, "hold"), tap.dialled());
+    net.warm(call.server, &call.address, &old.address.to_string());
+    until(|| tap.dialled() == 2 * size).await;
+    assert_eq!(soon(net.call(call).await.unwrap().next()).await, Some(Ok("held".into())));
+    assert_eq!(tap.dialled(), 2 * size);
+}
+
+#[tokio::test]
+async fn closing_an_address_lets_its_calls_end_first() {
+    let (server, tap) = (Server::start(Limits::default()), Tap::default());
+    let net: HttpNet = tap.net(NetOptions::user());
+    let (mut reply, at) = (net.call(server.call("count")).await.unwrap(), &mut 0);
+    net.close(&server.address.to_string());
+    read_until(&mut reply, at, |at| at > 4 << 20).await;
+    assert_eq!(tap.0.closed.load(SeqCst), 0);
+    drop(reply);
+    until(|| tap.closed() == 1).await;
+}
