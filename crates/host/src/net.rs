@@ -126,4 +126,10 @@ pub trait Net: Send + Sync + 'static {
 pub trait Handler: Send + Sync + 'static {
     /// Starts the response to a request. The work happens as the response is polled.
     fn handle(self: Arc<Self>, request: Incoming) -> Response;
+
+    /// Whether `server` has standing here, which a key that anyone can make does not. Asked when
+    /// connections run short, and those of a known server are then kept.
+    fn knows(&self, _server: ServerKey) -> bool {
+        false
+    }
 }

@@ -12,22 +12,25 @@ use http::request::Parts;
 use http::{Method, StatusCode, header};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use crate::deal::Dealers;
 use crate::path;
+use crate::seats::{InUse, Seat};
 
 /// Requests this small are not counted, so a flood of large ones cannot shut out joins.
 const SMALL_REQUEST_BYTES: usize = 4 << 10;
 /// A peer's calls past this many draw on only half of the listener's, so that greedy peers leave
 /// room for modest ones.
 const MODEST_CALLS_MAX: usize = 16;
+/// See [`Limits::request_timeout`].
+const STEP_BYTES: usize = 16 << 10;
 const REPLICA_REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// What one listener allows. Fellow replicas are exempt from the shared caps on calls and bytes.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Further connections are closed at once. By default what [`OpenFiles`] leaves for them.
+    /// Past so many, one that may be a stranger's is closed, or else the new one. By default what [`OpenFiles`] leaves for them.
     pub connections_max: usize,
     /// So many of those are kept for fellow replicas, or one in 64 if that is more.
     pub replica_connections: usize,
@@ -44,7 +47,7 @@ pub struct Limits {
     pub request_buffer_bytes_max: usize,
     /// The time for TLS and the start of HTTP.
     pub handshake_timeout: Duration,
-    /// The time for a request's body to arrive. A slower one gets 408.
+    /// The time for each 16 KiB of a request's body to arrive. A slower one gets 408.
     pub request_timeout: Duration,
     /// A response is dropped when its reader has taken nothing for this long.
     pub stall_timeout: Duration,
@@ -58,9 +61,9 @@ impl Limits {
         self.replica_connections.max(self.connections_max / 64)
     }
 
-    /// Replicas' share included.
-    pub(crate) fn kept_for_servers(&self) -> usize {
-        self.kept_for_replicas() + self.connections_max / 16
+    /// Past so many connections of any kind, a user gets in only in place of another.
+    pub(crate) fn for_users(&self) -> usize {
+        self.connections_max.saturating_sub(self.kept_for_replicas() + self.connections_max / 16)
     }
 }
 
@@ -87,7 +90,7 @@ pub(crate) struct Gate {
     pub(crate) limits: Limits,
     pub(crate) dealers: Dealers,
     own_key: Option<ServerKey>,
-    handler: Arc<dyn Handler>,
+    pub(crate) handler: Arc<dyn Handler>,
     calls: Arc<Semaphore>,
     greedy_calls: Arc<Semaphore>,
     /// Each key's [`Peer::calls`], and the size at which the dead ones are next removed.
@@ -99,6 +102,7 @@ pub(crate) struct Gate {
 #[derive(Clone)]
 pub(crate) struct Peer {
     pub(crate) key: Option<ServerKey>,
+    seat: Seat,
     calls: Arc<Semaphore>,
 }
 
@@ -106,6 +110,7 @@ pub(crate) struct Peer {
 pub(crate) struct Admitted {
     pub(crate) response: Response,
     _places: [Option<OwnedSemaphorePermit>; 3],
+    _in_use: Option<InUse>,
 }
 
 impl Gate {
@@ -123,9 +128,9 @@ impl Gate {
     }
 
     /// The peer at the other end of a new connection.
-    pub(crate) fn peer(&self, key: Option<ServerKey>) -> Peer {
+    pub(crate) fn peer(&self, key: Option<ServerKey>, seat: Seat) -> Peer {
         let calls = Arc::new(Semaphore::new(self.limits.key_calls_max));
-        let Some(proved) = key else { return Peer { key, calls } };
+        let Some(proved) = key else { return Peer { key, seat, calls } };
         let (keys, tidy_at) = &mut *self.keys.lock();
         if keys.len() > *tidy_at {
             keys.retain(|_, calls| calls.strong_count() > 0);
@@ -133,7 +138,7 @@ impl Gate {
         }
         let calls = keys.get(&proved).and_then(Weak::upgrade).unwrap_or(calls);
         keys.insert(proved, Arc::downgrade(&calls));
-        Peer { key, calls }
+        Peer { key, seat, calls }
     }
 
     fn places(&self, peer: &Peer) -> Result<[Option<OwnedSemaphorePermit>; 3], StatusCode> {
@@ -158,15 +163,15 @@ impl Gate {
         let route = self.route(caller, &head)?;
         drop(head);
         let trusted = self.is_replica(caller);
+        let in_use = (!trusted).then(|| peer.seat.begin_call());
         let (places, time_limit) = if trusted {
             (Default::default(), REPLICA_REQUEST_TIMEOUT)
         } else {
             (self.places(peer)?, self.limits.request_timeout)
         };
-        let reading = timeout(time_limit, self.read(route, trusted, body));
-        let body = reading.await.map_err(|_| StatusCode::REQUEST_TIMEOUT)??;
+        let body = self.read(route, (trusted, time_limit), body).await?;
         let response = self.handler.clone().handle(Incoming { caller, route, body });
-        Ok(Admitted { response, _places: places })
+        Ok(Admitted { response, _places: places, _in_use: in_use })
     }
 
     fn route(&self, caller: Option<ServerKey>, head: &Parts) -> Result<Route, StatusCode> {
@@ -197,13 +202,16 @@ impl Gate {
     async fn read<E>(
         &self,
         route: Route,
-        trusted: bool,
+        (trusted, time_limit): (bool, Duration),
         chunks: impl Stream<Item = Result<Bytes, E>>,
     ) -> Result<Bytes, StatusCode> {
         let mut chunks = pin!(chunks);
         let mut body = Vec::new();
         let mut held: Option<SemaphorePermit> = None;
-        while let Some(chunk) = chunks.next().await {
+        let mut due = Instant::now() + time_limit;
+        while let Some(chunk) =
+            timeout_at(due, chunks.next()).await.or(Err(StatusCode::REQUEST_TIMEOUT))?
+        {
             let chunk = chunk.map_err(|_| StatusCode::BAD_REQUEST)?;
             let size = body.len() + chunk.len();
             if size > route.request_bytes_max() {
@@ -216,6 +224,9 @@ impl Gate {
                     Some(held) => held.merge(more),
                     None => held = Some(more),
                 }
+            }
+            if size / STEP_BYTES > body.len() / STEP_BYTES {
+                due = Instant::now() + time_limit;
             }
             body.extend_from_slice(&chunk);
         }

@@ -1,17 +1,18 @@
-//! Rations the costly step of TLS handshakes, and keeps it off the live threads.
+//! Rations the costly step of TLS handshakes, and keeps it off live threads that are behind.
 //!
-//! Users' handshakes run below the live threads' priority. So while requests fill the cores, new
+//! Users' handshakes then run below the live threads' priority. So while requests fill the cores, new
 //! users wait here, where they cost a socket and no work, and come in as fast as others are served.
 
 use std::future::pending;
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use guildhall_flow::{Flow, Room, Turns};
 use rustls::server::{Accepted, Acceptor};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 
 use crate::threads::{lower_priority_by, start};
@@ -22,6 +23,23 @@ const USER_NICENESS: i32 = 5;
 const PLACES_PER_THREAD: usize = 16;
 /// Past this many waiters the newest goes first. An older one has by then called another replica.
 const IN_ORDER_MAX: usize = 128;
+
+/// A few handshakes' work. Live threads that take longer to start a task have others waiting.
+const PROMPT_WITHIN: Duration = Duration::from_micros(500);
+
+/// When a connection was accepted, and its task queued.
+pub(crate) struct Arrival(Instant);
+
+impl Arrival {
+    pub fn now() -> Self {
+        Self(Instant::now())
+    }
+
+    /// Asked as the task starts: whether the live threads are keeping up.
+    pub fn is_prompt(self) -> bool {
+        self.0.elapsed() < PROMPT_WITHIN
+    }
+}
 
 /// What a caller claims to be, by the server name that it sends. Nothing is proved yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +65,8 @@ pub(crate) struct Handshakes {
 
 struct Pool {
     turns: Turns<()>,
+    /// Each caller that waits or is being answered holds a permit.
+    callers: Semaphore,
     /// Only its threads for blocking jobs are used, and they start when they are needed.
     runtime: Option<Runtime>,
 }
@@ -57,7 +77,12 @@ impl Pool {
         let room = Room { places, waiting_max, waiting_per_key_max: waiting_max, in_order_max };
         let mut builder = Builder::new_current_thread();
         builder.max_blocking_threads(threads).on_thread_start(move || lower_priority_by(niceness));
-        Self { turns: Turns::with_room(room), runtime: Some(start(&mut builder, "handshake")) }
+        let callers = Semaphore::new(Semaphore::MAX_PERMITS);
+        Self {
+            turns: Turns::with_room(room),
+            callers,
+            runtime: Some(start(&mut builder, "handshake")),
+        }
     }
 }
 
@@ -76,14 +101,20 @@ impl Handshakes {
         Self { users, servers: Pool::new(1, waiting_max, 0) }
     }
 
-    /// Runs `answer` in the caller's turn, unless it hangs up first or too many are waiting.
+    /// Runs `answer` in the caller's turn, unless it hangs up first or too many are waiting. If its
+    /// task started promptly and nobody is ahead of it, that is here and now.
     pub async fn run<T: Send + 'static>(
         self: &Arc<Self>,
         claim: Claim,
+        is_prompt: bool,
         socket: TcpStream,
         answer: impl FnOnce(TcpStream) -> T + Send + 'static,
     ) -> io::Result<T> {
         let pool = if claim == Claim::User { &self.users } else { &self.servers };
+        if is_prompt && pool.callers.available_permits() == Semaphore::MAX_PERMITS {
+            return Ok(answer(socket));
+        }
+        let _counted = pool.callers.try_acquire();
         let hung_up = async {
             if let Ok(1..) = socket.peek(&mut [0]).await {
                 pending().await
@@ -127,17 +158,22 @@ mod tests {
         for _ in 0..PLACES_PER_THREAD + 2 {
             let ((caller, socket), stopped) = (pair().await, stopped.clone());
             let answer = move |_| stopped.lock().recv().is_err();
-            let mut handshake = Box::pin(handshakes.run(Claim::User, socket, answer));
+            let mut handshake = Box::pin(handshakes.run(Claim::User, false, socket, answer));
             assert!((&mut handshake).now_or_never().is_none());
             crowd.push((caller, handshake));
         }
         let thread = |_| std::thread::current().name().map(str::to_owned);
-        let run = async |claim| {
+        let run = async |claim, is_prompt| {
             let (_caller, socket) = pair().await;
-            handshakes.run(claim, socket, thread).await.map_err(|error| error.to_string())
+            handshakes
+                .run(claim, is_prompt, socket, thread)
+                .await
+                .map_err(|error| error.to_string())
         };
-        assert_eq!(run(Claim::User).await, Err("too many handshakes are waiting".into()));
-        assert_eq!(run(Claim::Server).await, Ok(Some("handshake".into())));
+        assert_eq!(run(Claim::User, true).await, Err("too many handshakes are waiting".into()));
+        assert_eq!(run(Claim::Server, false).await, Ok(Some("handshake".into())));
+        let here = std::thread::current().name().map(str::to_owned);
+        assert_eq!(run(Claim::Server, true).await, Ok(here));
 
         let (caller, waiting) = crowd.pop().unwrap();
         drop(caller);

@@ -3,15 +3,14 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use futures::FutureExt;
 use guildhall_host::OpenFiles;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
+
+use crate::seats::{Connections, Seat};
 
 /// The kernel lowers this to its own limit.
 const BACKLOG: u32 = 65_535;
@@ -20,30 +19,6 @@ const DESCRIPTORS_RESERVED: usize = 1 << 16;
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 /// A listener says at most this often that it refuses connections.
 const WARN_PAUSE: Duration = Duration::from_secs(60);
-
-/// A count of open connections. Listeners that are given clones of it share one limit.
-#[derive(Clone, Debug, Default)]
-pub struct Connections(Arc<AtomicUsize>);
-
-/// One connection's place in the count.
-struct Place(Connections);
-
-impl Connections {
-    /// A place, and how many are open with it.
-    fn enter(&self, limit: usize) -> Option<(Place, usize)> {
-        let more = |open| (open < limit).then_some(open + 1);
-        let before = self.0.fetch_update(Ordering::Relaxed, Ordering::Relaxed, more).ok()?;
-        metrics::gauge!("guildhall_connections").increment(1);
-        Some((Place(self.clone()), before + 1))
-    }
-}
-
-impl Drop for Place {
-    fn drop(&mut self) {
-        self.0.0.fetch_sub(1, Ordering::Relaxed);
-        metrics::gauge!("guildhall_connections").decrement(1);
-    }
-}
 
 /// Tells the operator of the connections that one listener's limit has closed.
 pub(crate) struct Refusals {
@@ -60,7 +35,15 @@ impl Refusals {
         Self { listener, count, warned_at: None.into() }
     }
 
-    pub(crate) fn note(&self, limit: usize) {
+    /// Returns `fits`, and notes a refusal if it is false.
+    pub(crate) fn unless(&self, fits: bool, limit: usize) -> bool {
+        if !fits {
+            self.note(limit);
+        }
+        fits
+    }
+
+    fn note(&self, limit: usize) {
         self.count.increment(1);
         let mut warned_at = self.warned_at.lock();
         if warned_at.is_none_or(|at| at.elapsed() >= WARN_PAUSE) {
@@ -106,13 +89,15 @@ pub fn raise_open_file_limit() -> usize {
     limit
 }
 
-/// Runs a task for each connection, and tells it how many more connections there is room for.
-/// Dropping the future closes them all.
-pub(crate) async fn accept_all<F: Future<Output = ()> + Send + 'static>(
+/// Runs a task for each connection that `fits`. Dropping the future closes them all.
+pub(crate) async fn accept_all<
+    F: Future<Output = ()> + Send + 'static,
+    G: Future<Output = bool>,
+>(
     listener: TcpListener,
-    (count, connections_max): (Connections, usize),
-    refusals: &Refusals,
-    run: impl Fn(TcpStream, usize) -> F,
+    seats: Connections,
+    fits: impl Fn(Seat) -> G,
+    run: impl Fn(TcpStream, Seat) -> F,
 ) -> Infallible {
     // Accepted sockets inherit this, which saves each a system call.
     if let Err(error) = rustix::net::sockopt::set_tcp_nodelay(&listener, true) {
@@ -129,12 +114,9 @@ pub(crate) async fn accept_all<F: Future<Output = ()> + Send + 'static>(
         match accepted {
             Ok((socket, _)) => {
                 failing = false;
-                match count.enter(connections_max) {
-                    Some((place, open)) => {
-                        let connection = run(socket, connections_max - open);
-                        connections.spawn(connection.map(move |()| drop(place)));
-                    }
-                    None => refusals.note(connections_max),
+                let (seat, lease) = seats.enter();
+                if fits(seat.clone()).await {
+                    connections.spawn(lease.run(run(socket, seat)));
                 }
             }
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}

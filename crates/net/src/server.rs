@@ -16,9 +16,10 @@ use crate::answer::answer;
 use crate::drive::{self, Endpoint, drive};
 use crate::gate::{Gate, Limits, Peer};
 use crate::gauge::Gauge;
-use crate::handshakes::{Claim, Handshakes, hello};
-use crate::listen::{Connections, Refusals, accept_all};
+use crate::handshakes::{Arrival, Claim, Handshakes, hello};
+use crate::listen::{Refusals, accept_all};
 use crate::path::Path;
+use crate::seats::{Connections, Seat, Standing};
 use crate::session::{Session, SharedSession};
 use crate::tcp::{self, Descriptor};
 use crate::watch::{Patience, Usage};
@@ -68,39 +69,46 @@ pub async fn serve(
     let handshakes = Arc::new(Handshakes::new(options.limits.handshakes_waiting_max));
     let server =
         Arc::new(Server { identity, threads: options.threads, gate, refusals, handshakes });
-    let run = |socket, room| {
-        let server = server.clone();
+    let run = |socket, seat| {
+        let (server, arrival) = (server.clone(), Arrival::now());
         async move {
             let limit = server.gate.limits.handshake_timeout;
-            let accepted = Box::pin(timeout(limit, server.accept(socket, room))).await;
+            let accepted =
+                Box::pin(timeout(limit, server.accept(socket, seat, arrival.is_prompt()))).await;
             match accepted.unwrap_or_else(|late| Err(late.into())) {
                 Ok(connection) => connection.await,
                 Err(error) => tracing::debug!(%error, "a handshake failed"),
             }
         }
     };
-    let limit = (options.connections, options.limits.connections_max);
-    match accept_all(listener, limit, &server.refusals, run).await {}
+    let fits = async |seat| server.make_room(&seat, 0).await;
+    match accept_all(listener, options.connections, fits, run).await {}
 }
 
 impl Server {
+    /// Whether `seat` can be had with `kept` places left free.
+    async fn make_room(&self, seat: &Seat, kept: usize) -> bool {
+        let limit = self.gate.limits.connections_max;
+        self.refusals.unless(seat.fit(limit.saturating_sub(kept), &*self.gate.handler).await, limit)
+    }
+
     /// Shakes hands, and returns the rest of the connection's life.
-    async fn accept(&self, socket: TcpStream, room: usize) -> io::Result<BoxFuture<'static, ()>> {
+    async fn accept(
+        &self,
+        socket: TcpStream,
+        seat: Seat,
+        is_prompt: bool,
+    ) -> io::Result<BoxFuture<'static, ()>> {
         let (gate, (hello, socket)) = (self.gate.clone(), hello(socket).await?);
         let (claim, is_history) = read_name(hello.client_hello().server_name().unwrap_or_default());
-        let check_room = |kept| {
-            if room >= kept {
-                return Ok(());
-            }
-            self.refusals.note(gate.limits.connections_max);
-            Err(io::Error::other("too many connections"))
-        };
+        let (limits, full) = (&gate.limits, || io::Error::other("too many connections"));
         if claim == Claim::User {
-            check_room(gate.limits.kept_for_servers())?;
+            let fits = seat.fit_user(limits.for_users()).await;
+            self.refusals.unless(fits, limits.connections_max).then_some(()).ok_or_else(full)?;
         }
         let config = self.identity.serving();
         let answer = move |socket| (hello.into_connection(config), socket);
-        let (tls, mut socket) = self.handshakes.run(claim, socket, answer).await?;
+        let (tls, mut socket) = self.handshakes.run(claim, is_prompt, socket, answer).await?;
         let tls = match tls {
             Ok(tls) => tls,
             Err((error, mut alert)) => {
@@ -114,20 +122,25 @@ impl Server {
         if claim != Claim::User && caller.is_none() {
             return Err(io::Error::other("a caller who sent a server's name proved no key"));
         }
-        if !gate.is_replica(caller) {
-            check_room(gate.limits.kept_for_replicas())?;
-        }
-        if caller.is_some() && !gate.is_replica(caller) {
-            tcp::hold_backlog(&socket)?;
-        }
+        seat.prove(match caller {
+            None => Standing::User { calls: 0 },
+            Some(key) if gate.is_replica(caller) => Standing::Kept(key),
+            Some(key) => {
+                let fits = self.make_room(&seat, limits.kept_for_replicas()).await;
+                fits.then_some(()).ok_or_else(full)?;
+                tcp::hold_backlog(&socket)?;
+                Standing::Server(key)
+            }
+        });
+        let peer = gate.peer(caller, seat);
         if !is_history {
-            return Ok(Box::pin(converse(gate, caller, attach(session, socket))));
+            return Ok(Box::pin(converse(gate, peer, attach(session, socket))));
         }
         // The socket moves too, or live threads would still handle its readiness.
         let (socket, session) = (socket.into_std()?, Box::new(session));
         let mut task = Task(self.threads.spawn_history(Box::pin(async move {
             if let Ok(socket) = TcpStream::from_std(socket) {
-                converse(gate, caller, attach(*session, socket)).await;
+                converse(gate, peer, attach(*session, socket)).await;
             }
         })));
         Ok(Box::pin(async move { drop((&mut task.0).await) }))
@@ -149,12 +162,12 @@ fn attach(session: Session, socket: TcpStream) -> SharedSession {
     SharedSession::new(session, (Box::new(socket), descriptor), Arc::default())
 }
 
-async fn converse(gate: Arc<Gate>, caller: Option<ServerKey>, link: SharedSession) {
-    let limits = gate.limits;
+async fn converse(gate: Arc<Gate>, peer: Peer, link: SharedSession) {
+    let (limits, caller) = (gate.limits, peer.key);
     let mut answering = {
         let start = settings(caller, &gate).handshake(link.clone());
         let Ok(Ok(http)) = Box::pin(timeout(limits.handshake_timeout, start)).await else { return };
-        let peer = (gate.peer(caller), link.gauge().clone());
+        let peer = (peer, link.gauge().clone());
         Box::new(Answering { http, peer, gate, calls: FuturesUnordered::new() })
     };
     let factor = if caller.is_some() { SERVER_IDLE_FACTOR } else { 1 };

@@ -24,9 +24,10 @@ use tokio_rustls::server::TlsStream;
 
 use crate::drive::HEADER_BYTES_MAX;
 use crate::gate::{Admitted, Gate, Limits, Peer};
-use crate::handshakes::{Claim, Handshakes, hello};
-use crate::listen::{Connections, Refusals, accept_all};
+use crate::handshakes::{Arrival, Claim, Handshakes, hello};
+use crate::listen::{Refusals, accept_all};
 use crate::path;
+use crate::seats::{Connections, Seat, Standing};
 use crate::session::ByteStream;
 
 /// A page runs only this server's files, and may call any server that a group leads it to.
@@ -109,12 +110,15 @@ pub fn serve_web(
         return Err(WebError::NeedsCertificate);
     }
     let limits = options.limits;
-    let connections_max = limits.connections_max.saturating_sub(limits.kept_for_servers());
-    let (limit, refusals) = ((options.connections.clone(), connections_max), Refusals::new("web"));
+    let (seats, refusals) = (options.connections.clone(), Refusals::new("web"));
     let handshakes = Arc::new(Handshakes::new(limits.handshakes_waiting_max));
     let site = Arc::new(Site { gate: Gate::new(limits, None, handler), options, handshakes });
-    let run = move |socket, _| site.clone().converse(socket);
-    Ok(async move { match accept_all(listener, limit, &refusals, run).await {} })
+    let run = move |socket, seat| site.clone().converse(socket, seat, Arrival::now());
+    Ok(async move {
+        let (limit, refusals) = (limits.for_users(), &refusals);
+        let fits = |seat: Seat| async move { refusals.unless(seat.fit_user(limit).await, limit) };
+        match accept_all(listener, seats, fits, run).await {}
+    })
 }
 
 struct Site {
@@ -133,20 +137,23 @@ impl Site {
         &self,
         socket: TcpStream,
         tls: &WebCertificate,
+        is_prompt: bool,
     ) -> io::Result<TlsStream<TcpStream>> {
         let ((hello, socket), config) = (hello(socket).await?, tls.0.clone());
         let answer = move |socket| StartHandshake::from_parts(hello, socket).into_stream(config);
-        self.handshakes.run(Claim::User, socket, answer).await?.await
+        self.handshakes.run(Claim::User, is_prompt, socket, answer).await?.await
     }
 
-    async fn converse(self: Arc<Self>, socket: TcpStream) {
-        let limits = self.options.limits;
+    async fn converse(self: Arc<Self>, socket: TcpStream, seat: Seat, arrival: Arrival) {
+        let (limits, is_prompt) = (self.options.limits, arrival.is_prompt());
         let socket: Box<dyn ByteStream> = match &self.options.certificate {
             None => Box::new(socket),
-            Some(tls) => match timeout(limits.handshake_timeout, self.secure(socket, tls)).await {
-                Ok(Ok(socket)) => Box::new(socket),
-                _ => return,
-            },
+            Some(tls) => {
+                match timeout(limits.handshake_timeout, self.secure(socket, tls, is_prompt)).await {
+                    Ok(Ok(socket)) => Box::new(socket),
+                    _ => return,
+                }
+            }
         };
         let mut http = auto::Builder::new(TokioExecutor::new());
         http.http1().max_buf_size(PIECE_BYTES);
@@ -155,11 +162,14 @@ impl Site {
             .keep_alive_interval(limits.silence_timeout / 2)
             .keep_alive_timeout(limits.silence_timeout / 2)
             .max_concurrent_streams(limits.anonymous_calls_max)
+            // Cancelling every open call at once is fair use, not a flood.
+            .max_pending_accept_reset_streams(limits.anonymous_calls_max as usize)
             .max_send_buf_size(PIECE_BYTES)
             .max_header_list_size(2 * HEADER_BYTES_MAX);
         let (hangup, mut hung_up) = watch::channel(());
         let (started, mut starts) = watch::channel(());
-        let peer = self.gate.peer(None);
+        seat.prove(Standing::User { calls: 0 });
+        let peer = self.gate.peer(None, seat);
         let service = hyper::service::service_fn(|request| {
             started.send_replace(());
             self.clone().respond(peer.clone(), request, hangup.clone())

@@ -9,7 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
-use guildhall_host::{Call, Handler, Incoming, Lane, Net, NetError, Reply, Response, Route, Task};
+use guildhall_host::{
+    Call, Handler, Incoming, Lane, Net, NetError, Reply, Response, Route, ServerKey, Task,
+};
 use guildhall_net::{
     ByteStream, Dial, HttpNet, Identity, Limits, NetOptions, ServeOptions, SystemThreads,
     connect_tcp, listen, serve,
@@ -19,6 +21,8 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 pub const SEED: [u8; 32] = [1; 32];
+/// The bytes that known servers' seeds are made of.
+const KNOWN: std::ops::Range<u8> = 2..8;
 pub const FLOOD_CHUNK_BYTES: usize = 10_000;
 pub const TRICKLE_BYTES: usize = 2000;
 
@@ -38,6 +42,10 @@ impl Script {
 }
 
 impl Handler for Script {
+    fn knows(&self, server: ServerKey) -> bool {
+        KNOWN.into_iter().any(|seed| Identity::new(&[seed; 32]).key() == server)
+    }
+
     fn handle(self: Arc<Self>, request: Incoming) -> Response {
         self.handled.fetch_add(1, SeqCst);
         let open = self.open.clone();

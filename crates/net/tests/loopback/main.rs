@@ -5,5 +5,6 @@ mod failures;
 mod fixture;
 mod limits;
 mod pools;
+mod strangers;
 mod threads;
 mod web;

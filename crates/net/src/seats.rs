@@ -1,0 +1,202 @@
+//! Who holds a listener's connections, and who gives one up at the limit.
+//!
+//! A stranger can open sockets, make keys and hold calls. So a connection that may be a stranger's
+//! is closed to make room, the longest idle first. Those of replicas and of servers that the handler
+//! knows never are. Nor is a user's with an open call, but users cannot take the last places.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use guildhall_host::{Handler, ServerKey};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::pieces::CONNECTIONS_MAX;
+
+/// Three replicas, each with full pools on three lanes. A known server's further connections count
+/// as a stranger's.
+const KEPT_PER_SERVER_MAX: usize = 3 * 3 * 2 * CONNECTIONS_MAX;
+
+/// The open connections. Listeners that are given clones of it share one limit.
+#[derive(Clone, Debug, Default)]
+pub struct Connections(Arc<Mutex<Table>>);
+
+#[derive(Debug, Default)]
+struct Table {
+    seats: HashMap<u64, Holder>,
+    /// Seats that can be taken, by when they were last used: of users with no call, and the rest.
+    idle_users: BTreeMap<u64, u64>,
+    unproven: BTreeMap<u64, u64>,
+    kept: HashMap<ServerKey, usize>,
+    /// Numbers both seats and uses.
+    clock: u64,
+}
+
+#[derive(Debug)]
+struct Holder {
+    standing: Standing,
+    used: u64,
+    close: watch::Sender<()>,
+}
+
+/// What is known of a caller.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Standing {
+    Connecting,
+    User {
+        calls: usize,
+    },
+    /// It proved this key, which the handler is asked about only if the seat is wanted.
+    Server(ServerKey),
+    Kept(ServerKey),
+}
+
+/// One connection's place. It is given up when its [`Lease`] is dropped.
+#[derive(Clone)]
+pub(crate) struct Seat(Connections, u64);
+
+pub(crate) struct Lease(Seat, watch::Receiver<()>);
+
+/// Keeps a user's seat from being idle.
+pub(crate) struct InUse(Seat);
+
+impl Table {
+    /// Changes a holder, and counts that as a use.
+    fn update(&mut self, seat: u64, change: impl FnOnce(Standing) -> Standing) {
+        let Some(mut holder) = self.remove(seat) else { return };
+        self.clock += 1;
+        (holder.standing, holder.used) = (change(holder.standing), self.clock);
+        self.insert(seat, holder);
+    }
+
+    fn insert(&mut self, seat: u64, holder: Holder) {
+        match holder.standing {
+            Standing::User { calls: 0 } => _ = self.idle_users.insert(holder.used, seat),
+            Standing::User { .. } => {}
+            Standing::Connecting | Standing::Server(_) => {
+                _ = self.unproven.insert(holder.used, seat)
+            }
+            Standing::Kept(key) => *self.kept.entry(key).or_default() += 1,
+        }
+        self.seats.insert(seat, holder);
+    }
+
+    fn remove(&mut self, seat: u64) -> Option<Holder> {
+        let holder = self.seats.remove(&seat)?;
+        self.idle_users.remove(&holder.used);
+        self.unproven.remove(&holder.used);
+        if let Standing::Kept(key) = holder.standing
+            && let Some(count @ 2..) = self.kept.remove(&key)
+        {
+            self.kept.insert(key, count - 1);
+        }
+        Some(holder)
+    }
+}
+
+impl Connections {
+    pub(crate) fn enter(&self) -> (Seat, Lease) {
+        let ((close, closed), table) = (watch::channel(()), &mut *self.0.lock());
+        table.clock += 1;
+        let seat = Seat(self.clone(), table.clock);
+        table.insert(seat.1, Holder { standing: Standing::Connecting, used: seat.1, close });
+        metrics::gauge!("guildhall_connections").increment(1);
+        (seat.clone(), Lease(seat, closed))
+    }
+}
+
+impl Seat {
+    fn table(&self) -> parking_lot::MutexGuard<'_, Table> {
+        self.0.0.lock()
+    }
+
+    pub fn prove(&self, standing: Standing) {
+        self.table().update(self.1, |_| standing);
+    }
+
+    pub fn begin_call(&self) -> InUse {
+        self.count_calls(1);
+        InUse(self.clone())
+    }
+
+    fn count_calls(&self, change: isize) {
+        self.table().update(self.1, |standing| match standing {
+            Standing::User { calls } => {
+                Standing::User { calls: calls.saturating_add_signed(change) }
+            }
+            other => other,
+        });
+    }
+
+    /// Whether a user may stay. Past `limit` one replaces the longest idle user, and nobody else,
+    /// so a crowd of users never undoes handshakes or displaces a server.
+    pub async fn fit_user(&self, limit: usize) -> bool {
+        let idlest = {
+            let table = self.table();
+            if table.seats.len() <= limit {
+                return true;
+            }
+            table.idle_users.values().next().copied()
+        };
+        let Some(seat) = idlest else { return false };
+        self.evict(seat).await;
+        true
+    }
+
+    /// Closes others until at most `limit` are open. Returns whether that could be done.
+    pub async fn fit(&self, limit: usize, handler: &dyn Handler) -> bool {
+        loop {
+            let (seat, standing) = {
+                let table = self.table();
+                if table.seats.len() <= limit {
+                    return true;
+                }
+                let firsts = [&table.idle_users, &table.unproven]
+                    .map(|order| order.iter().find(|(_, seat)| **seat != self.1));
+                let Some((_, &seat)) = firsts.into_iter().flatten().min() else { return false };
+                (seat, table.seats[&seat].standing)
+            };
+            match standing {
+                Standing::Server(key)
+                    if self.table().kept.get(&key) < Some(&KEPT_PER_SERVER_MAX)
+                        && handler.knows(key) =>
+                {
+                    self.table().update(seat, |_| Standing::Kept(key));
+                }
+                _ => self.evict(seat).await,
+            }
+        }
+    }
+
+    /// Returns once the socket is closed, so that descriptors stay within the limit.
+    async fn evict(&self, seat: u64) {
+        let Some(Holder { close, .. }) = self.table().remove(seat) else { return };
+        metrics::counter!("guildhall_connections_evicted_total").increment(1);
+        close.send_replace(());
+        close.closed().await;
+    }
+}
+
+impl Lease {
+    /// Runs a connection until it ends or its seat is taken.
+    pub async fn run(mut self, connection: impl Future<Output = ()>) {
+        tokio::select! {
+            biased;
+            () = connection => {}
+            _ = self.1.changed() => {}
+        }
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        self.0.table().remove(self.0.1);
+        metrics::gauge!("guildhall_connections").decrement(1);
+    }
+}
+
+impl Drop for InUse {
+    fn drop(&mut self) {
+        self.0.count_calls(-1);
+    }
+}
