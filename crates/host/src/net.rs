@@ -1,6 +1,7 @@
 //! Calls between processes: one request, answered by a stream of bytes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -116,6 +117,11 @@ pub trait Net: Send + Sync + 'static {
     /// can take minutes on a slow link, so this, and not a whole frame, shows that a peer lives.
     fn progress(&self, _address: &str) -> u64 {
         0
+    }
+
+    /// How long the last connection to `address` took to open, before its handshake.
+    fn round_trip(&self, _address: &str) -> Option<Duration> {
+        None
     }
 
     /// Readies a link to `address` for the traffic that the one to `like` has now.

@@ -123,6 +123,10 @@ impl Net for HttpNet {
         path.map_or(0, |path| path.progress())
     }
 
+    fn round_trip(&self, address: &str) -> Option<Duration> {
+        self.0.paths.lock().get(address)?.round_trip()
+    }
+
     fn warm(&self, server: ServerKey, address: &str, like: &str) {
         let links = self.0.links.lock();
         let model = links.iter().find(|(it, _)| *it.address == *like && it.lane == Lane::Live);

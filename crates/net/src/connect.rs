@@ -93,7 +93,7 @@ pub(crate) async fn connect(
     let candidates = address::allowed(found, allow_private, options.allow_loopback)?;
     let dialling = dial_any(candidates, target.lane, is_replica, options);
     let ((mut socket, descriptor, place), took) = step((path, options), dialling).await?;
-    path.sample(took);
+    path.connected(took);
     let prefix = if options.identity.is_some() { SERVER_PREFIX } else { "" };
     let name =
         ServerName::try_from([prefix, lane_name(target.lane)].concat()).map_err(unreachable)?;
@@ -101,7 +101,7 @@ pub(crate) async fn connect(
     let tls = ClientConnection::new(config, name).map_err(unreachable)?;
     let (session, took) =
         step((path, options), Session::handshake(tls.into(), socket.as_mut())).await?;
-    path.sample(took);
+    path.advanced(took);
     if session.peer_key() != Some(target.server) {
         return Err(NetError::WrongKey);
     }

@@ -36,7 +36,7 @@ impl Arrival {
     }
 
     /// Asked as the task starts: whether the live threads are keeping up.
-    pub fn is_prompt(self) -> bool {
+    pub fn is_prompt(&self) -> bool {
         self.0.elapsed() < PROMPT_WITHIN
     }
 }

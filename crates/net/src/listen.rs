@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use guildhall_host::OpenFiles;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -17,46 +17,6 @@ const BACKLOG: u32 = 65_535;
 /// Eight bytes of the kernel's memory each.
 const DESCRIPTORS_RESERVED: usize = 1 << 16;
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
-/// A listener says at most this often that it refuses connections.
-const WARN_PAUSE: Duration = Duration::from_secs(60);
-
-/// Tells the operator of the connections that one listener's limit has closed.
-pub(crate) struct Refusals {
-    listener: &'static str,
-    count: metrics::Counter,
-    warned_at: parking_lot::Mutex<Option<Instant>>,
-}
-
-impl Refusals {
-    pub(crate) fn new(listener: &'static str) -> Self {
-        let count =
-            metrics::counter!("guildhall_connections_refused_total", "listener" => listener);
-        count.increment(0);
-        Self { listener, count, warned_at: None.into() }
-    }
-
-    /// Returns `fits`, and notes a refusal if it is false.
-    pub(crate) fn unless(&self, fits: bool, limit: usize) -> bool {
-        if !fits {
-            self.note(limit);
-        }
-        fits
-    }
-
-    fn note(&self, limit: usize) {
-        self.count.increment(1);
-        let mut warned_at = self.warned_at.lock();
-        if warned_at.is_none_or(|at| at.elapsed() >= WARN_PAUSE) {
-            *warned_at = Some(Instant::now());
-            let listener = self.listener;
-            tracing::warn!(
-                listener,
-                limit,
-                "closing new callers: the limit on connections is reached"
-            );
-        }
-    }
-}
 
 /// Binds a listener that can take a rush of connections, and can be bound again at once after a
 /// restart. Needs a tokio runtime.

@@ -21,6 +21,7 @@ pub(crate) struct Path(Arc<Shared>);
 #[derive(Default)]
 struct Shared {
     rtt: Mutex<Rtt>,
+    connected_in: Mutex<Option<Duration>>,
     gauges: Mutex<Vec<Weak<Gauge>>>,
     progress: Arc<AtomicU64>,
 }
@@ -28,6 +29,22 @@ struct Shared {
 impl Path {
     pub fn sample(&self, took: Duration) {
         self.0.rtt.lock().sample(took);
+    }
+
+    /// A TCP connection `took` so long to open, which is one round trip and no work of the peer.
+    pub fn connected(&self, took: Duration) {
+        *self.0.connected_in.lock() = Some(took);
+        self.advanced(took);
+    }
+
+    /// A step of opening a connection has ended, and `took` so long.
+    pub fn advanced(&self, took: Duration) {
+        self.sample(took);
+        self.0.progress.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn round_trip(&self) -> Option<Duration> {
+        *self.0.connected_in.lock()
     }
 
     /// How long to wait for one round trip: at least `floor`.

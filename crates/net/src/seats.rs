@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use guildhall_host::{Handler, ServerKey};
 use parking_lot::Mutex;
@@ -16,6 +17,9 @@ use crate::pieces::CONNECTIONS_MAX;
 /// Three replicas, each with full pools on three lanes. A known server's further connections count
 /// as a stranger's.
 const KEPT_PER_SERVER_MAX: usize = 3 * 3 * 2 * CONNECTIONS_MAX;
+
+/// A listener says at most this often that it refuses connections.
+const WARN_PAUSE: Duration = Duration::from_secs(60);
 
 /// The open connections. Listeners that are given clones of it share one limit.
 #[derive(Clone, Debug, Default)]
@@ -130,7 +134,7 @@ impl Seat {
 
     /// Whether a user may stay. Past `limit` one replaces the longest idle user, and nobody else,
     /// so a crowd of users never undoes handshakes or displaces a server.
-    pub async fn fit_user(&self, limit: usize) -> bool {
+    pub async fn fit_user(&self, limit: usize, refusals: &Refusals) -> bool {
         let idlest = {
             let table = self.table();
             if table.seats.len() <= limit {
@@ -138,13 +142,14 @@ impl Seat {
             }
             table.idle_users.values().next().copied()
         };
+        refusals.note(limit);
         let Some(seat) = idlest else { return false };
         self.evict(seat).await;
         true
     }
 
     /// Closes others until at most `limit` are open. Returns whether that could be done.
-    pub async fn fit(&self, limit: usize, handler: &dyn Handler) -> bool {
+    pub async fn fit(&self, limit: usize, handler: &dyn Handler, refusals: &Refusals) -> bool {
         loop {
             let (seat, standing) = {
                 let table = self.table();
@@ -153,7 +158,10 @@ impl Seat {
                 }
                 let firsts = [&table.idle_users, &table.unproven]
                     .map(|order| order.iter().find(|(_, seat)| **seat != self.1));
-                let Some((_, &seat)) = firsts.into_iter().flatten().min() else { return false };
+                let Some((_, &seat)) = firsts.into_iter().flatten().min() else {
+                    refusals.note(limit);
+                    return false;
+                };
                 (seat, table.seats[&seat].standing)
             };
             match standing {
@@ -163,7 +171,10 @@ impl Seat {
                 {
                     self.table().update(seat, |_| Standing::Kept(key));
                 }
-                _ => self.evict(seat).await,
+                _ => {
+                    refusals.note(limit);
+                    self.evict(seat).await;
+                }
             }
         }
     }
@@ -171,7 +182,6 @@ impl Seat {
     /// Returns once the socket is closed, so that descriptors stay within the limit.
     async fn evict(&self, seat: u64) {
         let Some(Holder { close, .. }) = self.table().remove(seat) else { return };
-        metrics::counter!("guildhall_connections_evicted_total").increment(1);
         close.send_replace(());
         close.closed().await;
     }
@@ -198,5 +208,31 @@ impl Drop for Lease {
 impl Drop for InUse {
     fn drop(&mut self) {
         self.0.count_calls(-1);
+    }
+}
+
+/// Tells the operator of the connections that one listener's limit has closed.
+pub(crate) struct Refusals {
+    listener: &'static str,
+    count: metrics::Counter,
+    warned_at: parking_lot::Mutex<Option<Instant>>,
+}
+
+impl Refusals {
+    pub(crate) fn new(listener: &'static str) -> Self {
+        let count =
+            metrics::counter!("guildhall_connections_refused_total", "listener" => listener);
+        count.increment(0);
+        Self { listener, count, warned_at: None.into() }
+    }
+
+    fn note(&self, limit: usize) {
+        self.count.increment(1);
+        let mut warned_at = self.warned_at.lock();
+        if warned_at.is_none_or(|at| at.elapsed() >= WARN_PAUSE) {
+            *warned_at = Some(Instant::now());
+            let listener = self.listener;
+            tracing::warn!(listener, limit, "closing callers: the limit on connections is reached");
+        }
     }
 }

@@ -17,9 +17,9 @@ use crate::drive::{self, Endpoint, drive};
 use crate::gate::{Gate, Limits, Peer};
 use crate::gauge::Gauge;
 use crate::handshakes::{Arrival, Claim, Handshakes, hello};
-use crate::listen::{Refusals, accept_all};
+use crate::listen::accept_all;
 use crate::path::Path;
-use crate::seats::{Connections, Seat, Standing};
+use crate::seats::{Connections, Refusals, Seat, Standing};
 use crate::session::{Session, SharedSession};
 use crate::tcp::{self, Descriptor};
 use crate::watch::{Patience, Usage};
@@ -89,7 +89,7 @@ impl Server {
     /// Whether `seat` can be had with `kept` places left free.
     async fn make_room(&self, seat: &Seat, kept: usize) -> bool {
         let limit = self.gate.limits.connections_max;
-        self.refusals.unless(seat.fit(limit.saturating_sub(kept), &*self.gate.handler).await, limit)
+        seat.fit(limit.saturating_sub(kept), &*self.gate.handler, &self.refusals).await
     }
 
     /// Shakes hands, and returns the rest of the connection's life.
@@ -102,9 +102,8 @@ impl Server {
         let (gate, (hello, socket)) = (self.gate.clone(), hello(socket).await?);
         let (claim, is_history) = read_name(hello.client_hello().server_name().unwrap_or_default());
         let (limits, full) = (&gate.limits, || io::Error::other("too many connections"));
-        if claim == Claim::User {
-            let fits = seat.fit_user(limits.for_users()).await;
-            self.refusals.unless(fits, limits.connections_max).then_some(()).ok_or_else(full)?;
+        if claim == Claim::User && !seat.fit_user(limits.for_users(), &self.refusals).await {
+            return Err(full());
         }
         let config = self.identity.serving();
         let answer = move |socket| (hello.into_connection(config), socket);

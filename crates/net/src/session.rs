@@ -38,7 +38,7 @@ pub(crate) struct Session {
     unsent_bytes: usize,
     blocked: bool,
     peer_was_active: bool,
-    /// None during the handshake, which is no progress of any call.
+    /// None during the handshake.
     gauge: Option<Arc<Gauge>>,
 }
 

@@ -25,9 +25,9 @@ use tokio_rustls::server::TlsStream;
 use crate::drive::HEADER_BYTES_MAX;
 use crate::gate::{Admitted, Gate, Limits, Peer};
 use crate::handshakes::{Arrival, Claim, Handshakes, hello};
-use crate::listen::{Refusals, accept_all};
+use crate::listen::accept_all;
 use crate::path;
-use crate::seats::{Connections, Seat, Standing};
+use crate::seats::{Connections, Refusals, Seat, Standing};
 use crate::session::ByteStream;
 
 /// A page runs only this server's files, and may call any server that a group leads it to.
@@ -116,7 +116,7 @@ pub fn serve_web(
     let run = move |socket, seat| site.clone().converse(socket, seat, Arrival::now());
     Ok(async move {
         let (limit, refusals) = (limits.for_users(), &refusals);
-        let fits = |seat: Seat| async move { refusals.unless(seat.fit_user(limit).await, limit) };
+        let fits = |seat: Seat| async move { seat.fit_user(limit, refusals).await };
         match accept_all(listener, seats, fits, run).await {}
     })
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use guildhall_home::Inquiry;
-use guildhall_host::{Handler, Incoming, Response, Route};
+use guildhall_host::{Handler, Incoming, Response, Route, ServerKey};
 use guildhall_machine::TenureId;
 use guildhall_protocol::{
     Attestation, DecodeError, Frame, Problem, PublicKey, Request, decode_versioned,
@@ -18,6 +18,10 @@ use tokio::time::{Instant, timeout_at};
 use crate::Server;
 
 impl Handler for Server {
+    fn knows(&self, server: ServerKey) -> bool {
+        self.has_standing(PublicKey(server))
+    }
+
     fn handle(self: Arc<Self>, request: Incoming) -> Response {
         if let Err(mismatch) = self.replica.versions.check_call(&request) {
             return one(Reply::from(DecodeError::Wire(mismatch)).0);

@@ -10,6 +10,7 @@
 mod dispatch;
 mod operate;
 mod server;
+mod standing;
 mod status;
 mod status_frames;
 

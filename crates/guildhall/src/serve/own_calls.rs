@@ -1,6 +1,7 @@
 //! Calls that a server makes to itself, as it does to renew a tenure key.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use guildhall_host::{Call, Net, NetError, Reply, Route, ServerKey};
@@ -43,6 +44,10 @@ impl Net for OwnCalls {
         let is_own = self.public.addresses.iter().any(|own| own == address);
         let inside = is_own.then(|| self.inside.progress(self.replica_at(address)));
         self.outside.progress(address) + inside.unwrap_or(0)
+    }
+
+    fn round_trip(&self, address: &str) -> Option<Duration> {
+        self.outside.round_trip(address)
     }
 
     fn warm(&self, server: ServerKey, address: &str, like: &str) {
