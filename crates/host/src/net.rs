@@ -124,7 +124,7 @@ pub trait Net: Send + Sync + 'static {
         None
     }
 
-    /// Readies a link to `address` for the traffic that the one to `like` has now.
+    /// Readies the live link to `address` for the traffic that goes to `like` now, pages aside.
     fn warm(&self, _server: ServerKey, _address: &str, _like: &str) {}
 }
 

@@ -129,8 +129,9 @@ impl Net for HttpNet {
 
     fn warm(&self, server: ServerKey, address: &str, like: &str) {
         let links = self.0.links.lock();
-        let model = links.iter().find(|(it, _)| *it.address == *like && it.lane == Lane::Live);
-        let sizes = model.map(|(_, (link, _))| link.sizes());
+        let models = links.iter().filter(|(target, _)| *target.address == *like);
+        let live = models.filter(|(target, _)| target.lane != Lane::History);
+        let sizes = live.map(|(_, (link, _))| link.sizes()).max();
         drop(links);
         let target =
             Target { server, address: address.into(), lane: Lane::Live, is_replica: false };

@@ -101,7 +101,7 @@ pub(crate) async fn connect(
     let tls = ClientConnection::new(config, name).map_err(unreachable)?;
     let (session, took) =
         step((path, options), Session::handshake(tls.into(), socket.as_mut())).await?;
-    path.advanced(took);
+    path.shook_hands(took);
     if session.peer_key() != Some(target.server) {
         return Err(NetError::WrongKey);
     }

@@ -34,11 +34,11 @@ impl Path {
     /// A TCP connection `took` so long to open, which is one round trip and no work of the peer.
     pub fn connected(&self, took: Duration) {
         *self.0.connected_in.lock() = Some(took);
-        self.advanced(took);
+        self.sample(took);
     }
 
-    /// A step of opening a connection has ended, and `took` so long.
-    pub fn advanced(&self, took: Duration) {
+    /// A handshake `took` so long. Unlike a connection, it shows that the peer's process runs.
+    pub fn shook_hands(&self, took: Duration) {
         self.sample(took);
         self.0.progress.fetch_add(1, Ordering::Relaxed);
     }
