@@ -10,6 +10,8 @@ use guildhall_replica::{Load, Replica};
 use guildhall_tail::{Ration, Trunks};
 use parking_lot::Mutex;
 
+use crate::handoff::Assemblies;
+
 type Windows = HashMap<(GroupId, Load), Turns<Source>>;
 
 /// One replica, as the authority of the groups that its server governs.
@@ -21,14 +23,15 @@ pub struct Authority {
     /// Those that homes have opened to this replica.
     pub trunks: Trunks,
     pub(crate) trunk_cards: TrunkCards,
+    pub(crate) assemblies: Assemblies,
 }
 
 impl Authority {
     /// It does nothing of its own accord until [`Self::start`].
     pub fn new(replica: Arc<Replica>) -> Arc<Self> {
-        let (queues, trunks, trunk_cards) = Default::default();
+        let (queues, trunks, trunk_cards, assemblies) = Default::default();
         let direct_tails = Ration::new(tokio::runtime::Handle::current().metrics().num_workers());
-        Arc::new(Self { replica, queues, direct_tails, trunks, trunk_cards })
+        Arc::new(Self { replica, queues, direct_tails, trunks, trunk_cards, assemblies })
     }
 }
 

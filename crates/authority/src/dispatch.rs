@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use guildhall_machine::TenureId;
 use guildhall_protocol::{Ask, Operation, Positions, PublicKey, Signed, Submit};
-use guildhall_replica::peer::PeerRequest;
+use guildhall_replica::peer::{PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, Shard, bad_request, one};
 
 use crate::trunks::watch_quorum;
@@ -41,7 +41,30 @@ impl Authority {
 
     /// Answers the other side of a handoff.
     pub async fn answer_peer(self: Arc<Self>, caller: PublicKey, body: Bytes) -> Answer {
-        let frame = match PeerRequest::from_bytes(&body)? {
+        match PeerRequest::from_bytes(&body)? {
+            PeerRequest::Fragment { tenure, attempt, fragment } => {
+                let local = self.tenure(tenure);
+                let whole = async move |body: Bytes| {
+                    self.answer_whole(caller, PeerRequest::from_bytes(&body)?).await
+                };
+                handoff::fragment(&local, (caller, attempt), fragment, whole).await
+            }
+            request => Ok(one(self.answer_whole(caller, request).await?.to_bytes())),
+        }
+    }
+
+    async fn answer_whole(
+        self: Arc<Self>,
+        caller: PublicKey,
+        request: PeerRequest,
+    ) -> Answer<PeerFrame> {
+        Ok(match request {
+            PeerRequest::Fragment { .. } => {
+                return Err(bad_request("a fragment within a fragment"));
+            }
+            PeerRequest::Ping { tenure, attempt } => {
+                handoff::ping(&self.tenure(tenure), caller, attempt)
+            }
             PeerRequest::Offer { attempt, records, order, source } => {
                 handoff::offer(&self, caller, attempt, (records, order, source)).await?
             }
@@ -61,8 +84,7 @@ impl Authority {
             PeerRequest::Fate { tenure, attempt } => {
                 handoff::fate(&self, caller, tenure, attempt).await?
             }
-        };
-        Ok(one(frame.to_bytes()))
+        })
     }
 }
 

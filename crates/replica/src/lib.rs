@@ -11,7 +11,7 @@
 //! | `admission`, `signatures` | Limits on work in progress, and signatures checked in batches |
 //! | `disk`, `space` | Measuring the disk, and keeping its reserve |
 //! | `memory` | How much of it handoffs may take |
-//! | `answer`, [`peer`], `versions` | How a call ends, and what servers say to each other |
+//! | `answer`, [`peer`], `fragment`, `versions` | How a call ends, and what servers say to each other |
 //! | [`upkeep`] | Retention, erasure, repair and comparison |
 //! | [`seed`] | Builds a replica's data offline |
 
@@ -28,6 +28,7 @@ mod disk;
 mod driver;
 #[cfg(any(test, feature = "fuzzing"))]
 mod fixture;
+mod fragment;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 mod memory;

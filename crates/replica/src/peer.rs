@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Config;
 use crate::disk::Reading;
+pub use crate::fragment::{Assembly, Fragment};
 
 /// The first byte of a [`PeerFrame`], which no client frame starts with.
 const PEER_TAG: u8 = 0x7f;
@@ -42,6 +43,10 @@ pub enum PeerRequest {
     Fits { tenure: TenureId, attempt: u64, bytes: u64, footprint: u64 },
     /// By a handoff's source: where the homes in the roster can be called.
     Cards { tenure: TenureId, attempt: u64, cards: Vec<Arc<Signed<Card>>> },
+    /// By a handoff's source, once the target has accepted: a part of any request above.
+    Fragment { tenure: TenureId, attempt: u64, fragment: Fragment },
+    /// By a handoff's source, to time the link: does this replica lead the copy's log?
+    Ping { tenure: TenureId, attempt: u64 },
 }
 
 #[doc(hidden)]
@@ -117,6 +122,8 @@ pub enum PeerFrame {
     Digests(Digests),
     Space(Reading),
     Memory(u64),
+    /// A fragment has come. The answer to its request may follow.
+    Received,
 }
 
 #[doc(hidden)]

@@ -27,5 +27,7 @@ pub use status::{GroupStatus, Status};
 #[doc(hidden)]
 pub mod peers {
     pub use guildhall_machine::{NextStep, Refused, Run, TenureId};
-    pub use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest, REPLICA_TAG, ReplicaRequest};
+    pub use guildhall_replica::peer::{
+        Assembly, Heard, PeerFrame, PeerRequest, REPLICA_TAG, ReplicaRequest,
+    };
 }

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use guildhall_machine::history::{Archive, Reach, ReadError, Reader};
-use guildhall_machine::{Group, Phase};
+use guildhall_machine::{Group, Phase, diff};
 use guildhall_protocol::StreamId;
 use guildhall_replica::peer::{Part, part};
 
 /// The slots in one request. The target applies them in one step, while other groups wait.
 pub const CHUNK_BYTES: usize = 512 << 10;
 /// What a run costs beside its slots.
-const RUN_BYTES: usize = 64;
+pub const RUN_BYTES: usize = 64;
 const OPENING_BYTES: usize = 2 << 10;
 /// A run waits at the target until the one before it is applied. This many streams take turns,
 /// which keeps the target busy, and bounds what its other groups' writes can find ahead of them.
@@ -43,6 +43,15 @@ impl Pass {
         let most = if matches!(group.tenure.phase, Phase::Released { .. }) { 1 } else { u64::MAX };
         let left = group.streams.iter().map(|(id, stream)| {
             (stream.size().saturating_sub(sizes.get(id).copied().unwrap_or(0)).min(most), *id)
+        });
+        let left = left.filter(|(count, _)| *count > 0).collect();
+        Self { group, left, resting: VecDeque::new() }
+    }
+
+    /// Of what `group` has added since `sent`, an earlier view. It looks only at streams that differ.
+    pub fn after(group: Arc<Group>, sent: &Group) -> Self {
+        let left = diff(&sent.streams, &group.streams).filter_map(|(id, old, new)| {
+            Some((new?.size() - old.map_or(0, |old| old.size()), *id))
         });
         let left = left.filter(|(count, _)| *count > 0).collect();
         Self { group, left, resting: VecDeque::new() }

@@ -1,10 +1,16 @@
 //! Carries out a handoff. The decisions are the machine's; this moves the bytes and keeps time.
 
 mod copy;
+mod courier;
+mod fate;
+mod fragments;
 mod order;
+mod patience;
+mod sender;
 mod source;
 mod target;
 mod tell;
+mod window;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,8 +19,9 @@ use guildhall_host::Task;
 use guildhall_replica::Shard;
 
 use crate::Authority;
+pub use fragments::{Assemblies, fragment};
 pub use order::{fate, order};
-pub use target::{cards, copy, fits, offer, refusals, settled};
+pub use target::{cards, copy, fits, offer, ping, refusals, settled};
 pub use tell::tell_homes;
 
 /// On the leader, keeps one task running for each handoff that the log is part of.
@@ -33,11 +40,9 @@ pub async fn supervise(authority: Arc<Authority>, shard: Shard) {
                 (_, Some(attempt), _) => {
                     Task::spawn(source::drive(local(), tenure.attempt, attempt.clone()))
                 }
-                (.., Some(incoming)) => Task::spawn(target::await_fate(
-                    local(),
-                    tenure.arrival,
-                    incoming.source.clone(),
-                )),
+                (.., Some(incoming)) => {
+                    Task::spawn(fate::await_fate(local(), tenure.arrival, incoming.source.clone()))
+                }
             };
             tasks.insert(key, task);
         }

@@ -1,27 +1,21 @@
-//! What the incoming server answers, and how it learns that a copy is no longer wanted.
+//! What the incoming server answers.
 
 use std::error::Error;
 use std::sync::Arc;
-use std::time::Duration;
 
-use guildhall_flow::{UPKEEP_PERIOD, WAIT_LIMIT};
-use guildhall_host::{Lane, Route};
-use guildhall_link::Link;
+use guildhall_flow::CALL_LIMIT;
 use guildhall_machine::{
     Checked, Command, Group, Hashed, HomeStep, Incoming, Known, NextStep, Outcome, Refused, Run,
     TargetStep, TenureId, View, footprint,
 };
 use guildhall_protocol::{
-    Card, Chain, ChainError, Frame, Hint, Order, Problem, PublicKey, Record, SecretKey, Signed,
-    Succession,
+    Card, Chain, ChainError, Hint, Order, Problem, PublicKey, Record, SecretKey, Signed, Succession,
 };
-use guildhall_replica::peer::{
-    Heard, Part, PeerFrame, PeerRequest, ReplicaRequest, all_replicas_say,
-};
+use guildhall_replica::peer::{Part, PeerFrame, ReplicaRequest, all_replicas_say};
 use guildhall_replica::{
     Answer, Booking, COMMAND_BYTES, Floor, HeldRequest, Load, MemoryBooking, Ticket, bad_request,
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::copy::weight;
 use super::source::CARDS_AT_ONCE;
@@ -31,8 +25,6 @@ use crate::{Authority, LocalTenure};
 const INLINE_BYTES: usize = 16 << 10;
 /// What the source of a ready copy may put in the reserve, for each stream.
 const SEAL_ALLOWANCE_BYTES: i64 = 8 << 10;
-/// A copy that is not ready is dropped when its source has been silent for this long.
-const ABANDONED: Duration = Duration::from_secs(600);
 
 /// The copy that `attempt` made, if it still waits to be activated and `source` sent it.
 fn incoming(
@@ -43,6 +35,19 @@ fn incoming(
 ) -> Option<(&Arc<Group>, &Incoming)> {
     let group = view.groups.get(&id).filter(|group| group.tenure.arrival == attempt)?;
     Some((group, group.tenure.incoming().filter(|incoming| incoming.source.server == source)?))
+}
+
+/// Whether `attempt` of `source` brought the group, which may have been activated since.
+pub(super) fn is_from(group: &Group, source: PublicKey, attempt: u64) -> bool {
+    let before =
+        group.id().number.checked_sub(1).and_then(|before| group.tenure.chain.tenure(before));
+    group.tenure.arrival == attempt && before.is_some_and(|before| before.server == source)
+}
+
+/// From memory, so that it times only the link. Anyone but the copy's source is told `No`.
+pub fn ping(local: &LocalTenure, caller: PublicKey, attempt: u64) -> PeerFrame {
+    let is_source = incoming(&local.shard().view(), local.id, attempt, caller).is_some();
+    if is_source && *local.shard().log.leads().borrow() { PeerFrame::Yes } else { PeerFrame::No }
 }
 
 pub async fn offer(
@@ -148,7 +153,8 @@ async fn book<'a>(
     space.admit((local.id.group, source), bytes + COMMAND_BYTES, allowance).map(|()| None)
 }
 
-/// The copy, once it reaches the start of every run and its replica has room for more.
+/// The copy, once it reaches the start of every run and its replica has room for more. It waits
+/// for as long as the copy moves.
 async fn await_turn(
     local: &LocalTenure,
     source: PublicKey,
@@ -165,10 +171,23 @@ async fn await_turn(
     };
     let copy =
         |view: &View| incoming(view, local.id, attempt, source).map(|(group, _)| group.clone());
-    let turn = views.wait_for(|view| copy(view).is_none_or(|group| is_turn(view, &group)));
-    let view = timeout(WAIT_LIMIT, turn).await;
-    let view = view.ok().and_then(Result::ok).ok_or(Problem::Unavailable)?;
-    Ok(copy(&view))
+    loop {
+        let view = views.borrow_and_update().clone();
+        let seen = match copy(&view) {
+            Some(group) if !is_turn(&view, &group) => Arc::downgrade(&group),
+            group => return Ok(group),
+        };
+        drop(view);
+        let has_moved = |view: &Arc<View>| {
+            copy(view)
+                .is_none_or(|group| Arc::as_ptr(&group) != seen.as_ptr() || is_turn(view, &group))
+        };
+        timeout(CALL_LIMIT, views.wait_for(has_moved))
+            .await
+            .ok()
+            .and_then(Result::ok)
+            .ok_or(Problem::Unavailable)?;
+    }
 }
 
 /// Checks and hashes `parts`, while earlier requests are still on their way to the log.
@@ -213,6 +232,7 @@ pub async fn copy(
     let bytes = weight(&parts);
     let _ticket = admit_piece(local, caller, attempt, bytes).await?;
     let propose = async |step| shard.propose(&Command::Target { tenure: id, attempt, step }).await;
+    let came = Instant::now();
     let runs = match verify(local, parts, &then).await {
         Ok(runs) => runs,
         Err(flaw) => {
@@ -221,7 +241,7 @@ pub async fn copy(
             return Ok(PeerFrame::No);
         }
     };
-    let mut outcome = Outcome::NotNow;
+    let (mut outcome, checked) = (Outcome::NotNow, came.elapsed());
     if let Some(group) = await_turn(local, caller, attempt, &runs).await? {
         let _booking = book(local, &group, caller, bytes).await?;
         // A ready copy takes nothing but a seal for each stream, and must never refuse those.
@@ -231,7 +251,13 @@ pub async fn copy(
             false => None,
         };
         let runs = beyond(local, group, runs).await?;
+        let proposed = came.elapsed();
         outcome = propose(TargetStep::Import { runs, then: then.clone() }).await?;
+        if !matches!(then, NextStep::Wait) {
+            let (waited, logged) = (proposed - checked, came.elapsed() - proposed);
+            let has_seals = matches!(then, NextStep::Activate(_));
+            tracing::debug!(group = %id.group, has_seals, bytes, ?checked, ?waited, ?logged, "took a step of a handoff");
+        }
     }
     let view = shard.view();
     Ok(match (then, incoming(&view, id, attempt, caller)) {
@@ -250,7 +276,7 @@ pub async fn copy(
 }
 
 /// The answer about a copy that is not here. It may have been dropped for lack of room.
-fn gone(local: &LocalTenure) -> Answer<PeerFrame> {
+pub(super) fn gone(local: &LocalTenure) -> Answer<PeerFrame> {
     match local.replica().space.has_room(Floor::Copies) {
         true => Ok(PeerFrame::No),
         false => Err(local.replica().space.refuse().into()),
@@ -270,10 +296,7 @@ pub async fn cards(
         return Err(bad_request("too many cards"));
     }
     let (shard, id) = (local.shard(), local.id);
-    let is_from_caller = |group: &Arc<Group>| {
-        let before = id.number.checked_sub(1).and_then(|before| group.tenure.chain.tenure(before));
-        group.tenure.arrival == attempt && before.is_some_and(|before| before.server == caller)
-    };
+    let is_from_caller = |group: &Arc<Group>| is_from(group, caller, attempt);
     let group = shard.confirmed_view().await?.groups.get(&id).cloned().filter(is_from_caller);
     let Some(group) = group.filter(|_| local.replica().space.has_room(Floor::Additions)) else {
         return Ok(PeerFrame::No);
@@ -298,53 +321,6 @@ pub async fn settled(local: &LocalTenure) -> Answer<PeerFrame> {
     let settled = local.shard().view().has_activated(local.id)
         && all_replicas_say(&authority.replica.host, &authority.replica.config, &request).await;
     Ok(if settled { PeerFrame::Yes } else { PeerFrame::No })
-}
-
-/// Keeps asking the source about an attempt, and drops the copy and its key once it is dead.
-pub async fn await_fate(local: LocalTenure, attempt: u64, source: Hint) {
-    let (authority, id) = (&local.authority, local.id);
-    let link = Link::new(
-        &source,
-        authority.replica.host.net.clone(),
-        authority.replica.host.random.clone(),
-    );
-    let mut heard = Instant::now();
-    loop {
-        sleep(UPKEEP_PERIOD).await;
-        let request = PeerRequest::Fate { tenure: id, attempt }.to_bytes();
-        let answer = timeout(WAIT_LIMIT, link.call(Route::Server, Lane::Live, request)).await;
-        let Some(tenure) = local.glance().map(|cut| cut.group.tenure.clone()) else { return };
-        let (mut is_dead, mut shown) = (false, None);
-        match answer.ok().and_then(Result::ok).and_then(|(frame, _)| Heard::from_prefixed(&frame)) {
-            Some(Heard::Peer(PeerFrame::Yes)) => heard = Instant::now(),
-            Some(Heard::Peer(PeerFrame::No)) => is_dead = true,
-            Some(Heard::Client(Frame::Chain(part))) => {
-                // The part continues the copy's chain, which is not in the directory.
-                let ours = Known { chain: tenure.chain.clone(), card: None };
-                let verify = move || Known::from_part(Some(&ours), id.group, &part);
-                if let Some(known) = authority.replica.host.threads.bulk(verify).await {
-                    authority.replica.learn(id.group, &known.chain.part(0, known.card));
-                    shown = Some(known.chain);
-                }
-            }
-            _ => {}
-        }
-        // Anyone can file a chain, and one that forks from the copy's says nothing of this attempt.
-        let filed = authority.replica.known(id.group).map(|known| known.chain.clone());
-        let chains = shown.into_iter().chain(filed);
-        let named = chains
-            .filter(|chain| chain.records().starts_with(tenure.chain.records()))
-            .find_map(|chain| Some(chain.tenure(id.number)?.key));
-        let even_ready = named.map_or(is_dead, |named| named != tenure.key.public());
-        let is_in_the_way = !(authority.replica.space.has_room(Floor::Additions)
-            && authority.replica.memory.has_room())
-            && tenure.incoming().is_some_and(|copy| copy.ready.is_none());
-        if even_ready || is_in_the_way || heard.elapsed() > ABANDONED {
-            let step = TargetStep::Discard { even_ready };
-            let _ = local.shard().propose(&Command::Target { tenure: id, attempt, step }).await;
-            heard = Instant::now();
-        }
-    }
 }
 
 /// Takes entries that the source has refused.

@@ -32,6 +32,7 @@ mod refusals;
 mod rejoins;
 mod retiring;
 mod sealed_history;
+mod slow_copies;
 mod slowness;
 mod spot_checks;
 mod timing;

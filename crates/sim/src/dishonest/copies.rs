@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use guildhall_host::{Call, Net, Route};
 use guildhall_protocol::{Content, GroupId, PublicKey, Setting, Signature, Slot, StreamId};
-use guildhall_server::peers::{Heard, NextStep, PeerFrame, PeerRequest, Run, TenureId};
+use guildhall_server::peers::{Assembly, Heard, NextStep, PeerFrame, PeerRequest, Run, TenureId};
 
 use super::{Liar, Move, Role, forgery};
 use crate::Rule;
@@ -19,6 +19,7 @@ pub struct Copies {
     streams: BTreeMap<(TenureId, u64), BTreeMap<StreamId, Sent>>,
     /// The tenures whose seals have left.
     released: BTreeSet<TenureId>,
+    assemblies: BTreeMap<u64, Assembly>,
 }
 
 /// One stream of a copy.
@@ -53,6 +54,8 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         PeerRequest::Copy { tenure, .. }
         | PeerRequest::Refusals { tenure, .. }
         | PeerRequest::Cards { tenure, .. }
+        | PeerRequest::Fragment { tenure, .. }
+        | PeerRequest::Ping { tenure, .. }
         | PeerRequest::Settled { tenure }
         | PeerRequest::Fits { tenure, .. }
         | PeerRequest::Fate { tenure, .. } => Some(tenure.group),
@@ -72,6 +75,7 @@ pub fn answer_strands(request: &PeerRequest, lie: &[u8]) -> bool {
     let Some(Heard::Peer(frame)) = Heard::from_prefixed(lie) else { return false };
     match request {
         PeerRequest::Copy { then: NextStep::Activate(_), .. } | PeerRequest::Fate { .. } => true,
+        PeerRequest::Fragment { .. } => matches!(frame, PeerFrame::Yes),
         PeerRequest::Offer { .. } => matches!(frame, PeerFrame::Yes),
         _ => false,
     }
@@ -80,8 +84,9 @@ pub fn answer_strands(request: &PeerRequest, lie: &[u8]) -> bool {
 /// Whether `lie` would supersede the true attempt, send the target's questions astray, or give it
 /// seals of another time than those that the source shows its readers.
 pub fn request_strands(real: &PeerRequest, lie: &PeerRequest) -> bool {
-    // The honest answer to another question would make the real target drop its copy.
-    if matches!(real, PeerRequest::Fate { .. }) {
+    // The honest answer to another question would make the real target drop its copy. And a
+    // fragment may hold seals.
+    if matches!(real, PeerRequest::Fate { .. } | PeerRequest::Fragment { .. }) {
         return true;
     }
     let ruling = |request: &PeerRequest| match request {
@@ -132,7 +137,9 @@ impl Liar {
             self.adversary.leaving.notify_waiters();
             self.stage().dice.pause(0..200).await;
         }
-        let PeerRequest::Copy { tenure, attempt, runs, then } = request else { return };
+        let Some(PeerRequest::Copy { tenure, attempt, runs, then }) = self.whole(request) else {
+            return;
+        };
         let piece = |run, then| {
             let body = PeerRequest::Copy { tenure, attempt, runs: vec![(run, None)], then };
             Call { body: body.to_bytes(), ..call.clone() }
@@ -164,6 +171,14 @@ impl Liar {
             }
         }
         self.keep_runs((tenure, attempt), runs.iter().map(|(run, _)| run));
+    }
+
+    /// `request`, or the one that it is the last fragment of.
+    fn whole(&self, request: PeerRequest) -> Option<PeerRequest> {
+        let PeerRequest::Fragment { fragment, .. } = request else { return Some(request) };
+        let body =
+            self.memory().copies.assemblies.entry(fragment.request).or_default().add(fragment);
+        PeerRequest::from_bytes(&body.ok()??).ok()
     }
 
     fn keep_runs<'a>(&self, attempt: (TenureId, u64), runs: impl Iterator<Item = &'a Run>) {

@@ -1,5 +1,6 @@
 //! Arbitrary bytes from another server or replica, put to real servers. `fuzz/` runs this too.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use guildhall_protocol::{
     encode,
 };
 use guildhall_server::peers::{
-    Heard, NextStep, PeerFrame, PeerRequest, REPLICA_TAG, ReplicaRequest, Run, TenureId,
+    Assembly, Heard, NextStep, PeerFrame, PeerRequest, REPLICA_TAG, ReplicaRequest, Run, TenureId,
 };
 use parking_lot::Mutex;
 
@@ -22,12 +23,17 @@ type Answer = Box<dyn Fn(PeerRequest) -> Option<Bytes> + Send>;
 pub struct Mock {
     pub hint: Hint,
     answer: Mutex<Answer>,
+    assemblies: Mutex<BTreeMap<u64, Assembly>>,
 }
 
 impl Mock {
     pub fn start(scene: &Scene, key: &str, address: &str) -> Arc<Self> {
         let hint = Hint { server: key_of(key).public(), addresses: vec![address.into()] };
-        let mock = Arc::new(Self { hint, answer: Mutex::new(Box::new(|_| None)) });
+        let mock = Arc::new(Self {
+            hint,
+            answer: Mutex::new(Box::new(|_| None)),
+            assemblies: <_>::default(),
+        });
         let node = scene.world.node(address);
         node.start(Some(mock.hint.server.0));
         node.serve(mock.clone());
@@ -41,8 +47,17 @@ impl Mock {
 
 impl Handler for Mock {
     fn handle(self: Arc<Self>, request: Incoming) -> Response {
-        let answer = PeerRequest::from_bytes(&request.body).ok().and_then(&*self.answer.lock());
-        answer.map_or(stream::pending().boxed(), |frame| stream::iter([frame]).boxed())
+        let answer = |body: &[u8]| {
+            let answer = PeerRequest::from_bytes(body).ok().and_then(&*self.answer.lock());
+            answer.map_or(stream::pending().boxed(), |frame| stream::iter([frame]).boxed())
+        };
+        let Ok(PeerRequest::Fragment { fragment, .. }) = PeerRequest::from_bytes(&request.body)
+        else {
+            return answer(&request.body);
+        };
+        let whole = self.assemblies.lock().entry(fragment.request).or_default().add(fragment);
+        let rest = whole.unwrap().map(|body| answer(&body));
+        stream::iter([PeerFrame::Received.to_bytes()]).chain(stream::iter(rest).flatten()).boxed()
     }
 }
 

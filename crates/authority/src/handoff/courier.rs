@@ -1,0 +1,305 @@
+//! Carries one attempt's requests to the target's replicas.
+//!
+//! One call travels on one connection, and loss leaves a connection little. So a large request is
+//! cut into fragments, which go to one replica side by side. It is sent again, to another, only when
+//! that replica refuses it or stops moving.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use guildhall_flow::{CALL_LIMIT, RETRY_MAX, Rtt};
+use guildhall_host::{Call, Frames, Lane, Route};
+use guildhall_machine::TenureId;
+use guildhall_protocol::limits::{ADDRESSES_MAX, FRAME_BYTES_MAX};
+use guildhall_protocol::{Frame, HandoffOutcome, Hint, Problem, PublicKey};
+use guildhall_replica::Replica;
+use guildhall_replica::peer::{Fragment, Heard, PeerFrame, PeerRequest};
+use tokio::sync::{Mutex, OwnedMutexGuard, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::patience::Patience;
+use super::window::{FRAGMENT_BYTES_MIN, Window};
+
+/// The pause between pings of one replica, while any request is under way.
+const PING_PAUSE: Duration = Duration::from_millis(50);
+/// A request that writers may wait for is cut into at most as many as a replica has connections.
+const URGENT_FRAGMENTS_MAX: usize = 16;
+
+pub enum Failure {
+    /// Worth another try. The cause is for the operator, if it turns out to be the last.
+    Again(String),
+    /// Worth another, with fewer requests under way.
+    Busy,
+    Final(HandoffOutcome),
+}
+
+pub fn again(cause: impl ToString) -> Failure {
+    Failure::Again(cause.to_string())
+}
+
+/// The right to put fragments in the window, so that requests arrive in the order of their sending.
+pub type Turn = OwnedMutexGuard<()>;
+
+pub enum Pace {
+    /// Within the window, on the lane for copies, to each replica in turn. So they share the
+    /// checking, and the copy leaves none of them behind.
+    Bulk(Turn),
+    /// At once, on the live lane, to the replica that leads the group's log.
+    Urgent,
+}
+
+/// What pings have shown of one of the target's replicas.
+#[derive(Clone, Copy, Default)]
+struct Health {
+    is_silent: bool,
+    leads: bool,
+}
+
+pub struct Courier {
+    replica: Arc<Replica>,
+    target: PublicKey,
+    addresses: Vec<Arc<str>>,
+    /// The tenure that the attempt would begin, and the attempt.
+    names: (TenureId, u64),
+    pub patience: Patience,
+    health: watch::Sender<Vec<Health>>,
+    window: watch::Sender<Window>,
+    turns: Arc<Mutex<()>>,
+    dealt: parking_lot::Mutex<usize>,
+    requests_under_way: watch::Sender<usize>,
+}
+
+impl Courier {
+    pub fn new(replica: Arc<Replica>, target: &Hint, names: (TenureId, u64)) -> Self {
+        let addresses = target.addresses.iter().take(ADDRESSES_MAX);
+        let addresses: Vec<Arc<str>> = addresses.map(|address| address.as_str().into()).collect();
+        Self {
+            dealt: (replica.host.random.below(addresses.len() as u64) as usize).into(),
+            health: watch::Sender::new(vec![Health::default(); addresses.len()]),
+            window: watch::Sender::new(Window::new(Instant::now())),
+            patience: Patience::default(),
+            turns: Arc::default(),
+            requests_under_way: watch::Sender::new(0),
+            replica,
+            target: target.server,
+            addresses,
+            names,
+        }
+    }
+
+    /// To the target, over the empty link. It does not depend on how much has been sent.
+    pub fn round_trip(&self) -> Duration {
+        self.window.borrow().round_trip()
+    }
+
+    pub async fn turn(&self) -> Turn {
+        self.turns.clone().lock_owned().await
+    }
+
+    /// Pings the replicas whenever requests are under way. It must run beside them, and never ends.
+    pub async fn watch(&self) {
+        futures::future::join_all((0..self.addresses.len()).map(|at| self.watch_one(at))).await;
+        std::future::pending().await
+    }
+
+    async fn watch_one(&self, replica: usize) {
+        let (net, address) = (&self.replica.host.net, &self.addresses[replica]);
+        let ping = PeerRequest::Ping { tenure: self.names.0, attempt: self.names.1 }.to_bytes();
+        let (mut rtt, mut under_way) = (Rtt::default(), self.requests_under_way.subscribe());
+        loop {
+            let _ = under_way.wait_for(|count| *count > 0).await;
+            let (sent, mut moved) = (Instant::now(), net.progress(address));
+            let call = async { self.next(&mut self.call(replica, Lane::Live, &ping).await?).await };
+            let mut call = std::pin::pin!(timeout(CALL_LIMIT, call));
+            let answer = loop {
+                if let Ok(answer) = timeout(2 * rtt.timeout(), &mut call).await {
+                    break answer.ok().and_then(Result::ok);
+                }
+                // A ping can be late behind a full link, so any byte counts.
+                let is_silent = std::mem::replace(&mut moved, net.progress(address)) == moved;
+                self.health.send_modify(|all| all[replica].is_silent = is_silent);
+            };
+            let leads = matches!(answer, Some(Some(PeerFrame::Yes)));
+            let health = Health { is_silent: answer.is_none(), leads };
+            self.health.send_modify(|all| all[replica] = health);
+            if answer.is_some() {
+                rtt.sample(sent.elapsed());
+                self.window.send_modify(|window| window.pinged(sent, Instant::now()));
+            }
+            sleep(if answer.is_some() { PING_PAUSE } else { RETRY_MAX }).await;
+        }
+    }
+
+    /// The first answer that any replica gives.
+    pub async fn send(&self, request: &PeerRequest, pace: Pace) -> Result<PeerFrame, Failure> {
+        self.requests_under_way.send_modify(|count| *count += 1);
+        let _counted = OnDrop(|| self.requests_under_way.send_modify(|count| *count -= 1));
+        tokio::select! {
+            biased;
+            answer = self.send_to_any(request, pace) => answer,
+            () = self.patience.until_lost() => Err(again("the target is silent")),
+        }
+    }
+
+    async fn send_to_any(&self, request: &PeerRequest, pace: Pace) -> Result<PeerFrame, Failure> {
+        // Only a source whose offer has been accepted may send fragments.
+        let (body, may_cut) = (request.to_bytes(), !matches!(request, PeerRequest::Offer { .. }));
+        let (is_bulk, count) = (matches!(pace, Pace::Bulk(_)), self.addresses.len());
+        let first = {
+            let dealt = &mut *self.dealt.lock();
+            *dealt += usize::from(is_bulk);
+            *dealt
+        };
+        let mut untried = Vec::from_iter((0..count).map(|step| (first + step) % count));
+        let (mut pace, mut failure) = (Some(pace), again("the target has no address"));
+        let mut health = self.health.subscribe();
+        while !untried.is_empty() {
+            let rank = |it: Health| (it.is_silent, !(it.leads || is_bulk));
+            untried.sort_by_key(|&replica| rank(health.borrow()[replica]));
+            let replica = untried.remove(0);
+            let pace = match pace.take() {
+                Some(pace) => pace,
+                None if is_bulk => Pace::Bulk(self.turn().await),
+                None => Pace::Urgent,
+            };
+            let has_better = |all: &Vec<Health>| {
+                all[replica].is_silent && untried.iter().any(|&other| !all[other].is_silent)
+            };
+            failure = tokio::select! {
+                biased;
+                answer = self.send_to(replica, &body, pace, may_cut) => match answer {
+                    Err(failure @ Failure::Again(_)) => failure,
+                    answer => return answer,
+                },
+                _ = health.wait_for(has_better) => again("the target is silent"),
+            };
+        }
+        Err(failure)
+    }
+
+    async fn send_to(
+        &self,
+        replica: usize,
+        body: &Bytes,
+        pace: Pace,
+        may_cut: bool,
+    ) -> Result<PeerFrame, Failure> {
+        let (lane, size, mut turn) = match pace {
+            Pace::Bulk(turn) => (Lane::Copy, self.window.borrow().fragment_bytes(), Some(turn)),
+            Pace::Urgent => {
+                (Lane::Live, FRAGMENT_BYTES_MIN.max(body.len() / URGENT_FRAGMENTS_MAX + 1), None)
+            }
+        };
+        let no_answer = || again("the target gave no answer");
+        if body.len() <= size || !may_cut {
+            drop(turn);
+            return self
+                .next(&mut self.call(replica, lane, body).await?)
+                .await?
+                .ok_or_else(no_answer);
+        }
+        let (request, count) =
+            (self.replica.host.random.below(u64::MAX), body.len().div_ceil(size));
+        let (mut calls, mut index) = (FuturesUnordered::new(), 0);
+        while index < count || !calls.is_empty() {
+            let bytes = index * body.len() / count..(index + 1) * body.len() / count;
+            tokio::select! {
+                biased;
+                Some(ended) = calls.next() => if let Some(answer) = ended? {
+                    return Ok(answer);
+                },
+                flight = self.enter_window(lane, bytes.len()), if index < count => {
+                    let bytes = body.slice(bytes);
+                    let fragment = Fragment { request, index: index as u8, count: count as u8, bytes };
+                    calls.push(self.send_fragment((replica, lane), fragment, flight));
+                    index += 1;
+                    turn.take_if(|_| index == count);
+                }
+            }
+        }
+        Err(no_answer())
+    }
+
+    /// The whole request's answer, if this fragment is the one that gets it.
+    async fn send_fragment(
+        &self,
+        (replica, lane): (usize, Lane),
+        fragment: Fragment,
+        flight: Option<Flight<'_>>,
+    ) -> Result<Option<PeerFrame>, Failure> {
+        let (tenure, attempt) = self.names;
+        let body = PeerRequest::Fragment { tenure, attempt, fragment }.to_bytes();
+        let mut frames = self.call(replica, lane, &body).await?;
+        match self.next(&mut frames).await? {
+            Some(PeerFrame::Received) => flight.into_iter().for_each(Flight::land),
+            answer => return Ok(answer),
+        }
+        self.patience.note_progress();
+        self.next(&mut frames).await
+    }
+
+    /// Only the lane for copies has one.
+    async fn enter_window(&self, lane: Lane, bytes: usize) -> Option<Flight<'_>> {
+        if lane != Lane::Copy {
+            return None;
+        }
+        let _ = self.window.subscribe().wait_for(Window::has_room).await;
+        self.window.send_modify(|window| window.sent(bytes));
+        Some(Flight { window: &self.window, bytes, began: Instant::now(), has_landed: false })
+    }
+
+    async fn call(&self, replica: usize, lane: Lane, body: &Bytes) -> Result<Frames, Failure> {
+        let (server, address) = (self.target.0, self.addresses[replica].clone());
+        let call = Call { server, address, lane, route: Route::Server, body: body.clone() };
+        Ok(Frames::new(self.replica.host.net.call(call).await.map_err(again)?, FRAME_BYTES_MAX))
+    }
+
+    async fn next(&self, frames: &mut Frames) -> Result<Option<PeerFrame>, Failure> {
+        let Some(frame) = frames.next_prefixed().await.map_err(again)? else { return Ok(None) };
+        let checked = self.replica.versions.check_answer(self.target, &frame);
+        checked.map_err(|version| Failure::Final(HandoffOutcome::Incompatible(version)))?;
+        Err(match Heard::from_prefixed(&frame) {
+            Some(Heard::Peer(frame)) => return Ok(Some(frame)),
+            Some(Heard::Client(Frame::Problem(Problem::NotAllowed | Problem::BadRequest(_)))) => {
+                Failure::Final(HandoffOutcome::Declined)
+            }
+            Some(Heard::Client(Frame::Problem(Problem::Full))) => {
+                Failure::Final(HandoffOutcome::NoRoom)
+            }
+            Some(Heard::Client(Frame::Problem(Problem::Busy { .. }))) => Failure::Busy,
+            _ => again("the target cannot answer now"),
+        })
+    }
+}
+
+/// A fragment's place in the window.
+struct Flight<'a> {
+    window: &'a watch::Sender<Window>,
+    bytes: usize,
+    began: Instant,
+    has_landed: bool,
+}
+
+impl Flight<'_> {
+    fn land(mut self) {
+        self.has_landed = true;
+    }
+}
+
+impl Drop for Flight<'_> {
+    fn drop(&mut self) {
+        let took = self.has_landed.then(|| self.began.elapsed());
+        self.window.send_modify(|window| window.ended(self.bytes, took));
+    }
+}
+
+struct OnDrop<F: Fn()>(F);
+
+impl<F: Fn()> Drop for OnDrop<F> {
+    fn drop(&mut self) {
+        self.0();
+    }
+}

@@ -1,0 +1,207 @@
+//! Keeps a target supplied with what it lacks. A pass need not wait for the one before: the target
+//! puts each stream's runs in order.
+
+use std::sync::Arc;
+
+use guildhall_machine::{Group, NextStep, Refusals, Run};
+use guildhall_protocol::{HandoffOutcome, Slots, StreamId};
+use guildhall_replica::COPY_PIECES_MAX;
+use guildhall_replica::peer::{Part, PeerFrame, PeerRequest};
+use tokio::task::JoinSet;
+
+use super::copy::{CHUNK_BYTES, Pass, RUN_BYTES, Sizes, weight};
+use super::courier::{Courier, Failure, Pace, again};
+use crate::LocalTenure;
+
+/// Requests wait for their turn and for the target's log as well as on the wire. This many keep a
+/// long and lossy link full meanwhile.
+pub const REQUESTS_MAX: usize = 60;
+const _: () = assert!(REQUESTS_MAX < COPY_PIECES_MAX);
+/// Refusals in one request, which is then about 280 KiB.
+const REFUSALS_MAX: usize = 4096;
+
+/// What a request carries.
+struct Cargo {
+    /// Where its runs end.
+    ends: Vec<(StreamId, u64)>,
+    bytes: usize,
+    has_step: bool,
+}
+
+/// After a failure it must be dropped, which ends its requests.
+pub struct Sender {
+    local: LocalTenure,
+    attempt: u64,
+    courier: Arc<Courier>,
+    requests_max: usize,
+    /// What the target said that it has, and then the view that the last pass sent.
+    held: Sizes,
+    sent: Option<Arc<Group>>,
+    requests: JoinSet<Result<(Cargo, PeerFrame), Failure>>,
+    /// Where the streams end that requests under way add to.
+    unconfirmed: Sizes,
+    unconfirmed_bytes: usize,
+    /// To the request that carried the next step.
+    answer: Option<PeerFrame>,
+}
+
+impl Sender {
+    pub fn new(
+        (local, attempt): (LocalTenure, u64),
+        courier: Arc<Courier>,
+        held: Sizes,
+        requests_max: usize,
+    ) -> Self {
+        let (sent, requests, unconfirmed, unconfirmed_bytes, answer) = Default::default();
+        Self {
+            local,
+            attempt,
+            courier,
+            requests_max,
+            held,
+            sent,
+            requests,
+            unconfirmed,
+            unconfirmed_bytes,
+            answer,
+        }
+    }
+
+    pub fn has_nothing(&self) -> bool {
+        self.held.is_empty() && self.sent.is_none()
+    }
+
+    pub fn unconfirmed_bytes(&self) -> usize {
+        self.unconfirmed_bytes
+    }
+
+    /// Sets off all of `group` that has not been sent, with `then` on the last request. Returns the
+    /// bytes of its slots, once that request has left.
+    pub async fn pass(
+        &mut self,
+        group: Arc<Group>,
+        then: NextStep,
+        is_bulk: bool,
+    ) -> Result<usize, Failure> {
+        let (tenure, attempt) = (self.local.id.next(), self.attempt);
+        let has_step = !matches!(then, NextStep::Wait);
+        if !matches!(then, NextStep::Activate(_)) {
+            let none = Refusals::default();
+            let sent = self.sent.as_ref().map_or(&none, |sent| &sent.tenure.refusals);
+            for rows in Vec::from_iter(group.tenure.refusals.since(sent)).chunks(REFUSALS_MAX) {
+                let cargo = Cargo { ends: Vec::new(), bytes: size_of_val(rows), has_step: false };
+                let request = PeerRequest::Refusals { tenure, attempt, rows: rows.to_vec() };
+                self.launch(request, cargo, is_bulk).await?;
+            }
+        }
+        let mut pass = match self.sent.replace(group.clone()) {
+            Some(sent) => Pass::after(group, &sent),
+            None => Pass::new(group, &std::mem::take(&mut self.held)),
+        };
+        let (mut bytes, mut is_done) = (0, pass.is_done() && !has_step);
+        while !is_done {
+            let next = move |archive: &_, reach| pass.next(archive, reach);
+            let state = &self.local.shard().state;
+            let read =
+                if is_bulk { state.read_for_copy(next).await } else { state.read(next).await };
+            let mut runs: Vec<Part>;
+            (runs, pass) = read.map_err(again)?;
+            bytes += runs.iter().map(|(run, _)| run.slots.0.len()).sum::<usize>();
+            is_done = pass.is_done();
+            let ends = runs.iter().map(|(run, _)| (run.stream, run.start + run.slots.count()));
+            let cargo =
+                Cargo { ends: ends.collect(), bytes: weight(&runs), has_step: is_done && has_step };
+            let then = if is_done { then.clone() } else { NextStep::Wait };
+            if cargo.has_step {
+                self.follow_the_rest(&mut runs).await?;
+            }
+            self.launch(PeerRequest::Copy { tenure, attempt, runs, then }, cargo, is_bulk).await?;
+        }
+        Ok(bytes)
+    }
+
+    /// The step after the copy needs every earlier run to have landed. An empty run at the end of
+    /// each makes it wait for them at the target, and not a round trip here.
+    async fn follow_the_rest(&mut self, runs: &mut Vec<Part>) -> Result<(), Failure> {
+        while let Some(ended) = self.requests.try_join_next() {
+            self.confirm(ended)?;
+        }
+        while self.unconfirmed.len() * RUN_BYTES > CHUNK_BYTES / 2 && self.confirm_next().await? {}
+        let mut awaited = self.unconfirmed.clone();
+        runs.iter().for_each(|(run, _)| _ = awaited.remove(&run.stream));
+        let empty =
+            |(stream, start)| (Run { stream, born: 0, start, slots: Slots::default() }, None);
+        runs.extend(awaited.into_iter().map(empty));
+        Ok(())
+    }
+
+    async fn launch(
+        &mut self,
+        request: PeerRequest,
+        cargo: Cargo,
+        is_bulk: bool,
+    ) -> Result<(), Failure> {
+        self.until_fewer_than(self.requests_max).await?;
+        let courier = self.courier.clone();
+        let pace = match is_bulk {
+            true => Pace::Bulk(self.meanwhile(courier.turn()).await?),
+            false => Pace::Urgent,
+        };
+        self.unconfirmed.extend(cargo.ends.iter().copied());
+        self.unconfirmed_bytes += cargo.bytes;
+        self.requests.spawn(async move {
+            match courier.send(&request, pace).await? {
+                PeerFrame::No => Err(Failure::Final(HandoffOutcome::CopyFailed)),
+                answer => {
+                    courier.patience.note_progress();
+                    Ok((cargo, answer))
+                }
+            }
+        });
+        Ok(())
+    }
+
+    /// Waits for `event`, unless a request fails first.
+    pub async fn meanwhile<T>(&mut self, event: impl Future<Output = T>) -> Result<T, Failure> {
+        let mut event = std::pin::pin!(event);
+        loop {
+            tokio::select! {
+                biased;
+                Some(ended) = self.requests.join_next() => self.confirm(ended)?,
+                value = &mut event => return Ok(value),
+            }
+        }
+    }
+
+    pub async fn until_fewer_than(&mut self, requests: usize) -> Result<(), Failure> {
+        while self.requests.len() >= requests && self.confirm_next().await? {}
+        Ok(())
+    }
+
+    /// Waits until the target has taken everything. Returns its answer to the step, if one was sent.
+    pub async fn finish(&mut self) -> Result<Option<PeerFrame>, Failure> {
+        self.until_fewer_than(1).await?;
+        Ok(self.answer.take())
+    }
+
+    /// `false` if no request is under way.
+    async fn confirm_next(&mut self) -> Result<bool, Failure> {
+        let Some(ended) = self.requests.join_next().await else { return Ok(false) };
+        self.confirm(ended).map(|()| true)
+    }
+
+    fn confirm(
+        &mut self,
+        ended: Result<Result<(Cargo, PeerFrame), Failure>, tokio::task::JoinError>,
+    ) -> Result<(), Failure> {
+        let (Cargo { ends, bytes, has_step }, answer) = ended.map_err(again)??;
+        for (stream, end) in ends {
+            if self.unconfirmed.get(&stream) == Some(&end) {
+                self.unconfirmed.remove(&stream);
+            }
+        }
+        self.unconfirmed_bytes -= bytes;
+        self.answer = has_step.then_some(answer).or(self.answer.take());
+        Ok(())
+    }
+}
