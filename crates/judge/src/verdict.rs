@@ -13,6 +13,8 @@ const EXAMPLES_MAX: u64 = 8;
 pub enum Rule {
     /// A commit that has a receipt, or that anyone read, stays in the history.
     Saved,
+    /// The history can be read at the end. Where it cannot, no loss is shown or ruled out.
+    Readable,
     /// A position has one commit, and a group one chain.
     OneHistory,
     /// A client accepts only what the group's authority signed for its own request.

@@ -10,6 +10,7 @@
 //! | [`record`] | What the clients sent and saw |
 //! | [`check`], [`report`] | Gates and figures, from the record alone, with `guildhall-judge` |
 //! | [`fleet`] | The same run, shared among many machines |
+//! | [`news`] | What those machines tell each other |
 //! | [`calls`] | Times what one user calls, on idle servers |
 //!
 //! `plan`, `record`, `check` and `report` use nothing of the product's.
@@ -24,6 +25,7 @@ pub mod drive;
 pub mod fleet;
 pub mod keys;
 pub mod network;
+pub mod news;
 pub mod plan;
 pub mod record;
 pub mod report;

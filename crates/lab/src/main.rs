@@ -79,7 +79,12 @@ struct RunArguments {
 }
 
 fn main() -> ExitCode {
-    let status = match Command::parse() {
+    let command = Command::parse();
+    if matches!(command, Command::Run(_) | Command::Share(_) | Command::Calls(_)) {
+        // Before any thread starts, since growing the table of descriptors stops them all.
+        guildhall_net::raise_open_file_limit();
+    }
+    let status = match command {
         Command::Run(arguments) => run_scenario(arguments),
         Command::Share(arguments) => fleet::share(&arguments),
         Command::Merge(arguments) => fleet::merge(&arguments),

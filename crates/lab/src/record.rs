@@ -175,14 +175,55 @@ pub struct Usage {
     pub disk_bytes: u64,
 }
 
-/// The sockets of one replica of a named server.
+/// What some sockets carried.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Traffic {
+    /// In and out.
+    pub segments: u64,
+    /// Sent, those that were sent again included.
+    pub data_segments: u64,
+    pub retransmitted: u64,
+    /// As far as they were acknowledged.
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+}
+
+impl Traffic {
+    /// Joins each count with the same one of `other`.
+    pub fn zip(self, other: Self, join: fn(u64, u64) -> u64) -> Self {
+        Self {
+            segments: join(self.segments, other.segments),
+            data_segments: join(self.data_segments, other.data_segments),
+            retransmitted: join(self.retransmitted, other.retransmitted),
+            sent_bytes: join(self.sent_bytes, other.sent_bytes),
+            received_bytes: join(self.received_bytes, other.received_bytes),
+        }
+    }
+}
+
+impl std::ops::AddAssign for Traffic {
+    fn add_assign(&mut self, more: Self) {
+        *self = self.zip(more, u64::saturating_add);
+    }
+}
+
+/// A kind of connection.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Path {
+    /// Its shortest round trip was 20 ms or more.
+    pub is_far: bool,
+    pub packet_bytes: u32,
+    pub congestion_control: String,
+}
+
+/// The sockets of one replica of a named server or a large home.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct SocketSample {
     pub server: ServerNumber,
     pub replica: usize,
     pub at: Micros,
-    /// In and out, since the sample before.
-    pub segments: u64,
+    /// Since the sample before.
+    pub traffic: Traffic,
     pub connections: u32,
 }
 
@@ -221,8 +262,16 @@ pub struct Record {
     pub faults: Vec<Fault>,
     pub usage: Vec<Usage>,
     pub sockets: Vec<SocketSample>,
+    /// The same traffic, by kind of connection.
+    pub paths: Vec<(Path, Traffic)>,
+    /// The delay and loss that the lab itself made, in words.
+    pub added_above_tcp: Option<String>,
     pub requests: Vec<Requests>,
+    /// The answers to joins and resumes that crossed the largest home's trunks, and their bytes.
+    pub trunk_opens: [u64; 2],
     pub crashes: Vec<Crash>,
+    /// The streams that the final reading did not get at first.
+    pub read_again: Vec<StreamNumber>,
     /// What a reader of the report should know, such as an event that never found a member.
     pub notes: Vec<String>,
 }
@@ -234,12 +283,18 @@ impl Record {
             ($($list:ident),*) => { $(self.$list.append(&mut other.$list);)* };
         }
         append!(visits, pagers, deliveries, delays, observations);
-        append!(handoffs, faults, usage, sockets, requests, crashes, notes);
+        append!(handoffs, faults, usage, sockets, paths, requests, crashes, read_again, notes);
         self.answers.merge(other.answers);
+        self.added_above_tcp = self.added_above_tcp.take().or(other.added_above_tcp);
+        self.count_trunk_opens(other.trunk_opens);
         self.void = self.void.take().or(other.void);
         for (bucket, count) in other.deliveries_by_bucket.into_iter().enumerate() {
             self.count_deliveries(bucket as Micros * BUCKET, count);
         }
+    }
+
+    pub fn count_trunk_opens(&mut self, more: [u64; 2]) {
+        self.trunk_opens.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
     }
 
     pub fn count_deliveries(&mut self, at: Micros, count: u64) {

@@ -82,8 +82,8 @@ pub(crate) fn runtime(name: &str, cores: &[usize]) -> std::io::Result<Runtime> {
     runtime_with_niceness(name, cores, 0)
 }
 
-/// Real members have a processor each, so one's join never queues behind another's tail. Time that
-/// tails lose this way shows in their own lag.
+/// Real members have a processor each, so one's join never queues behind another's tail. The tails
+/// whose lag is timed stay out of this.
 pub(crate) fn tail_runtime(world: &World, cores: &Cores) -> std::io::Result<Runtime> {
     let runtime = runtime_with_niceness("tail", &cores.shared, TAIL_NICENESS)?;
     world.tail_runtime.get_or_init(|| runtime.handle().clone());
@@ -138,7 +138,8 @@ fn pass(
         &options.binary,
         places,
     )?);
-    let world = Arc::new(World::new(plan, Share::WHOLE, keys, starting, network.clone()));
+    let world =
+        Arc::new(World::new(plan, Share::WHOLE, keys, starting, (network.clone(), Arc::default())));
     cores.shortage.iter().for_each(|shortage| world.recorder.note(shortage.clone()));
 
     // Relays and faults stand for the world, so busy clients must not hold them up.
@@ -167,7 +168,9 @@ fn pass(
     )?;
     runtime.block_on(drive::close_tails(&world, &cluster));
     progress("reading the final state");
+    let restarts = relay_runtime.spawn(drive::restart_unread(world.clone(), cluster.clone()));
     let record = runtime.block_on(drive::conclude(&world, &cluster));
+    restarts.abort();
     cluster.kill(&cluster.ids);
     progress("checking");
     Ok(Pass { world, record, setup_s })

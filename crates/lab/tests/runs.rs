@@ -1,10 +1,12 @@
 //! Whole runs of the `guildhall-lab` command, against real `guildhall` processes.
 
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 /// Runs take turns, so that two cores are enough for each.
@@ -62,6 +64,8 @@ fn smoke_passes_every_gate() {
     for key in ["handoff_done_s", "authority_connections", "amplification"] {
         assert!(report["figures"][key].is_number(), "{key}");
     }
+    assert!(report["network"]["paths"][0]["congestion_control"].is_string());
+    assert!(report["network"]["replicas"][0]["mean_sent_bytes_per_s"].as_u64() > Some(0));
     assert!(report["figures"].get("pager_slowdown").is_none());
 }
 
@@ -82,12 +86,15 @@ fn a_bad_call_or_file_exits_with_2_and_names_the_cause() {
     }
 }
 
-/// How many processes were started with a path under `directory`.
-fn processes_in(directory: &Path) -> usize {
+/// The processes that were started with a path under `directory`.
+fn processes_in(directory: &Path) -> Vec<Pid> {
     let mark = format!("{}/", directory.display());
-    let processes = std::fs::read_dir("/proc").unwrap().flatten();
-    let lines = processes.filter_map(|process| std::fs::read(process.path().join("cmdline")).ok());
-    lines.filter(|line| String::from_utf8_lossy(line).contains(&mark)).count()
+    let marked = |process: std::fs::DirEntry| {
+        let line = std::fs::read(process.path().join("cmdline")).ok()?;
+        let id = Pid::from_raw(process.file_name().to_str()?.parse().ok()?)?;
+        String::from_utf8_lossy(&line).contains(&mark).then_some(id)
+    };
+    std::fs::read_dir("/proc").unwrap().flatten().filter_map(marked).collect()
 }
 
 fn wait_until(what: &str, holds: impl Fn() -> bool) {
@@ -106,11 +113,11 @@ fn a_killed_lab_leaves_no_process_and_no_file() {
     let mut command = lab(&scenario("../../scenarios/smoke.toml"), directory.path());
     let mut lab = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
     let lab_ended = Mutex::new(|| lab.try_wait().unwrap().is_some());
-    wait_until("servers run", || processes_in(&run) > 4 || lab_ended.lock().unwrap()());
+    wait_until("servers run", || processes_in(&run).len() > 4 || lab_ended.lock().unwrap()());
     assert!(lab.try_wait().unwrap().is_none(), "the lab ended by itself");
     lab.kill().unwrap();
     lab.wait().unwrap();
-    wait_until("all is gone", || processes_in(&run) == 0 && is_empty(&run));
+    wait_until("all is gone", || processes_in(&run).is_empty() && is_empty(&run));
 }
 
 #[test]
@@ -126,4 +133,26 @@ fn the_rest_of_the_vocabulary_passes_every_gate() {
 fn twin_runs_look_alike_to_outsiders() {
     let report = passes_every_gate("tests/scenarios/small-twins.toml");
     assert!(report["figures"]["twin_hidden_answer_p50_ms"].is_number());
+}
+
+#[test]
+fn an_overload_lands_through_homes_and_a_silent_authority_is_read_from_its_disks() {
+    let _turn = MACHINE.lock();
+    let directory = tempfile::tempdir().unwrap();
+    let report = directory.path().join("report.json");
+    let mut command = lab(&scenario("tests/scenarios/silent-end.toml"), directory.path());
+    command.arg("--report").arg(&report).stdout(Stdio::null()).stderr(Stdio::piped());
+    let mut lab = command.spawn().unwrap();
+    let mut progress = BufReader::new(lab.stderr.take().unwrap()).lines().map_while(Result::ok);
+    assert!(progress.any(|line| line.contains("at 5 s")));
+    let run = std::fs::read_dir(directory.path().join("run")).unwrap().next().unwrap().unwrap();
+    for replica in processes_in(&run.path().join("server-4")) {
+        kill_process(replica, Signal::KILL).unwrap();
+    }
+    assert_eq!(lab.wait().unwrap().code(), Some(1));
+    let report: Value = serde_json::from_slice(&std::fs::read(report).unwrap()).unwrap();
+    // One check of each of the three streams fails, and those of the 200 commits hold.
+    let saved = &report["gates"]["saved"];
+    let counts = ["checked", "violations", "unread"].map(|key| saved[key].as_u64());
+    assert_eq!(counts, [203, 3, 3].map(Some), "{report:#}");
 }

@@ -99,10 +99,7 @@ impl View {
         match step {
             HomeStep::Keep(cards) => {
                 for card in cards {
-                    if homes.wants(&card.value) {
-                        homes
-                            .cards
-                            .insert(card.value.hint.server, HomeCard { card, is_told: false });
+                    if homes.keep(HomeCard { card, is_told: false }) {
                         changes.homes.insert(id);
                     }
                 }

@@ -93,6 +93,15 @@ impl Homes {
         }
     }
 
+    /// Keeps the card if it is wanted, and returns whether it was.
+    pub fn keep(&mut self, home: HomeCard) -> bool {
+        let is_wanted = self.wants(&home.card.value);
+        if is_wanted {
+            self.cards.insert(home.card.value.hint.server, home);
+        }
+        is_wanted
+    }
+
     /// The homes with the most members, among those that have been told.
     pub fn for_link(&self) -> Vec<Hint> {
         let told = self.cards().filter(|home| home.is_told);

@@ -50,7 +50,7 @@ pub use finality::{Finality, Sender};
 pub use format::FORMAT;
 pub use format::FORMAT as DATA_FORMAT;
 pub use group::{Attempt, Group, Halt, Incoming, Phase, TenureId, TenureState};
-pub use homes::HomeStep;
+pub use homes::{HomeCard, HomeStep};
 pub use manifest::Manifest;
 pub use refusals::{Refusals, Refused};
 pub use view::{Changes, View};

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use guildhall_host::Disk;
 use guildhall_machine::history::{Archive, Reach, Reader, Stream};
-use guildhall_machine::{Changes, Group, Known, Outcome, Phase, TenureId, TenureState, View};
+use guildhall_machine::{
+    Changes, Group, HomeCard, Known, Outcome, Phase, TenureId, TenureState, View,
+};
 use guildhall_protocol::{
     Card, Chain, Entry, Header, PublicKey, Refusal, SecretKey, Signed, StreamId, Tip,
 };
@@ -52,6 +54,7 @@ pub struct GroupSeed {
     tenure: Arc<TenureState>,
     archive: Arc<Archive>,
     finished: Arc<Mutex<Vec<Stream>>>,
+    cards: Arc<Mutex<Vec<Signed<Card>>>>,
 }
 
 /// One of its streams.
@@ -92,7 +95,8 @@ impl Seed {
         let archive = self.archives[self.config.log_of(chain.group())].clone();
         let tenure =
             TenureState::new(TenureId::current(&chain), 0, Arc::new(chain), key, Phase::Serving);
-        let group = GroupSeed { tenure: Arc::new(tenure), archive, finished: Arc::default() };
+        let (finished, cards) = Default::default();
+        let group = GroupSeed { tenure: Arc::new(tenure), archive, finished, cards };
         self.groups.lock().push(group.clone());
         group
     }
@@ -100,13 +104,17 @@ impl Seed {
     /// Writes the checkpoints and the logs. Streams that were not finished are left out.
     pub fn finish(self) -> Result<(), SeedError> {
         let mut views = self.views.into_inner();
-        for GroupSeed { tenure, finished, .. } in self.groups.into_inner() {
+        for GroupSeed { tenure, finished, cards, .. } in self.groups.into_inner() {
             let view = &mut views[self.config.log_of(tenure.id.group)];
             let streams = std::mem::take(&mut *finished.lock());
             view.time = streams.iter().map(|stream| stream.tip().time()).fold(view.time, u32::max);
             let streams =
                 streams.into_iter().map(|stream| (stream.tip().stream(), Arc::new(stream)));
-            view.groups.insert(tenure.id, Arc::new(Group::with_streams(tenure, streams.collect())));
+            let mut group = Group::with_streams(tenure, streams.collect());
+            for card in cards.lock().drain(..) {
+                group.homes.keep(HomeCard { card: Arc::new(card), is_told: true });
+            }
+            view.groups.insert(group.id(), Arc::new(group));
         }
         for (log, (view, archive)) in (0..).zip(views.iter().zip(&self.archives)) {
             let (directory, replicas) =
@@ -126,6 +134,11 @@ impl Seed {
 }
 
 impl GroupSeed {
+    /// Keeps the card of a home that has the chain, if the group ends with a member there.
+    pub fn keep_card(&self, card: Signed<Card>) {
+        self.cards.lock().push(card);
+    }
+
     /// Starts a stream whose first commit is in `tenure`.
     pub fn stream(&self, id: StreamId, tenure: u32) -> StreamSeed {
         let stream = Stream::new(self.tenure.space(id), self.tenure.id.group, id, tenure);

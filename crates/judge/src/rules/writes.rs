@@ -59,7 +59,12 @@ impl Judge<'_> {
         if model.slots.is_none() || position < model.length() {
             self.check_id(subject, stream, position, receipt.id);
         }
-        if model.slots.is_none() && self.evidence.context.is_lost(subject.group) {
+        if model.slots.is_none() {
+            if !self.evidence.context.is_lost(subject.group) {
+                let problem =
+                    format_args!("the commit saved at {position} of stream {stream} is unread");
+                self.check(Rule::Readable, false, subject, problem);
+            }
             return;
         }
         let slot = model.slot(position);

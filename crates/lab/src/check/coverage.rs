@@ -3,12 +3,32 @@
 use rustc_hash::FxHashSet;
 
 use super::{Gate, Gates};
-use crate::plan::Plan;
+use crate::plan::{Plan, SECOND, micros};
 use crate::record::*;
+use crate::scenario::Segment;
 
 /// Names something that the run should have done or recorded, and did not.
 pub fn find_unrecorded(plan: &Plan, record: &Record, gates: &Gates) -> Option<String> {
-    events(plan, record).or_else(|| reads(plan, record)).or_else(|| checks(plan, record, gates))
+    let unrecorded = events(plan, record).or_else(|| reads(plan, record));
+    unrecorded.or_else(|| checks(plan, record, gates)).or_else(|| missed_rush(plan, record))
+}
+
+/// A handoff that outlasts the joins that it was ordered among would switch in peace, and score well.
+fn missed_rush(plan: &Plan, record: &Record) -> Option<String> {
+    plan.scenario.budget.get("join_p99_switch_ms")?;
+    record.handoffs.iter().filter(|handoff| handoff.done).find_map(|handoff| {
+        let block = plan.scenario.joins.iter().position(|joins| {
+            let is_on = |at| {
+                let mut spans = joins.shape.0.iter().map(Segment::span_s);
+                spans.any(|(from_s, to_s)| (micros(from_s)..=micros(to_s)).contains(&at))
+            };
+            plan.family_named(&joins.group).contains(&handoff.group)
+                && is_on(handoff.requested)
+                && !is_on(handoff.ended + SECOND)
+        })?;
+        let (label, at_s) = (plan.scenario.join_label(block), handoff.ended as f64 / SECOND as f64);
+        Some(format!("the switch at {at_s:.1} s missed the joins {label:?}"))
+    })
 }
 
 fn events(plan: &Plan, record: &Record) -> Option<String> {

@@ -42,7 +42,7 @@ impl Gate {
 
     fn of(rule: Rule) -> Self {
         match rule {
-            Rule::Saved => Self::Saved,
+            Rule::Saved | Rule::Readable => Self::Saved,
             Rule::OneHistory => Self::NoFork,
             Rule::Authority | Rule::Honest => Self::Authority,
             Rule::Fold => Self::Fold,
@@ -63,6 +63,9 @@ impl Gate {
 pub struct Tally {
     pub checked: u64,
     pub violations: u64,
+    /// Those violations in which the final reading failed, so that no loss is shown.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub unread: u64,
     /// Violations by a server under a fault marked `beyond_brief`, or seen by its clients.
     #[serde(skip_serializing_if = "is_zero")]
     pub beyond_brief: u64,
@@ -102,6 +105,7 @@ impl Gates {
             let tally = self.0.entry(Gate::of(rule)).or_default();
             tally.checked += more.checked;
             tally.violations += more.violations;
+            tally.unread += if rule == Rule::Readable { more.violations } else { 0 };
             tally.beyond_brief += more.excused;
         }
         for (found, mark) in [(verdict.violations, ""), (verdict.excused, "marked beyond_brief: ")]
@@ -119,6 +123,7 @@ impl Gates {
             let tally = self.0.entry(gate).or_default();
             tally.checked += more.checked;
             tally.violations += more.violations;
+            tally.unread += more.unread;
             tally.beyond_brief += more.beyond_brief;
             tally.examples.extend(more.examples);
         }

@@ -1,7 +1,7 @@
 //! Gates on getting things done: everyone in, and paging.
 
 use guildhall_judge::{Context, Evidence, Judge, Rule, Subject, Verdict};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Circumstances;
 use super::removals::Removals;
@@ -173,11 +173,17 @@ impl Progress<'_> {
             let problem = format_args!("no commit was accepted after the drain");
             self.judge.check(Rule::Live, accepts, subject(group), problem);
         }
+        let read_again = FxHashSet::from_iter(&run.record.read_again);
         for (stream, plan) in (0..).zip(&plan.streams) {
             let model = self.evidence.stream(stream);
-            if plan.kind != StreamKind::Created && !run.is_lost(plan.group) {
-                let problem = format_args!("stream {stream} could not be read after the drain");
-                self.judge.check(Rule::Saved, model.slots.is_some(), subject(plan.group), problem);
+            let is_made = plan.kind != StreamKind::Created || read_again.contains(&stream);
+            if is_made && !run.is_lost(plan.group) {
+                let is_read = model.slots.is_some();
+                let how =
+                    if is_read { "until its server was restarted" } else { "after the drain" };
+                let problem = format_args!("stream {stream} could not be read {how}");
+                let at_once = is_read && !read_again.contains(&stream);
+                self.judge.check(Rule::Readable, at_once, subject(plan.group), problem);
             }
         }
     }

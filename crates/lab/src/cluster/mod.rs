@@ -203,6 +203,15 @@ impl Cluster {
         }
     }
 
+    /// Starts a replica afresh on its disk, unless a fault has ended or stopped it for good.
+    pub fn restart(&self, id: ReplicaId) -> anyhow::Result<()> {
+        if self.is_frozen(id) && self.crash(id).is_none() {
+            return Ok(());
+        }
+        self.kill(&[id]);
+        self.start(id)
+    }
+
     pub fn signal(&self, id: ReplicaId, signal: Signal) {
         self.replicas[&id].lock().process.iter_mut().for_each(|process| process.signal(signal));
     }

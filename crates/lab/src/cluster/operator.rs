@@ -34,12 +34,18 @@ impl Cluster {
         serde_json::from_str(&self.get(id, "/status").await?).ok()
     }
 
-    /// How many requests have reached the replica as an authority since it started.
-    pub async fn requests(&self, id: ReplicaId) -> Option<u64> {
+    /// The replica's counters with these names, which count from its start.
+    pub async fn counters<const N: usize>(
+        &self,
+        id: ReplicaId,
+        names: [&str; N],
+    ) -> Option<[u64; N]> {
         let metrics = self.get(id, "/metrics").await?;
-        let count =
-            |line: &str| line.strip_prefix("guildhall_authority_requests_total ")?.parse().ok();
-        metrics.lines().find_map(count)
+        let value = |name| {
+            let parse = |line: &str| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok();
+            metrics.lines().find_map(parse)
+        };
+        names.into_iter().map(value).collect::<Option<Vec<_>>>()?.try_into().ok()
     }
 
     pub async fn is_serving(&self, id: ReplicaId) -> bool {

@@ -2,12 +2,15 @@
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use rustix::io::Errno;
 use rustix::net::netlink::{SOCK_DIAG, SocketAddrNetlink};
 use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, sockopt};
+
+use crate::record::{Path, Traffic};
 
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const NLMSG_ERROR: u16 = 2;
@@ -17,6 +20,7 @@ const DUMP: u16 = 0x301;
 const AF_INET: u8 = 2;
 const IPPROTO_TCP: u8 = 6;
 const INET_DIAG_INFO: u16 = 2;
+const INET_DIAG_CONG: u16 = 4;
 const INET_DIAG_REQ_BYTECODE: u16 = 1;
 const INET_DIAG_BC_S_COND: u8 = 7;
 const SKNLGRP_INET_TCP_DESTROY: u32 = 1;
@@ -26,13 +30,22 @@ const HELD_STATES: [u8; 3] = [1, 2, 8];
 const COUNTED_STATES: u32 = 0xfff & !(1 << 10 | 1 << 3 | 1 << 6);
 const HEADER_BYTES: usize = 16;
 const DIAG_MSG_BYTES: usize = 72;
-/// Of `tcpi_segs_out` in `struct tcp_info`. `tcpi_segs_in` follows it.
-const SEGS_OUT_OFFSET: usize = 136;
+// Offsets in `struct tcp_info`.
+const TCPI_PMTU: usize = 60;
+const TCPI_TOTAL_RETRANS: usize = 100;
+const TCPI_BYTES_ACKED: usize = 120;
+const TCPI_BYTES_RECEIVED: usize = 128;
+const TCPI_SEGS_OUT: usize = 136;
+const TCPI_SEGS_IN: usize = 140;
+const TCPI_MIN_RTT: usize = 148;
+const TCPI_DATA_SEGS_OUT: usize = 156;
+/// Shortest round trips, in microseconds, of a path between sites. The largest stands for none yet.
+const FAR_MICROS: Range<u32> = 20_000..u32::MAX;
 const DATAGRAM_BYTES_MAX: usize = 64 << 10;
 const CLOSINGS_BUFFER_BYTES: usize = 64 << 20;
 
 /// One socket at one moment.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Socket {
     /// Names it for as long as the kernel runs.
     pub cookie: u64,
@@ -41,8 +54,10 @@ pub struct Socket {
     /// Zero while no process has it open.
     pub inode: u32,
     pub is_held: bool,
-    /// In and out, since it was made.
-    pub segments: u64,
+    /// Since it was made.
+    pub traffic: Traffic,
+    /// A socket that has gone does not tell.
+    pub path: Option<Path>,
 }
 
 fn field<const N: usize>(bytes: &[u8], offset: usize) -> Option<[u8; N]> {
@@ -67,17 +82,35 @@ fn messages(datagram: &[u8]) -> impl Iterator<Item = (u16, &[u8])> {
 /// Reads a `struct inet_diag_msg` and its attributes.
 fn socket(body: &[u8]) -> Option<Socket> {
     let length = |bytes: &[u8]| Some(u16::from_ne_bytes(field(bytes, 0)?).into());
-    let mut attributes = items(body.get(DIAG_MSG_BYTES..)?, length);
-    let info =
-        attributes.find(|one| field(one, 2) == Some(INET_DIAG_INFO.to_ne_bytes()))?.get(4..)?;
-    let count = |offset| Some(u64::from(u32::from_ne_bytes(field(info, offset)?)));
+    let attribute = |kind: u16| {
+        let mut attributes = items(body.get(DIAG_MSG_BYTES..)?, length);
+        attributes.find(|one| field(one, 2) == Some(kind.to_ne_bytes()))?.get(4..)
+    };
+    let info = attribute(INET_DIAG_INFO)?;
+    let number = |offset| field(info, offset).map(u32::from_ne_bytes);
+    let count = |offset| number(offset).map(u64::from);
+    let bytes = |offset| field(info, offset).map(u64::from_ne_bytes);
+    let path = |name: &[u8]| {
+        Some(Path {
+            is_far: FAR_MICROS.contains(&number(TCPI_MIN_RTT)?),
+            packet_bytes: number(TCPI_PMTU)?,
+            congestion_control: String::from_utf8_lossy(name).trim_end_matches('\0').into(),
+        })
+    };
     Some(Socket {
         cookie: u64::from_ne_bytes(field(body, 44)?),
         local: SocketAddrV4::new(field::<4>(body, 8)?.into(), u16::from_be_bytes(field(body, 4)?)),
         remote_port: u16::from_be_bytes(field(body, 6)?),
         inode: u32::from_ne_bytes(field(body, 68)?),
         is_held: HELD_STATES.contains(&body[1]),
-        segments: count(SEGS_OUT_OFFSET)? + count(SEGS_OUT_OFFSET + 4)?,
+        traffic: Traffic {
+            segments: count(TCPI_SEGS_OUT)? + count(TCPI_SEGS_IN)?,
+            data_segments: count(TCPI_DATA_SEGS_OUT)?,
+            retransmitted: count(TCPI_TOTAL_RETRANS)?,
+            sent_bytes: bytes(TCPI_BYTES_ACKED)?,
+            received_bytes: bytes(TCPI_BYTES_RECEIVED)?,
+        },
+        path: attribute(INET_DIAG_CONG).and_then(path),
     })
 }
 
@@ -93,7 +126,7 @@ fn request(address: Ipv4Addr) -> Vec<u8> {
         [&[INET_DIAG_BC_S_COND, 16][..], &20_u16.to_ne_bytes(), &[AF_INET, 32, 0, 0]].concat();
     let filter = [&test[..], &(-1_i32).to_ne_bytes(), &address.octets()].concat();
     let body = [
-        &[AF_INET, IPPROTO_TCP, 1 << (INET_DIAG_INFO - 1), 0][..],
+        &[AF_INET, IPPROTO_TCP, 1 << (INET_DIAG_INFO - 1) | 1 << (INET_DIAG_CONG - 1), 0][..],
         &COUNTED_STATES.to_ne_bytes(),
         &[0; 48],
         &(4 + filter.len() as u16).to_ne_bytes(),

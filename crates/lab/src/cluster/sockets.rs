@@ -1,5 +1,6 @@
-//! Counts the segments and connections of one replica, socket by socket.
+//! Counts the traffic and connections of one replica, socket by socket.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::net::SocketAddrV4;
@@ -7,6 +8,7 @@ use std::net::SocketAddrV4;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::sock_diag::{Lister, Socket};
+use crate::record::{Path, Traffic};
 
 /// The sockets of one process.
 pub struct SocketMeter {
@@ -18,9 +20,11 @@ pub struct SocketMeter {
     relay_port: Option<u16>,
     /// No other process connects from that address.
     is_alone: bool,
-    /// The segments of each socket when it was last seen, or `None` if it is someone else's.
-    seen: FxHashMap<u64, Option<u64>>,
-    segments: u64,
+    /// The counts of each socket when it was last seen, or `None` if it is someone else's.
+    seen: FxHashMap<u64, Option<Traffic>>,
+    traffic: Traffic,
+    /// All that listings have shown, by kind of connection.
+    pub paths: BTreeMap<Path, Traffic>,
 }
 
 impl SocketMeter {
@@ -30,44 +34,47 @@ impl SocketMeter {
         relay_port: Option<u16>,
         is_alone: bool,
     ) -> io::Result<Self> {
-        let (lister, seen) = (Lister::new(*listen.ip())?, FxHashMap::default());
-        Ok(Self { lister, listen, operator_port, relay_port, is_alone, seen, segments: 0 })
+        let (lister, (seen, traffic, paths)) = (Lister::new(*listen.ip())?, Default::default());
+        Ok(Self { lister, listen, operator_port, relay_port, is_alone, seen, traffic, paths })
     }
 
     /// Counts what is new on `socket`, and returns whether it is the process's. `has_open` says
     /// whether the process has an inode open.
-    fn count(&mut self, socket: Socket, has_open: impl FnOnce(u32) -> bool) -> bool {
-        let Socket { local, remote_port, inode, .. } = socket;
+    fn count(&mut self, socket: &Socket, has_open: impl FnOnce(u32) -> bool) -> bool {
+        let Socket { local, remote_port, inode, .. } = *socket;
         let is_own = || {
             let is_for_lab = [local.port(), remote_port].contains(&self.operator_port)
                 || self.relay_port == Some(local.port());
             local == self.listen || !is_for_lab && (self.is_alone || has_open(inode))
         };
-        let Some(seen) = self.seen.entry(socket.cookie).or_insert_with(|| is_own().then_some(0))
+        let Some(seen) =
+            self.seen.entry(socket.cookie).or_insert_with(|| is_own().then(Traffic::default))
         else {
             return false;
         };
-        self.segments += socket.segments.saturating_sub(std::mem::replace(seen, socket.segments));
+        let new = socket.traffic.zip(std::mem::replace(seen, socket.traffic), u64::saturating_sub);
+        self.traffic += new;
+        socket.path.iter().for_each(|path| *self.paths.entry(path.clone()).or_default() += new);
         true
     }
 
     /// Takes in the last counts of any socket that has gone.
-    pub fn close(&mut self, socket: Socket) {
+    pub fn close(&mut self, socket: &Socket) {
         if socket.local.ip() == self.listen.ip() {
             self.count(socket, |_| false);
             self.seen.remove(&socket.cookie);
         }
     }
 
-    /// The segments in and out since the last sample, and the connections held now.
-    pub fn sample(&mut self, process: Option<u32>) -> io::Result<(u64, u32)> {
+    /// The traffic since the last sample, and the connections held now.
+    pub fn sample(&mut self, process: Option<u32>) -> io::Result<(Traffic, u32)> {
         let (mut inodes, mut held) = (None, 0);
         for socket in self.lister.list()? {
             let has_open =
                 |inode| inodes.get_or_insert_with(|| open_sockets(process)).contains(&inode);
-            held += u32::from(self.count(socket, has_open) && socket.is_held);
+            held += u32::from(self.count(&socket, has_open) && socket.is_held);
         }
-        Ok((std::mem::take(&mut self.segments), held))
+        Ok((std::mem::take(&mut self.traffic), held))
     }
 }
 
@@ -108,15 +115,20 @@ mod tests {
         let (mut meter, mut closings) =
             (SocketMeter::new(listen, 0, None, false).unwrap(), Closings::subscribe().unwrap());
         let _open = (talk(&own, 100), talk(&own, 0), talk(&other, 500));
-        let (segments, connections) = meter.sample(None).unwrap();
+        let (traffic @ Traffic { segments, .. }, connections) = meter.sample(None).unwrap();
         assert!((200..300).contains(&segments) && connections == 2, "{segments}, {connections}");
+        // The last byte may not have been acknowledged yet.
+        assert!((99..=100).contains(&traffic.sent_bytes) && traffic.received_bytes == 100);
+        let control = fs::read_to_string("/proc/sys/net/ipv4/tcp_congestion_control").unwrap();
+        let (path, _) = meter.paths.first_key_value().unwrap();
+        assert_eq!((&*path.congestion_control, path.is_far), (control.trim(), false));
 
         drop(talk(&own, 300));
         let mut closed =
             std::iter::repeat_with(|| closings.next(Duration::from_millis(10)).unwrap());
         let last = closed.by_ref().take(1 << 14).flatten().find(|socket| socket.local == listen);
-        meter.close(last.unwrap());
-        let (segments, connections) = meter.sample(None).unwrap();
+        meter.close(&last.unwrap());
+        let (Traffic { segments, .. }, connections) = meter.sample(None).unwrap();
         assert!((600..900).contains(&segments) && connections == 2, "{segments}, {connections}");
     }
 }

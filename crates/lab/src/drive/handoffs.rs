@@ -4,36 +4,38 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use guildhall_client::Group;
-use guildhall_protocol::{Chain, Frame, Request};
+use guildhall_protocol::{Chain, Record};
 
 use super::World;
 use super::member::{Member, Style};
-use super::raw::{self, Line};
-use crate::plan::{GroupNumber, MILLISECOND, Micros, PlannedHandoff, ServerNumber, UserNumber};
+use crate::news::Topic;
+use crate::plan::{GroupNumber, Micros, PlannedHandoff, ServerNumber};
 use crate::record::Handoff;
 
-/// The pause before an order that failed is given again.
-const REPEAT_AFTER: Micros = 100 * MILLISECOND;
-/// How often a machine looks for the end of a handoff that another ordered: if it runs a replica
-/// of either side, which a fault may be waiting to strike, and otherwise.
-const WATCH_EVERY: [Micros; 2] = [100 * MILLISECOND, 1_000 * MILLISECOND];
+/// When a handoff ended, and the records that the run has added to its group's chain.
+type Ended = (Micros, Vec<Record>);
 
 /// Hands off each group of a block whose time has come.
 pub async fn hand_off_block(world: &Arc<World>, block: usize) {
     let (label, began) = (world.plan.scenario.handoffs[block].label.as_deref(), world.clock.now());
-    let planned = world.plan.handoffs.iter().filter(|one| one.block == block);
-    let start = |planned: &PlannedHandoff| {
-        let (world, planned) = (world.clone(), planned.clone());
+    let planned = (0..).zip(&world.plan.handoffs).filter(|(_, one)| one.block == block);
+    let start = |(index, planned): (u32, &PlannedHandoff)| {
+        let (world, planned, topic) = (world.clone(), planned.clone(), Topic::Handoff(index));
         tokio::spawn(async move {
             world.clock.sleep_until(began + planned.delay).await;
-            match world.share.has(planned.group) {
-                true => hand_off(&world, &planned).await,
-                false => watch(&world, &planned).await,
+            if !world.share.has(planned.group) {
+                return watch(&world, &planned, topic).await;
             }
+            hand_off(&world, &planned).await;
+            let known = world.starting.chains[planned.group as usize].records().len();
+            let added = world.governance(planned.group).chain.records()[known..].to_vec();
+            let ended: Ended = (world.clock.now(), added);
+            world.news.publish(topic, &ended);
+            ended.0
         })
     };
-    join_all(Vec::from_iter(planned.map(start))).await;
-    world.cues.give(label, true, world.clock.now());
+    let ended = join_all(Vec::from_iter(planned.map(start))).await.into_iter().flatten().max();
+    world.cues.give(label, true, ended.unwrap_or(began));
 }
 
 async fn hand_off(world: &Arc<World>, planned: &PlannedHandoff) {
@@ -60,43 +62,17 @@ async fn hand_off(world: &Arc<World>, planned: &PlannedHandoff) {
     world.recorder.part().handoffs.push(handoff);
 }
 
-/// Learns of a handoff that another machine orders in the way that any member would.
-async fn watch(world: &Arc<World>, planned: &PlannedHandoff) {
+/// Learns of a handoff from the machine that orders it, and returns when it ended.
+async fn watch(world: &Arc<World>, planned: &PlannedHandoff, topic: Topic) -> Micros {
     let (group, began) = (planned.group, world.clock.now());
     let from = world.governance(group).authority();
     world.governance[group as usize].write().source = Some(from);
     world.cues.give(world.plan.scenario.handoffs[planned.block].label.as_deref(), false, began);
-    let Some(to) = planned.targets.into_iter().find(|target| *target != from) else { return };
-    let is_near = [from, to].into_iter().any(|server| world.network.addresses.is_here(server));
-    let owner = Member::up_to_date(world, (world.plan.members(group)[0], group), Style::Operator);
-    // A thousand machines that asked the authority would be a load of their own, so most ask a
-    // home that they call anyway, and that follows the group for a member who is online.
-    let home = |user: &UserNumber| world.plan.federation.home(*user);
-    let resident = world.plan.group(group).online.iter().filter(|_| !is_near).find(|user| {
-        world.share.has_user(&world.plan, **user) || world.network.addresses.is_here(home(user))
-    });
-    let line = resident.map(|user| Line::new(world, *user, (group, 0), &world.hint(home(user))));
-    let moved = async {
-        while world.governance(group).authority() != to {
-            world.clock.sleep_until(world.clock.now() + WATCH_EVERY[usize::from(!is_near)]).await;
-            match &line {
-                Some(line) => world.adopt_chain(group, ask_chain(line).await),
-                None => {
-                    owner.group.locate().await.err().inspect(|error| owner.complain(error));
-                    world.learn_chain(group, &owner.group);
-                }
-            }
-        }
-    };
-    world.patiently(began, moved).await;
-}
-
-/// The group's chain, with what the server adds to it.
-async fn ask_chain(line: &Line<'_>) -> Option<Arc<Chain>> {
-    let chain = line.world.governance(line.group).chain;
-    let request = Request::Chain { group: chain.group(), known: chain.records().len() as u32 };
-    let Frame::Chain(part) = raw::frame(&line.send(&request).await?.0)? else { return None };
-    (*chain).clone().appended(&part.records).ok().map(Arc::new)
+    let word = world.patiently(began, world.news.wait_for::<Ended>(topic)).await.flatten();
+    let Some((ended, records)) = word else { return world.clock.now() };
+    let chain = world.starting.chains[group as usize].clone().appended(&records);
+    world.adopt_chain(group, chain.ok().map(Arc::new));
+    ended
 }
 
 /// The tenure after `first` in which `to` serves, or `None` after a clean failure that is allowed.
@@ -119,7 +95,7 @@ async fn order(owner: &Member, (first, to): (u32, ServerNumber), may_fail: bool)
             return None;
         }
         world.recorder.note(format!("a handoff was ordered again after: {error}"));
-        world.clock.sleep_until(world.clock.now() + REPEAT_AFTER).await;
+        world.pause().await;
     }
 }
 

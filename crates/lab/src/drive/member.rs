@@ -1,7 +1,6 @@
 //! One user's client in one group.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use guildhall_client::{Client, Environment, Error, Fault, Group, GroupState, Options};
 use guildhall_host::{Net, SystemClock, SystemRandom};
@@ -14,13 +13,13 @@ use super::authors::SampledCheck;
 use super::settling::Settling;
 use super::tap::{Seen, Tap};
 use crate::keys::Keys;
-use crate::plan::{GroupNumber, StreamNumber, UserNumber};
+use crate::plan::{GroupNumber, MILLISECOND, Micros, StreamNumber, UserNumber};
 use crate::record::{Complaint, RunBuilder, Sighting};
 use crate::scenario::RouteChoice;
 use crate::translate;
 
-/// The lab decides when to give up, so that until then all retries are the product's own.
-const NO_LIMIT: Duration = Duration::from_secs(30 * 86_400);
+/// The pause before a user repeats a call that their client gave up.
+pub const RETRY_AFTER: Micros = 100 * MILLISECOND;
 
 /// How a client goes about its work.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,8 +58,6 @@ impl World {
                 || self.plan.scenario.clients.route == RouteChoice::Direct,
             name: Keys::handle(user),
             authors,
-            time_limit: NO_LIMIT,
-            outage_limit: NO_LIMIT,
             ..Options::default()
         };
         let environment =
@@ -71,7 +68,26 @@ impl World {
     /// What a member who is up to date has stored of a group, heads aside.
     pub fn current_state(&self, group: GroupNumber) -> GroupState {
         let governance = self.governance(group);
-        GroupState::from_chain((*governance.chain).clone(), &[self.hint(governance.authority())])
+        let hints = self.link_hints(group, governance.authority());
+        GroupState::from_chain((*governance.chain).clone(), &hints)
+    }
+
+    /// Repeats a call for as long as it fails for a reason that may pass.
+    pub async fn retrying<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        mut call: impl FnMut() -> F,
+    ) -> Result<T, Error> {
+        loop {
+            match call().await {
+                Err(error) if error.is_passing() => self.pause().await,
+                result => return result,
+            }
+        }
+    }
+
+    /// Waits as a user does before they try again.
+    pub async fn pause(&self) {
+        self.clock.sleep_until(self.clock.now() + RETRY_AFTER).await;
     }
 
     /// Records each lie of a real server that `group` has come across.

@@ -11,6 +11,7 @@ mod faults;
 mod final_check;
 mod gauges;
 mod handoffs;
+mod hints;
 mod joins;
 mod mask;
 mod member;
@@ -20,6 +21,7 @@ mod overload;
 mod pagers;
 mod raw;
 mod recorder;
+mod returning;
 mod scan;
 mod schedule;
 mod settling;
@@ -33,6 +35,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use faults::Faults;
+pub use final_check::restart_unread;
 use futures::{StreamExt, stream};
 use mocks::Mocks;
 use schedule::Schedule;
@@ -50,10 +53,13 @@ const LEAD: Micros = SECOND / 2;
 const PROGRESS_EVERY: Micros = 5 * SECOND;
 const RESIDENTS_CONNECTING_MAX: usize = 64;
 
-/// Starts the mocks, and brings online the members who are online from the start.
+/// Starts the mocks, reads what returning members will hold, and brings online the members
+/// who are online from the start.
 pub async fn prepare(world: &Arc<World>) -> anyhow::Result<()> {
     let mocks = Mocks::start(world).await?;
     world.mocks.get_or_init(|| mocks);
+    let heads = returning::read_old_heads(world).await?;
+    world.old_heads.get_or_init(|| heads);
     let residents = (0..).zip(&world.plan.groups).flat_map(|(group, plan)| {
         plan.online
             .iter()
@@ -79,7 +85,7 @@ pub fn play(
     world.clock.start_at(start.unwrap_or_else(|| Instant::now() + clock::duration(LEAD)));
     let struck = control_runtime.spawn(async move { faults.run_all().await });
     let progress = control_runtime.spawn(show_progress(world.clone()));
-    let requests = control_runtime.spawn(gauges::count_requests(world.clone(), cluster.clone()));
+    let counters = control_runtime.spawn(gauges::read_counters(world.clone(), cluster.clone()));
     let is_over = CancellationToken::new();
     std::thread::scope(|scope| {
         let _ends_sampling = is_over.drop_guard_ref();
@@ -99,7 +105,7 @@ pub fn play(
                 world.recorder.part().void = Some(format!("{error:#}"));
             }
             progress.abort();
-            requests.abort();
+            counters.abort();
             Ok(())
         })
     })
@@ -121,7 +127,7 @@ async fn show_progress(world: Arc<World>) {
     }
 }
 
-/// Reads every group's final state, and returns the record.
+/// Reads every group's final state, and returns the record. [`restart_unread`] runs beside it.
 pub async fn conclude(world: &Arc<World>, cluster: &Cluster) -> Record {
     final_check::check_all(world).await;
     world.close_writers();
@@ -130,6 +136,7 @@ pub async fn conclude(world: &Arc<World>, cluster: &Cluster) -> Record {
     if refused > 0 {
         record.void.get_or_insert(format!("the generator lacked a socket {refused} times"));
     }
+    record.added_above_tcp = world.network.describe();
     record.crashes = cluster.crashes();
     record
 }

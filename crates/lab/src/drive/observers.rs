@@ -116,7 +116,7 @@ impl Observer<'_> {
         let (made_up, absent) = (StreamId(random.random()), StreamId(random.random()));
         let (way, pick) = (random.random_range(0..WAYS), random.random::<u32>());
         let hidden = group.hidden.clone().nth(pick as usize % group.hidden.len().max(1));
-        let hidden = hidden.and_then(|one| Some(world.starting.heads[one as usize].last()?.0));
+        let hidden = hidden.and_then(|one| world.starting.heads[one as usize]);
         let visible = self.visible_streams();
         let visible = visible[pick as usize % visible.len()];
         let (stream, starting) = (world.stream_id(visible), world.starting_stream(visible));

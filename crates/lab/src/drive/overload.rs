@@ -6,7 +6,7 @@ use guildhall_client::Link;
 use guildhall_host::{Lane, Route, SystemRandom};
 use guildhall_protocol::limits::ENTRIES_MAX;
 use guildhall_protocol::verify::{CheckAll, Verifier};
-use guildhall_protocol::{Frame, Refusal, Request, Submit};
+use guildhall_protocol::{Frame, Problem, Refusal, Relayed, Request, Submit};
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -89,14 +89,23 @@ async fn submit(
     let (entries, writes): (Vec<_>, Vec<_>) =
         batch.into_iter().map(|one| (one.entry, one.write)).unzip();
     let (group, tenure) = (chain.group(), chain.current().number);
-    let request = Request::Submit(Submit { group, tenure, nonce: rand::random(), entries });
+    let submit = Submit { group, tenure, nonce: rand::random(), entries };
+    let request = match world.plan.scenario.clients.route {
+        RouteChoice::Direct => Request::Submit(submit.clone()),
+        RouteChoice::Home => {
+            let author = world.keys.user(writes[0].author);
+            Request::via_home(author, link.server(), Relayed::Submit(submit.clone()))
+        }
+    };
     let sent = world.clock.now();
-    let reply =
-        world.patiently(sent, link.call(Route::Client, Lane::Live, request.to_bytes())).await;
-    let frame = reply.and_then(Result::ok).and_then(|(frame, _)| raw::frame(&frame));
-    let verdicts = match (frame, request) {
-        (Some(Frame::Verdicts(signed)), Request::Submit(submit)) => {
+    let verdicts = match world.patiently(sent, answer(&link, &request)).await.flatten() {
+        Some(Frame::Verdicts(signed)) => {
             Verifier { chain: &chain, authors: &CheckAll }.verdicts(&submit, &signed).ok()
+        }
+        Some(Frame::Problem(problem)) if is_own_fault(&problem) => {
+            let why = format!("the overload was turned away as malformed: {problem}");
+            world.recorder.part().void.get_or_insert(why);
+            None
         }
         _ => None,
     };
@@ -110,4 +119,22 @@ async fn submit(
         write.sent = sent;
         world.record_write(write, answer);
     }
+}
+
+/// A home may send the chain, and say that it is waiting, before it has the answer.
+async fn answer(link: &Link, request: &Request) -> Option<Frame> {
+    let (mut next, mut rest) =
+        link.call(Route::Client, Lane::Live, request.to_bytes()).await.ok()?;
+    loop {
+        match raw::frame(&next)? {
+            Frame::Chain(_) | Frame::Status(_) => next = rest.next_prefixed().await.ok()??,
+            answer => return Some(answer),
+        }
+    }
+}
+
+/// Whether the request was wrong, and so put no load where the scenario wants it.
+fn is_own_fault(problem: &Problem) -> bool {
+    use Problem::*;
+    matches!(problem, BadRequest(_) | UnknownGroup | NotRegistered | NotAllowed)
 }

@@ -14,8 +14,6 @@ use crate::plan::*;
 use crate::record::{Expect, Pager, ReadKind, RunBuilder};
 use crate::scenario::{PageStart, Pagers, Who};
 
-/// The pause after a page that failed.
-const RETRY_AFTER: Micros = 100 * MILLISECOND;
 /// A machine that draws none of its own users in this many tries pages as the stream's owner.
 const DRAWS_MAX: usize = 20_000;
 
@@ -128,7 +126,7 @@ impl Reader<'_> {
                 Err(Error::Refused(_) | Error::NotMember) => return None,
                 Err(error) => self.member.complain(&error),
             }
-            world.clock.sleep_until(world.clock.now() + RETRY_AFTER).await;
+            world.pause().await;
         }
     }
 

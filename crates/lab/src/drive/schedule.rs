@@ -7,7 +7,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Mutex, Semaphore, mpsc, watch};
 
 use super::churn::{self, Purged, Removal};
-use super::{World, commits, handoffs, joins, observers, pagers};
+use super::{World, commits, handoffs, joins, observers, pagers, returning};
 use crate::plan::{Micros, Plan, Share, micros};
 use crate::scenario::Streams;
 
@@ -57,8 +57,11 @@ fn events(plan: &Plan, share: Share) -> Vec<(Micros, Event)> {
         let in_time = back.filter(|back| *back < micros(scenario.duration_s + scenario.drain_s));
         events.extend(in_time.map(|back| (back, Event::Rejoin(index))));
     }
-    let reconnects =
-        plan.reconnects.iter().enumerate().filter(|(_, one)| share.has(one.arrival.serial));
+    let reconnects = plan
+        .reconnects
+        .iter()
+        .enumerate()
+        .filter(|one| returning::is_played_by(share, plan, one.1));
     events.extend(reconnects.map(|(index, one)| (one.arrival.at, Event::Reconnect(index))));
     let pagers = plan.pagers.iter().enumerate().filter(|(_, one)| share.has(one.serial));
     events.extend(pagers.map(|(index, one)| (one.at, Event::Pager(index))));
@@ -181,7 +184,7 @@ impl Schedule {
                 Box::pin(churn::rejoin(world, planned, who)).await;
             }
             Event::Reconnect(index) => {
-                Box::pin(joins::reconnect(world, &plan.reconnects[index])).await
+                Box::pin(returning::reconnect(world, &plan.reconnects[index])).await
             }
             Event::Expiry(block) => Box::pin(churn::expire_block(world, block, &self.purged)).await,
             Event::Handoff(block) => Box::pin(self.hand_off(block)).await,

@@ -5,19 +5,13 @@ use std::sync::Arc;
 
 use guildhall_client::{Error, Group, Session, View};
 use guildhall_protocol::{InviteLink, StreamId};
-use rand::seq::IndexedRandom;
 use tokio::sync::mpsc;
 
 use super::World;
 use super::member::{Member, Style};
 use super::watcher::{Cursors, Watcher};
-use crate::plan::{
-    GroupNumber, MILLISECOND, Micros, PlannedReconnect, StreamNumber, UserNumber, micros, sequence,
-};
+use crate::plan::{GroupNumber, Micros, PlannedReconnect, StreamNumber, UserNumber, micros};
 use crate::record::{Outcome, Purpose, Visit};
-
-/// The pause before a client that gave up on a liar starts again.
-const RETRY_AFTER: Micros = 100 * MILLISECOND;
 
 /// When a client stops trying of its own accord.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,19 +32,21 @@ pub struct Errand {
     pub circles: Vec<StreamNumber>,
     pub cursors: Cursors,
     pub patience: Patience,
+    /// Its link is dead or lies.
+    pub is_misled: bool,
 }
 
 impl Errand {
     pub fn new(purpose: Purpose, scheduled: Micros) -> Self {
-        let (link, circles, cursors) = Default::default();
-        Self { purpose, scheduled, link, circles, cursors, patience: Patience::Endless }
+        let (link, circles, cursors, is_misled) = Default::default();
+        Self { purpose, scheduled, link, circles, cursors, is_misled, patience: Patience::Endless }
     }
 }
 
 impl Member {
     /// Gets online and caught up, and records how that went.
     pub async fn visit(self, errand: Errand) -> Option<Watcher> {
-        let Errand { purpose, scheduled, link, circles, cursors, patience } = errand;
+        let Errand { purpose, scheduled, link, circles, cursors, patience, is_misled } = errand;
         let (world, group) = (self.world.clone(), self.group.clone());
         let mut visit = Visit::begin(self.user, self.number, purpose, scheduled, world.clock.now());
         let groupwide = group.id().stream();
@@ -64,7 +60,7 @@ impl Member {
                 biased;
                 session = self.open(link.as_ref(), &view) => session.ok_or(Outcome::Refused),
                 () = self.lose_patience(patience) => Err(Outcome::Abandoned),
-                never = world.give_fallback_hints(self.user, self.number, &group) => never,
+                never = world.help_if_stranded((self.user, self.number), &group, is_misled) => never,
             }
         };
         let opened = world.patiently(scheduled, attempt).await.unwrap_or(Err(Outcome::Unfinished));
@@ -112,8 +108,7 @@ impl Member {
                 Err(Error::InviteInvalid | Error::NotMember | Error::Refused(_)) => return None,
                 Err(error) => self.complain(&error),
             }
-            let clock = &self.world.clock;
-            clock.sleep_until(clock.now() + RETRY_AFTER).await;
+            self.world.pause().await;
         }
     }
 
@@ -125,42 +120,6 @@ impl Member {
                 self.seen.opened.notified().await;
                 self.world.clock.sleep_until(self.world.clock.now() + after).await;
             }
-        }
-    }
-}
-
-impl World {
-    /// Gives a client that is still looking the home of a member, and later of another.
-    async fn give_fallback_hints<T>(
-        &self,
-        user: UserNumber,
-        number: GroupNumber,
-        group: &Group,
-    ) -> T {
-        let Self { plan, clock, .. } = self;
-        let Some(after_s) = plan.scenario.clients.fallback_hint_after_s else {
-            return pending().await;
-        };
-        clock.sleep_until(clock.now() + micros(after_s)).await;
-        let random = &mut sequence(plan.seed, "fallback", user.into());
-        loop {
-            if let Some(member) = plan.members(number).choose(random) {
-                group.add_hint(self.hint(plan.federation.home(*member)));
-            }
-            clock.sleep_until(clock.now() + micros(after_s).max(RETRY_AFTER)).await;
-        }
-    }
-
-    /// The same for a member at work, whose addresses lead nowhere only if a server is lost for good.
-    pub async fn help_if_stranded<T>(
-        &self,
-        user: UserNumber,
-        number: GroupNumber,
-        group: &Group,
-    ) -> T {
-        match self.plan.scenario.faults.iter().any(|fault| fault.for_s.is_none()) {
-            true => Box::pin(self.give_fallback_hints(user, number, group)).await,
-            false => pending().await,
         }
     }
 }
@@ -180,8 +139,8 @@ impl Watcher {
         }
         crowd.online.insert(user, sender.clone());
         drop(crowd);
-        let runtime =
-            world.tail_runtime.get().cloned().unwrap_or_else(tokio::runtime::Handle::current);
+        let background = world.tail_runtime.get().filter(|_| !world.sample.has_reader(user));
+        let runtime = background.cloned().unwrap_or_else(tokio::runtime::Handle::current);
         let _ = self.member.seen.settled.set(runtime.clone());
         runtime.spawn(world.tails.clone().track_future(async move {
             self.hold(until, orders).await;
@@ -208,7 +167,7 @@ impl Watcher {
             let follow = async { while self.step().await {} };
             tokio::select! {
                 biased;
-                never = world.help_if_stranded(user, number, &group) => return never,
+                never = world.help_if_stranded((user, number), &group, false) => return never,
                 () = &mut time_up => break,
                 () = &mut closing => {
                     if !is_slow {

@@ -10,11 +10,8 @@ use guildhall_protocol::verify::{Commit, VerifiedSnapshot, VerifiedStream};
 
 use super::delays::Delays;
 use super::member::Member;
-use crate::plan::{MILLISECOND, Micros, StreamNumber};
+use crate::plan::{Micros, StreamNumber};
 use crate::record::*;
-
-/// The pause before a session that failed is asked to try again.
-const RETRY_AFTER: Micros = 100 * MILLISECOND;
 
 /// For each stream, the position of the next commit.
 pub type Cursors = BTreeMap<StreamId, u64>;
@@ -76,8 +73,7 @@ impl Watcher {
             Ok(None) => return false,
             Err(error) => {
                 self.member.complain(&error);
-                let clock = &self.member.world.clock;
-                clock.sleep_until(clock.now() + RETRY_AFTER).await;
+                self.member.world.pause().await;
                 return error.is_passing();
             }
         }
@@ -281,9 +277,8 @@ impl Watcher {
             return;
         };
         delays.take(world, stream, commits, at);
-        let is_timed =
-            |position: &u64| (position + u64::from(reader)).is_multiple_of(world.delivery_stride);
-        let timed = commits.iter().map(Commit::position).filter(is_timed);
+        let positions = commits.iter().map(Commit::position);
+        let timed = positions.filter(|position| world.sample.has(reader, *position));
         world.recorder.part().deliveries.extend(timed.map(|position| Delivery {
             stream,
             position,

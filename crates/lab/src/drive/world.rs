@@ -16,10 +16,12 @@ use super::crowd::{Crowd, Crowds, Wanted};
 use super::cues::Cues;
 use super::mocks::Mocks;
 use super::recorder::Recorder;
+use super::returning::OldHeads;
 use super::scan::Marks;
 use super::writers::Writers;
 use crate::keys::{Keys, Users};
 use crate::network::Network;
+use crate::news::News;
 use crate::plan::*;
 use crate::record::StartingStream;
 use crate::scenario::Who;
@@ -63,8 +65,12 @@ pub struct World {
     pub shared_check: Arc<SharedAuthorCheck>,
     pub writers: Writers,
     pub mocks: OnceLock<Mocks>,
-    /// One tail delivery in this many is timed.
-    pub delivery_stride: u64,
+    pub sample: DeliverySample,
+    pub news: Arc<News>,
+    /// Set once the servers have been asked for them.
+    pub old_heads: OnceLock<OldHeads>,
+    /// By group, once a link to it has been made.
+    pub link_homes: Vec<OnceLock<Vec<ServerNumber>>>,
     pub governance: Vec<RwLock<Governance>>,
     /// The owner of each circle made in the run.
     pub creators: Mutex<FxHashMap<StreamNumber, UserNumber>>,
@@ -72,7 +78,7 @@ pub struct World {
     pub work: TaskTracker,
     /// Open tails, which end after the drain.
     pub tails: TaskTracker,
-    /// Where they are read. Unless it is set, they stay where they were opened.
+    /// Where those outside the sample are read. Unless it is set, they stay where they were opened.
     pub tail_runtime: std::sync::OnceLock<tokio::runtime::Handle>,
     /// Cancelled once the drain is over.
     pub closing: CancellationToken,
@@ -91,7 +97,7 @@ impl World {
         share: Share,
         keys: Keys,
         starting: Starting,
-        network: Arc<Network>,
+        (network, news): (Arc<Network>, Arc<News>),
     ) -> Self {
         let mut marks =
             Marks::new(plan.streams.iter().any(|stream| stream.kind == StreamKind::Created));
@@ -121,7 +127,10 @@ impl World {
             shared_check: Arc::new(SharedAuthorCheck::new(SHARED_SIGNATURES)),
             writers: Writers::default(),
             mocks: OnceLock::new(),
-            delivery_stride: plan.delivery_stride(),
+            sample: plan.delivery_sample(),
+            news,
+            old_heads: OnceLock::new(),
+            link_homes: vec![OnceLock::new(); plan.groups.len()],
             governance: governance.collect(),
             creators: Mutex::default(),
             work: TaskTracker::new(),

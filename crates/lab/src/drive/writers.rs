@@ -59,7 +59,8 @@ impl World {
             paths.entry(path).or_insert((user, group));
         }
         let warm = async |(user, group)| {
-            self.patiently(self.clock.now(), self.writer(user, group).1.snapshot()).await;
+            let (_, group) = self.writer(user, group);
+            self.patiently(self.clock.now(), self.retrying(|| group.snapshot())).await;
         };
         stream::iter(paths.into_values()).for_each_concurrent(PATHS_WARMED_AT_ONCE, warm).await;
     }
@@ -113,15 +114,15 @@ impl World {
         Prepared { entry: Addressed { stream, entry }, write }
     }
 
-    /// Sends an entry the way its author would.
+    /// Sends an entry the way its author would, and the same one again if their client gives up.
     pub async fn send(&self, Prepared { entry, write }: Prepared) -> Answer {
         let (author, number) = (write.author, self.plan.stream(write.stream).group);
         let (writer, group) = self.writer(author, number);
         let commit = async {
             tokio::select! {
                 biased;
-                result = writer.commit(entry) => result,
-                never = self.help_if_stranded(author, number, &group) => never,
+                result = self.retrying(|| writer.commit(entry.clone())) => result,
+                never = self.help_if_stranded((author, number), &group, false) => never,
             }
         };
         self.watch_write(write, commit).await

@@ -1,4 +1,5 @@
-//! All that machines learn of each other outside the product: the time, and how far each has come.
+//! All that machines learn of each other outside the product: the time, how far each has come, and
+//! the [`News`].
 //!
 //! A machine trades what it knows of everyone's stage with three others, so that its work does not
 //! grow with their number and no one machine is needed to pass the word on. It takes no orders.
@@ -13,9 +14,12 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::clock::{Reading, SharedClock};
+use crate::news::{Item, News};
 use crate::plan::{MILLISECOND, Micros, SECOND};
 
 const DATAGRAM_BYTES_MAX: usize = 1 << 16;
+/// Of news in one answer. The rest comes in later rounds.
+const NEWS_BYTES: usize = 16 << 10;
 /// Between two trades with the same machine.
 pub const ROUND: Duration = Duration::from_millis(250);
 /// So many machines follow one machine's clock. A thousand are then two steps from the first.
@@ -68,6 +72,8 @@ struct Message {
     last_ready: Micros,
     /// By machine. Empty if the message only keeps a link warm.
     stages: Vec<Stage>,
+    /// The summary of the sender's news, and items that the receiver's last summary lacked.
+    news: (Vec<u8>, Vec<Item>),
 }
 
 #[derive(Default)]
@@ -89,6 +95,7 @@ pub struct Beacon {
     origin: Instant,
     socket: UdpSocket,
     known: Mutex<Knowledge>,
+    pub news: Arc<News>,
 }
 
 /// The first few of `machines`, in words.
@@ -116,7 +123,8 @@ impl Beacon {
         let mut stages = vec![Stage::Done; addresses.len()];
         attended.iter().for_each(|machine| stages[*machine] = Stage::Starting);
         let known = Mutex::new(Knowledge { stages, ..Knowledge::default() });
-        let beacon = Arc::new(Self { place, leader, origin: Instant::now(), socket, known });
+        let (origin, news) = (Instant::now(), Arc::default());
+        let beacon = Arc::new(Self { place, leader, origin, socket, known, news });
         let [listening, trading, warming] = [(); 3].map(|()| beacon.clone());
         std::thread::spawn(move || listening.listen());
         std::thread::spawn(move || trading.trade(&partners));
@@ -133,11 +141,13 @@ impl Beacon {
     }
 
     /// Sends a question, or the answer to one. What is lost is sent again in the next round.
-    fn send(&self, to: SocketAddr, answers: Option<Micros>, with_stages: bool) {
+    fn send(&self, to: SocketAddr, answers: Option<Micros>, with_stages: bool, items: Vec<Item>) {
+        let summary = if with_stages { self.news.summary() } else { Vec::new() };
         let known = self.known.lock();
         let message = Message {
             run: self.place.run,
             stages: if with_stages { known.stages.clone() } else { Vec::new() },
+            news: (summary, items),
             last_ready: known.last_ready,
             is_answer: answers.is_some(),
             asked: answers.unwrap_or_else(|| self.own_time()),
@@ -157,8 +167,14 @@ impl Beacon {
                 && let Ok(message) = bcs::from_bytes::<Message>(&datagram[..bytes])
             {
                 self.hear(from, &message, now);
+                let is_trade = message.run == self.place.run && !message.stages.is_empty();
+                let lacked = is_trade.then(|| self.news.beyond(&message.news.0, NEWS_BYTES));
+                let lacked = lacked.unwrap_or_default();
                 if !message.is_answer {
-                    self.send(from, Some(message.asked), !message.stages.is_empty());
+                    self.send(from, Some(message.asked), is_trade, lacked);
+                } else if !lacked.is_empty() {
+                    // The one who was asked hears news too, or it would never reach a leader.
+                    self.send(from, None, true, lacked);
                 }
             }
         }
@@ -169,6 +185,7 @@ impl Beacon {
         if message.run != self.place.run {
             return known.stranger = Some(from);
         }
+        message.news.1.iter().for_each(|item| self.news.hear(item.clone()));
         known.last_ready = known.last_ready.max(message.last_ready);
         for (ours, theirs) in known.stages.iter_mut().zip(&message.stages) {
             *ours = (*ours).max(*theirs);
@@ -183,7 +200,7 @@ impl Beacon {
 
     fn trade(&self, partners: &[SocketAddr]) {
         for partner in partners.iter().cycle() {
-            self.send(*partner, None, true);
+            self.send(*partner, None, true, Vec::new());
             std::thread::sleep(ROUND / partners.len() as u32);
         }
     }
@@ -194,7 +211,7 @@ impl Beacon {
         for pass in (1..).take_while(|_| !neighbours.is_empty()) {
             let count = neighbours.len().min(pass * WARMED_MORE);
             for neighbour in neighbours.iter().cycle().skip(*index).take(count) {
-                self.send(addresses[*neighbour], None, false);
+                self.send(addresses[*neighbour], None, false, Vec::new());
                 std::thread::sleep(WARM_EVERY / count as u32);
             }
         }
@@ -281,7 +298,10 @@ impl Beacon {
 
 #[cfg(test)]
 mod tests {
+    use futures::executor::block_on;
+
     use super::*;
+    use crate::news::Topic;
 
     const LONG: Duration = Duration::from_secs(60);
 
@@ -309,6 +329,20 @@ mod tests {
     fn machines_two_steps_apart_agree_on_the_start() {
         let starts = each((7_391, 70), &[], |_, beacon| beacon.agree_on_start(LONG).unwrap());
         assert!(starts.iter().all(|start| *start == starts[0]), "{starts:?}");
+    }
+
+    #[test]
+    fn news_that_fills_many_datagrams_reaches_every_machine() {
+        let word = |index: u32| vec![index as u8; 1_000];
+        each((7_395, 70), &[], |index, beacon| {
+            for own in (0..400).filter(|topic| topic % 70 == index as u32) {
+                beacon.news.publish(Topic::Handoff(own), &word(own));
+            }
+            for topic in 0..400 {
+                let heard = block_on(beacon.news.wait_for(Topic::Handoff(topic)));
+                assert_eq!(heard, Some(word(topic)));
+            }
+        });
     }
 
     #[test]

@@ -179,7 +179,13 @@ impl Machine<'_> {
             rustix::fs::syncfs(File::open(path)?)?;
         }
         let Some(beacon) = beacon else { return self.write_commands(&cluster) };
-        let world = Arc::new(World::new(plan.clone(), share, keys, starting, network));
+        let world = Arc::new(World::new(
+            plan.clone(),
+            share,
+            keys,
+            starting,
+            (network, beacon.news.clone()),
+        ));
         cores.shortage.iter().for_each(|shortage| world.recorder.note(shortage.clone()));
         self.play(beacon, &world, &Arc::new(cluster), &cores, part)
     }
@@ -279,9 +285,11 @@ impl Machine<'_> {
         part.record.usage = usage.clone();
         self.write_early_record(world, part)?;
         self.progress("reading the final state");
+        let restarts = control.spawn(drive::restart_unread(world.clone(), cluster.clone()));
         part.record = clients.block_on(drive::conclude(world, cluster));
         part.record.usage = usage;
         beacon.reach(Stage::Read, READING_LIMIT)?;
+        restarts.abort();
         self.progress("writing the record");
         part.given_up = beacon.findings().2;
         part.record.crashes = cluster.crashes();

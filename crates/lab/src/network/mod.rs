@@ -113,6 +113,17 @@ impl Network {
         })
     }
 
+    /// The longest delay and the greatest loss that its wires add, if they add any.
+    pub fn describe(&self) -> Option<String> {
+        let scenario::Network { site_rtt_ms, replica_rtt_ms, client_rtt_ms, links, .. } =
+            &self.spec;
+        let near = [*site_rtt_ms, *replica_rtt_ms, *client_rtt_ms];
+        let rtt_ms = links.iter().map(|link| link.rtt_ms).chain(near).fold(0.0, f64::max);
+        let percent = 100.0 * links.iter().map(|link| link.loss_share).fold(0.0, f64::max);
+        (rtt_ms + percent > 0.0)
+            .then(|| format!("round trips of up to {rtt_ms} ms, and a loss of up to {percent}%"))
+    }
+
     /// How many clients' connections failed for want of a file descriptor.
     pub fn sockets_refused(&self) -> u64 {
         self.sockets_refused.load(Ordering::Relaxed)

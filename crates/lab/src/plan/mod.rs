@@ -30,6 +30,27 @@ pub const SECOND: Micros = 1_000_000;
 
 /// About this many tail deliveries are timed in a run.
 const DELIVERIES_TIMED: f64 = 500_000.0;
+/// With fewer timed readers, a stall of a few tails could miss them all.
+const READERS_FOR_ONE_TIMED: u64 = 8;
+
+/// The deliveries that are timed: of one reader in `readers`, at one position in `positions`.
+/// Those readers' tails keep the lab's normal priority, so that their lag is the servers' doing.
+#[derive(Clone, Copy, Debug)]
+pub struct DeliverySample {
+    readers: u64,
+    positions: u64,
+}
+
+impl DeliverySample {
+    pub fn has_reader(self, reader: UserNumber) -> bool {
+        u64::from(reader).is_multiple_of(self.readers)
+    }
+
+    pub fn has(self, reader: UserNumber, position: u64) -> bool {
+        let offset = u64::from(reader) / self.readers;
+        self.has_reader(reader) && (position + offset).is_multiple_of(self.positions)
+    }
+}
 
 /// Converts from seconds.
 pub fn micros(seconds: f64) -> Micros {
@@ -193,9 +214,8 @@ impl Plan {
         micros(self.scenario.duration_s)
     }
 
-    /// One tail delivery in this many is timed, by a rough count of the deliveries to residents, and
-    /// to joiners while they stay.
-    pub fn delivery_stride(&self) -> u64 {
+    /// By a rough count of the deliveries to residents, and to joiners while they stay.
+    pub fn delivery_sample(&self) -> DeliverySample {
         let scenario = &self.scenario;
         let visitors =
             self.joins.len() as f64 * (scenario.clients.tail_hold_s / scenario.duration_s).min(1.0);
@@ -205,7 +225,9 @@ impl Plan {
             readers * self.stream(commit.author.stream).members.len() as f64
                 / self.members(group).len() as f64
         });
-        (deliveries.sum::<f64>() / DELIVERIES_TIMED) as u64 + 1
+        let one_in = (deliveries.sum::<f64>() / DELIVERIES_TIMED) as u64 + 1;
+        let readers = one_in.min(READERS_FOR_ONE_TIMED);
+        DeliverySample { readers, positions: one_in / readers }
     }
 
     /// The `[[slow_clients]]` block that a user falls in.

@@ -10,15 +10,19 @@ use crate::plan::SECOND;
 use crate::record::*;
 use crate::scenario::FaultKind;
 
+fn named_sockets<'a>(run: &Measured<'a>) -> impl Iterator<Item = &'a SocketSample> {
+    run.record.sockets.iter().filter(|sample| run.plan.federation.servers[sample.server].named)
+}
+
 pub(super) fn connections(run: &Measured) -> Option<f64> {
-    run.record.sockets.iter().map(|sample| sample.connections).max().map(f64::from)
+    named_sockets(run).map(|sample| sample.connections).max().map(f64::from)
 }
 
 /// The busiest replica's, over ten seconds in which all of its server's were up. A shorter run
 /// counts as a whole.
 pub(super) fn segments_per_s(run: &Measured) -> Option<f64> {
     let mut replicas = BTreeMap::<_, Vec<&SocketSample>>::new();
-    for sample in &run.record.sockets {
+    for sample in named_sockets(run) {
         replicas.entry((sample.server, sample.replica)).or_default().push(sample);
     }
     let width = RATE_WINDOW.min(run.plan.duration() - SECOND);
@@ -39,7 +43,7 @@ pub(super) fn segments_per_s(run: &Measured) -> Option<f64> {
                 break;
             };
             let (from, to) = (first.at, window[window.len() - 1].at);
-            let segments: u64 = window.iter().map(|sample| sample.segments).sum();
+            let segments: u64 = window.iter().map(|sample| sample.traffic.segments).sum();
             let rate = segments as f64 * SECOND as f64 / (to - from).max(1) as f64;
             rates.extend(is_whole(server, from, to).then_some(rate));
         }

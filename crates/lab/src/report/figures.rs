@@ -104,6 +104,7 @@ impl<'a> Measured<'a> {
             ("authority_segments_per_s", authorities::segments_per_s(self)),
             ("authority_connections", authorities::connections(self)),
             ("amplification", authorities::amplification(self)),
+            ("trunk_bytes_per_open", self.trunk_bytes_per_open()),
             ("joins_per_s", rate(&mut finished.map(|join| (join.ended, 1)))),
             ("commits_per_s", rate(&mut saved.map(|write| (write.answered, 1)))),
             ("deliveries_per_s", rate(&mut { delivered })),
@@ -122,6 +123,11 @@ impl<'a> Measured<'a> {
 
     fn join_p99_ms(&self, wanted: impl Fn(Micros) -> bool) -> Option<f64> {
         Samples::from_iter(self.joins_where(wanted).map(latency)).p99_ms()
+    }
+
+    fn trunk_bytes_per_open(&self) -> Option<f64> {
+        let [answers, bytes] = self.record.trunk_opens;
+        (answers > 0).then(|| bytes as f64 / answers as f64)
     }
 
     fn pager_slowdown(&self) -> Option<f64> {

@@ -2,6 +2,7 @@
 
 mod authorities;
 mod figures;
+mod network;
 mod plot;
 pub(crate) mod samples;
 mod summary;
@@ -11,6 +12,7 @@ mod tails;
 use std::collections::BTreeMap;
 
 use figures::{Figures, Measured};
+use network::NetworkFigures;
 pub use plot::plot;
 use samples::Samples;
 use serde::Serialize;
@@ -34,6 +36,7 @@ pub struct Report {
     pub figures: Figures,
     pub joins: BTreeMap<String, JoinFigures>,
     pub budgets: BTreeMap<String, Budget>,
+    pub network: NetworkFigures,
     pub notes: Vec<String>,
 }
 
@@ -83,14 +86,16 @@ impl Report {
         let notes = record.notes.iter().chain(crashes).cloned().collect();
         let joins = join_figures(plan, record);
         let (scenario, seed, budgets) = (plan.scenario.name.clone(), plan.seed, BTreeMap::new());
-        let mut report = Self { scenario, seed, void, gates, figures, joins, budgets, notes };
+        let network = NetworkFigures::new(record);
+        let mut report =
+            Self { scenario, seed, void, gates, figures, joins, budgets, network, notes };
         plan.scenario.budget.iter().for_each(|(key, limit)| report.judge_budget(key, *limit));
         report
     }
 
     /// The report of a run that could not be made.
     pub fn void(scenario: &Scenario, seed: u64, reason: String) -> Self {
-        let (gates, figures, joins, budgets, notes) = Default::default();
+        let (gates, figures, joins, budgets, network, notes) = Default::default();
         Self {
             scenario: scenario.name.clone(),
             seed,
@@ -99,6 +104,7 @@ impl Report {
             figures,
             joins,
             budgets,
+            network,
             notes,
         }
     }

@@ -20,6 +20,9 @@ impl Display for Report {
         for (gate, key) in Gate::ALL {
             let tally = self.gates.tally(gate);
             writeln!(out, "{key:<28}{:>12}{:>12}", tally.checked, tally.violations)?;
+            if let unread @ 1.. = tally.unread {
+                writeln!(out, "    {unread} unread, and {} lost", tally.violations - unread)?;
+            }
             tally.examples.iter().try_for_each(|example| writeln!(out, "    {example}"))?;
         }
         writeln!(out, "\n{:<28}{:>12}{:>12}", "figure", "value", "budget")?;
@@ -35,6 +38,7 @@ impl Display for Report {
             writeln!(out, "{key:<28}{:>12}{:>12}  not exercised", "-", budget.limit)?;
         }
         self.write_joins(out)?;
+        self.network.fmt(out)?;
         self.notes.iter().try_for_each(|note| write!(out, "\nnote: {note}"))?;
         if let Some(reason) = &self.void {
             write!(out, "\nvoid: {reason}")?;

@@ -12,12 +12,14 @@ use crate::record::*;
 /// For each timed delivery, in order: when its commit was acknowledged, and how much later it came.
 /// A commit that a stalled tail never delivered counts as coming when the reader left.
 pub(super) fn lags(plan: &Plan, record: &Record, saved: &[Knowledge]) -> Vec<(Micros, Micros)> {
-    let stride = plan.delivery_stride();
-    let missed = record.delays.iter().filter(|delay| delay.last.is_none()).flat_map(|delay| {
+    let sample = plan.delivery_sample();
+    let missed =
+        record.delays.iter().filter(|one| one.last.is_none() && sample.has_reader(one.reader));
+    let missed = missed.flat_map(|delay| {
         let Delay { reader, stream, first: (next, at), .. } = *delay;
         let end = saved[stream as usize].before(at - STALL).map_or(0, |last| last + 1);
-        let first = (next + u64::from(reader)).next_multiple_of(stride) - u64::from(reader);
-        (first..end).step_by(stride as usize).map(move |position| Delivery { stream, position, at })
+        let timed = (next..end).filter(move |position| sample.has(reader, *position));
+        timed.map(move |position| Delivery { stream, position, at })
     });
     let deliveries = Vec::from_iter(record.deliveries.iter().copied().chain(missed));
     let mut answered =

@@ -12,6 +12,7 @@ use guildhall_host::{Clock, SystemClock, SystemDisk};
 use guildhall_protocol::{Card, Chain, Head, Signed, StreamId, Time};
 use guildhall_server::seed::Seed;
 use guildhall_server::{Allow, Config};
+use itertools::Itertools;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -30,7 +31,7 @@ const ACCOUNT_FILE: &str = "account";
 #[derive(Serialize, Deserialize)]
 struct Seeded {
     id: StreamId,
-    heads: Vec<(Head, u32)>,
+    head: Option<Head>,
     account: StartingStream,
 }
 
@@ -40,9 +41,8 @@ struct Seeded {
 pub struct Starting {
     pub chains: Vec<Chain>,
     pub stream_ids: Vec<Option<StreamId>>,
-    /// Some of each stream's commits, each with a tenure that could have signed it as a head.
-    /// They are in order, and end with the last.
-    pub heads: Vec<Vec<(Head, u32)>>,
+    /// Of the streams that this machine built.
+    pub heads: Vec<Option<Head>>,
     pub streams: Vec<StartingStream>,
 }
 
@@ -135,13 +135,13 @@ impl Setup<'_> {
         });
         seeded.push(outlines.collect());
         let count = plan.streams.len();
-        let (stream_ids, heads) = (vec![None; count], vec![Vec::new(); count]);
+        let (stream_ids, heads) = (vec![None; count], vec![None; count]);
         let mut starting =
             Starting { chains, stream_ids, heads, streams: vec![Default::default(); count] };
-        for (stream, Seeded { id, heads, account }) in seeded.into_iter().flatten() {
+        for (stream, Seeded { id, head, account }) in seeded.into_iter().flatten() {
             let index = stream as usize;
             starting.stream_ids[index] = Some(id);
-            (starting.heads[index], starting.streams[index]) = (heads, account);
+            (starting.heads[index], starting.streams[index]) = (head, account);
         }
         Ok(starting)
     }
@@ -168,7 +168,10 @@ impl Setup<'_> {
             let authority = planned.tenures[tenure as usize];
             seed.learn(chain.clone(), Some(cards[authority].clone()));
             if authority == server {
+                let homes = plan.members(group).iter().map(|user| plan.federation.home(*user));
+                let homes = homes.filter(|home| *home != server).unique().sorted();
                 let group = seed.group(chain.clone(), keys.tenure(group, tenure));
+                homes.for_each(|home| group.keep_card(cards[home].clone()));
                 let numbers =
                     (planned.groupwide..planned.circles.end).chain(planned.hidden.clone());
                 streams.extend(numbers.map(|stream| (chain.group(), group.clone(), stream)));

@@ -36,9 +36,6 @@ struct Folder<'a> {
     account: StartingStream,
     /// Position and size of each message.
     messages: Vec<(u64, u16)>,
-    /// The positions whose whole ids are wanted, last first.
-    wanted_heads: Vec<u64>,
-    heads: Vec<(Head, u32)>,
 }
 
 /// A stream's signer and its first entries.
@@ -80,7 +77,7 @@ pub(super) fn outline(setup: &Setup, group: GroupId, stream: StreamNumber) -> Se
     messages.iter().for_each(|position| account.messages.insert(*position));
     let purges = signer.expire(&mut random, &messages, &mut account).len();
     account.length = (first.len() + steps.len() + purges) as u64;
-    Seeded { id: signer.id, heads: Vec::new(), account }
+    Seeded { id: signer.id, head: None, account }
 }
 
 pub(super) fn write(
@@ -90,7 +87,7 @@ pub(super) fn write(
 ) -> anyhow::Result<Seeded> {
     let steps = setup.plan.history(stream);
     let (signer, mut random, first) = begin(setup, (group.0, stream), &steps);
-    let mut folder = Folder::new(setup, group.1.stream(signer.id, 0), steps.len() as u64);
+    let mut folder = Folder::new(setup, group.1.stream(signer.id, 0));
     first.into_iter().try_for_each(|entry| folder.commit(entry, signer.time(0)))?;
     let mut signed = signer.chunk(0);
     for start in (0..steps.len()).step_by(CHUNK_STEPS) {
@@ -161,12 +158,8 @@ impl Signer<'_> {
 }
 
 impl<'a> Folder<'a> {
-    /// Members who return with a cache need whole ids: densely near the head, sparsely far back.
-    fn new(setup: &'a Setup<'a>, seed: StreamSeed, steps: u64) -> Self {
-        let distances = std::iter::successors(Some(1), |back: &u64| Some(back + back.div_ceil(4)));
-        let wanted_heads = distances.map_while(|back| steps.checked_sub(back)).collect();
-        let (account, messages, heads) = Default::default();
-        Self { setup, seed, account, messages, wanted_heads, heads }
+    fn new(setup: &'a Setup<'a>, seed: StreamSeed) -> Self {
+        Self { setup, seed, account: StartingStream::default(), messages: Vec::new() }
     }
 
     fn commit(&mut self, entry: Entry, time: Time) -> anyhow::Result<()> {
@@ -178,16 +171,7 @@ impl<'a> Folder<'a> {
         }
         self.seed.commit(entry, time).with_context(|| format!("position {position}"))?;
         account.push(digest(&self.seed.tip().previous().0), self.seed.tip().time(), fact);
-        if self.wanted_heads.pop_if(|wanted| *wanted == position).is_some() {
-            self.keep_head();
-        }
         Ok(())
-    }
-
-    fn keep_head(&mut self) {
-        let tip = self.seed.tip();
-        let head = Head { stream: tip.stream(), position: tip.size() - 1, id: tip.previous() };
-        self.heads.push((head, tip.tenure()));
     }
 
     fn commit_chunk(
@@ -225,9 +209,10 @@ impl<'a> Folder<'a> {
         Ok(())
     }
 
-    fn finish(mut self, id: StreamId) -> anyhow::Result<Seeded> {
-        self.keep_head();
+    fn finish(self, id: StreamId) -> anyhow::Result<Seeded> {
+        let tip = self.seed.tip();
+        let head = Some(Head { stream: id, position: tip.size() - 1, id: tip.previous() });
         self.seed.finish()?;
-        Ok(Seeded { id, heads: self.heads, account: self.account })
+        Ok(Seeded { id, head, account: self.account })
     }
 }

@@ -1,7 +1,7 @@
 //! Figures and exit statuses of the sound history, whose timings are known.
 
 use super::history::{CIRCLE, History, JOINER, at, visit};
-use crate::record::{Fact, Motive, Outcome, Purpose, Requests, SocketSample};
+use crate::record::{Fact, Motive, Outcome, Purpose, Requests, SocketSample, Traffic};
 
 const JOIN: Purpose = Purpose::Join { block: 0, cold: false, misled: false };
 
@@ -49,7 +49,7 @@ fn segments_count_only_with_every_replica_up_and_connections_always() {
             server: 0,
             replica: 1,
             at,
-            segments,
+            traffic: Traffic { segments, ..Traffic::default() },
             connections,
         });
     }
@@ -58,6 +58,22 @@ fn segments_count_only_with_every_replica_up_and_connections_always() {
         (figures["authority_segments_per_s"], figures["authority_connections"]),
         (205.0, 70.0)
     );
+}
+
+#[test]
+fn a_homes_sockets_are_reported_and_are_no_authoritys() {
+    let mut history = History::sound();
+    history.record.sockets.extend((0..=20).map(|second| {
+        let sent_bytes = if (6..=10).contains(&second) { 5_000 } else { 1_000 };
+        let traffic =
+            Traffic { sent_bytes, data_segments: 50, retransmitted: 1, ..Traffic::default() };
+        SocketSample { server: 2, replica: 0, at: at(second.into()), traffic, connections: 9 }
+    }));
+    let report = history.report();
+    let home = &report.network.replicas[0];
+    assert_eq!((home.mean_sent_bytes_per_s, home.peak_sent_bytes_per_s), (2_000, 5_000));
+    assert_eq!((home.retransmitted_segments, home.retransmitted_percent), (21, 2.0));
+    assert!(!report.figures.contains_key("authority_connections"));
 }
 
 #[test]

@@ -47,6 +47,20 @@ fn saved_catches_an_acknowledgement_before_a_quorum_and_names_the_fault() {
 }
 
 #[test]
+fn saved_fails_for_an_unread_stream_too_and_counts_it_apart_from_a_loss() {
+    let counts = |fault: fn(&mut History)| {
+        let mut history = History::sound();
+        fault(&mut history);
+        let tally = history.gates().tally(Saved).clone();
+        (tally.violations, tally.unread)
+    };
+    assert_eq!(counts(lose_last_commit), (1, 0));
+    // The stream, and the one commit in it that has a receipt.
+    assert_eq!(counts(|history| drop(history.record.answers.final_streams.pop())), (2, 2));
+    assert_eq!(counts(|history| history.record.read_again.push(CIRCLE)), (1, 1));
+}
+
+#[test]
 fn saved_lets_an_unanswered_commit_be_absent() {
     plant(&[], |history| {
         lose_last_commit(history);

@@ -123,3 +123,17 @@ fn a_run_that_did_not_record_what_its_scenario_asks_for_is_void() {
     let unseen = "the scenario exercises the gate hidden, which checked nothing";
     assert_eq!(void(|record| record.answers.sightings.clear()), unseen);
 }
+
+#[test]
+fn a_run_whose_switch_comes_after_its_rush_is_void() {
+    let void = |from_s, to_s| {
+        let mut history = History::sound();
+        let scenario = &mut history.plan.scenario;
+        scenario.budget.insert("join_p99_switch_ms".into(), 400.0);
+        scenario.joins[0].shape.0.push(crate::scenario::Segment::Spike { from_s, to_s, count: 1 });
+        history.report().void
+    };
+    // The handoff is ordered at 12 s, and ends at 12.5 s.
+    assert_eq!(void(10.0, 12.2).unwrap(), "the switch at 12.5 s missed the joins \"rush\"");
+    assert_eq!((void(10.0, 14.0), void(1.0, 5.0)), (None, None));
+}

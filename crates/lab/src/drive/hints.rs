@@ -1,0 +1,64 @@
+//! The servers that a client is told of: by a link, and by other members if it is stranded.
+
+use std::cmp::Reverse;
+use std::future::pending;
+
+use guildhall_client::Group;
+use guildhall_protocol::Hint;
+use guildhall_protocol::limits::LINK_HOMES_MAX;
+use itertools::Itertools;
+use rand::seq::IndexedRandom;
+
+use super::World;
+use super::member::RETRY_AFTER;
+use crate::plan::{GroupNumber, Plan, ServerNumber, UserNumber, micros, sequence};
+
+/// The homes that a link of the group's owner names: their own, and those with the most members.
+pub fn link_homes(plan: &Plan, group: GroupNumber) -> Vec<ServerNumber> {
+    let homes = plan.members(group).iter().map(|user| plan.federation.home(*user));
+    let ranked = homes.clone().counts().into_iter().map(|(home, count)| (Reverse(count), home));
+    homes.take(1).chain(ranked.k_smallest(LINK_HOMES_MAX).map(|(_, home)| home)).collect()
+}
+
+impl World {
+    /// What a link holds that was made while `authority` governed.
+    pub fn link_hints(&self, group: GroupNumber, authority: ServerNumber) -> Vec<Hint> {
+        let homes = self.link_homes[group as usize].get_or_init(|| link_homes(&self.plan, group));
+        [&authority].into_iter().chain(homes).unique().map(|server| self.hint(*server)).collect()
+    }
+
+    /// Gives a client the home of a member, and later of another, for as long as what it knows
+    /// leads nowhere: it was misled, or it has not found a group that left a server lost for good.
+    pub async fn help_if_stranded<T>(
+        &self,
+        (user, number): (UserNumber, GroupNumber),
+        group: &Group,
+        is_misled: bool,
+    ) -> T {
+        let Self { plan, clock, .. } = self;
+        let may_strand = is_misled || plan.scenario.faults.iter().any(|one| one.for_s.is_none());
+        let Some(after_s) = plan.scenario.clients.fallback_hint_after_s.filter(|_| may_strand)
+        else {
+            return pending().await;
+        };
+        let is_stranded = || {
+            let known = group.chain().map_or(0, |chain| chain.current().number);
+            is_misled || known < self.governance[number as usize].read().chain.current().number
+        };
+        // Boxed, since every write and every tail holds this future, and few get here.
+        Box::pin(async move {
+            let random = &mut sequence(plan.seed, "fallback", user.into());
+            loop {
+                let was_stranded = is_stranded();
+                clock.sleep_until(clock.now() + micros(after_s).max(RETRY_AFTER)).await;
+                if was_stranded
+                    && is_stranded()
+                    && let Some(member) = plan.members(number).choose(random)
+                {
+                    group.add_hint(self.hint(plan.federation.home(*member)));
+                }
+            }
+        })
+        .await
+    }
+}
