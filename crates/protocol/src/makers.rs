@@ -2,8 +2,8 @@
 
 use crate::{Content, Entry, Invite, MerkleMap, Origin, PublicKey, Role, Time};
 
-/// It follows from the stream's entries alone, and no root covers it. Only the
-/// [upgrade](Content::Upgrade) reads it.
+/// It follows from the stream's entries alone, and no root covers it. The
+/// [upgrade](Content::Upgrade) reads it, and so does whoever lists the invites before that.
 #[derive(Clone, Debug, Default)]
 pub struct Makers {
     /// The last commit that made each invite.
@@ -36,12 +36,19 @@ impl Makers {
         }
     }
 
+    /// The commit that made the invite under `key`, if one was noted, and whether its maker has had
+    /// the right to invite ever since.
+    pub fn origin(&self, key: &PublicKey) -> Option<(Origin, bool)> {
+        let origin = *self.origins.get(key)?;
+        Some((origin, self.firsts.get(&origin.maker).is_some_and(|&it| it <= origin.position)))
+    }
+
     /// Those of `invites` that are live at `time` by the rules of format 2, each with its origin.
     pub(crate) fn upgraded(&self, invites: &MerkleMap<Invite>, time: Time) -> MerkleMap<Invite> {
         let upgrade = |(key, invite): (&PublicKey, &Invite)| {
-            let origin = *self.origins.get(key).filter(|_| time <= invite.expires)?;
-            self.firsts.get(&origin.maker).filter(|&&first| first <= origin.position)?;
-            Some((*key, Invite { origin: Some(origin), ..*invite }))
+            let (origin, is_backed) = self.origin(key)?;
+            let invite = Invite { origin: Some(origin), ..*invite };
+            (is_backed && time <= invite.expires).then_some((*key, invite))
         };
         invites.iter().filter_map(upgrade).collect()
     }

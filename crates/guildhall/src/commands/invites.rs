@@ -1,23 +1,19 @@
 //! Making invites, using them, and finding out why one leads nowhere.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use guildhall_client::{Diagnosis, Event, SourceReport, View};
-use guildhall_protocol::limits::LISTING_ROWS_MAX;
-use guildhall_protocol::verify::Rows;
-use guildhall_protocol::{Invite, InviteLink, MapName};
+use guildhall_protocol::{InviteLink, MapName};
 use serde_json::json;
 
 use super::groups::{stream_json, stream_line};
 use super::reading::Screen;
-use super::{saved, values};
+use super::{invite_list, saved, values};
 use crate::account::Account;
 use crate::failure::{Failure, Kind, OrFail, Outcome};
 use crate::files;
 use crate::names::short;
-use crate::output::timestamp;
-use crate::visit::{self, Place};
+use crate::visit::Place;
 
 /// A link as it was pasted. Not parsed by clap, whose errors would repeat the secret.
 #[derive(clap::Args)]
@@ -134,47 +130,11 @@ impl InviteCommand {
                 let value = json!({ "link": link.to_string(), "invites": ids.collect::<Vec<_>>() });
                 account.output.emit(value, &link)
             }
-            Self::List { place } => list(account, &place).await,
+            Self::List { place } => invite_list::run(account, &place).await,
             Self::Revoke { place, invite } => revoke(account, &place, &invite).await,
             Self::Diagnose(link) => diagnose(account, &link.parse()?).await,
         }
     }
-}
-
-async fn list(account: &mut Account, place: &Place) -> Outcome {
-    let visit = account.visit(place).await?;
-    let (names, now) = (visit::names(&visit.group).await?, visit.snapshot.time());
-    let mut makers = BTreeMap::new();
-    let mut pages = visit.group.list(visit.stream, MapName::Invites, LISTING_ROWS_MAX);
-    while let Some(page) = pages.next().await? {
-        let Rows::Invites(rows) = page.rows() else { continue };
-        for &(key, invite @ Invite { expires, uses, origin }) in rows {
-            let maker = origin.map(|origin| origin.maker);
-            if let Some(maker) = maker.filter(|maker| !makers.contains_key(maker)) {
-                makers.insert(maker, visit.group.member(visit.stream, maker).await?);
-            }
-            let is_live = invite.is_live(now, maker.and_then(|maker| makers[&maker].as_ref()));
-            let term = match (is_live, expires < now) {
-                (true, _) => format!("expires {}", timestamp(expires)),
-                (_, true) => format!("expired {}", timestamp(expires)),
-                _ => "died with its maker's right to invite".into(),
-            };
-            let kind = match invite.is_offer() {
-                true => format!("an offer to {}", names.of(&key)),
-                false => format!(
-                    "uses left: {}",
-                    uses.map_or("any number".into(), |uses| uses.to_string())
-                ),
-            };
-            let by = maker.map_or(String::new(), |maker| format!(", by {}", names.of(&maker)));
-            let value = json!({
-                "invite": key, "expires": expires, "uses": uses,
-                "maker": maker, "offer": invite.is_offer(), "live": is_live,
-            });
-            account.output.emit(value, format_args!("{} {term}, {kind}{by}", short(key)))?;
-        }
-    }
-    Ok(())
 }
 
 async fn revoke(account: &mut Account, place: &Place, wanted: &str) -> Outcome {

@@ -4,6 +4,7 @@ mod audit;
 mod governance;
 mod groups;
 mod identity;
+mod invite_list;
 mod invites;
 mod members;
 mod messages;

@@ -211,6 +211,15 @@ fn an_old_link_whose_maker_was_banned_admits_nobody(released: Released) {
     let user = released.world.user("disguised");
     user.ok(&format!("register {} disguised", released.frost.hint));
     let join = |link| format!("join {}", released.read(&format!("links/{link}")));
+    // Nothing has been written since the upgrade, so rows of format 1 name no maker yet.
+    for (place, count) in [("Guild", 4), ("Guild/Staff", 2)] {
+        let mut listed = released.world.user("ada").json(&format!("invite list {place}"));
+        listed.retain(|row| row["offer"] == false);
+        assert_eq!(listed.len(), count);
+        listed.retain(|row| row["live"] != true);
+        assert_eq!(Vec::from_iter(listed.iter().map(|row| &row["live"])), [false]);
+        assert!(listed[0]["maker"].is_string());
+    }
     user.fails(&join("banned-maker"), Kind::InviteNotValid, "not valid");
     user.ok(&join("after-handoff"));
     user.ok(&join("banned-maker"));
