@@ -13,6 +13,7 @@ mod false_peers;
 mod former_authority;
 mod full_disks;
 mod greed;
+mod guards;
 mod handoffs;
 mod harness;
 mod homes;
