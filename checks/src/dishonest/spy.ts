@@ -51,7 +51,7 @@ export class Spy {
   }
 
   pass(tenure: number, request: Uint8Array): Promise<string> {
-    return this.ask({ kind: "Pass", tenure, request, held: [] });
+    return this.ask({ kind: "Pass", tenure, time_left_ms: 0xffff_ffff, request, held: [] });
   }
 
   /** Gives the first frame in hex, or nothing if the call failed. */

@@ -1,7 +1,6 @@
 // The formats that a dishonest server speaks. A client's are the TypeScript client's own, which it does not export.
 
 import {
-  bool,
   bytes,
   type Codec,
   decodeMessage,
@@ -17,7 +16,7 @@ import {
   variants,
 } from "../../../clients/typescript/dist/wire/bcs.js";
 import { Opening, Slot } from "../../../clients/typescript/dist/wire/entries.js";
-import { Frame, Statement } from "../../../clients/typescript/dist/wire/frames.js";
+import { Frame, Statement, Status } from "../../../clients/typescript/dist/wire/frames.js";
 import { Card, ChainPart, ChainRecord, Hint, Order } from "../../../clients/typescript/dist/wire/records.js";
 import { Request } from "../../../clients/typescript/dist/wire/requests.js";
 import { Hash, Key, Signature, signed } from "../../../clients/typescript/dist/wire/state.js";
@@ -41,7 +40,7 @@ export const Up = variants({
   Open: { trunk: fixed(8), card: option(signed(Card)), seen: list(signed(Statement)) },
   Change: { trunk: fixed(8), serial: u64, changes: list(struct({ group: Hash, tenure: u32, change: Change })) },
   Ping: {},
-  Pass: { tenure: u32, request: bytes, held: list(pair(u64, u64)) },
+  Pass: { tenure: u32, time_left_ms: u32, request: bytes, held: list(pair(u64, u64)) },
   Backfill: { group: Hash, tenure: u32, stream: Hash, user: Key, from: u64 },
 });
 export type Up = Infer<typeof Up>;
@@ -69,7 +68,7 @@ const Section = struct({
 const Down = variants({
   Accepted: { value: signed(Card) },
   Flush: { sections: list(Section) },
-  Reachable: { value: bool },
+  Outage: { value: option(Status) },
   Done: {},
   Batch: { value: Batch },
 });

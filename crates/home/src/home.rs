@@ -51,11 +51,6 @@ impl Home {
         home
     }
 
-    /// Whether the trunk to `authority` is known to be down.
-    pub fn is_down(&self, authority: PublicKey) -> bool {
-        self.upstreams.is_down(authority)
-    }
-
     /// Sends every reader, and the replicas that share a trunk, to another replica.
     pub fn close_all(&self) {
         self.sibling_trunks.close_all();

@@ -8,7 +8,8 @@
 //! | `lookup`, `inquiry` | Finds a group's chain |
 //! | `proxy`, `cache` | Carries a request to the authority, and keeps the pages that come back |
 //! | `upstreams` | The authorities that this replica has a trunk to, and which groups cross each |
-//! | `upstream` | One authority: the window of requests, and where they go |
+//! | `upstream` | One authority: the window of requests, and a handle on the trunk's task |
+//! | `outage` | Has a few users find out whether only this home is cut off |
 //! | `way` | The candidates for a trunk, and a call to one of them |
 //! | `siblings` | Shares the trunks with the server's other replicas |
 
@@ -18,6 +19,7 @@ mod caller;
 mod home;
 mod inquiry;
 mod lookup;
+mod outage;
 mod proxy;
 mod siblings;
 mod upstream;

@@ -64,7 +64,7 @@ impl Home {
         let stored = self.replica.known(group).and_then(|known| known.hint().cloned());
         // An authority that is down is already being probed, by its trunk.
         let is_probed =
-            |hint: &Hint| Some(hint) == stored.as_ref() && self.upstreams.is_down(hint.server);
+            |hint: &Hint| Some(hint) == stored.as_ref() && self.outage(hint.server).is_some();
         let hints = hints.iter().chain(&stored).filter(|hint| !is_probed(hint));
         let mut answers = FuturesUnordered::from_iter(
             hints.map(|hint| self.inquire(Inquiry { hint: hint.clone(), group, least })),
@@ -109,7 +109,7 @@ impl Home {
     pub async fn lookup(self: &Arc<Self>, lookup: Signed<Lookup>) -> Answer<Frame> {
         let Lookup { group, known: had, tenure, .. } = lookup.value;
         if let Some(found) = self.find(&lookup, tenure).await?
-            && self.upstreams.is_down(found.chain.current().server)
+            && self.outage(found.chain.current().server).is_some()
         {
             self.find(&lookup, found.tenure().number + 1).await?;
         }

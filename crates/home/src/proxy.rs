@@ -15,6 +15,7 @@ use guildhall_protocol::{
 use guildhall_replica::{Answer, Load, Reader, Reply, one};
 use guildhall_tail::Tail;
 use guildhall_trunk::{Class, Down, Up};
+use tokio::time::Instant;
 
 use crate::caller::OwnAsk;
 use crate::upstream::Upstream;
@@ -41,7 +42,8 @@ impl Home {
         self: Arc<Self>,
         lookup: Signed<Lookup>,
         request: Relayed,
-        ahead: impl Fn(Frame),
+        deadline: Instant,
+        ahead: impl Fn(Frame) + Sync,
     ) -> Answer {
         let request = match request {
             Relayed::Submit(submit) => Carried::Submit(submit),
@@ -83,7 +85,8 @@ impl Home {
                     self.upstreams.to(known.card.as_ref().ok_or(Problem::UnknownGroup)?);
                 tokio::select! {
                     biased;
-                    answer = self.forward(&known, &upstream, user, &request) => answer,
+                    answer = self.forward(&known, &upstream, (user, deadline), &request) => answer,
+                    never = self.tell_of_outage(&upstream, &ahead) => match never {},
                     () = self.until_moved(&lookup, id, &upstream) => Err(Problem::UnknownGroup.into()),
                 }
             };
@@ -133,11 +136,13 @@ impl Home {
         self: &Arc<Self>,
         known: &Arc<Known>,
         upstream: &Upstream,
-        user: PublicKey,
+        (user, deadline): (PublicKey, Instant),
         request: &Carried,
     ) -> Answer {
         let pass = async |class, request: Request, held: Vec<Positions>| {
-            let up = Up::Pass { tenure: known.tenure().number, request: request.to_bytes(), held };
+            let time_left_ms = deadline.duration_since(Instant::now()).as_millis() as u32;
+            let (tenure, request) = (known.tenure().number, request.to_bytes());
+            let up = Up::Pass { tenure, time_left_ms, request, held };
             let answer = upstream.call(class, &up).await?;
             let version = self.replica.versions.check_answer(known.chain.current().server, &answer);
             if version.is_err() || is_elsewhere(&answer) { Err(Reply(answer)) } else { Ok(answer) }
@@ -156,7 +161,7 @@ impl Home {
                 if open.tail.is_some() {
                     self.replica.admission.check(&[Load::Tails(user)])?;
                 }
-                let answer = pass(Class::Live(user), request, Vec::new()).await?;
+                let answer = pass(Class::Join(user), request, Vec::new()).await?;
                 // Not `Busy`, which would say that nothing was done.
                 let answer = self
                     .replica

@@ -9,7 +9,7 @@ use futures::{StreamExt, stream};
 use guildhall_protocol::{GroupId, Problem};
 use guildhall_replica::{Answer, one};
 use guildhall_tail::{Groups, Hub};
-use guildhall_trunk::{Change, Down, End, Ending, Up, ViaReplica};
+use guildhall_trunk::{Change, Down, End, Ending, Event, Up, ViaReplica};
 
 use crate::Home;
 
@@ -27,8 +27,10 @@ impl Groups for Relayed {
 impl Home {
     /// Answers another replica of this home, which shares a trunk.
     pub async fn answer_sibling(self: Arc<Self>, via: ViaReplica) -> Answer {
-        let (ViaReplica { authority, class, up }, trunks) = (via, &self.sibling_trunks);
-        let (upstream, key) = (self.upstreams.to(&authority), authority.value.hint.server);
+        let (ViaReplica { authority: key, card, class, up }, trunks) = (via, &self.sibling_trunks);
+        let upstream =
+            card.map(|card| self.upstreams.to(&card)).or_else(|| self.upstreams.get(key));
+        let upstream = upstream.ok_or(Problem::Unavailable)?;
         let done = match up {
             Up::Open { trunk, .. } => {
                 let flushes = trunks.open(
@@ -38,9 +40,9 @@ impl Home {
                     self.replica.fanout.clone(),
                 );
                 let accepted = stream::iter([Down::Accepted(upstream.card())]);
-                let reachable = upstream.downs().map(|is_down| Some(Down::Reachable(!is_down)));
+                let outages = upstream.outages().map(|outage| Some(Down::Outage(outage)));
                 let flushes = flushes.map(Some).chain(stream::iter([None]));
-                let downs = stream::select(reachable, flushes).scan((), |(), down| ready(down));
+                let downs = stream::select(outages, flushes).scan((), |(), down| ready(down));
                 return Ok(accepted.chain(downs).map(|down| down.to_bytes()).boxed());
             }
             Up::Change { trunk, serial, mut changes } => {
@@ -52,6 +54,10 @@ impl Home {
                 trunks.change((key, trunk), serial, changes).await
             }
             Up::Ping => true,
+            Up::Reached(nonce) => {
+                upstream.report(Event::Reached(nonce));
+                true
+            }
             Up::Pass { .. } | Up::Backfill { .. } => {
                 return Ok(one(upstream.call(class, &up).await?));
             }

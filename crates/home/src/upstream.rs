@@ -1,18 +1,17 @@
-//! One authority, as a home's requests see it. This is the one layer that retries them.
+//! One authority, as the rest of a home sees it: a handle on the task that owns its trunk.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use futures::channel::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use futures::stream::{self, BoxStream, StreamExt};
-use guildhall_flow::{CALL_LIMIT, Turns};
+use guildhall_flow::Turns;
 use guildhall_host::Net;
-use guildhall_protocol::{Card, Frame, GroupId, Problem, PublicKey, Signed};
-use guildhall_replica::Config;
-use guildhall_trunk::{Change, Class, Failover, Up};
-use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, timeout};
+use guildhall_protocol::{Card, Frame, GroupId, Problem, PublicKey, Signed, Status};
+use guildhall_trunk::{Change, Class, Event, RequestId, Up};
+use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::way::Way;
 
@@ -22,179 +21,155 @@ const HISTORY_WINDOW: usize = 128;
 /// Requests that wait for a place in one window, and those of one user.
 const WAITING_MAX: usize = 1 << 15;
 const WAITING_PER_USER_MAX: usize = 1024;
-/// How often one request is sent on the trunk: once, and once more if the trunk moves.
-const SENDS_MAX: u32 = 2;
 
-/// See the module. Its trunk stays open for as long as anyone holds it, and a little longer.
+/// See the module. The trunk stays open for as long as anyone holds this, and a little longer.
 pub struct Upstream {
-    pub(crate) net: Arc<dyn Net>,
-    pub(crate) state: Mutex<State>,
-    /// Tells the trunk's task to look at `state` again.
-    pub(crate) stirred: Notify,
-    pub(crate) outlook: watch::Sender<Outlook>,
+    net: Arc<dyn Net>,
+    commands: UnboundedSender<Command>,
+    pub(crate) state: watch::Sender<TrunkState>,
+    /// Changes about once a second during an outage. Each request that waits has a receiver.
+    pub(crate) reminders: watch::Sender<()>,
+    requests_made: AtomicU64,
     live: Turns<PublicKey>,
     history: Turns<PublicKey>,
 }
 
-pub(crate) struct State {
+/// What the trunk's task shows of its state. Nobody else writes it.
+#[derive(Clone, PartialEq)]
+pub(crate) struct TrunkState {
     pub card: Signed<Card>,
-    /// Replaced when the card names other addresses.
-    pub ways: Arc<[Way]>,
-    pub failover: Failover,
-    /// Changes for the open trunk. `None` while there is none, since the next is told everything.
-    pub outbox: Option<VecDeque<(GroupId, u32, Change)>>,
-    pub used: Instant,
+    pub outage: Option<Status>,
+    /// The open trunk's id and address, unless it leads to a sibling.
+    pub direct: Option<(u64, Arc<str>)>,
 }
 
-/// What requests need to know of the trunk.
-#[derive(Clone, Default, PartialEq)]
-pub(crate) struct Outlook {
-    /// Where they go. While there is none they wait.
-    pub way: Option<Way>,
-    /// How many trunks have been opened, and how many times one has been shown to work.
-    pub opened: u64,
-    pub proofs: u64,
-    pub is_down: bool,
-    /// The answer of a server that speaks another version, which no waiting will change.
-    pub refusal: Option<Bytes>,
+/// To the trunk's task.
+pub(crate) enum Command {
+    Request(RequestId, Class, UnboundedSender<Order>),
+    Event(Event),
+    /// A verified card of the authority.
+    Card(Box<Signed<Card>>),
 }
 
-/// Counts a request as waiting for its answer until it is dropped.
-struct Pending<'a>(&'a Upstream, bool);
+/// From the trunk's task to a request, which makes its own calls.
+pub(crate) enum Order {
+    Send(Way, u32),
+    Fail(Option<Bytes>),
+}
 
-impl Drop for Pending<'_> {
+/// Tells the trunk's task how a request has ended, also if it is dropped.
+struct Ending<'a>(&'a Upstream, Event);
+
+impl Drop for Ending<'_> {
     fn drop(&mut self) {
-        let is_answered = self.1;
-        self.0.update(|failover, now| {
-            failover.finished();
-            if is_answered {
-                failover.answered(now);
-            }
-        });
+        self.0.report(self.1.clone());
     }
 }
 
 impl Upstream {
-    pub(crate) fn new(net: Arc<dyn Net>, own: &Config, card: Signed<Card>) -> Self {
-        let (ways, used): (Arc<[Way]>, _) = (Way::all(own, &card).into(), Instant::now());
-        let failover = Failover::new(ways.len(), used.into_std());
-        Self {
+    pub(crate) fn new(net: Arc<dyn Net>, card: Signed<Card>) -> (Self, UnboundedReceiver<Command>) {
+        let (commands, received) = mpsc::unbounded();
+        let upstream = Self {
             net,
-            state: Mutex::new(State { card, ways, failover, outbox: None, used }),
-            stirred: Notify::new(),
-            outlook: watch::Sender::default(),
+            commands,
+            state: watch::Sender::new(TrunkState { card, outage: None, direct: None }),
+            reminders: watch::Sender::default(),
+            requests_made: AtomicU64::new(0),
             live: Turns::new(LIVE_WINDOW, WAITING_MAX, WAITING_PER_USER_MAX),
             history: Turns::new(HISTORY_WINDOW, WAITING_MAX, WAITING_PER_USER_MAX),
-        }
+        };
+        (upstream, received)
     }
 
     /// The authority's newest card.
     pub fn card(&self) -> Signed<Card> {
-        self.state.lock().card.clone()
+        self.state.borrow().card.clone()
     }
 
     /// Takes a verified card of the authority, if it is newer.
-    pub(crate) fn offer_card(&self, own: &Config, card: &Signed<Card>) {
-        let mut state = self.state.lock();
-        if card.value.serial > state.card.value.serial {
-            if card.value.hint != state.card.value.hint {
-                state.ways = Way::all(own, card).into();
-                self.stirred.notify_one();
-            }
-            state.card = card.clone();
+    pub(crate) fn offer_card(&self, card: &Signed<Card>) {
+        if card.value.serial > self.state.borrow().card.value.serial {
+            self.command(Command::Card(Box::new(card.clone())));
         }
     }
 
-    /// Whether the authority is out of reach.
-    pub fn is_down(&self) -> bool {
-        self.outlook.borrow().is_down
+    /// The id of this replica's own trunk at the authority, if it has one.
+    pub fn trunk(&self) -> Option<u64> {
+        self.state.borrow().direct.as_ref().map(|(id, _)| *id)
     }
 
-    /// Returns once it is.
+    /// What to tell users, if the authority is out of reach.
+    pub fn outage(&self) -> Option<Status> {
+        self.state.borrow().outage
+    }
+
+    /// The same, without the check that only a few of them are asked for.
+    pub fn outage_for_all(&self) -> Option<Status> {
+        self.outage().map(|it| if it == Status::CutOff { it } else { Status::UpstreamDown })
+    }
+
+    /// Returns once the authority is out of reach.
     pub async fn until_down(&self) {
-        self.outlook_when(|now| now.is_down).await;
+        let _ = self.state.subscribe().wait_for(|state| state.outage.is_some()).await;
     }
 
-    /// Whether it is out of reach, now and at each change. Holds the trunk open.
-    pub fn downs(self: Arc<Self>) -> BoxStream<'static, bool> {
-        let next = async |(upstream, last): (Arc<Self>, Option<bool>)| {
-            let is_down = upstream.outlook_when(|now| Some(now.is_down) != last).await.is_down;
-            Some((is_down, (upstream, Some(is_down))))
+    /// [`Self::outage`], now and at each change. Holds the trunk open.
+    pub fn outages(self: Arc<Self>) -> BoxStream<'static, Option<Status>> {
+        let next = async |(upstream, last): (Arc<Self>, Option<Option<Status>>)| {
+            let mut states = upstream.state.subscribe();
+            let outage = states.wait_for(|state| Some(state.outage) != last).await.ok()?.outage;
+            Some((outage, (upstream, Some(outage))))
         };
         stream::unfold((self, None), next).boxed()
     }
 
     pub(crate) fn queue(&self, group: GroupId, tenure: u32, change: Change) {
-        if let Some(outbox) = &mut self.state.lock().outbox {
-            outbox.push_back((group, tenure, change));
-            self.stirred.notify_one();
-        }
+        self.report(Event::Change(group, tenure, change));
     }
 
-    /// Tells the failover of an event, and wakes the trunk's task if that brings its work forward.
-    fn update(&self, event: impl FnOnce(&mut Failover, std::time::Instant)) {
-        let (now, state) = (Instant::now(), &mut *self.state.lock());
-        let before = (state.failover.due(), state.failover.target());
-        event(&mut state.failover, now.into_std());
-        state.used = now;
-        if state.failover.due() < before.0 || state.failover.target() != before.1 {
-            self.stirred.notify_one();
-        }
+    pub(crate) fn report(&self, event: Event) {
+        self.command(Command::Event(event));
     }
 
-    async fn outlook_when(&self, is_fit: impl Fn(&Outlook) -> bool) -> Outlook {
-        let mut outlooks = self.outlook.subscribe();
-        outlooks.wait_for(|outlook| is_fit(outlook)).await.expect("the sender is here").clone()
+    /// The task ends before its last handle only if the replica stops.
+    fn command(&self, command: Command) {
+        let _ = self.commands.unbounded_send(command);
     }
 
     /// The authority's answer to `up`. It waits through an outage of any length, so the caller
-    /// gives up by dropping it.
+    /// gives up by dropping it. Each send carries what is left of the time in `up`.
     pub async fn call(&self, class: Class, up: &Up) -> Result<Bytes, Problem> {
-        let busy = Problem::Busy { retry_after_ms: 1000 };
+        let (began, busy) = (Instant::now(), Problem::Busy { retry_after_ms: 1000 });
         let _turn = match class {
-            Class::Live(user) => Some(self.live.take(user).await.ok_or(busy)?),
+            Class::Live(user) | Class::Join(user) => Some(self.live.take(user).await.ok_or(busy)?),
             Class::History(user) => Some(self.history.take(user).await.ok_or(busy)?),
             Class::Control => None,
         };
-        for _ in 0..SENDS_MAX {
-            let is_refused = |now: &Outlook| now.is_down && now.refusal.is_some();
-            let sent = self.outlook_when(|now| now.way.is_some() || is_refused(now)).await;
-            let Some(way) = &sent.way else { return sent.refusal.ok_or(Problem::Unavailable) };
-            self.update(Failover::sent);
-            let mut pending = Pending(self, false);
-            let answer = tokio::select! {
-                biased;
-                answer = self.ask(way, class, up) => answer,
-                _ = self.outlook_when(|now| now.way.as_ref().is_some_and(|now| now != way)) => continue,
+        let id = self.requests_made.fetch_add(1, Ordering::Relaxed);
+        let (sender, mut orders) = mpsc::unbounded();
+        self.command(Command::Request(id, class, sender));
+        let mut ending = Ending(self, Event::Cancelled(id));
+        let mut order = orders.next().await;
+        loop {
+            let (way, send) = match order.ok_or(Problem::Unavailable)? {
+                Order::Send(way, send) => (way, send),
+                Order::Fail(refusal) => return refusal.ok_or(Problem::Unavailable),
             };
-            if let Some(answer) = answer {
-                pending.1 = true;
-                return Ok(answer);
-            }
-            drop(pending);
-            // Either the trunk has failed, which is found out once for all requests, or this one
-            // request needs another replica.
-            let proofs = self.outlook.borrow().proofs;
-            self.update(Failover::doubt);
-            let proven = self.outlook_when(|now| now.way.is_some() && now.proofs > proofs).await;
-            if proven.opened == sent.opened {
-                return self.ask_others(way, class, up).await.ok_or(Problem::Unavailable);
-            }
+            let call = way.call(&*self.net, class, up.after(began.elapsed()));
+            order = tokio::select! {
+                biased;
+                answer = call => match answer.map(|(frame, _)| frame) {
+                    Ok(frame) if Frame::problem(&frame) != Some(Problem::Unavailable) => {
+                        ending.1 = Event::Answered(id);
+                        return Ok(frame);
+                    }
+                    failure => {
+                        self.report(Event::RequestFailed { id, send, is_refused: failure.is_ok() });
+                        orders.next().await
+                    }
+                },
+                order = orders.next() => order,
+            };
         }
-        Err(Problem::Unavailable)
-    }
-
-    /// `None` if the replica could not answer.
-    async fn ask(&self, way: &Way, class: Class, up: &Up) -> Option<Bytes> {
-        let (frame, _) = way.call(&*self.net, class, up).await.ok()?;
-        (Frame::problem(&frame) != Some(Problem::Unavailable)).then_some(frame)
-    }
-
-    /// Asks the replica after `refused`, which works but may, say, have a damaged block.
-    async fn ask_others(&self, refused: &Way, class: Class, up: &Up) -> Option<Bytes> {
-        let ways = self.state.lock().ways.clone();
-        let mut others = ways.iter().filter(|way| way.is_direct() && *way != refused);
-        let other = others.next().filter(|_| refused.is_direct())?;
-        timeout(CALL_LIMIT, self.ask(other, class, up)).await.ok()?
     }
 }

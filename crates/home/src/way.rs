@@ -1,76 +1,117 @@
 //! The ways to an authority, and a call by one of them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use guildhall_host::{Call, Frames, Lane, Net, NetError, Route, ServerKey};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
-use guildhall_protocol::{Card, Hint, Signed, encode_versioned};
-use guildhall_replica::Config;
-use guildhall_trunk::{Class, REPLICA_TAG, Up, ViaReplica};
+use guildhall_protocol::{Card, Hint, PublicKey, Signed, WIRE_VERSION, encode, encode_versioned};
+use guildhall_replica::{Config, Replica};
+use guildhall_trunk::{Class, Links, REPLICA_TAG, Up, ViaReplica};
 
-/// One candidate for a trunk.
-#[derive(Clone, Debug)]
+/// The peers of one trunk, best first.
+///
+/// A home's replicas are ranked for each authority. Each goes through those ranked before it if it
+/// can, so that one of them has the trunk and none goes in a circle.
+pub(crate) struct Ways {
+    net: Arc<dyn Net>,
+    home: PublicKey,
+    card: Arc<Signed<Card>>,
+    addresses: Vec<Arc<str>>,
+    siblings: usize,
+}
+
+/// How to make one call to a peer.
 pub(crate) struct Way {
     server: ServerKey,
     address: Arc<str>,
-    /// Set if it is another replica of this home, which passes calls on to that authority.
-    beyond: Option<Arc<Signed<Card>>>,
+    /// For a sibling: the authority that it passes the call on to, and its card if need be.
+    beyond: Option<(PublicKey, Option<Arc<Signed<Card>>>)>,
 }
 
-impl PartialEq for Way {
-    fn eq(&self, other: &Self) -> bool {
-        (&self.address, self.is_direct()) == (&other.address, other.is_direct())
+impl Ways {
+    pub fn new(replica: &Replica, card: Signed<Card>) -> Self {
+        let (own, hint) = (&*replica.config, &card.value.hint);
+        let (owner, first) = ends_of_trunk(own, hint);
+        let ranked = rotated(&own.replicas, owner).take_while(|(index, _)| *index != own.replica);
+        let all = ranked.chain(rotated(&hint.addresses, first));
+        let addresses = Vec::from_iter(all.map(|(_, address)| address.as_str().into()));
+        let (net, siblings) = (replica.host.net.clone(), addresses.len() - hint.addresses.len());
+        Self { net, home: own.key.public(), card: Arc::new(card), addresses, siblings }
+    }
+
+    pub fn authority(&self) -> PublicKey {
+        self.card.value.hint.server
+    }
+
+    /// How many are siblings, and how many the authority's replicas.
+    pub fn counts(&self) -> (usize, usize) {
+        (self.siblings, self.addresses.len() - self.siblings)
+    }
+
+    pub fn is_direct(&self, peer: usize) -> bool {
+        peer >= self.siblings
+    }
+
+    pub fn address(&self, peer: usize) -> Arc<str> {
+        self.addresses[peer].clone()
+    }
+
+    /// A sibling that `has_trunk` has had the authority's card with it.
+    pub fn to(&self, peer: usize, has_trunk: bool) -> Way {
+        let (server, beyond) = match self.is_direct(peer) {
+            true => (self.authority(), None),
+            false => (self.home, Some((self.authority(), (!has_trunk).then(|| self.card.clone())))),
+        };
+        Way { server: server.0, address: self.address(peer), beyond }
+    }
+
+    /// Makes one of the trunk's own calls.
+    pub fn control(
+        &self,
+        peer: usize,
+        has_trunk: bool,
+        up: Up,
+    ) -> BoxFuture<'static, Option<(Bytes, Frames)>> {
+        self.to(peer, has_trunk).call(&*self.net, Class::Control, up).map(Result::ok).boxed()
+    }
+}
+
+impl Links for Ways {
+    fn progress(&self, peer: usize) -> u64 {
+        self.net.progress(&self.addresses[peer])
+    }
+
+    fn round_trip(&self, peer: usize) -> Option<Duration> {
+        self.net.round_trip(&self.addresses[peer])
     }
 }
 
 impl Way {
-    /// The ways to `authority`, best first.
-    ///
-    /// A home's replicas are ranked for each authority. Each goes through those ranked before it
-    /// if it can, so that one of them has the trunk and none goes in a circle.
-    pub fn all(own: &Config, authority: &Signed<Card>) -> Vec<Self> {
-        let (hint, beyond) = (&authority.value.hint, Some(Arc::new(authority.clone())));
-        let (owner, first) = ends_of_trunk(own, hint);
-        let ranked = rotated(&own.replicas, owner).take_while(|(index, _)| *index != own.replica);
-        let through = ranked.map(|(_, address)| Self {
-            server: own.key.public().0,
-            address: address.as_str().into(),
-            beyond: beyond.clone(),
-        });
-        let direct = rotated(&hint.addresses, first).map(|(_, address)| Self {
-            server: hint.server.0,
-            address: address.as_str().into(),
-            beyond: None,
-        });
-        through.chain(direct).collect()
-    }
-
-    pub fn is_direct(&self) -> bool {
-        self.beyond.is_none()
-    }
-
     /// Sends `up`. Returns the first frame with its prefix, and the rest of the reply.
     pub fn call(
-        &self,
+        self,
         net: &dyn Net,
         class: Class,
-        up: &Up,
+        up: Up,
     ) -> impl Future<Output = Result<(Bytes, Frames), NetError>> + use<> {
-        let (route, body) = match &self.beyond {
-            None => (Route::Trunk, encode_versioned(up)),
-            Some(authority) => {
-                let via = ViaReplica { authority: (**authority).clone(), class, up: up.clone() };
-                (Route::Replica, [&[REPLICA_TAG], &encode_versioned(&via)[..]].concat().into())
-            }
-        };
         let lane = if matches!(class, Class::History(_)) { Lane::History } else { Lane::Live };
         let bytes_max = match up {
             Up::Pass { .. } => FRAME_BYTES_MAX,
             _ => guildhall_trunk::FRAME_BYTES_MAX,
         };
-        let (server, address) = (self.server, self.address.clone());
-        let reply = net.call(Call { server, address, lane, route, body });
+        let (route, body) = match self.beyond {
+            None => (Route::Trunk, encode_versioned(&up)),
+            Some((authority, card)) => {
+                let via = ViaReplica { authority, card, class, up };
+                (Route::Replica, encode(&(REPLICA_TAG, WIRE_VERSION, via)).into())
+            }
+        };
+        let reply =
+            net.call(Call { server: self.server, address: self.address, lane, route, body });
         async move {
             let mut frames = Frames::new(reply.await?, bytes_max);
             let first = frames.next_prefixed().await?;

@@ -12,8 +12,9 @@ use guildhall_protocol::{
 };
 use guildhall_replica::peer::REPLICA_TAG;
 use guildhall_replica::{Answer, Load, Reply, bad_request, one, respond, upkeep};
+use guildhall_trunk::{Up, ViaReplica};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout};
 
 use crate::Server;
 
@@ -52,14 +53,16 @@ impl Handler for Server {
                 Err(error) => one(Reply::from(error).0),
             },
             (Route::Trunk, Some(home)) => respond(self.holding(body.len(), async move |it| {
-                it.authority.clone().answer_home(home, decode_versioned(&body)?).await
+                let up: Up = decode_versioned(&body)?;
+                in_time(up.time_left(), it.authority.clone().answer_home(home, up)).await
             })),
             (Route::Server, Some(caller)) => {
                 respond(self.authority.clone().answer_peer(caller, body))
             }
             (Route::Replica, _) if body.first() == Some(&guildhall_trunk::REPLICA_TAG) => {
                 respond(async move {
-                    self.home.clone().answer_sibling(decode_versioned(&body[1..])?).await
+                    let via: ViaReplica = decode_versioned(&body[1..])?;
+                    in_time(via.up.time_left(), self.home.clone().answer_sibling(via)).await
                 })
             }
             (Route::Replica, _) if body.first() == Some(&Inquiry::REPLICA_TAG) => {
@@ -92,14 +95,18 @@ impl Server {
             }
             Request::Ask(ask) => return self.authority.clone().ask_direct(ask).await,
             Request::ViaHome { lookup, request, time_left_ms, chain } => {
-                let deadline = Instant::now() + Duration::from_millis(time_left_ms.into());
+                let time_left = Duration::from_millis(time_left_ms.into());
+                let deadline = Instant::now() + time_left;
                 let carry = async {
                     if let Some(chain) = chain {
                         self.home.take_chain(&lookup, chain).await?;
                     }
-                    self.home.clone().carry(lookup, request, |frame| drop(ahead.send(frame))).await
+                    self.home
+                        .clone()
+                        .carry(lookup, request, deadline, |frame| drop(ahead.send(frame)))
+                        .await
                 };
-                return timeout_at(deadline, carry).await.or(Err(Problem::Unavailable))?;
+                return in_time(Some(time_left), carry).await;
             }
             Request::Attest(nonce) => {
                 let _ticket = self.replica.admission.admit(vec![Load::Replica])?;
@@ -107,7 +114,7 @@ impl Server {
                 let key = &self.replica.config.key;
                 Frame::Attested(key.sign(Attestation { server: key.public(), nonce }))
             }
-            Request::Reached(_) => Frame::Done,
+            Request::Reached(signed) => self.home.reached(&signed)?,
             Request::Chain { group, known } => self.home.chain(group, known).await?,
             Request::Lookup(lookup) => self.home.lookup(lookup).await?,
             Request::Register(registration) => Box::pin(self.home.register(registration)).await?,
@@ -117,5 +124,14 @@ impl Server {
             }
         };
         Ok(one(frame.to_bytes()))
+    }
+}
+
+/// Drops a request whose user no longer waits. One that comes with no time left is not begun.
+async fn in_time(time_left: Option<Duration>, answer: impl Future<Output = Answer>) -> Answer {
+    match time_left {
+        None => answer.await,
+        Some(Duration::ZERO) => Err(Problem::Unavailable.into()),
+        Some(left) => timeout(left, answer).await.or(Err(Problem::Unavailable))?,
     }
 }

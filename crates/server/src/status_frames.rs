@@ -56,11 +56,12 @@ impl Server {
     /// or that is in touch with its quorum.
     async fn request_status(&self, group: GroupId) -> Result<Status, Problem> {
         let authority = self.replica.known(group).map(|known| known.chain.current().server);
-        let is_down = match authority.filter(|server| *server != self.replica.config.key.public()) {
-            Some(server) if !self.home.is_down(server) => return Ok(Status::Waiting),
-            elsewhere => elsewhere.is_some(),
+        let elsewhere = authority.filter(|server| *server != self.replica.config.key.public());
+        let status = match elsewhere.map(|server| self.home.outage(server)) {
+            Some(None) => return Ok(Status::Waiting),
+            outage => outage.flatten().unwrap_or(Status::Waiting),
         };
         self.replica.shard(group).log.confirm().await.or(Err(Problem::Unavailable))?;
-        Ok(if is_down { Status::UpstreamDown } else { Status::Waiting })
+        Ok(status)
     }
 }

@@ -2,6 +2,7 @@
 //! requests a second time, late.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -48,6 +49,10 @@ impl Net for Wire {
 
     fn progress(&self, address: &str) -> u64 {
         self.host.net.progress(address)
+    }
+
+    fn round_trip(&self, address: &str) -> Option<Duration> {
+        self.host.net.round_trip(address)
     }
 
     fn warm(&self, server: ServerKey, address: &str, like: &str) {

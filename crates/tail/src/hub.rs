@@ -1,12 +1,12 @@
 //! The feeds and the readers of one group.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use futures::future::BoxFuture;
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
-use guildhall_protocol::{Card, ChainPart, Hash, PublicKey, Signed, StreamId};
+use guildhall_protocol::{Attestation, Card, ChainPart, Hash, PublicKey, Signed, Status, StreamId};
 use guildhall_trunk::{Change, Ending, Grant};
 use parking_lot::Mutex;
 
@@ -72,7 +72,7 @@ pub struct Hub {
     pub(crate) source: Box<dyn Source>,
     pub(crate) fanout: Arc<Fanout>,
     state: Mutex<State>,
-    is_down: AtomicBool,
+    outage: Mutex<Option<Status>>,
 }
 
 /// Every feed has a listener, and every reader's listener is in `listeners`.
@@ -92,8 +92,8 @@ impl State {
 impl Hub {
     /// A hub that nobody reads yet.
     pub fn new(source: impl Source, fanout: Arc<Fanout>) -> Arc<Self> {
-        let (state, is_down) = Default::default();
-        Arc::new(Self { source: Box::new(source), fanout, state, is_down })
+        let (state, outage) = Default::default();
+        Arc::new(Self { source: Box::new(source), fanout, state, outage })
     }
 
     /// The feed of `stream`, if anyone reads it.
@@ -164,16 +164,27 @@ impl Hub {
     }
 
     /// Tells the tails whether the authority is out of reach.
-    pub fn set_down(&self, is_down: bool) {
-        if self.is_down.swap(is_down, Ordering::Relaxed) != is_down {
+    pub fn set_outage(&self, outage: Option<Status>) {
+        if std::mem::replace(&mut *self.outage.lock(), outage) != outage {
             let mut wakes = Wakes::default();
             self.state.lock().listeners.values().for_each(|listener| wakes.add(listener));
             self.fanout.wake(wakes);
         }
     }
 
-    pub(crate) fn is_down(&self) -> bool {
-        self.is_down.load(Ordering::Relaxed)
+    /// Asks one tail, drawn by `random`, to check on the authority.
+    pub fn ask_one_tail(&self, check: Attestation, random: u64) {
+        let state = self.state.lock();
+        let mut tails = state.listeners.values().filter(|it| !it.waker.is_trunk);
+        let drawn = (random as usize).checked_rem(tails.clone().count());
+        if let Some(tail) = drawn.and_then(|index| tails.nth(index)) {
+            tail.inbox.lock().check = Some(check);
+            tail.wake_now();
+        }
+    }
+
+    pub(crate) fn outage(&self) -> Option<Status> {
+        *self.outage.lock()
     }
 
     pub(crate) fn listen(&self, waker: Arc<Waker>) -> Arc<Listener> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use guildhall_protocol::{Card, PublicKey, Signed};
+use guildhall_protocol::{Attestation, Card, PublicKey, Signed};
 use guildhall_trunk::Ending;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -36,6 +36,8 @@ pub(crate) struct Inbox {
     /// Readers whose access may have changed. `None` is for the source to say.
     pub access: BTreeMap<PublicKey, Option<Access>>,
     pub successor: Option<Signed<Card>>,
+    /// For a tail: its user is asked to have the authority sign this.
+    pub check: Option<Attestation>,
     /// Set once, after the last batch.
     pub ending: Option<Ending>,
 }

@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, Either, select};
@@ -60,6 +61,11 @@ impl Net for Process {
         self.progress_at(address).load(Ordering::Relaxed)
     }
 
+    fn round_trip(&self, address: &str) -> Option<Duration> {
+        let is_known = self.progress(address) > 0;
+        is_known.then(|| self.node.world.round_trip(self.node.address(), address))
+    }
+
     fn warm(&self, _server: ServerKey, address: &str, _like: &str) {
         let (process, to) = (self.clone(), address.into());
         tokio::spawn(async move { process.node.world.connect(&process, (&to, Lane::Live)).await });
@@ -67,7 +73,7 @@ impl Net for Process {
 }
 
 impl Process {
-    fn progress_at(&self, address: &str) -> Progress {
+    pub(crate) fn progress_at(&self, address: &str) -> Progress {
         self.progress.lock().entry(address.into()).or_default().clone()
     }
 

@@ -96,7 +96,8 @@ impl World {
             match own.get(&key).filter(|open| open.callee.same_channel(&callee)) {
                 Some(open) => open.clone(),
                 None => {
-                    let handshake = self.handshake(from.clone(), to.clone()).shared();
+                    let handshake =
+                        self.handshake(from.clone(), to.clone(), caller.progress_at(to)).shared();
                     let sockets = [(); 2].map(|()| Socket::new(caller.key.is_some()));
                     let connection =
                         Connection { callee, handshake, turns: Default::default(), sockets };
@@ -110,7 +111,12 @@ impl World {
     }
 
     /// Goes on if the call that began it is dropped.
-    fn handshake(&self, from: Arc<str>, to: Arc<str>) -> BoxFuture<'static, ()> {
+    fn handshake(
+        &self,
+        from: Arc<str>,
+        to: Arc<str>,
+        progress: Progress,
+    ) -> BoxFuture<'static, ()> {
         let (world, mut traffic) = (self.clone(), self.0.traffic.lock());
         traffic.links.get_mut(&*to).into_iter().for_each(|link| link.usage.handshakes += 1);
         let (packets, flights) = (traffic.handshake_packets, 2 * HANDSHAKE_ROUND_TRIPS);
@@ -122,6 +128,7 @@ impl World {
                 let (sender, receiver) = if flight % 2 == 0 { (&from, &to) } else { (&to, &from) };
                 world.pass((packets + flight) / flights, [sender, receiver], &<_>::default()).await;
                 world.travel(sender, receiver).await;
+                progress.fetch_add(flight % 2, Ordering::Relaxed);
             }
         });
         task.map(drop).boxed()

@@ -16,8 +16,11 @@ use crate::traffic::{PACKET_BYTES, Progress};
 
 /// The calls of a connection take turns in pieces of this size, as with HTTP/2.
 const PIECE_BYTES: usize = 12 * PACKET_BYTES;
-/// What a socket takes before it has sent it. Whatever is written next waits behind that.
-const BUFFER_PIECES: usize = 16;
+/// What a socket takes before it has sent it, at least and at most. Between these it is twice
+/// what the path holds, as in Linux. Whatever is written next waits behind that.
+const BUFFER_PIECES: [u32; 2] = [16, 256];
+/// A socket's buffer, whatever its size, is this many permits.
+const BUFFER_PERMITS: u32 = 1 << 16;
 /// How far one message runs ahead of its reader.
 const WINDOW_PIECES: usize = 64;
 /// Servers spread what they send each other over this many connections.
@@ -58,7 +61,7 @@ pub(crate) struct Socket {
 impl Socket {
     pub fn new(is_pooled: bool) -> Arc<Self> {
         let paces = Mutex::new(vec![Instant::now(); if is_pooled { POOL } else { 1 }]);
-        let buffer = Arc::new(Semaphore::new(BUFFER_PIECES));
+        let buffer = Arc::new(Semaphore::new(BUFFER_PERMITS as usize));
         Arc::new(Self { buffer, turn: Default::default(), paces })
     }
 }
@@ -117,7 +120,8 @@ impl World {
                     let start = book(&mut socket.paces.lock()[index], time);
                     until_near(start).await;
                 }
-                let room = socket.buffer.clone().acquire_owned().await;
+                let share = BUFFER_PERMITS / buffer_pieces(&hops);
+                let room = socket.buffer.clone().acquire_many_owned(share).await;
                 [tokio::spawn(async move {
                     let turn = socket.turn.lock().await;
                     world.send_packets(&hops, [&from, &to], piece.len(), &progress).await;
@@ -146,6 +150,13 @@ impl World {
             self.note_progress(ends, progress);
         }
     }
+}
+
+fn buffer_pieces(hops: &[Hop]) -> u32 {
+    let round_trip = 2 * hops.iter().map(|hop| hop.uplink.delay).sum::<Duration>();
+    let rate = hops.iter().filter_map(|hop| hop.uplink.bits_per_s).min().unwrap_or(u64::MAX);
+    let pieces = (2 * round_trip).div_duration_f64(time_for(PIECE_BYTES, rate));
+    (pieces as u32).clamp(BUFFER_PIECES[0], BUFFER_PIECES[1])
 }
 
 fn time_for(bytes: usize, bits_per_s: u64) -> Duration {

@@ -112,13 +112,25 @@ impl World {
         self.0.nodes.lock().get(address).cloned()
     }
 
-    /// Takes as long as one message does.
-    pub(crate) async fn travel(&self, from: &str, to: &str) {
+    /// The least and the most that a message takes.
+    fn delays(&self, from: &str, to: &str) -> (Duration, Duration) {
         let (least, most) = *self.0.delay.lock();
         let queued: Duration =
             [from, to].iter().filter_map(|end| self.0.queues.lock().get(*end).copied()).sum();
-        let queued = queued + self.uplink_delay(from, to);
-        self.delay(least + queued, most + queued).await;
+        let fixed = queued + self.uplink_delay(from, to);
+        (least + fixed, most + fixed)
+    }
+
+    /// On average.
+    pub(crate) fn round_trip(&self, from: &str, to: &str) -> Duration {
+        let (least, most) = self.delays(from, to);
+        least + most
+    }
+
+    /// Takes as long as one message does.
+    pub(crate) async fn travel(&self, from: &str, to: &str) {
+        let (least, most) = self.delays(from, to);
+        self.delay(least, most).await;
         self.until(|links| links.carries(from, to)).await;
     }
 

@@ -4,17 +4,17 @@
 //! return value.
 //!
 //! - [`Up`] and [`Down`] are what the two ends say.
-//! - [`Failover`] is the home's end: which replica has the trunk, and when to doubt it.
+//! - [`HomeEnd`] is the home's end: which replica has the trunk, and where each request goes.
 //! - [`Seen`] is what the home shows when it reconnects, so that lost commits are found out.
 //! - [`Subscriptions`] is the authority's end: which streams a home may be sent, and from where.
 
-mod failover;
+mod home_end;
 mod message;
 mod seen;
 mod subscriptions;
 mod thin;
 
-pub use failover::{Action, Failover};
+pub use home_end::{Action, Event, HomeEnd, LINGER, Links, RequestId};
 pub use message::{
     Batch, CHANGES_MAX, Change, Class, Down, End, Ending, FLUSH_BYTES, FRAME_BYTES_MAX, Grant,
     REPLICA_TAG, Section, Up, ViaReplica,

@@ -2,11 +2,13 @@
 //! answer waits for another, or for a flush.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use guildhall_protocol::{
-    Card, ChainPart, Frame, GroupId, Hash, Opening, Positions, PublicKey, Signature, Signed, Slots,
-    Statement, StreamId, StreamSnapshot, decode_message,
+    Card, ChainPart, Frame, GroupId, Hash, Nonce, Opening, Positions, PublicKey, Signature, Signed,
+    Slots, Statement, Status, StreamId, StreamSnapshot, decode_message,
 };
 use serde::{Deserialize, Serialize};
 
@@ -36,16 +38,37 @@ pub enum Up {
     Ping,
     /// A user's request, for `tenure` to answer as it would the user. `held` is what the home
     /// already has of the page that it asks for.
-    Pass { tenure: u32, request: Bytes, held: Vec<Positions> },
+    Pass { tenure: u32, time_left_ms: u32, request: Bytes, held: Vec<Positions> },
     /// One batch from `from`, for a reader who is behind what the home still holds.
     Backfill { group: GroupId, tenure: u32, stream: StreamId, user: PublicKey, from: u64 },
+    /// To the sibling that has the trunk: a user has brought the authority's signature over this.
+    Reached(Nonce),
+}
+
+impl Up {
+    /// How much longer its user waits for the answer, if it has one.
+    pub fn time_left(&self) -> Option<Duration> {
+        let Self::Pass { time_left_ms, .. } = self else { return None };
+        Some(Duration::from_millis((*time_left_ms).into()))
+    }
+
+    /// The same call, once it has `waited` so long.
+    pub fn after(&self, waited: Duration) -> Self {
+        let mut up = self.clone();
+        if let Self::Pass { time_left_ms, .. } = &mut up {
+            *time_left_ms = u128::from(*time_left_ms).saturating_sub(waited.as_millis()) as u32;
+        }
+        up
+    }
 }
 
 /// How a call waits at the home, and which connection carries it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Class {
-    /// Joins, writes and backfills, which take turns by user.
+    /// Writes, spot checks and backfills, which take turns by user.
     Live(PublicKey),
+    /// Joins and other opens, which take turns with those, and keep to the trunk's replica longer.
+    Join(PublicKey),
     /// Pages and listings, which take turns apart from those.
     History(PublicKey),
     /// The trunk's own calls, and an order to hand off, which may take hours. They never wait.
@@ -56,7 +79,9 @@ pub enum Class {
 #[allow(missing_docs)]
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ViaReplica {
-    pub authority: Signed<Card>,
+    pub authority: PublicKey,
+    /// Left out once the two have a trunk for that authority.
+    pub card: Option<Arc<Signed<Card>>>,
     pub class: Class,
     pub up: Up,
 }
@@ -87,8 +112,8 @@ pub enum Down {
     Accepted(Signed<Card>),
     /// All that has gathered since the last flush.
     Flush(Vec<Section>),
-    /// From a replica of the home that passes its own trunk on: whether that one is up.
-    Reachable(bool),
+    /// From a replica of the home that passes its own trunk on: what to tell users, if that is down.
+    Outage(Option<Status>),
     /// Answers a change or a ping.
     Done,
     /// Answers a backfill.

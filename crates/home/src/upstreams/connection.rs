@@ -1,258 +1,258 @@
-//! Keeps one authority's trunk open. [`Failover`] decides, and this makes the calls.
-//!
-//! [`Failover`]: guildhall_trunk::Failover
+//! The task that owns one authority's trunk. [`HomeEnd`] decides, and this makes the calls.
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::future::{pending, poll_fn};
+use std::sync::{Arc, Weak};
+use std::task::Poll;
 
 use bytes::Bytes;
+use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender};
 use futures::future::BoxFuture;
-use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use guildhall_flow::CALL_LIMIT;
-use guildhall_host::Frames;
+use guildhall_host::{Frames, Task};
 use guildhall_protocol::{Card, PublicKey, Signed};
-use guildhall_trunk::{Action, CHANGES_MAX, Change, Class, Down, Failover, Up};
-use tokio::time::{Instant, sleep_until, timeout};
+use guildhall_trunk::{Action, Down, Event, HomeEnd, RequestId, Up};
+use tokio::time::{Instant, sleep_until};
 
 use super::Upstreams;
-use crate::upstream::{Outlook, State, Upstream};
-use crate::way::Way;
+use crate::upstream::{Command, Order, TrunkState, Upstream};
+use crate::way::Ways;
 
-/// Changes gather for this long after the last were sent.
-const CHANGE_PERIOD: Duration = Duration::from_millis(25);
+/// The first frame of a reply, and the rest of it.
+type Reply = Option<(Bytes, Frames)>;
 
+enum Input {
+    Command(Command),
+    Probed(usize, Reply),
+    Changed(Reply),
+    Frame(Option<Bytes>),
+    Due,
+}
+
+/// The calls that end with the trunk of this id.
 struct Trunk {
     id: u64,
-    candidate: usize,
     frames: Frames,
-    /// Its ping and its change, at most one of each. Each says whether it was answered.
-    calls: FuturesUnordered<BoxFuture<'static, (Control, Option<Duration>)>>,
-    is_changing: bool,
-    /// Of the last change sent.
-    serial: u64,
-    /// It leads to another replica of this home, whose own trunk is down.
-    is_down_beyond: bool,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Control {
-    Ping,
-    Change,
-}
-
-/// A trunk that was accepted, or the frame that came in its place, if any did.
-type Opening = Result<(u64, Signed<Card>, Frames, Duration), Option<Bytes>>;
-
-enum Event {
-    Opened(usize, Opening),
-    Heard(Option<Down>),
-    Called(Control, Option<Duration>),
-    Due,
+    change: Option<BoxFuture<'static, Reply>>,
+    forwarding: Option<Task>,
 }
 
 pub(crate) struct Connection {
     upstreams: Arc<Upstreams>,
-    upstream: Arc<Upstream>,
-    authority: PublicKey,
-    ways: Arc<[Way]>,
-    openings: FuturesUnordered<BoxFuture<'static, (usize, Opening)>>,
+    upstream: Weak<Upstream>,
+    /// Keeps the trunk open between requests.
+    lingering: Option<Arc<Upstream>>,
+    commands: UnboundedReceiver<Command>,
+    machine: HomeEnd,
+    ways: Ways,
+    /// The ping or the opening at each peer.
+    probes: BTreeMap<usize, BoxFuture<'static, Reply>>,
     trunk: Option<Trunk>,
-    outlook: Outlook,
+    requests: BTreeMap<RequestId, UnboundedSender<Order>>,
 }
 
 impl Connection {
-    /// Runs until nobody has needed `upstream` for a while.
-    pub async fn run(upstreams: Arc<Upstreams>, upstream: Arc<Upstream>) {
-        let (authority, ways) = (upstream.card().value.hint.server, Arc::default());
-        let (openings, trunk, outlook) = Default::default();
-        let mut this = Self { upstreams, upstream, authority, ways, openings, trunk, outlook };
-        while let Some(due) = this.act() {
-            match this.next_event(due).await {
-                Event::Opened(candidate, accepted) => this.opened(candidate, accepted),
-                Event::Heard(down) => this.heard(down),
-                Event::Called(control, took) => this.called(control, took),
-                Event::Due => {}
-            }
-        }
+    pub fn new(
+        upstreams: Arc<Upstreams>,
+        upstream: Arc<Upstream>,
+        commands: UnboundedReceiver<Command>,
+    ) -> Self {
+        let replica = &upstreams.replica;
+        let ways = Ways::new(replica, upstream.card());
+        let (seed, now) = (replica.host.random.bytes(), Instant::now().into_std());
+        let machine = HomeEnd::new(ways.authority(), ways.counts(), seed, now);
+        let (upstream, lingering) = (Arc::downgrade(&upstream), Some(upstream));
+        let (probes, trunk, requests) = Default::default();
+        Self { upstreams, upstream, lingering, commands, machine, ways, probes, trunk, requests }
     }
 
-    async fn next_event(&mut self, due: Instant) -> Event {
+    /// Runs until nobody holds its [`Upstream`]. Returns the authority's key.
+    pub async fn run(mut self) -> PublicKey {
+        let mut input = Some(Input::Due);
+        while let Some((taken, upstream)) = input.zip(self.upstream.upgrade()) {
+            self.take(taken, &upstream);
+            // All that is there already, so that no flood of frames can keep a request waiting.
+            while let Some(Some(command)) = self.commands.next().now_or_never() {
+                self.obey(command, &upstream);
+            }
+            while let Some(action) = self.machine.poll(Instant::now().into_std(), &self.ways) {
+                self.act(action, &upstream);
+            }
+            self.publish(&upstream);
+            drop(upstream);
+            input = self.next_input().await;
+        }
+        self.ways.authority()
+    }
+
+    async fn next_input(&mut self) -> Option<Input> {
+        let probed = poll_fn(|context| {
+            let mut polls = self.probes.iter_mut().map(|(peer, call)| {
+                call.poll_unpin(context).map(|reply| Input::Probed(*peer, reply))
+            });
+            polls.find(Poll::is_ready).unwrap_or(Poll::Pending)
+        });
         let trunk = async {
-            let Some(trunk) = &mut self.trunk else { return std::future::pending().await };
+            let Some(Trunk { frames, change, .. }) = &mut self.trunk else {
+                return pending().await;
+            };
             tokio::select! {
                 biased;
-                Some((control, took)) = trunk.calls.next() => Event::Called(control, took),
-                frame = trunk.frames.next_prefixed() => {
-                    Event::Heard(frame.ok().flatten().and_then(|frame| Down::from_prefixed(&frame)))
-                }
+                Some(reply) = async { Some(change.as_mut()?.await) } => Input::Changed(reply),
+                frame = frames.next_prefixed() => Input::Frame(frame.ok().flatten()),
             }
         };
         // What has arrived goes before the timer, so that a pause of this process blames nobody.
         tokio::select! {
             biased;
-            event = trunk => event,
-            Some((candidate, accepted)) = self.openings.next() => Event::Opened(candidate, accepted),
-            () = self.upstream.stirred.notified() => Event::Due,
-            () = sleep_until(due) => Event::Due,
+            input = probed => Some(input),
+            input = trunk => Some(input),
+            command = self.commands.next() => command.map(Input::Command),
+            () = sleep_until(self.machine.due().into()) => Some(Input::Due),
         }
     }
 
-    fn failover<T>(&self, event: impl FnOnce(&mut Failover, std::time::Instant) -> T) -> T {
-        event(&mut self.upstream.state.lock().failover, Instant::now().into_std())
+    fn handle(&mut self, event: Event) {
+        self.machine.handle(event, Instant::now().into_std(), &self.ways);
+        self.trunk.take_if(|trunk| self.machine.trunk().is_none_or(|(id, _)| id != trunk.id));
     }
 
-    fn random(&self) -> u64 {
-        u64::from_le_bytes(self.upstreams.replica.host.random.bytes())
-    }
-
-    /// Starts what is due, and tells requests where to go. Returns when to look again.
-    fn act(&mut self) -> Option<Instant> {
-        let upstream = self.upstream.clone();
-        let mut state = upstream.state.lock();
-        if !Arc::ptr_eq(&state.ways, &self.ways) {
-            self.ways = state.ways.clone();
-            state.failover.restart(self.ways.len(), Instant::now().into_std());
-            Self::close(&mut self.trunk, &mut state);
-            self.openings.clear();
-        }
-        let now = Instant::now();
-        let was_due = state.failover.due() <= now.into_std();
-        while state.failover.due() <= now.into_std() {
-            match state.failover.poll(now.into_std(), self.random()) {
-                Some(Action::Open(candidate)) => self.open(candidate),
-                Some(Action::Ping) => self.control(Control::Ping, &Up::Ping),
-                None => {}
+    fn take(&mut self, input: Input, upstream: &Arc<Upstream>) {
+        match input {
+            Input::Command(command) => self.obey(command, upstream),
+            Input::Probed(peer, reply) => self.probed(peer, reply, upstream),
+            Input::Changed(reply) => {
+                self.trunk.iter_mut().for_each(|trunk| trunk.change = None);
+                let answer = reply.and_then(|(frame, _)| Down::from_prefixed(&frame));
+                self.handle(if answer == Some(Down::Done) {
+                    Event::Changed
+                } else {
+                    Event::Closed
+                });
             }
+            Input::Frame(frame) => match frame.and_then(|frame| Down::from_prefixed(&frame)) {
+                Some(Down::Outage(outage)) => self.handle(Event::OutageBeyond(outage)),
+                Some(Down::Flush(sections)) => {
+                    if sections.iter().any(|section| !section.batches.is_empty()) {
+                        self.handle(Event::Commits);
+                    }
+                    self.upstreams.take_flush(upstream, sections);
+                }
+                _ => self.handle(Event::Closed),
+            },
+            Input::Due => {}
         }
-        if let (Some(trunk), Some(outbox)) = (&mut self.trunk, &mut state.outbox)
-            && !trunk.is_changing
-            && !outbox.is_empty()
-        {
-            let is_direct = self.ways[trunk.candidate].is_direct();
-            let mut changes = Vec::from_iter(outbox.drain(..outbox.len().min(CHANGES_MAX)));
-            changes.retain(|(.., change)| !(is_direct && matches!(change, Change::Chain(_))));
-            trunk.serial += 1;
-            let up = Up::Change { trunk: trunk.id, serial: trunk.serial, changes };
-            trunk.is_changing = true;
-            state.failover.sent(now.into_std());
-            self.control(Control::Change, &up);
-        }
-        self.outlook.way = state.failover.target().map(|target| self.ways[target].clone());
-        self.outlook.is_down =
-            state.failover.is_down() || self.trunk.as_ref().is_some_and(|it| it.is_down_beyond);
-        let due = state.failover.due().into();
-        drop(state);
-        let was_down = upstream.is_down();
-        upstream
-            .outlook
-            .send_if_modified(|old| std::mem::replace(old, self.outlook.clone()) != self.outlook);
-        if was_down != self.outlook.is_down || was_due && was_down {
-            self.upstreams.review(&upstream);
-        }
-        drop(upstream);
-        (!(was_due && self.upstreams.retire(self.authority, &self.upstream))).then_some(due)
     }
 
-    fn open(&self, candidate: usize) {
-        let (trunk, began) = (self.random(), Instant::now());
-        let (way, upstreams) = (&self.ways[candidate], &self.upstreams);
-        let (card, seen) = match way.is_direct() {
-            true => (Some(Box::new(upstreams.replica.card())), upstreams.seen(&self.upstream)),
-            false => (None, Vec::new()),
-        };
-        let call = way.call(&*self.upstream.net, Class::Control, &Up::Open { trunk, card, seen });
-        let accepted = async move {
-            let (first, frames) =
-                timeout(CALL_LIMIT, call).await.ok().and_then(Result::ok).ok_or(None)?;
-            let Some(Down::Accepted(card)) = Down::from_prefixed(&first) else {
-                return Err(Some(first));
-            };
-            Ok((trunk, card, frames, began.elapsed()))
-        };
-        metrics::counter!("guildhall_trunk_openings_total").increment(1);
-        self.openings.push(accepted.map(move |accepted| (candidate, accepted)).boxed());
-    }
-
-    fn control(&self, control: Control, up: &Up) {
-        let (Some(trunk), began) = (&self.trunk, Instant::now()) else { return };
-        let call = self.ways[trunk.candidate].call(&*self.upstream.net, Class::Control, up);
-        trunk.calls.push(Box::pin(async move {
-            let answer = call.await.ok().and_then(|(frame, _)| Down::from_prefixed(&frame));
-            let took = (answer == Some(Down::Done)).then(|| began.elapsed());
-            if control == Control::Change && took.is_some() {
-                sleep_until(began + CHANGE_PERIOD).await;
+    fn obey(&mut self, command: Command, upstream: &Arc<Upstream>) {
+        let event = match command {
+            Command::Request(id, class, orders) => {
+                self.requests.insert(id, orders);
+                Event::Request(id, class)
             }
-            (control, took)
-        }));
+            Command::Event(event) => event,
+            Command::Card(card) => return self.take_card(*card, upstream),
+        };
+        match (&event, self.trunk.as_mut().zip(self.machine.trunk())) {
+            (Event::Request(..) | Event::Wanted, _) => self.lingering = Some(upstream.clone()),
+            (Event::Answered(id) | Event::Cancelled(id), _) => drop(self.requests.remove(id)),
+            (Event::Reached(nonce), Some((trunk, (_, peer)))) if !self.ways.is_direct(peer) => {
+                let call = self.ways.control(peer, true, Up::Reached(*nonce));
+                trunk.forwarding = Some(Task::spawn(call.map(drop)));
+            }
+            _ => {}
+        }
+        self.handle(event);
     }
 
-    fn opened(&mut self, candidate: usize, opening: Opening) {
-        let refusal = opening.as_ref().err().cloned().flatten();
-        self.outlook.refusal = refusal.filter(|frame| {
-            self.upstreams.replica.versions.check_answer(self.authority, frame).is_err()
-        });
-        let Ok((id, card, frames, took)) = opening else { return self.failed(candidate) };
-        if !self.failover(|failover, now| failover.opened(candidate, took, now)) {
+    fn take_card(&mut self, card: Signed<Card>, upstream: &Upstream) {
+        let ours = upstream.card();
+        if card.value.serial <= ours.value.serial {
             return;
         }
-        Self::close(&mut self.trunk, &mut self.upstream.state.lock());
-        let (calls, is_changing, serial, is_down_beyond) = Default::default();
-        self.trunk =
-            Some(Trunk { id, candidate, frames, calls, is_changing, serial, is_down_beyond });
-        self.outlook.opened += 1;
-        self.outlook.proofs += 1;
-        self.upstream.state.lock().outbox = Some(Default::default());
-        self.upstreams.connected(&self.upstream, &card);
-    }
-
-    fn close(trunk: &mut Option<Trunk>, state: &mut State) {
-        if trunk.take().is_some_and(|trunk| trunk.is_changing) {
-            state.failover.finished();
+        if card.value.hint != ours.value.hint {
+            self.ways = Ways::new(&self.upstreams.replica, card.clone());
+            self.probes.clear();
+            let (siblings, replicas) = self.ways.counts();
+            self.handle(Event::Moved { siblings, replicas });
         }
-        state.outbox = None;
+        upstream.state.send_modify(|state| state.card = card);
     }
 
-    fn failed(&mut self, candidate: usize) {
-        if self.trunk.as_ref().is_some_and(|trunk| trunk.candidate == candidate) {
-            Self::close(&mut self.trunk, &mut self.upstream.state.lock());
+    fn probed(&mut self, peer: usize, reply: Reply, upstream: &Arc<Upstream>) {
+        self.probes.remove(&peer);
+        match reply.map(|(first, rest)| (Down::from_prefixed(&first), first, rest)) {
+            Some((Some(Down::Done), ..)) if self.machine.is_pinging(peer) => {
+                self.handle(Event::Confirmed(peer));
+            }
+            Some((Some(Down::Accepted(card)), _, frames)) if !self.machine.is_pinging(peer) => {
+                self.handle(Event::Confirmed(peer));
+                let Some((id, _)) = self.machine.trunk().filter(|_| self.trunk.is_none()) else {
+                    return;
+                };
+                self.trunk = Some(Trunk { id, frames, change: None, forwarding: None });
+                self.publish(upstream);
+                self.upstreams.connected(upstream, &card);
+            }
+            other => {
+                let (versions, authority) =
+                    (&self.upstreams.replica.versions, self.ways.authority());
+                let refusal = other.map(|(_, first, _)| first);
+                let refusal =
+                    refusal.filter(|frame| versions.check_answer(authority, frame).is_err());
+                self.handle(Event::ProbeFailed { peer, refusal });
+            }
         }
-        let random = self.random();
-        self.failover(|failover, now| failover.failed(candidate, now, random));
     }
 
-    fn heard(&mut self, down: Option<Down>) {
-        let Some(trunk) = &mut self.trunk else { return };
-        match down {
-            Some(Down::Reachable(is_reachable)) => trunk.is_down_beyond = !is_reachable,
-            Some(Down::Flush(sections)) => {
-                if sections.iter().any(|section| !section.batches.is_empty()) {
-                    self.failover(Failover::flushed);
+    fn act(&mut self, action: Action, upstream: &Arc<Upstream>) {
+        let order = |id, order| self.requests.get(&id).map(|orders| orders.unbounded_send(order));
+        match action {
+            Action::Send { id, send, peer, is_trunk } => {
+                order(id, Order::Send(self.ways.to(peer, is_trunk), send));
+            }
+            Action::Fail(id, refusal) => drop(order(id, Order::Fail(refusal))),
+            Action::Ping(peer) => {
+                drop(self.probes.insert(peer, self.ways.control(peer, true, Up::Ping)))
+            }
+            Action::Open { peer, trunk } => {
+                let upstreams = &self.upstreams;
+                let (card, seen) = match self.ways.is_direct(peer) {
+                    true => (Some(Box::new(upstreams.replica.card())), upstreams.seen(upstream)),
+                    false => (None, Vec::new()),
+                };
+                metrics::counter!("guildhall_trunk_openings_total").increment(1);
+                self.probes
+                    .insert(peer, self.ways.control(peer, false, Up::Open { trunk, card, seen }));
+            }
+            Action::Abandon(peer) => drop(self.probes.remove(&peer)),
+            Action::Change(up) => {
+                if let Some((trunk, (_, peer))) = self.trunk.as_mut().zip(self.machine.trunk()) {
+                    trunk.change = Some(self.ways.control(peer, true, up));
                 }
-                self.upstreams.take_flush(&self.upstream, sections);
             }
-            _ => {
-                let candidate = trunk.candidate;
-                self.failed(candidate);
+            Action::Remind => {
+                self.publish(upstream);
+                self.upstreams.remind(upstream);
             }
+            Action::Idle => self.lingering = None,
         }
     }
 
-    fn called(&mut self, control: Control, took: Option<Duration>) {
-        let Some(trunk) = &mut self.trunk else { return };
-        let candidate = trunk.candidate;
-        let Some(took) = took else { return self.failed(candidate) };
-        trunk.is_changing &= control != Control::Change;
-        self.outlook.proofs += u64::from(control == Control::Ping);
-        self.failover(|failover, now| {
-            failover.sample(took);
-            match control {
-                Control::Ping => failover.pong(now),
-                Control::Change => {
-                    failover.finished();
-                    failover.answered(now);
-                }
-            }
-        });
+    /// Shows the machine's state to the rest of the home, and drops a trunk that it has given up.
+    fn publish(&mut self, upstream: &Arc<Upstream>) {
+        let (trunk, outage) = (self.machine.trunk(), self.machine.outage());
+        self.trunk.take_if(|_| trunk.is_none());
+        let direct = trunk.filter(|(_, peer)| self.ways.is_direct(*peer));
+        let was = (upstream.outage(), upstream.trunk());
+        if was != (outage, direct.map(|(id, _)| id)) {
+            let direct = direct.map(|(id, peer)| (id, self.ways.address(peer)));
+            upstream
+                .state
+                .send_modify(|state| *state = TrunkState { outage, direct, ..state.clone() });
+        }
+        if was.0 != outage {
+            self.upstreams.review(upstream);
+        }
     }
 }

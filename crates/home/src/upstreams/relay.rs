@@ -55,7 +55,7 @@ impl Drop for Relay {
 pub(crate) fn take_section(
     upstreams: &Arc<Upstreams>,
     (hub, seen): (&Hub, &Mutex<Seen>),
-    Section { group, tenure, grants, offers, batches, skips, successor, end }: Section,
+    Section { group, tenure, grants, offers, batches, skips, successor: _, end }: Section,
     wakes: &mut Wakes,
 ) {
     for (user, grants) in grants {
@@ -67,9 +67,6 @@ pub(crate) fn take_section(
         .all(|batch| take_batch((hub, seen), (group, tenure), batch, wakes).is_some());
     for (stream, position) in skips {
         hub.feed(stream).filter(|it| it.end() < position).inspect(|it| it.skip_to(position, wakes));
-    }
-    if let Some(card) = successor.filter(|card| upstreams.warm(group, card)) {
-        hub.announce(&card);
     }
     if let Some(End::Moved(part)) = &end {
         upstreams.replica.learn(group, part);

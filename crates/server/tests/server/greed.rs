@@ -55,7 +55,12 @@ fn large_requests_that_wait_are_capped_and_hold_up_no_small_one() {
         let (owner, body) = (key_of("owner"), "x".repeat(60_000));
         let entries = |count| (0..count).map(|_| wire.entry(&owner, scene.stream, text(&body)));
         let large = wire.submit(entries(17).collect()).to_bytes();
-        let large = encode_versioned(&Up::Pass { tenure: 0, request: large, held: Vec::new() });
+        let large = encode_versioned(&Up::Pass {
+            tenure: 0,
+            time_left_ms: u32::MAX,
+            request: large,
+            held: Vec::new(),
+        });
         // With no quorum, a request for a group that this replica does not hold waits.
         let mut unknown = scene.wire(None);
         unknown.group = GroupId([7; 32]);

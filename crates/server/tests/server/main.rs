@@ -34,6 +34,7 @@ mod rejoins;
 mod retiring;
 mod sealed_history;
 mod slow_copies;
+mod slow_links;
 mod slowness;
 mod spot_checks;
 mod timing;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
@@ -82,6 +83,10 @@ impl Net for Tap {
 
     fn progress(&self, address: &str) -> u64 {
         self.net.progress(address)
+    }
+
+    fn round_trip(&self, address: &str) -> Option<Duration> {
+        self.net.round_trip(address)
     }
 
     fn warm(&self, server: ServerKey, address: &str, like: &str) {

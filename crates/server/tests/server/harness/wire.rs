@@ -114,7 +114,7 @@ impl Wire {
     /// Passes `request` on as a home that claims to hold the start of the stream.
     pub fn pass(&self, request: &Request) -> Bytes {
         let (request, held) = (request.to_bytes(), vec![0..2, 2..4]);
-        encode_versioned(&Up::Pass { tenure: self.tenure, request, held })
+        encode_versioned(&Up::Pass { tenure: self.tenure, time_left_ms: u32::MAX, request, held })
     }
 
     pub fn changes(&self, trunk: u64, changes: impl IntoIterator<Item = Change>) -> Bytes {
@@ -183,8 +183,12 @@ impl Wire {
     pub async fn call(&self, at: At<'_>, request: &Request) -> Frame {
         let frame = match self.is_server && request.awaited_group().is_some() {
             true => {
-                let up =
-                    Up::Pass { tenure: self.tenure, request: request.to_bytes(), held: Vec::new() };
+                let up = Up::Pass {
+                    tenure: self.tenure,
+                    time_left_ms: u32::MAX,
+                    request: request.to_bytes(),
+                    held: Vec::new(),
+                };
                 self.raw(at, Route::Trunk, encode_versioned(&up)).await
             }
             false => self.raw(at, Route::Client, request.to_bytes()).await,

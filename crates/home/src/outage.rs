@@ -1,0 +1,54 @@
+//! Finds out, through a few users, whether an authority is down or only this home is cut off.
+
+use std::convert::Infallible;
+
+use guildhall_protocol::{Attestation, Frame, PublicKey, Signed, Status};
+use guildhall_replica::{Answer, Load};
+use guildhall_trunk::Event;
+
+use crate::Home;
+use crate::upstream::Upstream;
+
+/// About so many tails, and so many requests, are asked to check at each reminder.
+pub(crate) const CHECKERS: u64 = 3;
+
+impl Home {
+    /// What to tell all who wait for `authority`, if it is out of reach.
+    pub fn outage(&self, authority: PublicKey) -> Option<Status> {
+        self.upstreams.get(authority)?.outage_for_all()
+    }
+
+    /// Takes what a user has had an authority sign. One that nobody asked for is ignored.
+    pub fn reached(&self, signed: &Signed<Attestation>) -> Answer<Frame> {
+        let Attestation { server, nonce } = signed.value;
+        let is_asked = |it: &Upstream| it.outage() == Some(Status::Check(signed.value));
+        if let Some(upstream) = self.upstreams.get(server).filter(|it| is_asked(it)) {
+            let _ticket = self.replica.admission.admit(vec![Load::Replica])?;
+            if signed.claim(server).holds() {
+                upstream.report(Event::Reached(nonce));
+            }
+        }
+        Ok(Frame::Done)
+    }
+
+    /// For as long as a request waits: asks its user to check if the lot falls on them, and tells
+    /// them at once if this home is cut off.
+    pub(crate) async fn tell_of_outage(
+        &self,
+        upstream: &Upstream,
+        tell: impl Fn(Frame),
+    ) -> Infallible {
+        let (mut reminders, mut last) = (upstream.reminders.subscribe(), None);
+        loop {
+            let _ = reminders.changed().await;
+            let waiting = upstream.reminders.receiver_count() as u64;
+            let outage = upstream.outage();
+            let is_told = match outage {
+                Some(Status::Check(_)) => self.replica.host.random.below(waiting) < CHECKERS,
+                _ => outage == Some(Status::CutOff) && outage != last,
+            };
+            outage.filter(|_| is_told).map(Frame::Status).into_iter().for_each(&tell);
+            last = outage;
+        }
+    }
+}

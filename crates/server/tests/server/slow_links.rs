@@ -1,0 +1,139 @@
+//! A link that is full, far or lossy is not taken for a dead one, and one that dies costs little.
+
+use futures::future::join_all;
+use guildhall_client::{Event, View};
+use guildhall_protocol::{Policy, Request};
+use guildhall_testhost::Uplink;
+use guildhall_trunk::Up;
+
+use crate::harness::*;
+
+/// Puts `home` and its `users` behind one link, 80 ms from everyone else.
+fn set_apart(scene: &Scene, home: &Site, users: &[&User], bits_per_s: Option<u64>) {
+    let users = users.iter().map(|user| user.node.address().to_owned());
+    let site = Vec::from_iter(home.config.replicas.iter().cloned().chain(users));
+    scene.world.set_uplink(&site, Uplink { bits_per_s, delay: ms(40), ..Uplink::default() });
+    scene.world.set_handshake_price(8);
+}
+
+fn openings(meter: &Meter) -> usize {
+    meter.calls(|it| matches!(it.up(), Some(Up::Open { .. }))).len()
+}
+
+fn is_undisturbed(events: &[Event]) -> bool {
+    events.iter().all(|event| matches!(event, Event::Commits { .. }))
+}
+
+#[test]
+fn forty_messages_of_50_kb_reach_a_home_behind_one_megabit_as_fast_as_its_link_allows() {
+    for home_replicas in [1, 3] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let home = scene.site_with(config("home", home_replicas)).await;
+            let user = scene.resident(&home).await;
+            set_apart(&scene, &home, &[&user], Some(1_000_000));
+            let mut session = scene.join(&user).await;
+            reach(&mut session, scene.stream, scene.say("before").await).await;
+            let (meter, began) = (scene.first.meter(), Instant::now());
+            let last = scene.repeat(scene.stream, &"x".repeat(50_000), 40).await;
+            let events = reach(&mut session, scene.stream, last).await;
+            let took = began.elapsed();
+            println!("{took:?}, {} openings", openings(&meter));
+            assert!(took < seconds(16) * 3 / 2, "{took:?}");
+            assert!(is_undisturbed(&events) && openings(&meter) == 0);
+        });
+    }
+}
+
+#[test]
+fn a_hundred_first_screens_of_a_megabyte_cross_once_while_another_group_writes() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        let users = join_all((0..101).map(|_| scene.resident(&home))).await;
+        set_apart(&scene, &home, &Vec::from_iter(&users), Some(100_000_000));
+        let (writer, readers) = users.split_first().unwrap();
+        let (client, authority) = (writer.group.client(), scene.first.hint());
+        let club = client.found(&authority, "Club", Policy::Full).await.unwrap();
+        let stream = club.id().stream();
+        let mut session = club.resume(&View::default()).await.unwrap();
+        catch_up(&mut session).await;
+        let bare = View { tail: None, first_screen: 0, ..View::default() };
+        join_all(readers.iter().map(|it| it.group.join(&scene.link, &bare))).await;
+        scene.repeat(scene.stream, &"x".repeat(20_000), 50).await;
+        // The estimate of the round trip settles.
+        read_for(&mut session, seconds(120)).await;
+
+        let (meter, began) = (scene.first.meter(), Instant::now());
+        let opens = async {
+            let view = View { tail: None, ..View::default() };
+            let opens = readers.iter().map(|user| user.group.resume(&view));
+            assert!(join_all(opens).await.iter().all(|session| session.is_ok()));
+            began.elapsed()
+        };
+        let writes = async {
+            let mut longest = Duration::ZERO;
+            while began.elapsed() < seconds(8) {
+                let sent = Instant::now();
+                let position = club.send_text(stream, "meanwhile").await.unwrap().position();
+                longest = longest.max(sent.elapsed());
+                assert!(is_undisturbed(&reach(&mut session, stream, position).await));
+            }
+            longest
+        };
+        let (took, longest) = tokio::join!(opens, writes);
+        let [_, bytes] = scene.world.uplink_bytes(home.node(0).address());
+        println!(
+            "{took:?}, longest write {longest:?}, {bytes} bytes, {} openings",
+            openings(&meter)
+        );
+        assert!((99_000_000..105_000_000).contains(&bytes), "{bytes}");
+        assert!(took < seconds(8) * 3 / 2 && longest < seconds(1), "{took:?}, {longest:?}");
+        assert_eq!((meter.calls(Called::is_open).len(), openings(&meter)), (100, 0));
+    });
+}
+
+#[test]
+fn the_first_request_to_an_authority_300_ms_away_calls_one_replica() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        let user = scene.resident(&home).await;
+        user.group.join(&scene.link, &View { tail: None, ..View::default() }).await.unwrap();
+        sleep(seconds(1)).await;
+        home.crash_all();
+        home.start_all().await;
+        let far = Uplink { delay: ms(150), ..Uplink::default() };
+        scene.world.set_uplink(&scene.first.config.replicas, far);
+        scene.world.set_handshake_price(8);
+        let meter = scene.first.meter();
+        user.group.send_text(scene.stream, "far").await.unwrap();
+        sleep(seconds(2)).await;
+        let sends = meter.calls(|it| matches!(it.request(), Some(Request::Submit(_)))).len();
+        assert_eq!((sends, openings(&meter)), (1, 1));
+    });
+}
+
+#[test]
+fn writes_go_on_within_half_a_second_of_the_death_of_any_replica_of_the_authority() {
+    // A home's key picks its trunk's replica, which is the leader for some of these.
+    let homes = [("home", 0), ("hearth", 20), ("den", 40), ("lodge", 60)];
+    for (victim, (name, phase_ms)) in (0..3).flat_map(|it| homes.map(|home| (it, home))) {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let home = scene.home(name).await;
+            let user = scene.resident(&home).await;
+            set_apart(&scene, &home, &[&user], None);
+            let _session = scene.join(&user).await;
+            for _ in 0..10 {
+                user.group.send_text(scene.stream, "before").await.unwrap();
+            }
+            sleep(ms(phase_ms)).await;
+            let (began, is_leader) = (Instant::now(), scene.first.leader() == victim);
+            scene.first.crash(victim);
+            user.group.send_text(scene.stream, "after").await.unwrap();
+            println!("{victim}, {is_leader}: {:?}", began.elapsed());
+            assert!(began.elapsed() < ms(500), "{victim}, {is_leader}: {:?}", began.elapsed());
+        });
+    }
+}

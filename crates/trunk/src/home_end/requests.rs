@@ -1,0 +1,165 @@
+//! Which replica each request goes to, and when it goes again.
+
+use std::time::Instant;
+
+use super::peer::{Health, Purpose};
+use super::{Action, HomeEnd, Links, RequestId};
+use crate::Class;
+
+/// How often one request is sent: to each of an authority's replicas, if all refuse it.
+const SENDS_MAX: u32 = 3;
+/// A request leaves the trunk's replica for one that has so many fewer under way. So a quiet home
+/// keeps to one connection.
+const WRITE_MARGIN: usize = 4;
+/// A join is slower to leave, because any other replica must answer it in full.
+const JOIN_MARGIN: usize = 16;
+
+fn margin(class: Class) -> usize {
+    match class {
+        Class::Live(_) => WRITE_MARGIN,
+        Class::Join(_) => JOIN_MARGIN,
+        Class::History(_) | Class::Control => usize::MAX,
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Request {
+    class: Class,
+    sends: u32,
+    /// Where it is under way.
+    peer: Option<usize>,
+    /// Replicas that have refused it since the trunk last moved.
+    refused_by: Vec<usize>,
+}
+
+impl HomeEnd {
+    pub(super) fn add_request(&mut self, id: RequestId, class: Class) {
+        self.requests.insert(id, Request { class, sends: 0, peer: None, refused_by: Vec::new() });
+        self.queued.insert(id);
+    }
+
+    /// Returns where it was under way.
+    pub(super) fn remove_request(&mut self, id: RequestId) -> Option<usize> {
+        self.queued.remove(&id);
+        self.held.remove(&id);
+        let peer = self.requests.remove(&id)?.peer?;
+        self.peers[peer].requests.remove(&id);
+        Some(peer)
+    }
+
+    pub(super) fn request_failed(
+        &mut self,
+        (id, send): (RequestId, u32),
+        is_refused: bool,
+        now: Instant,
+    ) {
+        let Some(request) = self.requests.get_mut(&id).filter(|it| it.sends == send) else {
+            return;
+        };
+        let Some(index) = request.peer.take() else { return };
+        request.refused_by.extend(is_refused.then_some(index));
+        let (trunk, peer) = (self.trunk.as_ref().map(|it| it.peer), &mut self.peers[index]);
+        peer.requests.remove(&id);
+        if trunk.is_some_and(|trunk| trunk != index) {
+            peer.health =
+                if peer.health == Health::Failed { Health::Failed } else { Health::Unknown };
+            self.queued.insert(id);
+        } else {
+            // Either the trunk has failed, which one ping finds out for all requests, or this one
+            // needs another replica.
+            peer.ping_at = trunk.map(|_| now);
+            self.held.insert(id);
+        }
+    }
+
+    /// Lets the requests go that waited to learn whether the trunk works.
+    pub(super) fn release_held(&mut self, is_new_trunk: bool) {
+        self.queued.append(&mut self.held);
+        for id in self.queued.iter().filter(|_| is_new_trunk) {
+            self.requests.entry(*id).and_modify(|request| request.refused_by.clear());
+        }
+    }
+
+    /// Takes back what is under way at `peer`.
+    pub(super) fn recall(&mut self, peer: usize) {
+        for id in std::mem::take(&mut self.peers[peer].requests) {
+            self.requests.entry(id).and_modify(|request| request.peer = None);
+            self.queued.insert(id);
+        }
+    }
+
+    /// Sends what waits, if there is a way. A request leaves a replica only if that is lost and
+    /// another works, so nothing that is still arriving is sent again.
+    pub(super) fn dispatch(&mut self, now: Instant, links: &impl Links) {
+        let Some(target) = self.target() else {
+            if let Some(refusal) = self.refusal.clone().filter(|_| self.outage.is_some()) {
+                for id in Vec::from_iter(self.queued.union(&self.held).copied()) {
+                    self.remove_request(id);
+                    self.actions.push_back(Action::Fail(id, Some(refusal.clone())));
+                }
+            }
+            return;
+        };
+        for peer in 0..self.peers.len() {
+            if self.peers[peer].is_lost() {
+                self.recall(peer);
+            }
+        }
+        while let Some(id) = self.queued.pop_first() {
+            let request = &self.requests[&id];
+            let Some(peer) = self.choose(request, target).filter(|_| request.sends < SENDS_MAX)
+            else {
+                self.remove_request(id);
+                self.actions.push_back(Action::Fail(id, None));
+                continue;
+            };
+            let Some(request) = self.requests.get_mut(&id) else { continue };
+            (request.sends, request.peer) = (request.sends + 1, Some(peer));
+            let is_trunk = self.trunk.as_ref().is_some_and(|trunk| trunk.peer == peer);
+            self.actions.push_back(Action::Send { id, send: request.sends, peer, is_trunk });
+            self.peers[peer].requests.insert(id);
+            let is_busy = self.peers[peer].requests.len() > margin(request.class);
+            self.expect_answer(peer, now);
+            if is_busy && self.can_spread(target) {
+                self.ping_spares(now, links);
+            }
+        }
+    }
+
+    /// The replica that has the trunk, unless that is in doubt. The very first requests ride with
+    /// the first opening. Later ones wait for the authority to check the heads that it is shown.
+    fn target(&self) -> Option<usize> {
+        let is_first = !self.has_opened && self.tries == 1 && self.peers[0].is_opening();
+        let trunk = self.trunk.as_ref().filter(|_| !self.is_searching());
+        trunk.map(|trunk| trunk.peer).or(is_first.then_some(0))
+    }
+
+    /// A sibling is only a pipe. The replica at its other end chooses, and tries again.
+    fn can_spread(&self, target: usize) -> bool {
+        self.trunk.is_some() && target >= self.siblings
+    }
+
+    fn choose(&self, Request { class, refused_by, .. }: &Request, target: usize) -> Option<usize> {
+        let is_open = |peer: &usize| !refused_by.contains(peer) && !self.peers[*peer].is_lost();
+        if !self.can_spread(target) {
+            return Some(target).filter(is_open);
+        }
+        let margin = margin(*class);
+        let cost = |index: &usize| {
+            let (peer, is_spare) = (&self.peers[*index], *index != target);
+            let load = peer.requests.len().saturating_add(if is_spare { margin } else { 0 });
+            (is_spare && peer.health != Health::Working, load, is_spare)
+        };
+        (self.siblings..self.peers.len()).filter(is_open).min_by_key(cost)
+    }
+
+    /// No request waits for a handshake, or finds out that a spare replica is gone: a ping does.
+    fn ping_spares(&mut self, now: Instant, links: &impl Links) {
+        for index in self.siblings..self.peers.len() {
+            let peer = &self.peers[index];
+            if peer.health == Health::Unknown && peer.probe.is_none() {
+                self.probe(index, Purpose::Ping, now, links);
+            }
+        }
+    }
+}

@@ -1,0 +1,278 @@
+use std::cell::Cell;
+
+use super::*;
+use crate::Class;
+
+const PATH: Duration = Duration::from_millis(80);
+const WRITE: Class = Class::Live(PublicKey([1; 32]));
+const JOIN: Class = Class::Join(PublicKey([1; 32]));
+
+/// Links of 80 ms. Bytes move on the first for as long as `is_moving`.
+#[derive(Default)]
+struct Paths {
+    is_moving: bool,
+    progress: Cell<u64>,
+}
+
+impl Links for Paths {
+    fn progress(&self, peer: usize) -> u64 {
+        self.progress.set(self.progress.get() + u64::from(self.is_moving && peer == 0));
+        if peer == 0 { self.progress.get() } else { 0 }
+    }
+
+    fn round_trip(&self, _: usize) -> Option<Duration> {
+        Some(PATH)
+    }
+}
+
+struct Rig {
+    end: HomeEnd,
+    now: Instant,
+    paths: Paths,
+    requests: u64,
+}
+
+impl Rig {
+    fn new(siblings: usize) -> Self {
+        let now = Instant::now();
+        let end = HomeEnd::new(PublicKey([7; 32]), (siblings, 3), [0; 16], now);
+        let mut rig = Self { end, now, paths: Paths::default(), requests: 0 };
+        assert_eq!(rig.poll(), ["open 0"]);
+        rig
+    }
+
+    /// A trunk at the first peer, with a timeout of 180 ms.
+    fn established(siblings: usize) -> Self {
+        let mut rig = Self::new(siblings);
+        rig.end.peers.iter_mut().for_each(|peer| (0..100).for_each(|_| peer.rtt.sample(PATH)));
+        assert!(rig.tell(Event::Confirmed(0)).is_empty());
+        rig
+    }
+
+    fn poll(&mut self) -> Vec<String> {
+        let actions = std::iter::from_fn(|| self.end.poll(self.now, &self.paths));
+        let words = actions.filter_map(|action| match action {
+            Action::Send { id, peer, .. } => Some(format!("send {id} to {peer}")),
+            Action::Fail(id, _) => Some(format!("fail {id}")),
+            Action::Ping(peer) => Some(format!("ping {peer}")),
+            Action::Open { peer, .. } => Some(format!("open {peer}")),
+            Action::Abandon(peer) => Some(format!("abandon {peer}")),
+            Action::Change(Up::Change { changes, .. }) => Some(format!("change {}", changes.len())),
+            _ => None,
+        });
+        words.collect()
+    }
+
+    fn tell(&mut self, event: Event) -> Vec<String> {
+        self.end.handle(event, self.now, &self.paths);
+        self.poll()
+    }
+
+    fn request(&mut self, class: Class) -> Vec<String> {
+        self.requests += 1;
+        self.tell(Event::Request(self.requests - 1, class))
+    }
+
+    fn refuse(&mut self, id: RequestId, send: u32) -> Vec<String> {
+        self.tell(Event::RequestFailed { id, send, is_refused: true })
+    }
+
+    fn pong(&mut self, peer: usize) -> Vec<String> {
+        self.now += PATH;
+        self.tell(Event::Confirmed(peer))
+    }
+
+    /// Lets time pass with no answer of any kind. Returns each action after its time.
+    fn wait(&mut self, ms: u64) -> Vec<String> {
+        let (began, end) = (self.now, self.now + Duration::from_millis(ms));
+        let mut actions = Vec::new();
+        while self.end.due() <= end {
+            self.now = self.now.max(self.end.due());
+            let at = (self.now - began).as_millis();
+            actions.extend(self.poll().iter().map(|action| format!("{at} {action}")));
+        }
+        self.now = end;
+        actions
+    }
+
+    fn loads(&self) -> Vec<usize> {
+        self.end.peers.iter().map(|peer| peer.requests.len()).collect()
+    }
+
+    fn nonce(&self) -> Nonce {
+        let Some(Status::Check(check)) = self.end.outage() else { panic!("no check") };
+        check.nonce
+    }
+}
+
+#[test]
+fn an_outage_under_any_load_costs_one_call_at_a_time_at_each_replica() {
+    let mut rig = Rig::established(0);
+    (0..10_000).for_each(|_| drop(rig.request(Class::Control)));
+    assert_eq!(rig.wait(9000), ["180 ping 0", "360 open 1", "540 open 2"]);
+    assert!(rig.end.outage().is_some());
+    let calls = rig.wait(3_600_000).iter().filter(|it| !it.contains("abandon")).count();
+    assert!(calls <= 3 * 360, "{calls}");
+}
+
+#[test]
+fn a_link_whose_bytes_move_is_never_given_up_and_nothing_is_sent_again() {
+    let mut rig = Rig::established(0);
+    rig.request(JOIN);
+    rig.paths.is_moving = true;
+    assert_eq!(rig.wait(600_000), ["180 ping 0"]);
+    assert_eq!((rig.end.outage(), rig.request(WRITE)), (None, vec!["send 1 to 0".into()]));
+    rig.paths.is_moving = false;
+    assert!(rig.wait(180)[0].ends_with("open 1"));
+}
+
+#[test]
+fn a_link_that_stalls_and_moves_again_keeps_its_trunk_and_its_requests() {
+    let mut rig = Rig::established(0);
+    rig.request(JOIN);
+    assert_eq!(rig.wait(400), ["180 ping 0", "360 open 1"]);
+    rig.paths.is_moving = true;
+    assert!(rig.tell(Event::Confirmed(1)).is_empty());
+    assert_eq!(rig.end.trunk().unwrap().1, 0);
+}
+
+#[test]
+fn a_frozen_replica_loses_a_busy_trunk_and_gets_it_back_without_any_request_being_sent_again() {
+    let mut rig = Rig::established(0);
+    rig.tell(Event::Commits);
+    assert_eq!(rig.wait(900), ["680 ping 0", "860 open 1"]);
+    assert!(rig.request(WRITE).is_empty());
+    assert_eq!(rig.tell(Event::Confirmed(1)), ["send 0 to 1"]);
+    rig.tell(Event::Confirmed(0));
+    rig.end.peers[1].ping_at = None;
+    assert_eq!(rig.wait(5000), ["5000 open 0"]);
+    assert!(rig.tell(Event::Confirmed(0)).is_empty());
+    assert_eq!((rig.end.trunk().unwrap().1, rig.loads()), (0, vec![0, 1, 0]));
+}
+
+#[test]
+fn only_a_probe_ends_an_outage_and_its_end_moves_the_trunk_once() {
+    let mut rig = Rig::established(0);
+    rig.request(WRITE);
+    rig.wait(5000);
+    rig.request(WRITE);
+    rig.paths.is_moving = true;
+    assert!(rig.tell(Event::Commits).is_empty() && rig.tell(Event::Answered(0)).is_empty());
+    assert_eq!(rig.tell(Event::Confirmed(2)), ["send 1 to 2"]);
+    assert!(rig.tell(Event::Confirmed(1)).is_empty());
+    assert_eq!((rig.end.trunk().unwrap().1, rig.end.outage()), (2, None));
+}
+
+#[test]
+fn pings_thin_out_as_a_trunk_stays_idle() {
+    let mut rig = Rig::established(0);
+    assert!(rig.wait(5000).is_empty());
+    rig.tell(Event::Commits);
+    for silence in [680, 1180, 2180, 4180, 5180, 5180] {
+        assert_eq!(rig.wait(silence), [format!("{silence} ping 0")]);
+        rig.pong(0);
+    }
+}
+
+#[test]
+fn refused_connections_are_tried_again_ever_more_slowly() {
+    let mut rig = Rig::established(0);
+    let (mut actions, mut opens) = (rig.tell(Event::Closed), 0);
+    for _ in 0..60_000 {
+        actions.extend(rig.wait(1));
+        while let Some(action) = actions.pop() {
+            let peer = action[action.len() - 1..].parse().unwrap();
+            actions.extend(rig.tell(Event::ProbeFailed { peer, refusal: None }));
+            opens += 1;
+        }
+    }
+    assert!((40..120).contains(&opens), "{opens} tries in a minute");
+}
+
+#[test]
+fn a_quiet_home_keeps_to_one_replica_and_a_busy_one_spreads_its_writes_before_its_joins() {
+    for (class, quiet, loads) in [(WRITE, 4, [23, 19, 18]), (JOIN, 16, [31, 15, 14])] {
+        let mut rig = Rig::established(0);
+        (0..quiet).for_each(|id| assert_eq!(rig.request(class), [format!("send {id} to 0")]));
+        assert_eq!(rig.request(class)[1..], ["ping 1", "ping 2"]);
+        assert_eq!(rig.request(class), [format!("send {} to 0", quiet + 1)]);
+        (1..3).for_each(|peer| drop(rig.tell(Event::Confirmed(peer))));
+        (quiet + 2..60).for_each(|_| drop(rig.request(class)));
+        assert_eq!(rig.loads(), loads);
+    }
+}
+
+#[test]
+fn a_spare_replica_that_freezes_gives_its_requests_back_and_gets_no_more() {
+    let mut rig = Rig::established(0);
+    (0..5).for_each(|_| drop(rig.request(WRITE)));
+    rig.tell(Event::Confirmed(1));
+    assert_eq!(rig.request(WRITE), ["send 5 to 1"]);
+    rig.paths.is_moving = true;
+    assert_eq!(rig.wait(1000), ["180 ping 0", "180 ping 1", "360 send 5 to 0"]);
+    assert_eq!(rig.request(WRITE), ["send 6 to 0"]);
+}
+
+#[test]
+fn a_request_that_a_working_replica_refuses_goes_to_each_other_once() {
+    let mut rig = Rig::established(0);
+    rig.request(WRITE);
+    assert_eq!(rig.refuse(0, 1), ["ping 0"]);
+    assert_eq!(rig.pong(0), ["send 0 to 1"]);
+    assert!(rig.refuse(0, 1).is_empty(), "a late report of the first send");
+    assert_eq!(rig.refuse(0, 2), ["send 0 to 2"]);
+    assert_eq!(rig.refuse(0, 3), ["fail 0"]);
+}
+
+#[test]
+fn the_hop_to_a_sibling_neither_spreads_nor_tries_again() {
+    let mut rig = Rig::established(1);
+    (0..50).for_each(|id| assert_eq!(rig.request(WRITE), [format!("send {id} to 0")]));
+    assert_eq!(rig.refuse(0, 1), ["ping 0"]);
+    assert_eq!(rig.pong(0), ["fail 0"]);
+}
+
+#[test]
+fn requests_ride_with_the_first_opening_and_with_no_later_one() {
+    let mut rig = Rig::new(0);
+    assert_eq!(rig.request(JOIN), ["send 0 to 0"]);
+    rig.tell(Event::Confirmed(0));
+    assert_eq!(rig.tell(Event::Moved { siblings: 0, replicas: 3 }), ["open 0"]);
+    assert_eq!(rig.tell(Event::Confirmed(0)), ["send 0 to 0"]);
+}
+
+#[test]
+fn a_home_is_cut_off_only_if_every_replica_fails_again_after_a_user_has_reached_one() {
+    for is_back in [false, true] {
+        let mut rig = Rig::established(0);
+        rig.request(WRITE);
+        rig.wait(3000);
+        assert!(rig.tell(Event::Reached([0; 16])).is_empty());
+        let nonce = rig.nonce();
+        assert_eq!(rig.tell(Event::Reached(nonce)), ["abandon 1", "abandon 2", "open 1"]);
+        assert_eq!(rig.wait(359), ["180 open 2"]);
+        assert_eq!(rig.end.outage(), Some(Status::UpstreamDown));
+        if is_back {
+            rig.tell(Event::Confirmed(2));
+            rig.wait(3000);
+            assert_ne!(rig.nonce(), nonce, "the next outage has its own");
+        } else {
+            rig.wait(1);
+            assert_eq!(rig.end.outage(), Some(Status::CutOff));
+        }
+    }
+}
+
+#[test]
+fn changes_go_one_call_at_a_time_and_lapse_with_their_trunk() {
+    let mut rig = Rig::established(0);
+    let change = || Event::Change(GroupId::ZERO, 0, Change::Close);
+    assert_eq!(rig.tell(change()), ["change 1"]);
+    (0..3).for_each(|_| assert!(rig.tell(change()).is_empty()));
+    assert!(rig.tell(Event::Changed).is_empty());
+    assert_eq!(rig.wait(25), ["25 change 3"]);
+    rig.tell(change());
+    rig.tell(Event::Closed);
+    rig.wait(20);
+    assert!(rig.tell(Event::Confirmed(1)).is_empty() && rig.wait(1000).is_empty());
+}
