@@ -18,9 +18,12 @@ function askedIn(request: Relayed): string {
 }
 
 function inFirstTenure(request: Request): Request {
-  if (request.kind === "Lookup") return { kind: "Chain", group: request.value.value.group, known: 0 };
+  if (request.kind === "Lookup") return { kind: "Chain", group: request.value.value.group, known: 0, last: null };
   if (request.kind !== "ViaHome") return request;
-  return { ...request, lookup: { ...request.lookup, value: { ...request.lookup.value, known: 0, tenure: 0 } } };
+  return {
+    ...request,
+    lookup: { ...request.lookup, value: { ...request.lookup.value, known: 0, tenure: 0, last: null } },
+  };
 }
 
 export class Liar {

@@ -199,7 +199,7 @@ async function replays({ root, keep, den, dice, note }: Stage): Promise<void> {
       const operation = request.kind === "Ask" ? request.ask.value.operation : null;
       const entries =
         request.kind === "Submit" ? request.value.entries : operation?.kind === "Open" ? operation.joins : [];
-      const value = { group: founder.id, tenure, nonce: "00".repeat(16), entries };
+      const value = { group: founder.id, tenure, record: null, nonce: "00".repeat(16), entries };
       if (entries.length > 0) answers.push(await spy.send(versioned(Request, { kind: "Submit", value })));
     }
     const outcome = answers.includes("") ? "unanswered" : `${(await size()) - before} more commits`;
@@ -256,6 +256,7 @@ async function orders({ root, den, dice, note }: Stage): Promise<void> {
     const operation = { kind: "HandOff", order, target: parseHint(target.hint), attempt } as const;
     const [nonce, expires] = [randomBytes(16).toString("hex"), Math.floor(Date.now() / 1000) + 120];
     const ask = key.signed(hash.ask, {
+      record: null,
       group,
       tenure: 0,
       user: key.public,

@@ -6,6 +6,7 @@ export {
   Full,
   Incompatible,
   NotMember,
+  OtherBranch,
   OutcomeUnknown,
   Refused,
   Stopped,

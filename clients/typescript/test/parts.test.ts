@@ -112,6 +112,10 @@ test("a page that comes slowly is asked for once", async () => {
   });
   const options = { lane: "history", signal: new AbortController().signal } as const;
   const link = links.to(key, [{ server: key }]);
-  const value = await link.call({ kind: "Chain", group: key, known: 0 }, options, ({ first }) => first.kind);
+  const value = await link.call(
+    { kind: "Chain", group: key, known: 0, last: null },
+    options,
+    ({ first }) => first.kind,
+  );
   assert.deepEqual([value, calls], ["Done", 1]);
 });

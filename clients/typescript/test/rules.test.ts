@@ -160,7 +160,7 @@ test("chains and cards", () => {
     assert.equal(owner, chain.owner);
     assert.deepEqual(
       tenures,
-      chain.tenures.map(({ number, server, key }: Json) => ({ number, server, key })),
+      chain.tenures.map(({ number, server, key, record }: Json) => ({ number, server, key, record })),
     );
   }
   for (const { card, valid, name } of cards) assert.equal(verifyCard(read(signed(Card), card)) !== null, valid, name);

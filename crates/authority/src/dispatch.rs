@@ -21,20 +21,25 @@ impl Authority {
 
     /// Commits entries that came on no trunk.
     pub async fn submit(self: Arc<Self>, id: TenureId, submit: Submit) -> Answer {
-        self.tenure(id).reached_by(submit.entries.len()).submit(submit, None).await
+        let local = self.tenure(id).begun_by(submit.record);
+        local.reached_by(submit.entries.len()).submit(submit, None).await
     }
 
     /// Answers a user who has called without a home.
     pub async fn ask_direct(self: Arc<Self>, ask: Signed<Ask>) -> Answer {
         let id = TenureId { group: ask.value.group, number: ask.value.tenure };
-        self.tenure(id).redirect()?;
+        let local = self.tenure(id).begun_by(ask.value.record);
+        local.redirect()?;
         if ask.value.via.is_some() {
             return Err(bad_request("an ask that names a home is taken only from it"));
         }
-        self.ask(id, ask).await
+        if ask.value.record.is_none() {
+            return Err(bad_request("a direct ask must name the record that began its tenure"));
+        }
+        local.reached_by(1).answer(ask, None, Vec::new()).await
     }
 
-    /// Answers an ask that came on no trunk. If it names a home, that must be this server.
+    /// Answers an ask that names this server as its home.
     pub async fn ask(self: Arc<Self>, id: TenureId, ask: Signed<Ask>) -> Answer {
         self.tenure(id).reached_by(1).answer(ask, None, Vec::new()).await
     }

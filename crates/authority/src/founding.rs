@@ -8,8 +8,8 @@ use guildhall_machine::history::{ReadError, Reader};
 use guildhall_machine::{Command, Halt, Known, Outcome, TenureId};
 use guildhall_protocol::verify::check_statement;
 use guildhall_protocol::{
-    Chain, ChainPart, Charter, Frame, Genesis, GroupId, Problem, SecretKey, Signed, Statement,
-    Tagged,
+    Chain, ChainPart, Charter, Endorsement, Frame, Genesis, GroupId, Problem, SecretKey, Signed,
+    Statement, Tagged,
 };
 use guildhall_replica::{Answer, BATCH_CLAIMS, COMMAND_BYTES, Floor, Load, Shard, bad_request};
 use guildhall_trunk::SEEN_MAX;
@@ -82,6 +82,22 @@ impl Authority {
             statement.as_ref().and_then(|signed| check_statement(&ours.chain, signed).ok())
         {
             self.stop_if_lacking(statement, false).await?;
+        }
+        Ok(Frame::Done)
+    }
+
+    /// Takes the owner's word on the chain, which a source can neither keep back nor outdo with a
+    /// rival branch.
+    pub async fn endorse(self: &Arc<Self>, signed: Signed<Endorsement>) -> Answer<Frame> {
+        let Endorsement { server, group, ref chain } = signed.value;
+        if server != self.replica.config.key.public() {
+            return Err(bad_request("the endorsement names another server"));
+        }
+        self.witness(group, chain.clone(), None).await?;
+        let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
+        let owner = self.replica.known(group).ok_or(Problem::UnknownGroup)?.chain.owner();
+        if self.replica.signatures.holds(group, signed.claim(owner)).await {
+            self.replica.hear(owner, group, chain).await?;
         }
         Ok(Frame::Done)
     }

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use guildhall_flow::WAIT_LIMIT;
 use guildhall_machine::{Command, Outcome, Phase, TenureId, TenureState, Write, Written};
 use guildhall_protocol::{
-    Ask, Content, Frame, HandoffOutcome, Hash, Head, Problem, Refusal, Signed, Statement, Verdict,
+    Ask, Chain, Content, Frame, HandoffOutcome, Hash, Head, Problem, Refusal, Signed, Statement,
+    Verdict,
 };
-use guildhall_replica::{Answer, Replica, Reply, Shard};
+use guildhall_replica::{Answer, Replica, Reply, Shard, bad_request};
 
 use crate::{Authority, Cut};
 
@@ -17,11 +18,13 @@ use crate::{Authority, Cut};
 pub struct LocalTenure {
     pub authority: Arc<Authority>,
     pub id: TenureId,
+    /// The record that began the tenure which the caller means, if they have said.
+    record: Option<Hash>,
 }
 
 impl Authority {
     pub(crate) fn tenure(self: &Arc<Self>, id: TenureId) -> LocalTenure {
-        LocalTenure { authority: self.clone(), id }
+        LocalTenure { authority: self.clone(), id, record: None }
     }
 }
 
@@ -30,6 +33,20 @@ impl LocalTenure {
     pub fn reached_by(self, requests: usize) -> Self {
         metrics::counter!("guildhall_authority_requests_total").increment(requests as u64);
         self
+    }
+
+    /// A caller who means a rival tenure of the same number is then sent the chain, and no answer.
+    pub fn begun_by(self, record: Option<Hash>) -> Self {
+        #[cfg(feature = "planted")]
+        if guildhall_machine::planted::has(guildhall_machine::planted::Fault::TenureByNumber) {
+            return self;
+        }
+        Self { record, ..self }
+    }
+
+    fn is_meant_by_caller(&self, chain: &Chain) -> bool {
+        self.record
+            .is_none_or(|record| chain.tenure(self.id.number).is_some_and(|it| it.record == record))
     }
 
     pub fn replica(&self) -> &Arc<Replica> {
@@ -42,7 +59,11 @@ impl LocalTenure {
         if self.glance().is_some_and(|cut| cut.group.tenure.serves_released()) {
             return Ok(());
         }
-        self.replica().chain_after(self.id).map_or(Ok(()), |part| Err(Frame::Chain(part).into()))
+        let known = self.replica().known(self.id.group).filter(|known| known.tenure() > self.id);
+        let Some(known) = known else { return Ok(()) };
+        let had = known.chain.tenures()[self.id.number as usize].records;
+        let had = known.chain.shared_with(had, self.record);
+        Err(Frame::Chain(self.replica().chain_part(&known, had)).into())
     }
 
     pub fn shard(&self) -> &Shard {
@@ -70,6 +91,10 @@ impl LocalTenure {
                     return Err(Problem::Stopped.into());
                 }
                 Some(cut) if !fit(&cut.group.tenure) => {}
+                Some(cut) if !self.is_meant_by_caller(&cut.group.tenure.chain) => {
+                    let chain = cut.group.tenure.chain.part(0, Some(self.replica().card()));
+                    return Err(Frame::Chain(chain).into());
+                }
                 cut => return Ok(cut),
             }
             // Subscribing is followed by one more look, so that no change slips between them.
@@ -143,7 +168,8 @@ impl LocalTenure {
         }
     }
 
-    /// Ends the request with a signed refusal unless it is unexpired and `authentic`.
+    /// Ends the request unless it is `authentic` and unexpired. A statement names an ask by a digest
+    /// that leaves its signature out, and a relay can spoil that, so a bad one gets nothing signed.
     pub async fn check_ask(
         &self,
         cut: &Cut,
@@ -151,10 +177,10 @@ impl LocalTenure {
         digest: Hash,
         authentic: bool,
     ) -> Answer<()> {
-        let check = |cut: &Cut| match authentic {
-            true => ask.value.check_expiry(cut.time),
-            false => Err(Refusal::BadSignature),
-        };
+        if !authentic {
+            return Err(bad_request("the request is not signed by its user"));
+        }
+        let check = |cut: &Cut| ask.value.check_expiry(cut.time);
         if check(cut).is_ok() {
             return Ok(());
         }

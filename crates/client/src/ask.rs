@@ -69,7 +69,8 @@ fn sign(
     let client = group.client();
     let (user, secret) = (client.user(), client.random().bytes());
     let nonce = Ask::nonce_of(&secret);
-    let ask = Ask { group: group.id(), tenure, user, via, nonce, expires, operation };
+    let record = group.knowledge().directory.record_of(tenure).filter(|_| via.is_none());
+    let ask = Ask { group: group.id(), tenure, record, user, via, nonce, expires, operation };
     let signed = client.key().sign(ask.clone());
     let request = match via {
         Some(home) => group.via_home(home, Relayed::Ask { ask: signed, secret }),

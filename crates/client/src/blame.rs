@@ -89,11 +89,9 @@ impl Group {
     /// Drops the guilty tenure's heads of one stream, and has it delivered again. What any other
     /// tenure signed still binds.
     fn give_up(&self, Disowned { old, position, error, shown }: Disowned) -> Error {
-        let (stream, mut knowledge) = (old.head.stream, self.knowledge());
-        knowledge.heads.forget_tenure(stream, old.tenure());
+        let mut knowledge = self.knowledge();
+        knowledge.rewind(old.head.stream, old.tenure(), position);
         knowledge.heads.merge(shown, &Heads::default());
-        knowledge.cursors.0.entry(stream).and_modify(|it| *it = it.capped(position));
-        knowledge.rewinds.push((stream, position));
         error
     }
 

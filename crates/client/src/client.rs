@@ -135,7 +135,7 @@ impl Client {
             _ => return Err(lied(Lie::OtherRequest)),
         };
         let group = self.group(chain.group(), std::slice::from_ref(server));
-        group.learn(&part, &link).map_err(lied)?;
+        group.learn(&part, &link).map_err(|fault| Incident { server: server.server, fault })?;
         group.write(group.id().stream(), content).await?;
         Ok(group)
     }
@@ -147,7 +147,9 @@ impl Client {
 
     /// The group that `link` invites to. Nothing is sent yet.
     pub fn invited(&self, link: &InviteLink) -> Group {
-        self.restore(GroupState::new(link.group, link.tenure, &link.hints))
+        let group = self.restore(GroupState::new(link.group, link.tenure, &link.hints));
+        group.want(link);
+        group
     }
 
     /// A group as [`Group::state`] left it. Nothing is sent yet.

@@ -43,7 +43,9 @@ impl Client {
         let group = self.invited(link);
         let asked = home.clone().chain(others).map(|hint| self.examine(link, hint, &group));
         let sources = join_all(asked).await;
-        let authority = match group.chain().filter(|chain| chain.current().number >= link.tenure) {
+        let authority = match group.chain().filter(|chain| {
+            chain.current().number >= link.tenure && link.last.is_none_or(|last| chain.has(last))
+        }) {
             Some(_) => group.probe().await,
             None => Err(Error::summing_up(sources.iter().filter_map(incident).collect())),
         };

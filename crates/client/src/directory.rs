@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use guildhall_protocol::verify::Lie;
-use guildhall_protocol::{Card, Chain, ChainPart, GroupId, Hint, Signed};
+use guildhall_protocol::{Card, Chain, ChainPart, GroupId, Hash, Hint, Request, Signed};
 
 use crate::{Client, Link};
 
@@ -15,6 +15,8 @@ pub(crate) struct Directory {
     pub chain: Option<Arc<Chain>>,
     /// A chain that ends before this tenure is older than the invite.
     pub least_tenure: u32,
+    /// A record that an invite names, for as long as the chain lacks it.
+    pub wanted: Option<Hash>,
     /// Always the last tenure's server's.
     pub card: Option<Signed<Card>>,
     /// The newest first.
@@ -34,12 +36,21 @@ impl Directory {
         let card = card.filter(|card| Some(card.value.hint.server) == server);
         hints.retain(Hint::within_limits);
         hints.truncate(HINTS_KEPT_MAX);
-        Self { chain: chain.map(Arc::new), least_tenure, card, hints, authority: None }
+        Self {
+            chain: chain.map(Arc::new),
+            least_tenure,
+            wanted: None,
+            card,
+            hints,
+            authority: None,
+        }
     }
 
     /// The chain, if requests may be made on it.
     pub fn usable(&self) -> Option<&Arc<Chain>> {
-        self.chain.as_ref().filter(|chain| chain.current().number >= self.least_tenure)
+        self.chain
+            .as_ref()
+            .filter(|chain| self.wanted.is_none() && chain.current().number >= self.least_tenure)
     }
 
     /// The tenure that requests name: the last one known, or else the invite's.
@@ -52,6 +63,32 @@ impl Directory {
         self.chain.as_ref().map_or(0, |chain| chain.records().len() as u32)
     }
 
+    /// `record`, unless the chain has it.
+    pub fn lacking(&self, record: Option<Hash>) -> Option<Hash> {
+        record.filter(|record| self.chain.as_ref().is_none_or(|chain| !chain.has(*record)))
+    }
+
+    /// The hash of the last record known.
+    pub fn last(&self) -> Option<Hash> {
+        self.chain.as_ref().map(|chain| chain.last())
+    }
+
+    /// What a request that goes straight to the server of `tenure` is bound to.
+    pub fn record_of(&self, tenure: u32) -> Option<Hash> {
+        Some(self.chain.as_ref()?.tenure(tenure)?.record)
+    }
+
+    /// Asks any server for what the chain lacks.
+    pub fn request(&self, group: GroupId) -> Request {
+        Request::Chain { group, known: self.records(), last: self.last() }
+    }
+
+    /// How many records a home need not send, and one that its chain must have. While one is
+    /// wanted, those that are known may be of another branch.
+    pub fn held_for_home(&self) -> (u32, Option<Hash>) {
+        self.wanted.map_or((self.records(), self.last()), |wanted| (0, Some(wanted)))
+    }
+
     /// Returns whether it is new.
     pub fn add_hint(&mut self, hint: Hint) -> bool {
         let new = hint.within_limits() && !self.hints.contains(&hint);
@@ -60,6 +97,14 @@ impl Directory {
             self.hints.insert(0, hint);
         }
         new
+    }
+
+    /// Adds those of other servers, after all that are known.
+    pub fn add_spare_hints(&mut self, hints: &[Hint]) {
+        let is_new =
+            |new: &&Hint| new.within_limits() && self.sources().all(|it| it.server != new.server);
+        self.hints.extend(Vec::from_iter(hints.iter().filter(is_new).cloned()));
+        self.hints.truncate(HINTS_KEPT_MAX);
     }
 
     /// Every server that may know the chain, the authority first.
@@ -79,17 +124,28 @@ impl Directory {
             Some(chain) => chain.merged(part.skipped, &part.records)?,
             None => Some(Chain::verify(group, &part.records)?),
         };
-        let mut changed = longer.is_some();
-        self.chain = longer.map(Arc::new).or(self.chain.take());
-        let Some(server) = self.chain.as_ref().map(|chain| chain.current().server) else {
-            return Ok(false);
-        };
+        Ok(self.take(longer, part.card.as_ref(), source))
+    }
+
+    /// Takes `chain` in place of the one known, and `card` if it is newer. Returns whether anything
+    /// has changed.
+    pub fn take(
+        &mut self,
+        chain: Option<Chain>,
+        card: Option<&Signed<Card>>,
+        source: Option<&Arc<Link>>,
+    ) -> bool {
+        let mut changed = chain.is_some();
+        self.chain = chain.map(Arc::new).or(self.chain.take());
+        let Some(chain) = &self.chain else { return false };
+        self.wanted.take_if(|wanted| chain.has(*wanted));
+        let server = chain.current().server;
         // A former authority keeps the chain for good, so it stays a source.
         if let Some(former) = self.card.take_if(|card| card.value.hint.server != server) {
             self.add_hint(former.value.hint);
         }
         self.authority.take_if(|(link, _)| link.server() != server);
-        if let Some(card) = &part.card
+        if let Some(card) = card
             && card.value.hint.server == server
             && self.card.as_ref().is_none_or(|ours| ours.value.serial < card.value.serial)
             && card.is_valid()
@@ -105,7 +161,7 @@ impl Directory {
             self.authority = Some((source.clone(), true));
             changed = true;
         }
-        Ok(changed)
+        changed
     }
 
     /// The way to the last tenure's server, if any address of it is known.

@@ -28,7 +28,9 @@ pub enum Error {
     #[error("server {server:.12} lied: {lie}; tell the group's owner, or try another address")]
     Lied { server: PublicKey, lie: Lie },
     /// The authority signed two histories. Anyone can check the evidence offline.
-    #[error("the authority signed two histories; keep the evidence and show it to the owner")]
+    #[error(
+        "the authority signed two histories; keep the evidence, show it to the owner, and ask for a new link"
+    )]
     Forked(Box<Evidence>),
     /// A former authority and the present one disagree on a commit, and what the user holds does
     /// not show which of them lied.
@@ -168,6 +170,9 @@ pub enum Fault {
     /// Its answer failed verification.
     #[error("it lied: {0}")]
     Lied(#[from] Lie),
+    /// It showed a rival branch of the chain, or signed one. Only the signer has lied.
+    #[error("it has a part in a chain of which an authority signed two branches")]
+    Forked(Box<Evidence>),
 }
 
 impl From<Problem> for Fault {
@@ -212,6 +217,7 @@ impl From<Incident> for Error {
         let server = incident.server;
         match incident.fault {
             Fault::Lied(lie) => Self::Lied { server, lie },
+            Fault::Forked(evidence) => Self::Forked(evidence),
             Fault::Incompatible(version) => Self::Incompatible { server, version },
             Fault::Problem(Problem::NotRegistered) => Self::NotRegistered { home: server },
             Fault::Problem(Problem::Busy { .. }) => Self::Busy { server },

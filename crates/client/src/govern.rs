@@ -1,12 +1,14 @@
 //! What builds on the chain's last record: handoffs and changes of owner.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use guildhall_protocol::verify::{Lie, Receipt, Verifier};
 use guildhall_protocol::{
-    Ask, Chain, Content, Frame, Hint, Operation, Order, PublicKey, Refusal, Request, Signed,
-    StreamId, Tenure, Verdict,
+    Ask, Chain, Content, Endorsement, Frame, Hint, Operation, Order, PublicKey, Refusal, Request,
+    Signed, StreamId, Tenure, Verdict,
 };
 
 use crate::ask::Asker;
@@ -30,8 +32,7 @@ impl Question for Locate {
         _: u32,
         _: Option<PublicKey>,
     ) -> Result<(Bytes, ()), Error> {
-        let known = group.knowledge().directory.records();
-        Ok((Request::Chain { group: group.id(), known }.to_bytes(), ()))
+        Ok((group.knowledge().directory.request(group.id()).to_bytes(), ()))
     }
 
     fn check(
@@ -102,8 +103,12 @@ impl Group {
 
     /// As the owner, hands the group to `target`. Returns once the new tenure serves, which takes
     /// as long as copying the history does. Ordering the same handoff again waits for it again.
+    /// The homes that this client knows of are then told.
     pub async fn hand_off(&self, target: &Hint) -> Result<Tenure, Error> {
-        let order = self.client().key().sign(self.locate().await?.order(target.server));
+        // The order does not depend on the homes, and has refusals of its own.
+        let homes = self.homes().map(|homes| Ok(homes.unwrap_or_default()));
+        let (chain, homes) = futures::try_join!(self.locate(), homes)?;
+        let order = self.client().key().sign(chain.order(target.server));
         let number = order.value.tenure;
         let Err(error) = self
             .exchange(&mut HandOff { order, target, attempt: None, asker: Asker::default() })
@@ -112,7 +117,27 @@ impl Group {
         let tenure = begun.filter(|tenure| tenure.server == target.server).ok_or(error)?;
         self.add_hint(target.clone());
         self.probe().await?;
+        self.endorse(homes).await;
         Ok(tenure)
+    }
+
+    /// Tells `homes`, and every other server known, of the chain. The new authority tells homes
+    /// too, but only those whose cards the source has passed on.
+    async fn endorse(&self, homes: Vec<Hint>) {
+        let (client, mut told) = (self.client(), BTreeSet::new());
+        let (chain, mut hints) = {
+            let directory = &self.knowledge().directory;
+            let Some(chain) = &directory.chain else { return };
+            told.insert(chain.current().server);
+            (chain.part(0, directory.card.clone()), Vec::from_iter(directory.sources().cloned()))
+        };
+        hints.splice(..0, client.options().home.iter().cloned().chain(homes));
+        hints.retain(|hint| told.insert(hint.server));
+        let tell = async |hint: &Hint| {
+            let word = Endorsement { server: hint.server, group: self.id(), chain: chain.clone() };
+            self.tell(&client.link(hint), &Request::Endorse(client.key().sign(word))).await;
+        };
+        futures::future::join_all(hints.iter().map(tell)).await;
     }
 
     /// As a stream's owner, steps down to moderator and makes `user` the owner.

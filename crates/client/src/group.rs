@@ -6,10 +6,9 @@ use std::time::Duration;
 
 use guildhall_host::{Lane, Route};
 use guildhall_protocol::limits::HINTS_MAX;
-use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
-    Card, Chain, ChainPart, GroupId, Hint, Lookup, Problem, PublicKey, Relayed, Request, Signed,
-    Statement, StreamId, Time,
+    Card, Chain, GroupId, Hint, Lookup, Problem, PublicKey, Relayed, Request, Signed, Statement,
+    StreamId, Time,
 };
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
@@ -189,10 +188,17 @@ impl Group {
     /// Tells `home` how much of the chain the user has, and whom it may ask for more.
     pub(crate) fn lookup(&self, home: PublicKey) -> Signed<Lookup> {
         let Knowledge { directory, lookup: last, .. } = &mut *self.knowledge();
-        let (known, tenure) = (directory.records(), directory.tenure());
+        let ((known, record), tenure) = (directory.held_for_home(), directory.tenure());
         let hints = directory.sources().take(HINTS_MAX).cloned().collect();
-        let lookup =
-            Lookup { user: self.client().user(), home, group: self.id(), known, tenure, hints };
+        let lookup = Lookup {
+            user: self.client().user(),
+            home,
+            group: self.id(),
+            known,
+            tenure,
+            last: record,
+            hints,
+        };
         last.take_if(|last| last.value != lookup);
         last.get_or_insert_with(|| self.client().key().sign(lookup)).clone()
     }
@@ -201,15 +207,8 @@ impl Group {
         Request::ViaHome { lookup: self.lookup(home), request, time_left_ms: u32::MAX, chain: None }
     }
 
-    pub(crate) fn learn<'a>(
-        &self,
-        part: &ChainPart,
-        source: impl Into<Option<&'a Arc<Link>>>,
-    ) -> Result<(), Lie> {
-        if self.knowledge().directory.learn(self.id(), part, source.into())? {
-            self.0.changed.send_replace(());
-        }
-        Ok(())
+    pub(crate) fn announce_change(&self) {
+        self.0.changed.send_replace(());
     }
 
     pub(crate) fn note_incident(&self, server: PublicKey, fault: &Fault) {
@@ -248,6 +247,11 @@ impl Group {
             let Some(chain) = chain else { return };
             Request::Witness { group: self.id(), chain: chain.part(0, card.clone()), statement }
         };
+        self.tell(&link, &request).await;
+    }
+
+    /// Sends a request on whose answer nothing depends.
+    pub(crate) async fn tell(&self, link: &Link, request: &Request) {
         let _ =
             timeout(WITNESS_LIMIT, link.call(Route::Client, Lane::Live, request.to_bytes())).await;
     }

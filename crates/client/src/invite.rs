@@ -24,10 +24,7 @@ impl Group {
         valid_for: Duration,
         uses: Option<u32>,
     ) -> Result<InviteLink, Error> {
-        let mut query = Query::new(Operation::Homes, Routing::Live, |verifier, ask, signed| {
-            verifier.homes(ask, signed)
-        });
-        let homes = self.exchange(&mut query).await?;
+        let homes = self.homes().await?;
         let valid_s = valid_for.as_secs().try_into().unwrap_or(Time::MAX);
         let terms = InviteTerms { expires: self.time().await?.saturating_add(valid_s), uses };
         // A key for each stream, so that the group-wide stream shows no trace of a circle's.
@@ -45,7 +42,18 @@ impl Group {
         Ok(self.link_with(invites, &homes))
     }
 
-    /// A link with the present tenure, and as hints the authority and the user's home.
+    /// A few members' homes, by the authority's word. They are kept as hints while there is room.
+    pub(crate) async fn homes(&self) -> Result<Vec<Hint>, Error> {
+        let mut query = Query::new(Operation::Homes, Routing::Live, |verifier, ask, signed| {
+            verifier.homes(ask, signed)
+        });
+        let homes = self.exchange(&mut query).await?;
+        // The authority may name fewer by the time that it hands the group on.
+        self.knowledge().directory.add_spare_hints(&homes);
+        Ok(homes)
+    }
+
+    /// A link with the present tenure and last record, and as hints the authority and the user's home.
     pub fn link(&self, invites: Vec<(StreamId, SecretKey)>) -> InviteLink {
         self.link_with(invites, &[])
     }
@@ -59,6 +67,12 @@ impl Group {
         let hints = known.chain(homes).filter(|hint| servers.insert(hint.server));
         let hints = hints.take(HINTS_MAX).cloned().collect();
         let tenure = current.map_or(directory.least_tenure, |tenure| tenure.number);
-        InviteLink { group: self.id(), tenure, hints, invites }
+        InviteLink {
+            group: self.id(),
+            tenure,
+            hints,
+            invites,
+            last: directory.wanted.or(directory.last()),
+        }
     }
 }

@@ -29,6 +29,7 @@ mod ask;
 mod audit;
 mod authors;
 mod blame;
+mod branches;
 mod client;
 mod cursor;
 mod diagnose;

@@ -37,10 +37,9 @@ impl Group {
     /// The chain that `source` has, still unverified. Only the home gets a signed request, which
     /// lets it ask others.
     pub(crate) async fn ask_chain(&self, source: &Arc<Link>) -> Result<ChainPart, Fault> {
-        let known = self.knowledge().directory.records();
         let request = match is_home(self, source) {
             true => Request::Lookup(self.lookup(source.server())),
-            false => Request::Chain { group: self.id(), known },
+            false => self.knowledge().directory.request(self.id()),
         };
         self.knowledge().counts.round_trips += 1;
         match first_frame(self, source.call(Route::Client, Lane::Live, request.to_bytes()).await)? {

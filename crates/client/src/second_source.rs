@@ -60,8 +60,7 @@ impl Group {
         }
         let link = &links[client.random().below(links.len() as u64) as usize];
         let part = tokio::time::timeout(CALL_LIMIT, self.ask_chain(link)).await;
-        let learned =
-            part.unwrap_or(Err(Fault::Silent)).and_then(|part| Ok(self.learn(&part, link)?));
+        let learned = part.unwrap_or(Err(Fault::Silent)).and_then(|part| self.learn(&part, link));
         learned.inspect_err(|fault| self.note_incident(link.server(), fault)).is_ok()
     }
 }

@@ -62,6 +62,16 @@ impl GroupState {
         if other.id != self.id {
             return;
         }
+        let forks = |one: &Self, other: &Self| {
+            one.chain.as_ref().zip(other.chain.as_ref()).is_some_and(|(a, b)| a.fork(b).is_some())
+        };
+        // Nothing of one branch holds on its rival. The process that has changed branch wins.
+        if forks(self, &other) {
+            if forks(base, &other) && !forks(base, self) {
+                *self = other;
+            }
+            return;
+        }
         let rank = |state: &Self| {
             let records = state.chain.as_ref().map(|chain| chain.records().len());
             (records, state.card.as_ref().map(|card| card.value.serial))

@@ -113,7 +113,7 @@ impl Tail {
             }
             match self.after.take().transpose()? {
                 Some(Frame::Chain(part)) => {
-                    group.learn(&part, &self.connection.link)?;
+                    group.learn(&part, &self.connection.link).map_err(End::Fault)?;
                     return Ok(News::Chain);
                 }
                 Some(Frame::Status(status)) => {

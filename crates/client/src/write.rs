@@ -32,7 +32,8 @@ impl Question for Submission {
         tenure: u32,
         via: Option<PublicKey>,
     ) -> Result<(Bytes, Submit), Error> {
-        let submit = Submit { tenure, ..self.0.clone() };
+        let record = group.knowledge().directory.record_of(tenure).filter(|_| via.is_none());
+        let submit = Submit { tenure, record, ..self.0.clone() };
         let body = match via {
             Some(home) => group.via_home(home, Relayed::Submit(submit.clone())).to_bytes(),
             None => Request::Submit(submit.clone()).to_bytes(),
@@ -109,7 +110,8 @@ impl Group {
             self.make_room_for_receipt(own.stream).await?;
         }
         let nonce = self.client().random().bytes();
-        let mut submission = Submission(Submit { group: self.id(), tenure: 0, nonce, entries });
+        let mut submission =
+            Submission(Submit { group: self.id(), tenure: 0, record: None, nonce, entries });
         let (result, delivered) = {
             let exchange = Exchange::new(self, &mut submission);
             (exchange.run().await, exchange.progress.may_have_delivered())

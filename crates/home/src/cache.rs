@@ -183,7 +183,16 @@ mod tests {
         let (group, stream) = (chain.group(), chain.group().stream());
         let want = Want { stream, known: None, window: Window::From { start: 0, count: 64 } };
         let (user, operation) = (key(OWNER).public(), Operation::Read(want));
-        let ask = Ask { group, tenure: 0, user, via: None, nonce: [0; 16], expires: 0, operation };
+        let ask = Ask {
+            group,
+            tenure: 0,
+            record: None,
+            user,
+            via: None,
+            nonce: [0; 16],
+            expires: 0,
+            operation,
+        };
         let (request, heads, verdicts) = (Some(ask.digest()), Vec::new(), Vec::new());
         let statement = Statement { group, tenure: 0, time: 0, request, heads, verdicts };
         let entry = Entry::sign(&key(OWNER), group, stream, [0; 16], 0, Content::Leave);

@@ -10,7 +10,9 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use guildhall_host::{Lane, Route};
 use guildhall_link::Link;
-use guildhall_protocol::{Frame, GroupId, Hint, Problem, Request, Tag, encode_versioned, hash};
+use guildhall_protocol::{
+    Frame, GroupId, Hash, Hint, Problem, Request, Tag, encode_versioned, hash,
+};
 use guildhall_replica::peer::Heard;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -22,12 +24,14 @@ use crate::way::ends_of_trunk;
 /// How long a lookup waits for a hint, and how long that hint's answer then stands for others.
 const LOOKUP_WAIT: Duration = Duration::from_secs(1);
 
-/// A question to a server that may know a group's chain as far as the tenure `least`.
+/// A question to a server that may know a group's chain as far as the tenure `least` and the
+/// record `last`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inquiry {
     pub(crate) hint: Hint,
     pub(crate) group: GroupId,
     pub(crate) least: u32,
+    pub(crate) last: Option<Hash>,
 }
 
 impl Inquiry {
@@ -64,10 +68,11 @@ impl Home {
                     (siblings, owner, Route::Replica, body.into())
                 }
                 None => {
-                    let known =
-                        self.replica.known(group).map_or(0, |it| it.chain.records().len() as u32);
+                    let chain = self.replica.known(group).map(|known| known.chain.clone());
+                    let known = chain.as_ref().map_or(0, |chain| chain.records().len() as u32);
+                    let request = Request::Chain { group, known, last: chain.map(|it| it.last()) };
                     let (_, first) = ends_of_trunk(own, &inquiry.hint);
-                    (inquiry.hint, first, Route::Client, Request::Chain { group, known }.to_bytes())
+                    (inquiry.hint, first, Route::Client, request.to_bytes())
                 }
             };
             let (net, random) = (self.replica.host.net.clone(), self.replica.host.random.clone());
@@ -79,7 +84,7 @@ impl Home {
                     timeout_at(until, link.call(route, Lane::Live, body)).await
                     && let Some(Heard::Client(Frame::Chain(part))) = Heard::from_prefixed(&frame)
                 {
-                    home.replica.learn(group, &part);
+                    let _ = home.replica.hear(hint.server, group, &part).await;
                 }
                 drop(done);
                 sleep_until(until).await;

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use guildhall_machine::Known;
-use guildhall_protocol::{ChainPart, Frame, GroupId, Hint, Lookup, Problem, PublicKey, Signed};
+use guildhall_protocol::{
+    ChainPart, Frame, GroupId, Hash, Hint, Lookup, Problem, PublicKey, Signed,
+};
 use guildhall_replica::{Answer, Load};
 
 use crate::{Home, Inquiry};
@@ -15,7 +17,7 @@ const INTRODUCED_MAX: u32 = 2048;
 
 impl Home {
     /// The records of `group` after the first `had`, for anyone who knows its id.
-    pub async fn chain(&self, group: GroupId, had: u32) -> Answer<Frame> {
+    pub async fn chain(&self, group: GroupId, had: u32, last: Option<Hash>) -> Answer<Frame> {
         // A replica that lags may not have the group yet, or the records that the caller has.
         let is_enough = |known: Arc<Known>| known.chain.records().len() >= had as usize;
         if had > 0 || self.replica.known(group).is_none() {
@@ -24,16 +26,21 @@ impl Home {
                 confirmed?;
             }
         }
-        Ok(Frame::Chain(
-            self.replica.chain_part(&*self.replica.known(group).ok_or(Problem::UnknownGroup)?, had),
-        ))
+        self.chain_frame(group, had, last)
     }
 
-    /// What is known of `group`, if it has reached the tenure `least` and its server can be called.
-    pub(crate) fn leading_somewhere(&self, group: GroupId, least: u32) -> Option<Arc<Known>> {
-        self.replica.known(group).filter(|known| {
+    fn chain_frame(&self, group: GroupId, had: u32, last: Option<Hash>) -> Answer<Frame> {
+        let known = self.replica.known(group).ok_or(Problem::UnknownGroup)?;
+        Ok(Frame::Chain(self.replica.chain_part(&known, known.chain.shared_with(had, last))))
+    }
+
+    /// What is known of the group, if it is on the user's branch, has reached the tenure `least`,
+    /// and its server can be called.
+    pub(crate) fn leading_somewhere(&self, lookup: &Lookup, least: u32) -> Option<Arc<Known>> {
+        self.replica.known(lookup.group).filter(|known| {
             let authority = known.chain.current();
             authority.number >= least
+                && lookup.last.is_none_or(|last| known.chain.has(last))
                 && (known.card.is_some() || authority.server == self.replica.config.key.public())
         })
     }
@@ -44,8 +51,8 @@ impl Home {
         lookup: &Signed<Lookup>,
         least: u32,
     ) -> Answer<Option<Arc<Known>>> {
-        let Lookup { group, ref hints, .. } = lookup.value;
-        let found = || self.leading_somewhere(group, least);
+        let Lookup { group, last, ref hints, .. } = lookup.value;
+        let found = || self.leading_somewhere(&lookup.value, least);
         // Another replica may have filed it a moment ago.
         if found().is_some()
             || self.replica.shard(group).log.confirm().await.is_ok() && found().is_some()
@@ -67,7 +74,7 @@ impl Home {
             |hint: &Hint| Some(hint) == stored.as_ref() && self.outage(hint.server).is_some();
         let hints = hints.iter().chain(&stored).filter(|hint| !is_probed(hint));
         let mut answers = FuturesUnordered::from_iter(
-            hints.map(|hint| self.inquire(Inquiry { hint: hint.clone(), group, least })),
+            hints.map(|hint| self.inquire(Inquiry { hint: hint.clone(), group, least, last })),
         );
         while found().is_none() && answers.next().await.is_some() {}
         if is_new && self.replica.known(group).is_none() {
@@ -79,7 +86,7 @@ impl Home {
     /// Files the chain that a user has handed in, if this server would else have to ask for it.
     pub async fn take_chain(&self, lookup: &Signed<Lookup>, chain: ChainPart) -> Answer<()> {
         let Lookup { group, tenure, .. } = lookup.value;
-        if self.leading_somewhere(group, tenure).is_some() {
+        if self.leading_somewhere(&lookup.value, tenure).is_some() {
             return Ok(());
         }
         let user = self.caller_of_lookup(lookup).await?.user();
@@ -107,14 +114,12 @@ impl Home {
 
     /// The chain that a user of this home asks for, which may take a call to their hints.
     pub async fn lookup(self: &Arc<Self>, lookup: Signed<Lookup>) -> Answer<Frame> {
-        let Lookup { group, known: had, tenure, .. } = lookup.value;
+        let Lookup { group, known: had, tenure, last, .. } = lookup.value;
         if let Some(found) = self.find(&lookup, tenure).await?
             && self.outage(found.chain.current().server).is_some()
         {
             self.find(&lookup, found.tenure().number + 1).await?;
         }
-        Ok(Frame::Chain(
-            self.replica.chain_part(&*self.replica.known(group).ok_or(Problem::UnknownGroup)?, had),
-        ))
+        self.chain_frame(group, had, last)
     }
 }

@@ -51,14 +51,15 @@ impl Home {
                 Carried::Ask(OwnAsk::new(ask, &secret, self.replica.config.key.public())?)
             }
         };
-        let Lookup { group, known: mut had, tenure: mut least, .. } = lookup.value;
+        let Lookup { group, known: mut had, tenure: mut least, mut last, .. } = lookup.value;
         let (mut user, mut failure) = (None, Reply::from(Problem::UnknownGroup));
         // Each round asks a later tenure than the last, so the chain's length bounds them.
         loop {
             // A chain with no card yet is sent again once it leads somewhere.
-            if self.leading_somewhere(group, least).is_none()
+            if self.leading_somewhere(&lookup.value, least).is_none()
                 && let Some(known) = self.replica.known(group)
                 && known.tenure().number >= least
+                && let had = known.chain.shared_with(had, last)
                 && known.chain.records().len() > had as usize
             {
                 ahead(Frame::Chain(self.replica.chain_part(&known, had)));
@@ -66,9 +67,10 @@ impl Home {
             let Some(known) = Box::pin(self.find(&lookup, least)).await? else {
                 return Err(failure);
             };
+            had = known.chain.shared_with(had, last);
             if known.chain.records().len() > had as usize {
                 ahead(Frame::Chain(self.replica.chain_part(&known, had)));
-                had = known.chain.records().len() as u32;
+                (had, last) = (known.chain.records().len() as u32, Some(known.chain.last()));
             }
             let id = known.tenure();
             let answer = if known.chain.current().server == self.replica.config.key.public() {
@@ -93,7 +95,7 @@ impl Home {
             match answer {
                 Err(reply) if is_elsewhere(&reply.0) && !request.is_order() => {
                     if let Ok(Frame::Chain(part)) = decode_frame(&reply.0) {
-                        self.replica.learn(group, &part);
+                        self.replica.hear(known.chain.current().server, group, &part).await?;
                     }
                     (least, failure) = (id.number + 1, reply);
                 }
@@ -125,7 +127,7 @@ impl Home {
         let mut found = Box::pin(self.find(lookup, id.number + 1)).await;
         while let Ok(None) = found {
             tokio::time::sleep(STATUS_PERIOD).await;
-            found = Ok(self.leading_somewhere(id.group, id.number + 1));
+            found = Ok(self.leading_somewhere(&lookup.value, id.number + 1));
         }
         if found.is_err() {
             pending().await
@@ -142,7 +144,8 @@ impl Home {
         let pass = async |class, request: Request, held: Vec<Positions>| {
             let time_left_ms = deadline.duration_since(Instant::now()).as_millis() as u32;
             let (tenure, request) = (known.tenure().number, request.to_bytes());
-            let up = Up::Pass { tenure, time_left_ms, request, held };
+            let record = Some(known.chain.current().record);
+            let up = Up::Pass { tenure, record, time_left_ms, request, held };
             let answer = upstream.call(class, &up).await?;
             let version = self.replica.versions.check_answer(known.chain.current().server, &answer);
             if version.is_err() || is_elsewhere(&answer) { Err(Reply(answer)) } else { Ok(answer) }

@@ -29,6 +29,7 @@ impl View {
             Command::Found { known, key } => self.found(known, key),
             Command::Tick => Some(Outcome::Done),
             Command::Learn(known) => Some(self.learn(known, changes)),
+            Command::ChangeBranch { known, left } => self.change_branch(known, left, changes),
             Command::Register { user, handle } => Some(self.register(user, handle)),
             Command::Halt { tenure, halt } => self.set_phase(tenure, Phase::Halted(halt), changes),
             Command::Source { tenure, attempt, step } => {

@@ -59,6 +59,11 @@ pub enum Command {
         tenure: TenureId,
         step: HomeStep,
     },
+    /// Files `known` in place of a rival branch, if the filed chain still has the record `left`.
+    ChangeBranch {
+        known: Known,
+        left: Hash,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

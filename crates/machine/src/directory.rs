@@ -9,7 +9,7 @@ use guildhall_protocol::{
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-use super::TenureId;
+use super::{Changes, Outcome, TenureId, View};
 
 /// A verified chain, with the verified card of its last server.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,6 +20,12 @@ pub struct Known {
 }
 
 impl Known {
+    /// Keeps `card` if it is that of the chain's last server.
+    pub fn new(chain: Arc<Chain>, card: Option<Signed<Card>>) -> Self {
+        let server = chain.current().server;
+        Self { chain, card: card.filter(|it| it.value.hint.server == server && it.is_valid()) }
+    }
+
     /// Verifies what a source sent, as a continuation of `ours` or from the genesis.
     pub fn from_part(ours: Option<&Self>, group: GroupId, part: &ChainPart) -> Option<Self> {
         let chain = match ours {
@@ -30,11 +36,11 @@ impl Known {
                 .map_or(ours.chain.clone(), Arc::new),
             None => Arc::new(Chain::verify(group, &part.records).ok()?),
         };
-        let is_good = |card: &Signed<Card>| {
-            card.value.hint.server == chain.current().server
-                && (ours.is_some_and(|ours| ours.card.as_ref() == Some(card)) || card.is_valid())
-        };
-        Some(Self { card: part.card.clone().filter(is_good), chain })
+        let is_verified = ours.is_some_and(|ours| {
+            ours.card == part.card && ours.chain.current().server == chain.current().server
+        });
+        let card = part.card.clone();
+        Some(if is_verified { Self { chain, card } } else { Self::new(chain, card) })
     }
 
     pub fn tenure(&self) -> TenureId {
@@ -56,6 +62,28 @@ impl Known {
         let card = cards.max_by_key(|card| card.value.serial);
         (longer || card != self.card.as_ref())
             .then(|| Self { chain: chain.clone(), card: card.cloned() })
+    }
+}
+
+impl View {
+    /// `None` if a tenure that began here is on the branch to be left, which is then known to be
+    /// the one that went on.
+    pub(crate) fn change_branch(
+        &mut self,
+        known: Known,
+        left: Hash,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        let group = known.chain.group();
+        let tenure = |number| TenureId { group, number };
+        let mut held = self.groups.range(tenure(0)..=tenure(u32::MAX)).map(|(_, it)| &it.tenure);
+        if held.any(|held| !held.is_copy() && held.chain.fork(&known.chain).is_some()) {
+            return None;
+        }
+        if self.directory.get(&group).is_some_and(|filed| filed.chain.has(left)) {
+            self.directory.insert(group, Arc::new(known.clone()));
+        }
+        Some(self.learn(known, changes))
     }
 }
 

@@ -15,6 +15,8 @@ pub enum Fault {
     HomeSkipsSecret,
     /// A home leaves the user's signature for the authority to check.
     HomeSkipsSignature,
+    /// An authority answers a request that was meant for a rival tenure of the same number.
+    TenureByNumber,
 }
 
 thread_local!(static HERE: Cell<Option<Fault>> = const { Cell::new(None) });

@@ -158,6 +158,9 @@ pub struct Tenure {
     pub owner: PublicKey,
     /// How many records the chain had once it began.
     pub records: u32,
+    /// The hash of the record that began it. Only this names it: a dishonest predecessor can make
+    /// another tenure with the same number, and even with the same key.
+    pub record: Hash,
 }
 
 /// Why records do not make a chain.
@@ -294,6 +297,7 @@ impl Chain {
             key,
             owner,
             records,
+            record: digest,
         }));
         self.records.push(record.clone());
         self.last = digest;
@@ -316,6 +320,11 @@ impl Chain {
     /// Every record.
     pub fn records(&self) -> &[Record] {
         &self.records
+    }
+
+    /// The hash of the last record, which names the whole chain.
+    pub fn last(&self) -> Hash {
+        self.last
     }
 
     /// The present owner.

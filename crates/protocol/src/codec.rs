@@ -89,6 +89,7 @@ pub enum Tag {
     Nonce = 32,
     Pages = 33,
     Attestation = 34,
+    Endorsement = 35,
 }
 
 /// SHA-256 of `tag` followed by the encoding of `value`.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::verify::check_statement;
-use crate::{Addressed, Chain, Content, Head, Signed, Statement, StreamId};
+use crate::{Addressed, Chain, Content, Head, Record, Signed, Statement, StreamId};
 
 /// Two things that an honest authority never both signs. Checking it needs no network.
 #[allow(missing_docs)]
@@ -13,6 +13,9 @@ pub enum Evidence {
     Fork { chain: Chain, statements: [Signed<Statement>; 2] },
     /// A head beyond its own tenure's seal.
     BeyondSeal { chain: Chain, statement: Signed<Statement>, seal: Addressed },
+    /// Two records that each follow the chain's last one, such as two releases. The finding names
+    /// the group-wide stream, and as its position their index in the chain.
+    Branches { chain: Chain, records: [Record; 2] },
 }
 
 /// What checked evidence proves.
@@ -40,7 +43,9 @@ impl Evidence {
     /// The chain that names the signers.
     pub fn chain(&self) -> &Chain {
         match self {
-            Self::Fork { chain, .. } | Self::BeyondSeal { chain, .. } => chain,
+            Self::Fork { chain, .. }
+            | Self::BeyondSeal { chain, .. }
+            | Self::Branches { chain, .. } => chain,
         }
     }
 
@@ -50,6 +55,17 @@ impl Evidence {
         let signed =
             |statement| check_statement(chain, statement).or(Err(EvidenceError::Signature));
         let (head, tenures) = match self {
+            Self::Branches { records, .. } => {
+                for record in records {
+                    let branch = chain.clone().appended(std::slice::from_ref(record));
+                    branch.or(Err(EvidenceError::Signature))?;
+                }
+                let (stream, position) = (chain.group().stream(), chain.records().len() as u64);
+                let finding = Finding { stream, position, tenures: [chain.current().number; 2] };
+                return (records[0] != records[1])
+                    .then_some(finding)
+                    .ok_or(EvidenceError::NoConflict);
+            }
             Self::Fork { statements: [first, second], .. } => {
                 let (first, second) = (signed(first)?, signed(second)?);
                 let others: Vec<Head> = second.commits().collect();

@@ -8,10 +8,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::decode_prefix;
 use crate::limits::{ADDRESS_BYTES_MAX, ADDRESSES_MAX, ENTRIES_MAX, HINTS_MAX};
-use crate::{DecodeError, GroupId, PublicKey, SecretKey, StreamId, Tag, bounded, encode, hash};
+use crate::{
+    DecodeError, GroupId, Hash, PublicKey, SecretKey, StreamId, Tag, bounded, encode, hash,
+};
 
-/// The version of invite links, which outlive releases.
-const LINK_VERSION: u8 = 1;
+/// The versions of invite links, which outlive releases: without and with a record's hash at the end.
+const LINK_VERSIONS: [u8; 2] = [1, 2];
 const SCHEME: &str = "guildhall:";
 const CHECK_BYTES: usize = 4;
 const LINK_BYTES_MAX: usize = 64 << 10;
@@ -68,6 +70,10 @@ pub struct InviteLink {
     pub hints: Vec<Hint>,
     /// The secret half of an invite for each stream, the group-wide one first if it is there.
     pub invites: Vec<(StreamId, SecretKey)>,
+    /// The hash of the chain's last record when the link was made. A chain that lacks it is not
+    /// good enough either. Links of release 0.2.0 and before have none.
+    #[serde(default)]
+    pub last: Option<Hash>,
 }
 
 /// Text that is not an invite link or a server's address.
@@ -101,14 +107,28 @@ fn check(bytes: &[u8]) -> [u8; CHECK_BYTES] {
 fn other_version(digits: &str) -> Option<u8> {
     let bytes = BASE64URL_NOPAD.decode(digits.as_bytes()).ok()?;
     let (body, sum) = bytes.split_last_chunk()?;
-    body.first().copied().filter(|&version| version != LINK_VERSION && check(body) == *sum)
+    body.first()
+        .copied()
+        .filter(|&version| !LINK_VERSIONS.contains(&version) && check(body) == *sum)
 }
 
 impl InviteLink {
     fn digits(&self) -> String {
-        let mut bytes = encode(&(LINK_VERSION, self));
+        let Self { group, tenure, hints, invites, last } = self;
+        let version = LINK_VERSIONS[usize::from(last.is_some())];
+        let mut bytes = encode(&(version, group, tenure, hints, invites));
+        bytes.extend(last.iter().flat_map(|last| last.0));
         bytes.extend(check(&bytes));
         BASE64URL_NOPAD.encode(&bytes)
+    }
+
+    /// The link that `bytes` start with, if its checksum turns out to be right.
+    fn at_start(bytes: &[u8]) -> Option<Self> {
+        let ((group, tenure, hints, invites), last) = match bytes.split_first()? {
+            (&version, body) if version == LINK_VERSIONS[0] => (decode_prefix(body)?, None),
+            (_, body) => decode_prefix(body).map(|(start, last)| (start, Some(last)))?,
+        };
+        Some(Self { group, tenure, hints, invites, last })
     }
 }
 
@@ -136,7 +156,7 @@ impl FromStr for InviteLink {
         // Words may follow with nothing to mark them off, so the body itself says where it ends.
         let whole = &digits.as_bytes()[..digits.len() / 4 * 4];
         let bytes = BASE64URL_NOPAD.decode(whole).map_err(|_| LinkError::Damaged)?;
-        let (_version, link): (u8, Self) = decode_prefix(&bytes).ok_or(LinkError::Damaged)?;
+        let link = Self::at_start(&bytes).ok_or(LinkError::Damaged)?;
         if !digits.starts_with(&link.digits()) {
             return Err(LinkError::Damaged);
         }

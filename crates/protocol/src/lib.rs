@@ -6,6 +6,7 @@
 //! - What a reader may believe: the types in [`verify`], which only its checks can make.
 
 mod bounded;
+mod branches;
 mod chain;
 mod codec;
 mod effects;
@@ -35,6 +36,7 @@ mod tip;
 pub mod tree;
 pub mod verify;
 
+pub use branches::Endorsement;
 pub use chain::{
     Card, Chain, ChainError, ChainPart, Charter, Genesis, Handoff, Order, OwnerChange,
     RECORD_VERSION, Record, Succession, Tenure,

@@ -38,7 +38,7 @@ pub enum Refusal {
     /// The sender's clock is ahead. The statement carries the authority's time.
     #[error("the deadline is too far ahead of the authority's time")]
     DeadlineTooFar,
-    /// A signature in the entry or request is not valid.
+    /// A signature that the request covers is not valid: an entry's, or an order's.
     #[error("a signature is not valid")]
     BadSignature,
     /// The request came through a server that is not the member's home in this group.

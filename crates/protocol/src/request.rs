@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::codec::tagged;
 use crate::limits::*;
 use crate::{
-    Addressed, Attestation, ChainPart, Charter, Content, DecodeError, GroupId, Hash, Hint, Order,
-    Positions, PublicKey, Refusal, SecretKey, Signed, Statement, StreamId, Tag, Time,
+    Addressed, Attestation, ChainPart, Charter, Content, DecodeError, Endorsement, GroupId, Hash,
+    Hint, Order, Positions, PublicKey, Refusal, SecretKey, Signed, Statement, StreamId, Tag, Time,
     decode_versioned, encode_versioned, hash,
 };
 
@@ -24,8 +24,9 @@ pub type Secret = [u8; 16];
 #[allow(missing_docs)]
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
-    /// To anyone: the chain after its first `known` records, as far as the server knows it.
-    Chain { group: GroupId, known: u32 },
+    /// To anyone: the chain after its first `known` records, as far as the server knows it. If
+    /// that chain lacks the record `last`, it is sent whole.
+    Chain { group: GroupId, known: u32, last: Option<Hash> },
     /// To the user's home: the same, but the home may ask other servers.
     Lookup(Signed<Lookup>),
     /// To the authority: entries to commit.
@@ -51,6 +52,8 @@ pub enum Request {
     Attest(Nonce),
     /// To the replica of the home that sent it: what the authority signed.
     Reached(Signed<Attestation>),
+    /// From the owner, to a server that knows the group: the chain after a handoff.
+    Endorse(Signed<Endorsement>),
 }
 
 /// What a home carries. Its tenure is the least that may answer.
@@ -78,6 +81,8 @@ pub struct Lookup {
     pub known: u32,
     /// A chain that has not reached this tenure is of no use.
     pub tenure: u32,
+    /// Nor is one that lacks this record: the user's last, or one that a link names.
+    pub last: Option<Hash>,
     /// Whom the home may ask.
     pub hints: Vec<Hint>,
 }
@@ -97,6 +102,8 @@ pub struct Registration {
 pub struct Submit {
     pub group: GroupId,
     pub tenure: u32,
+    /// As [`Ask::record`], but it may always be left out.
+    pub record: Option<Hash>,
     pub nonce: Nonce,
     pub entries: Vec<Addressed>,
 }
@@ -108,6 +115,9 @@ pub struct Ask {
     pub group: GroupId,
     /// The tenure that may answer. Through a home, any later one may too.
     pub tenure: u32,
+    /// That tenure's [`crate::Tenure::record`], which a direct ask must name. It covers the server
+    /// that is sent the ask, which therefore cannot use it anywhere else.
+    pub record: Option<Hash>,
     /// The signer.
     pub user: PublicKey,
     /// The home that passes it on, if any.
@@ -274,8 +284,9 @@ impl Request {
             Relayed::Submit(submit) => (submit.group, submit.tenure),
             Relayed::Ask { ask, .. } => (ask.value.group, ask.value.tenure),
         };
-        let (known, hints) = (u32::MAX, Vec::new());
-        let lookup = user.sign(Lookup { user: user.public(), home, group, known, tenure, hints });
+        let (known, last, hints) = (u32::MAX, None, Vec::new());
+        let lookup =
+            user.sign(Lookup { user: user.public(), home, group, known, tenure, last, hints });
         Self::ViaHome { lookup, request, time_left_ms: u32::MAX, chain: None }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_machine::{Command, Group, Known, TenureId};
-use guildhall_protocol::{ChainPart, GroupId, Problem};
+use guildhall_protocol::{ChainPart, GroupId, Problem, PublicKey, Tagged};
 
 use crate::Replica;
 use crate::disk::Floor;
@@ -60,8 +60,39 @@ impl Replica {
         });
     }
 
-    /// A chain that may end a tenure here is filed even on a full disk.
+    /// As [`Self::learn`], for what `speaker` has said in person. This server changes to a rival
+    /// branch on the word of its own branch's authority or owner, whom all its users there trust
+    /// already. Nobody else can move it.
+    pub async fn hear(
+        self: &Arc<Self>,
+        speaker: PublicKey,
+        group: GroupId,
+        part: &ChainPart,
+    ) -> Result<(), Problem> {
+        let is_trusted = |ours: &Arc<Known>| {
+            [ours.chain.current().server, ours.chain.owner()].contains(&speaker)
+        };
+        let ours = self.known(group).filter(is_trusted);
+        let rival = ours.and_then(|ours| Some((ours.chain.rival(part)?, ours)));
+        let Some((rival, ours)) = rival else {
+            self.learn(group, part);
+            return Ok(());
+        };
+        let left = ours.chain.records()[ours.chain.fork(&rival).unwrap_or(0)].digest();
+        let known = Known::new(Arc::new(rival), part.card.clone());
+        self.propose_chain(&known, &Command::ChangeBranch { known: known.clone(), left }).await?;
+        tracing::warn!(%group, %speaker, "the group's chain has a rival branch: an authority signed two");
+        self.learning.write().retain(|_, learning| !learning.chain.has(left));
+        self.announce_chain(group);
+        Ok(())
+    }
+
     pub async fn file(&self, known: &Known) -> Result<(), Problem> {
+        self.propose_chain(known, &Command::Learn(known.clone())).await
+    }
+
+    /// A chain that may end a tenure here is filed even on a full disk.
+    async fn propose_chain(&self, known: &Known, command: &Command) -> Result<(), Problem> {
         let (group, records) = (known.chain.group(), known.chain.records().len());
         let (shard, tenure) = (self.shard(group), |number| TenureId { group, number });
         let is_behind = |held: &Arc<Group>| held.tenure.chain.records().len() < records;
@@ -71,7 +102,7 @@ impl Replica {
             Err(_) if may_end => None,
             booking => Some(booking?),
         };
-        shard.propose(&Command::Learn(known.clone())).await.map(drop).or(Err(Problem::Unavailable))
+        shard.propose(command).await.map(drop).or(Err(Problem::Unavailable))
     }
 
     /// Has `listener` told of each group whose chain or card has changed. Only the first counts.

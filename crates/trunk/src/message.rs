@@ -38,7 +38,13 @@ pub enum Up {
     Ping,
     /// A user's request, for `tenure` to answer as it would the user. `held` is what the home
     /// already has of the page that it asks for.
-    Pass { tenure: u32, time_left_ms: u32, request: Bytes, held: Vec<Positions> },
+    Pass {
+        tenure: u32,
+        record: Option<Hash>,
+        time_left_ms: u32,
+        request: Bytes,
+        held: Vec<Positions>,
+    },
     /// One batch from `from`, for a reader who is behind what the home still holds.
     Backfill { group: GroupId, tenure: u32, stream: StreamId, user: PublicKey, from: u64 },
     /// To the sibling that has the trunk: a user has brought the authority's signature over this.

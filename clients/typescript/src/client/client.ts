@@ -69,7 +69,7 @@ export class Client {
   /** Joins by a pasted invite link. Throws `Refused` if that leaves the user outside the group. */
   async join(pasted: string, view?: View): Promise<{ group: Group; session: Session }> {
     const link = parseLink(pasted);
-    const group = new Group(this.user, link.group, [], link.tenure);
+    const group = new Group(this.user, link.group, [], link);
     return { group, session: await group.join(link, view) };
   }
 

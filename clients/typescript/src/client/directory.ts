@@ -5,12 +5,13 @@ import type { Server } from "../net/transport.js";
 import { hash } from "../rules/hashes.js";
 import type { SecretKey } from "../rules/keys.js";
 import { LIMITS } from "../rules/limits.js";
+import { type InviteLink, isValidHint } from "../rules/link.js";
 import { Chain, verifyCard } from "../verify/chain.js";
 import type { Verified } from "../verify/verified.js";
 import type { Card, ChainPart, Hint } from "../wire/records.js";
 import type { Lookup, Request } from "../wire/requests.js";
 import type { Hash, Key, Signed } from "../wire/state.js";
-import { incompatibility, Unreachable } from "./errors.js";
+import { incompatibility, OtherBranch, Unreachable } from "./errors.js";
 import { failureAt, type Link, type Links, unlessProblem } from "./link.js";
 import { never, race } from "./timing.js";
 
@@ -33,6 +34,10 @@ export class Directory {
   hints: readonly Hint[] = [];
   /** A chain must reach this tenure to be of use. */
   private leastTenure = 0;
+  /** Nor is it of use while it lacks this record, which a link names. */
+  private wanted: Hash | null = null;
+  /** The proof from the last rival branch that was met. */
+  evidence: Uint8Array | null = null;
   /** The questions to sources that are under way, which all requests share. */
   private readonly asking = new Map<Link, Promise<readonly Error[]>>();
   /** The last lookup, with its hash, since every request through the home carries one. */
@@ -41,7 +46,19 @@ export class Directory {
   constructor(
     private readonly user: User,
     readonly group: Hash,
+    /** Whether the user holds a head that a later tenure than this one signed. */
+    private readonly isServedAfter: (tenure: number) => boolean = () => false,
   ) {}
+
+  /** Takes no chain that is older than `link`, or on another branch. */
+  want({ tenure, last = null }: Pick<InviteLink, "tenure" | "last">): void {
+    [this.leastTenure, this.wanted] = [tenure, last && this.chain?.has(last) ? null : last];
+  }
+
+  /** Whether it would take none already. */
+  follows({ tenure, last }: InviteLink): boolean {
+    return this.tenure >= tenure && (!last || last === this.wanted || this.chain?.has(last) === true);
+  }
 
   expect(tenure: number, hints: readonly Hint[]): void {
     this.asking.clear();
@@ -52,7 +69,7 @@ export class Directory {
 
   /** The chain, unless it is missing or older than an invite. */
   get usable(): Chain | null {
-    return this.chain && this.chain.current.number >= this.leastTenure ? this.chain : null;
+    return this.chain && !this.wanted && this.chain.current.number >= this.leastTenure ? this.chain : null;
   }
 
   /** The chain and the card, as `learn` takes them. */
@@ -69,16 +86,32 @@ export class Directory {
     return this.usable && this.user.links.to(this.usable.current.server, this.sources());
   }
 
-  learn(part: ChainPart): Chain {
-    const chain = Chain.merge(this.group, this.chain, part);
+  /**
+   * Verifies what `source` sent, and keeps what is new. Whoever shows a rival branch proves only that some authority
+   * signed twice, and may be that authority. So it is taken only in place of one that never served the user, and only
+   * if a link names it or the server of that one shows it.
+   */
+  learn(part: ChainPart, source?: Key): Chain {
+    const rival = this.chain?.rival(part);
+    if (!rival) return this.take(Chain.merge(this.group, this.chain, part), part.card);
+    this.evidence = rival.evidence;
+    const isDue = (this.wanted && rival.chain.has(this.wanted)) || source === this.chain?.current.server;
+    if (isDue && !this.isServedAfter(rival.signer.number)) return this.take(rival.chain, part.card);
+    // The rival may lead to the link's record.
+    if (this.wanted && part.card && isValidHint(part.card.value.hint)) this.expect(0, [part.card.value.hint]);
+    throw new OtherBranch(rival.evidence);
+  }
+
+  /** Takes `chain` in place of the one known, and `card` if it is newer. */
+  take(chain: Chain, card: ChainPart["card"]): Chain {
     this.chain = chain;
+    if (this.wanted && chain.has(this.wanted)) this.wanted = null;
     const { server } = chain.current;
     if (this.card && this.card.value.hint.server !== server) {
       // A former authority keeps the chain for good, so it stays a source.
       this.expect(0, [this.card.value.hint]);
       this.card = null;
     }
-    const { card } = part;
     if (card?.value.hint.server === server && card.value.serial > (this.card?.value.serial ?? -1n)) {
       this.card = verifyCard(card) ?? this.card;
     }
@@ -90,11 +123,18 @@ export class Directory {
     return card ? [{ ...card.hint, web: card.web }, ...this.hints] : [...this.hints];
   }
 
+  /** How much of the chain a server need not send, if it is on the same branch. */
+  get held(): { known: number; last: Hash | null } {
+    return { known: this.chain?.records.length ?? 0, last: this.chain?.last ?? null };
+  }
+
   lookup(home: Key): Signed<Lookup> {
     const { key } = this.user;
     const hints = [...(this.card ? [this.card.value.hint] : []), ...this.hints].slice(0, LIMITS.hints);
     const { group, tenure } = this;
-    const lookup = { user: key.public, home, group, known: this.chain?.records.length ?? 0, tenure, hints };
+    // While a record is wanted, those that are known may be of another branch.
+    const held = this.wanted ? { known: 0, last: this.wanted } : this.held;
+    const lookup = { user: key.public, home, group, ...held, tenure, hints };
     const digest = hash.lookup(lookup);
     if (this.signedLookup?.digest !== digest) this.signedLookup = { digest, lookup: key.signed(hash.lookup, lookup) };
     return this.signedLookup.lookup;
@@ -143,12 +183,12 @@ export class Directory {
       const request: Request =
         link === this.user.home
           ? { kind: "Lookup", value: this.lookup(link.server) }
-          : { kind: "Chain", group: this.group, known: this.chain?.records.length ?? 0 };
+          : { kind: "Chain", group: this.group, ...this.held };
       return link.call(request, { signal }, ({ first, hangUp }) => {
         hangUp();
         const frame = unlessProblem(first);
         check(frame.kind === "Chain", "Shape");
-        this.learn(frame.value);
+        this.learn(frame.value, link.server);
         if (!this.usable) throw new Error("its chain is older than the invite");
         return [];
       });

@@ -112,6 +112,15 @@ export class Forked extends Error {
   }
 }
 
+/** A server is on a rival branch of the chain. Only the authority that signed both has lied, as `evidence` proves. */
+export class OtherBranch extends Error {
+  override readonly name = "OtherBranch";
+
+  constructor(readonly evidence: Uint8Array) {
+    super("an authority signed two branches of the group's chain, and the server is on the other; ask for a new link");
+  }
+}
+
 /** A tail did not bring what a spot check showed. */
 export class Withheld extends Error {
   override readonly name = "Withheld";

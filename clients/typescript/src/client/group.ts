@@ -16,6 +16,7 @@ import type { Offer, Refusal } from "../wire/frames.js";
 import type { Card, Hint } from "../wire/records.js";
 import type { MapName, Window } from "../wire/requests.js";
 import type { Hash, Signed } from "../wire/state.js";
+import { servedAfter, takeChain } from "./branches.js";
 import type { Cursor } from "./cursors.js";
 import { Directory, type User } from "./directory.js";
 import { errorForEntry, Full, Incompatible, OutcomeUnknown, Refused, Stopped, Unreachable } from "./errors.js";
@@ -35,10 +36,11 @@ export class Group {
     user: User,
     readonly id: Hash,
     hints: readonly Hint[],
-    leastTenure = 0,
+    link: Pick<InviteLink, "tenure" | "last"> = { tenure: 0 },
   ) {
-    const directory = new Directory(user, id);
-    directory.expect(leastTenure, hints);
+    const directory = new Directory(user, id, (tenure) => servedAfter(this.parts, tenure).length > 0);
+    directory.expect(0, hints);
+    directory.want(link);
     const router = new Router(user, directory);
     const requester = new Requester(user, directory, router);
     const cursors = new Map<Hash, Cursor>();
@@ -79,6 +81,11 @@ export class Group {
     return this.parts.directory.card;
   }
 
+  /** The proof, for `verifyEvidence`, that an authority signed two branches of the chain, if one has been met. */
+  get evidence(): Uint8Array | null {
+    return this.parts.directory.evidence;
+  }
+
   /** Finds and verifies the chain now. Every other call does so when it needs to. */
   async locate(link?: InviteLink): Promise<Chain> {
     const found = link && (await this.reachTenureOf(link, (copy) => copy.locate()));
@@ -87,7 +94,7 @@ export class Group {
 
   /** Joins the link's streams, unless the user is in them, and follows all of the user's streams. */
   async join(link: InviteLink, view: View = {}): Promise<Session> {
-    await this.reachTenureOf(link, (copy) => copy.parts.reader.probe(view.signal ?? never()));
+    await this.reachTenureOf(link, (copy) => copy.parts.reader.probe(view.signal ?? never()), true);
     const { user, requester } = this.parts;
     const joins = () =>
       link.invites.map(([stream, seed]) => {
@@ -173,18 +180,23 @@ export class Group {
   }
 
   /**
-   * Lengthens the chain to the link's tenure by `search`, if it is shorter, and takes the link's hints. Anyone can write
-   * a link, so the search runs on a copy of what is known, and only the verified chain and card are taken from it.
+   * Finds the link's chain by `search`, unless it is known, and takes the link's hints. Anyone can write a link, so the
+   * search runs on a copy of what is known, and only the verified chain and card are taken from it.
    */
-  private async reachTenureOf<T>(link: InviteLink, search: (copy: Group) => Promise<T>): Promise<T | undefined> {
+  private async reachTenureOf<T>(
+    link: InviteLink,
+    search: (copy: Group) => Promise<T>,
+    isJoining = false,
+  ): Promise<T | undefined> {
     if (link.group !== this.id) throw new RangeError("the invite is for another group");
     const { user, directory } = this.parts;
     let found: T | undefined;
-    if (directory.tenure < link.tenure) {
-      const copy = new Group(user, this.id, [...link.hints, ...directory.hints], link.tenure);
-      if (directory.chain) copy.parts.directory.learn(directory.known);
+    if (!directory.follows(link)) {
+      const copy = new Group(user, this.id, [...link.hints, ...directory.hints]);
+      if (directory.chain) copy.parts.directory.take(directory.chain, directory.card);
+      copy.parts.directory.want(link);
       found = await search(copy);
-      directory.learn(copy.parts.directory.known);
+      takeChain(this.parts, copy.parts.directory.known, isJoining);
     }
     directory.expect(0, link.hints);
     return found;

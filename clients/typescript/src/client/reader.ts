@@ -240,7 +240,7 @@ export class GroupReader {
    * Drops the guilty tenure's heads of one stream, and has it delivered again from `position`. What any other tenure
    * signed still binds, and so does the head under which the sealed history was `shown`.
    */
-  private giveUp({ stream, tenure }: Held, position: bigint, shown: Held | undefined): void {
+  giveUp({ stream, tenure }: Held, position: bigint, shown?: Held): void {
     if (this.heads.get(stream)?.tenure === tenure) this.heads.delete(stream);
     this.requester.ledger.forget(stream, tenure);
     if (shown) this.hold(shown);

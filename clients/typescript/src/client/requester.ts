@@ -10,7 +10,7 @@ import { type Answer, verifyReceipts, verifyVerdict } from "../verify/statement.
 import type { Addressed } from "../wire/entries.js";
 import type { Frame, Refusal } from "../wire/frames.js";
 import type { Ask, Operation, Request } from "../wire/requests.js";
-import type { Key } from "../wire/state.js";
+import type { Hash, Key } from "../wire/state.js";
 import type { Directory, User } from "./directory.js";
 import { Refused } from "./errors.js";
 import { Ledger } from "./ledger.js";
@@ -26,6 +26,13 @@ const CLOCK_RETRIES = 2;
 export interface Reply<T> {
   readonly answer: T;
   readonly chain: Chain;
+}
+
+/** The tenure that was the last one known when a request was made, and the server that was sent it. */
+interface Asked {
+  readonly tenure: number;
+  readonly record: Hash | undefined;
+  readonly source: Key | undefined;
 }
 
 interface Question<T> {
@@ -79,7 +86,7 @@ export class Requester {
         // Only the home gets the secret, so an authority cannot send the ask there as the user.
         const secret = randomHex(16);
         const nonce = hash.nonce(secret).slice(0, 32);
-        const ask = { ...this.address(), nonce, user: key.public, via, expires: this.deadline(), operation };
+        const ask = { ...this.address(via), nonce, user: key.public, via, expires: this.deadline(), operation };
         const signed = key.signed(hash.ask, ask);
         return {
           request: via
@@ -110,7 +117,7 @@ export class Requester {
       });
       const { answer, chain } = won.value;
       // Meanwhile another source may have shown that this tenure is over.
-      const current = chain.current.number === this.directory.chain?.current.number;
+      const current = chain.current.record === this.directory.chain?.current.record;
       if (current && "value" in answer) return { ...won, value: { ...won.value, answer: answer.value } };
       won.hangUp();
       if (current && "refusal" in answer && (!isAboutTime(answer.refusal) || ++clockRetries > CLOCK_RETRIES)) {
@@ -121,7 +128,7 @@ export class Requester {
 
   async submit(entries: readonly Addressed[], signal: AbortSignal) {
     const { value, hangUp } = await this.exchange("live", signal, (via) => {
-      const submit = { ...this.address(), nonce: randomHex(16), entries };
+      const submit = { ...this.address(via), nonce: randomHex(16), entries };
       const request = { kind: "Submit", value: submit } as const;
       return {
         request: via
@@ -134,8 +141,10 @@ export class Requester {
     return value.answer.results;
   }
 
-  private address() {
-    return { group: this.directory.group, tenure: this.directory.tenure };
+  /** A direct request names its tenure's record, so that the server which gets it cannot use it anywhere else. */
+  private address(via: Key | null) {
+    const { group, tenure, chain } = this.directory;
+    return { group, tenure, record: via ? null : (chain?.tenures[tenure]?.record ?? null) };
   }
 
   private async exchange<T extends Answer>(
@@ -144,7 +153,11 @@ export class Requester {
     prepare: (via: Key | null) => Question<T>,
   ): Promise<Won<Reply<T>>> {
     const won = await this.router.exchange(lane, signal, (via) => {
-      const [asked, question] = [this.directory.tenure, prepare(via)];
+      const { tenure, chain } = this.directory;
+      const [asked, question] = [
+        { tenure, record: chain?.current.record, source: via ?? chain?.current.server },
+        prepare(via),
+      ];
       return { request: question.request, accept: (connection) => this.accept(connection, asked, question) };
     });
     const { answer, chain } = won.value;
@@ -159,11 +172,15 @@ export class Requester {
   }
 
   /** Null means that a tenure later than the one `asked` has yet to answer. */
-  private async accept<T>({ first, rest }: Connection, asked: number, question: Question<T>): Promise<Reply<T> | null> {
+  private async accept<T>(
+    { first, rest }: Connection,
+    { tenure: asked, record, source }: Asked,
+    question: Question<T>,
+  ): Promise<Reply<T> | null> {
     const { directory } = this;
     let frame = unlessProblem(first);
     while (frame.kind === "Chain" || frame.kind === "Status") {
-      if (frame.kind === "Chain") directory.learn(frame.value);
+      if (frame.kind === "Chain") directory.learn(frame.value, source);
       // A home sends what the user lacks of the chain before it waits for the answer.
       const next = question.request.kind === "ViaHome" ? (await rest.next()).value : null;
       if (!next) break;
@@ -172,6 +189,7 @@ export class Requester {
     // Whatever an ended tenure says is dropped, so that a client never goes back to it.
     const statement = frame.kind === "Verdicts" ? frame.value : "statement" in frame ? frame.statement : null;
     if (directory.tenure > asked && (statement?.value.tenure ?? asked) < directory.tenure) return null;
+    if (frame.kind === "Chain" && directory.usable && directory.usable.current.record !== record) return null;
     const chain = directory.usable;
     if (!chain || frame.kind === "Chain") throw new Error("its chain is older than the one asked for");
     return { answer: question.verify(chain, frame), chain };

@@ -8,13 +8,17 @@ import { Hash } from "../wire/state.js";
 import { hash } from "./hashes.js";
 import { fits, LIMITS } from "./limits.js";
 
-const InviteLink = struct({ group: Hash, tenure: u32, hints: list(Hint), invites: list(pair(Hash, Hash)) });
+const Start = struct({ group: Hash, tenure: u32, hints: list(Hint), invites: list(pair(Hash, Hash)) });
 
-/** `invites` pairs each stream with its invite's secret seed. */
-export type InviteLink = Infer<typeof InviteLink>;
+/**
+ * `invites` pairs each stream with its invite's secret seed. `last` is the hash of the chain's last record when the
+ * link was made. Links of release 0.2.0 and before have none.
+ */
+export type InviteLink = Infer<typeof Start> & { readonly last?: Hash | null };
 
-const Body = pair(u8, InviteLink);
-const LINK_VERSION = 1;
+const Body = pair(u8, Start);
+/** Without and with `last` at the end. */
+const LINK_VERSIONS = [1, 2];
 const SCHEME = "guildhall:";
 const CHECKSUM_BYTES = 4;
 
@@ -38,7 +42,7 @@ function digitsOf(body: Uint8Array): string {
 }
 
 export function formatLink(link: InviteLink): string {
-  return SCHEME + digitsOf(encode(Body, [LINK_VERSION, link]));
+  return SCHEME + digitsOf(concatBytes(encode(Body, [link.last ? 2 : 1, link]), hexToBytes(link.last ?? "")));
 }
 
 /** Finds the link in pasted text, which may be wrapped, quoted or part of a URL. */
@@ -51,7 +55,7 @@ export function parseLink(text: string): InviteLink {
   const padded = base64urlnopad.decode(digits.padEnd(4 * Math.ceil(digits.length / 4), "A"));
   const bytes = padded.subarray(0, Math.floor((digits.length * 6) / 8));
   const wholeBody = bytes.subarray(0, -CHECKSUM_BYTES);
-  if (wholeBody.length > 0 && wholeBody[0] !== LINK_VERSION && digitsOf(wholeBody) === digits)
+  if (wholeBody.length > 0 && !LINK_VERSIONS.includes(wholeBody[0] ?? 0) && digitsOf(wholeBody) === digits)
     throw new LinkError("Version");
 
   const link = linkAtStart(bytes);
@@ -64,7 +68,9 @@ export function parseLink(text: string): InviteLink {
 
 function linkAtStart(bytes: Uint8Array): InviteLink | null {
   try {
-    return Body.read(new Reader(bytes))[1];
+    const reader = new Reader(bytes);
+    const [version, start] = Body.read(reader);
+    return { ...start, last: version === 1 ? null : Hash.read(reader) };
   } catch {
     return null;
   }

@@ -8,7 +8,8 @@ import { Chain } from "./chain.js";
 import { verifySigned, vouched } from "./statement.js";
 import { type Verified, verified } from "./verified.js";
 
-/** Where two histories were signed, and by which tenures. */
+/** Where two histories were signed, and by which tenures. For two branches of the chain, `position` is the index
+ * of the records in which they part. */
 export type Finding = Verified<{
   readonly stream: Hash;
   readonly position: bigint;
@@ -19,6 +20,17 @@ export type Finding = Verified<{
 export function verifyEvidence(encoded: Uint8Array): Finding {
   const evidence = decode(Evidence, encoded);
   const chain = Chain.verify(evidence.group, evidence.records);
+  if (evidence.kind === "Branches") {
+    const { group, records, current } = chain;
+    const [first, second] = [evidence.first, evidence.second].map((record) => chain.followedBy([record])?.last);
+    check(first && second, "Signature");
+    check(first !== second, "NoConflict");
+    return verified({
+      stream: group,
+      position: BigInt(records.length),
+      tenures: [current.number, current.number] as const,
+    });
+  }
   if (evidence.kind === "Fork") {
     const [first, second] = [verifySigned(chain, evidence.first), verifySigned(chain, evidence.second)];
     const rivals = vouched(second);

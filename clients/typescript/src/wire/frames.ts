@@ -122,5 +122,6 @@ export type Frame = Infer<typeof Frame>;
 export const Evidence = variants({
   Fork: { group: Hash, records: list(ChainRecord), first: statement, second: statement },
   BeyondSeal: { group: Hash, records: list(ChainRecord), statement, seal: Addressed },
+  Branches: { group: Hash, records: list(ChainRecord), first: ChainRecord, second: ChainRecord },
 });
 export type Evidence = Infer<typeof Evidence>;

@@ -6,12 +6,20 @@ import { Attestation, Statement } from "./frames.js";
 import { ChainPart, Charter, Hint, Order } from "./records.js";
 import { Hash, Key, Salt, signed } from "./state.js";
 
-export const Lookup = struct({ user: Key, home: Key, group: Hash, known: u32, tenure: u32, hints: list(Hint) });
+export const Lookup = struct({
+  user: Key,
+  home: Key,
+  group: Hash,
+  known: u32,
+  tenure: u32,
+  last: option(Hash),
+  hints: list(Hint),
+});
 export type Lookup = Infer<typeof Lookup>;
 
 export const Registration = struct({ user: Key, home: Key, handle: string });
 
-export const Submit = struct({ group: Hash, tenure: u32, nonce: Salt, entries: list(Addressed) });
+export const Submit = struct({ group: Hash, tenure: u32, record: option(Hash), nonce: Salt, entries: list(Addressed) });
 export type Submit = Infer<typeof Submit>;
 
 export const Window = variants({ From: { start: u64, count: u32 }, Before: { end: u64, count: u32 } });
@@ -39,6 +47,7 @@ export type Operation = Infer<typeof Operation>;
 export const Ask = struct({
   group: Hash,
   tenure: u32,
+  record: option(Hash),
   user: Key,
   via: option(Key),
   nonce: Salt,
@@ -50,7 +59,7 @@ export type Ask = Infer<typeof Ask>;
 export const Relayed = variants({ Submit: { value: Submit }, Ask: { ask: signed(Ask), secret: Salt } });
 
 export const Request = variants({
-  Chain: { group: Hash, known: u32 },
+  Chain: { group: Hash, known: u32, last: option(Hash) },
   Lookup: { value: signed(Lookup) },
   Submit: { value: Submit },
   Ask: { value: signed(Ask) },
@@ -60,5 +69,6 @@ export const Request = variants({
   ViaHome: { lookup: signed(Lookup), request: Relayed, time_left_ms: u32, chain: option(ChainPart) },
   Attest: { value: Salt },
   Reached: { value: signed(Attestation) },
+  Endorse: { value: signed(struct({ server: Key, group: Hash, chain: ChainPart })) },
 });
 export type Request = Infer<typeof Request>;

@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use guildhall_machine::{Command, Outcome, Phase, SourceStep, TenureId};
 use guildhall_protocol::limits::STATUS_PERIOD;
-use guildhall_protocol::{
-    Ask, Claim, HandoffOutcome, Operation, PublicKey, Refusal, Signed, Verdict,
-};
+use guildhall_protocol::{Ask, HandoffOutcome, Operation, PublicKey, Refusal, Signed, Verdict};
 use guildhall_replica::peer::PeerFrame;
 use guildhall_replica::{Answer, Load, bad_request};
 
@@ -23,8 +21,11 @@ pub async fn order(local: LocalTenure, ask: Signed<Ask>, relay: Option<PublicKey
     let (user, cut) = (ask.value.user, local.current().await?);
     let _ticket = local.replica().admission.admit(vec![Load::Errands])?;
     let claim = ask.claim(user);
-    local.check_ask(&cut, &ask, claim.digest, Claim::all_hold(&[claim, order.claim(user)])).await?;
+    local.check_ask(&cut, &ask, claim.digest, claim.holds()).await?;
     let refuse = |refusal| cut.refuse(claim.digest, refusal);
+    if !order.claim(user).holds() {
+        return Err(refuse(Refusal::BadSignature));
+    }
     cut.check_relay(user, relay).map_err(refuse)?;
     cut.group.member(&user).ok_or_else(|| refuse(Refusal::NoAccess))?;
 

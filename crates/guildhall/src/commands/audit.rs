@@ -68,7 +68,12 @@ impl EvidenceCommand {
         })?;
         let chain = evidence.chain();
         let signers: Vec<_> = tenures.iter().filter_map(|number| chain.tenure(*number)).collect();
-        let found = format!("Proven: two histories were signed for position {position}");
+        let found = match evidence {
+            Evidence::Branches { .. } => {
+                format!("Proven: two records were signed for position {position} of the chain")
+            }
+            _ => format!("Proven: two histories were signed for position {position}"),
+        };
         let place = [format!("group  {}", chain.group()), format!("stream {stream}")];
         let signed = signers
             .iter()
@@ -84,7 +89,7 @@ impl EvidenceCommand {
 fn read_evidence(path: &Path) -> Outcome<Evidence> {
     let bytes = File::open(path).and_then(files::read_bytes).at("read", path)?;
     match bytes.first() {
-        Some(0 | 1) => decode(&bytes).at("read", path).map_err(|failure| failure.next(ASK_SENDER)),
+        Some(0..=2) => decode(&bytes).at("read", path).map_err(|failure| failure.next(ASK_SENDER)),
         _ => store::read(path),
     }
 }

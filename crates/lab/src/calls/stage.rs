@@ -67,7 +67,7 @@ impl Stage {
         Ok(Self {
             binary: binary.into(),
             directory: directory.into(),
-            link: InviteLink { group, tenure, hints, invites },
+            link: InviteLink { group, tenure, hints, invites, last: None },
             members: plan.members(0).iter().map(|user| keys.public(*user)).collect(),
             length: starting.streams[0].length,
             receipts: BTreeMap::new(),

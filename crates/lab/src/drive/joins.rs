@@ -30,7 +30,8 @@ impl World {
         let streams = [&self.plan.group(group).groupwide].into_iter().chain(circles);
         let invites =
             streams.map(|stream| (self.stream_id(*stream), self.keys.invite(*stream).clone()));
-        InviteLink { group: self.group_id(group), tenure, hints, invites: invites.collect() }
+        let last = self.governance[group as usize].read().chain.tenure(tenure).map(|it| it.record);
+        InviteLink { group: self.group_id(group), tenure, hints, invites: invites.collect(), last }
     }
 
     /// The tenure and the hints of a link from `back` handoffs ago.

@@ -92,7 +92,7 @@ struct Mock {
 impl Mock {
     fn answer(&self, request: &Request) -> Option<Bytes> {
         let (group, known) = match request {
-            Request::Chain { group, known } => (group, *known),
+            Request::Chain { group, known, .. } => (group, *known),
             Request::Lookup(lookup) => (&lookup.value.group, lookup.value.known),
             Request::Ask(ask) => (&ask.value.group, 0),
             Request::ViaHome { lookup, .. } => (&lookup.value.group, 0),

@@ -177,7 +177,13 @@ impl Observer<'_> {
             }
             _ => {
                 let entries = entries(Content::Leave);
-                return Request::Submit(Submit { group, tenure, nonce: rand::random(), entries });
+                return Request::Submit(Submit {
+                    group,
+                    tenure,
+                    record: None,
+                    nonce: rand::random(),
+                    entries,
+                });
             }
         })
     }

@@ -53,9 +53,15 @@ impl<'a> Line<'a> {
     pub fn request(&self, operation: Operation) -> Request {
         let (world, key) = (self.world, self.world.keys.user(self.user));
         let secret = rand::random();
+        let record = world.governance[self.group as usize]
+            .read()
+            .chain
+            .tenure(self.tenure)
+            .map(|it| it.record);
         let ask = key.sign(Ask {
             group: world.group_id(self.group),
             tenure: self.tenure,
+            record: record.filter(|_| !self.as_home),
             user: key.public(),
             via: self.as_home.then(|| self.link.server()),
             nonce: Ask::nonce_of(&secret),

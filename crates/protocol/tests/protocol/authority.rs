@@ -274,7 +274,16 @@ impl Authority {
     pub fn ask(&self, user: &str, operation: Operation) -> Signed<Ask> {
         let (group, tenure, expires) = (self.group(), self.tenure(), self.time + 60);
         let nonce = [1; 16];
-        key(user).sign(Ask { group, tenure, user: id(user), via: None, nonce, expires, operation })
+        key(user).sign(Ask {
+            group,
+            tenure,
+            record: Some(self.chain.current().record),
+            user: id(user),
+            via: None,
+            nonce,
+            expires,
+            operation,
+        })
     }
 
     /// The answer to an ask whose joins have been committed.

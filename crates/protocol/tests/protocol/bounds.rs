@@ -67,10 +67,10 @@ fn requests_are_limited() {
     let (group, user) = (group.group(), id("ada"));
     limit(ENTRIES_MAX, |count| {
         let entries = vec![join.clone(); count];
-        taken(Request::Submit(Submit { group, tenure: 0, nonce: [0; 16], entries }))
+        taken(Request::Submit(Submit { group, tenure: 0, record: None, nonce: [0; 16], entries }))
     });
     let lookup = |hints| {
-        let lookup = Lookup { user, home: user, group, known: 0, tenure: 0, hints };
+        let lookup = Lookup { user, home: user, group, known: 0, tenure: 0, last: None, hints };
         taken(Request::Lookup(key("ada").sign(lookup)))
     };
     limit(HINTS_MAX, |count| lookup(vec![hint(); count]));

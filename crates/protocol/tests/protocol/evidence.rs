@@ -33,7 +33,18 @@ pub fn exhibits() -> Vec<(&'static str, Evidence, Result<u64, EvidenceError>)> {
     let early_seal = Entry { content: founded(Policy::Full).seal(moved.main()), ..seal.clone() };
     let notice =
         moved.entry(&tenure_key(0), moved.main(), Content::HandoffAborted { server: id("home") });
+    let release = |name, outgoing: &SecretKey| {
+        let order = key("olga").sign(early().chain.order(id("server 1")));
+        let succession = key("server 1").sign(Succession { order, key: id(name) });
+        Record::Handoff(Handoff::release(succession, outgoing))
+    };
+    let [one, other] = ["live", "dead"].map(|name| release(name, &tenure_key(0)));
+    let branches =
+        |other| Evidence::Branches { chain: early().chain, records: [one.clone(), other] };
     vec![
+        ("two releases", branches(other), Ok(1)),
+        ("one release", branches(one.clone()), Err(NoConflict)),
+        ("a forged release", branches(release("dead", &key("mallory"))), Err(Signature)),
         ("two heads", fork(current(&left), current(&right)), Ok(EARLY)),
         ("a receipt and a head", fork(receipt, current(&right)), Ok(EARLY)),
         ("two tenures", fork(current(&left), at_seal), Ok(EARLY)),

@@ -11,7 +11,13 @@ use crate::story::*;
 pub fn link() -> InviteLink {
     let group = early();
     let invites = vec![(group.main(), key("invite")), (group.circle(), key("circle invite"))];
-    InviteLink { group: group.group(), tenure: 1, hints: vec![hint()], invites }
+    InviteLink {
+        group: group.group(),
+        tenure: 1,
+        hints: vec![hint()],
+        invites,
+        last: Some(group.chain.last()),
+    }
 }
 
 /// The link's encoding, or the name of the failure.
@@ -31,7 +37,7 @@ fn wrapped(text: &str, width: usize, between: &str) -> String {
 pub fn pastes() -> Vec<(String, Option<&'static str>)> {
     let text = link().to_string();
     let digits = text.strip_prefix("guildhall:").unwrap();
-    let mut later = encode(&(2u8, "a format to come"));
+    let mut later = encode(&(3u8, "a format to come"));
     later.extend_from_slice(&hash(Tag::Link, &later).0[..4]);
     let addressed = |address: &str| {
         let hints = vec![Hint { addresses: vec![address.into()], ..hint() }];
@@ -104,10 +110,11 @@ proptest! {
         (before, after) in ("\\PC{0,30}", "\\PC{0,30}"),
         (width, between) in (10usize..100, "[ \r\n\t>\u{a0}\u{200b}]{0,3}"),
         (tenure, host) in (any::<u32>(), "[a-z]{1,9}"),
+        last in any::<Option<[u8; 32]>>(),
     ) {
         let hints = vec![Hint { server: PublicKey::ZERO, addresses: vec![format!("{host}:1")] }];
         let invites = vec![(StreamId::ZERO, key(&host))];
-        let link = InviteLink { group: GroupId::ZERO, tenure, hints, invites };
+        let link = InviteLink { group: GroupId::ZERO, tenure, hints, invites, last: last.map(Hash) };
         let text = wrapped(&link.to_string(), width, &between);
         prop_assert_eq!(parse(&format!("{before}{text}{after}")), Ok(encode(&link)));
     }

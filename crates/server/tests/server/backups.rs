@@ -16,7 +16,7 @@ fn witness(scene: &Scene, statement: Option<Signed<Statement>>) -> Request {
 /// Shows the first server the chain that `second` has.
 async fn show_chain(scene: &Scene, second: &Site) {
     let (wire, group) = (scene.wire(None), scene.owner.id());
-    let asked = wire.call((second, 0), &Request::Chain { group, known: 0 }).await;
+    let asked = wire.call((second, 0), &Request::Chain { group, known: 0, last: None }).await;
     let Frame::Chain(chain) = asked else { panic!("{asked:?}") };
     let shown = Request::Witness { group, chain, statement: None };
     assert_eq!(wire.call((&scene.first, 2), &shown).await, Frame::Done);

@@ -75,7 +75,7 @@ fn no_changed_byte_in_a_request_goes_unanswered_or_commits_anything() {
                 &resident.key,
                 Operation::HandOff { order: order.clone(), target: home.hint(), attempt: Some(1) },
             ),
-            Request::Chain { group: client.group, known: 0 },
+            Request::Chain { group: client.group, known: 0, last: None },
             Request::Witness { group: client.group, chain: chain.part(0, None), statement },
         ];
         server.via = Some(home.key());
@@ -121,7 +121,10 @@ fn a_flood_of_forgeries_reaches_no_log_and_spoils_no_honest_request_beside_it() 
         let flood: Vec<_> = (0..600).flat_map(forged).collect();
         let attack = || join_all(flood.iter().map(|request| wire.call((site, 0), request)));
         let logged = entries_logged(site);
-        assert!(attack().await.iter().all(|it| refusal(it) == Some(Refusal::BadSignature)));
+        for answers in attack().await.chunks(2) {
+            assert_eq!(refusal(&answers[0]), Some(Refusal::BadSignature));
+            assert!(matches!(answers[1], Frame::Problem(Problem::BadRequest(_))));
+        }
         assert_eq!(entries_logged(site), logged);
 
         let honest = wire.submit(vec![wire.entry(&owner, scene.stream, text("honest"))]);
@@ -171,7 +174,8 @@ fn a_chain_ends_at_its_limit_and_a_longer_one_is_not_taken() {
         for (shown, kept) in [(endless, 1), (chain.part(0, None), CHAIN_RECORDS_MAX)] {
             let witness = Request::Witness { group, chain: shown, statement: None };
             assert_eq!(wire.call((&home, 0), &witness).await, Frame::Done);
-            let frame = wire.call((&home, 0), &Request::Chain { group, known: 0 }).await;
+            let frame =
+                wire.call((&home, 0), &Request::Chain { group, known: 0, last: None }).await;
             assert!(
                 matches!(frame, Frame::Chain(ChainPart { records, .. }) if records.len() == kept)
             );
@@ -243,8 +247,15 @@ fn a_home_works_only_for_its_own_users_and_keeps_handles_apart() {
         }
 
         let (user, hints) = (ben.public(), vec![scene.first.hint()]);
-        let lookup =
-            Lookup { user, home: home.key(), group: wire.group, known: 0, tenure: 0, hints };
+        let lookup = Lookup {
+            user,
+            home: home.key(),
+            group: wire.group,
+            known: 0,
+            tenure: 0,
+            last: None,
+            hints,
+        };
         let unregistered = Frame::Problem(Problem::NotRegistered);
         assert_eq!(wire.call(at, &Request::Lookup(ben.sign(lookup.clone()))).await, unregistered);
         let as_ada = Lookup { user: ada.public(), ..lookup };

@@ -37,6 +37,7 @@ async fn hand_off_and_pretend(scene: &Scene) -> Site {
     let second = scene.site("second").await;
     let ways = || [&scene.first, &second].into_iter().flat_map(|site| &site.config.replicas);
     ways().for_each(|address| scene.world.cut(address, "home:0"));
+    scene.world.cut("owner:0", "home:0");
     scene.owner.hand_off(&second.hint()).await.unwrap();
     sleep(seconds(600)).await;
     scene.first.restore(&before).await;

@@ -57,6 +57,7 @@ fn large_requests_that_wait_are_capped_and_hold_up_no_small_one() {
         let large = wire.submit(entries(17).collect()).to_bytes();
         let large = encode_versioned(&Up::Pass {
             tenure: 0,
+            record: None,
             time_left_ms: u32::MAX,
             request: large,
             held: Vec::new(),
@@ -70,7 +71,7 @@ fn large_requests_that_wait_are_capped_and_hold_up_no_small_one() {
         let _waiting = join_all((0..300).map(|_| unknown.begin(at, &waits))).await;
         sleep(ms(20)).await;
         assert!(is_busy(&decode(&wire.raw(at, Route::Trunk, large).await[4..]).unwrap()));
-        let small = Request::Chain { group: wire.group, known: 0 };
+        let small = Request::Chain { group: wire.group, known: 0, last: None };
         assert!(matches!(wire.call(at, &small).await, Frame::Chain(_)));
     });
 }
@@ -155,7 +156,8 @@ fn one_user_has_a_home_look_up_and_file_only_so_many_chains() {
         let wire = scene.wire(None);
         let look_up = async |user: &User, group| {
             let (known, tenure, hints) = (0, 0, vec![hint.clone()]);
-            let lookup = Lookup { user: user.id, home: home.key(), group, known, tenure, hints };
+            let lookup =
+                Lookup { user: user.id, home: home.key(), group, known, tenure, last: None, hints };
             wire.call((&home, 0), &Request::Lookup(user.key.sign(lookup))).await
         };
 

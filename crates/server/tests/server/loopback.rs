@@ -71,6 +71,7 @@ async fn a_users_hint_leads_a_server_to_a_private_address_only_if_its_operator_a
         let hints = vec![Hint { server: key_of("bait").public(), addresses }];
         let (home, group) = (server.hint.server, guildhall_protocol::GroupId([7; 32]));
         let lookup = guildhall_protocol::Lookup {
+            last: None,
             user: user.user(),
             home,
             group,

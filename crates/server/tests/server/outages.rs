@@ -147,7 +147,9 @@ fn the_switch_is_warm_and_a_join_across_it_is_one_request() {
             tokio::join!(joins, freeze, scene.owner.hand_off(&target));
         handoff.unwrap();
         assert_eq!((tenures[0], tenures[99]), (0, 1));
-        assert_eq!(at_home.calls(|it| it.caller.is_none()).len(), users.len());
+        let is_owners =
+            |it: &Called| matches!(it.request(), Some(guildhall_protocol::Request::Endorse(_)));
+        assert_eq!(at_home.calls(|it| it.caller.is_none() && !is_owners(it)).len(), users.len());
         let has_gone_direct = |user: &User| {
             user.tap.has_called(scene.first.key()) || user.tap.has_called(second.key())
         };

@@ -71,7 +71,7 @@ async fn time_refusals(host: &Host, owner: &Group, server: &Hint, hidden: Stream
     let link = owner.invite(&[owner.id().stream()], HOUR, None).await.unwrap();
     client(host, "outsider", None).join(&link, &View::default()).await.unwrap();
     let (mut wire, outsider) = (Wire::new(host.clone(), owner.id()), key_of("outsider"));
-    wire.tenure = link.tenure;
+    (wire.tenure, wire.reader) = (link.tenure, Some(owner.clone()));
     let streams =
         [("hidden", hidden), ("absent", StreamId([1; 32])), ("absent", StreamId([2; 32]))];
     for kind in ["read", "write"] {

@@ -80,7 +80,7 @@ impl Errands {
     async fn fetch_chain(&self, group: GroupId) -> Option<()> {
         let known = self.liar.memory().chains.get(&group).cloned();
         let last = known.as_ref().map_or_else(|| self.any_server(), |known| known.current().server);
-        let body = Request::Chain { group, known: 0 }.to_bytes();
+        let body = Request::Chain { group, known: 0, last: None }.to_bytes();
         let call = self.call_to(last, Route::Client, body)?;
         let frame = self.liar.ask(&*self.named.net, call).await?;
         let Frame::Chain(part) = decode(&frame[4..]).ok()? else { return None };
@@ -135,7 +135,13 @@ impl Errands {
         }
         let (group, entry) = self.any(&entries)?;
         let tenure = *self.liar.memory().chains.get(&group)?.current();
-        let submit = Submit { group, tenure: tenure.number, nonce: [0; _], entries: vec![entry] };
+        let submit = Submit {
+            group,
+            tenure: tenure.number,
+            record: None,
+            nonce: [0; _],
+            entries: vec![entry],
+        };
         let call =
             self.call_to(tenure.server, Route::Client, Request::Submit(submit).to_bytes())?;
         Some((Role::Home, call, false))

@@ -7,7 +7,7 @@ pub(super) fn add(cases: &mut Cases) {
     let (first, second, last) = (early(), handed_off(), twice_handed_off());
     let true_record = |index: usize| last.chain.records()[index].clone();
     let mut offer = |by, lie, name: &str, holder: &Authority, skipped, records| {
-        let request = Request::Chain { group: holder.group(), known: 1 };
+        let request = Request::Chain { group: holder.group(), known: 1, last: None };
         let frames = vec![Frame::Chain(ChainPart { skipped, records, card: None })];
         let exchange = Exchange { chain: holder.chain.clone(), request, known: vec![], frames };
         cases.add(by, lie, &format!("chain: {name}"), exchange);

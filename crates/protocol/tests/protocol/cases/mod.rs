@@ -169,7 +169,13 @@ impl Authority {
         let address =
             |content| Addressed { stream, entry: self.entry(&key("ada"), stream, content) };
         let entries = contents.into_iter().map(address).collect();
-        let submit = Submit { group: self.group(), tenure: self.tenure(), nonce: [2; 16], entries };
+        let submit = Submit {
+            group: self.group(),
+            tenure: self.tenure(),
+            record: None,
+            nonce: [2; 16],
+            entries,
+        };
         let judge = |Addressed { entry, .. }: &Addressed| {
             self.commit(stream, entry.clone()).map_or_else(Verdict::Refused, Verdict::Committed)
         };

@@ -29,8 +29,20 @@ pub fn requests() -> Vec<Request> {
     let (group, user, home) = (moved.group(), id("ada"), id("home"));
     let Record::Genesis(genesis) = &moved.chain.records()[0] else { unreachable!() };
     let chain = moved.chain.part(0, Some(key("server 0").sign(card())));
-    let lookup = Lookup { user, home, group, known: 1, tenure: 2, hints: vec![hint()] };
-    let ask = Ask { via: Some(home), ..moved.ask("ada", Operation::Open(Open::default())).value };
+    let lookup = Lookup {
+        user,
+        home,
+        group,
+        known: 1,
+        tenure: 2,
+        last: Some(moved.chain.last()),
+        hints: vec![hint()],
+    };
+    let ask = Ask {
+        via: Some(home),
+        record: None,
+        ..moved.ask("ada", Operation::Open(Open::default())).value
+    };
     let submit = of_case("submit: receipts and a refusal").request.submit().unwrap();
     let via_home = |request| Request::via_home(&key("ada"), home, request);
     let handing = Request::ViaHome {
@@ -40,7 +52,7 @@ pub fn requests() -> Vec<Request> {
         chain: Some(chain.clone()),
     };
     let made = [
-        Request::Chain { group, known: 2 },
+        Request::Chain { group, known: 2, last: Some(moved.chain.tenures()[1].record) },
         Request::Lookup(key("ada").sign(lookup)),
         Request::Ask(key("ada").sign(ask.clone())),
         Request::Register(key("ada").sign(Registration { user, home, handle: "ada".into() })),
@@ -52,6 +64,11 @@ pub fn requests() -> Vec<Request> {
         handing,
         Request::Attest(attestation().value.nonce),
         Request::Reached(attestation()),
+        Request::Endorse(key("olga").sign(Endorsement {
+            server: home,
+            group,
+            chain: moved.chain.part(0, None),
+        })),
     ];
     let sent = [
         "submit: receipts and a refusal",

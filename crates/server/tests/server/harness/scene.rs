@@ -161,7 +161,7 @@ impl Scene {
     pub fn wire(&self, server: Option<PublicKey>) -> Wire {
         let node = self.world.node(&format!("{}:0", self.name()));
         let mut wire = Wire::new(node.start(server.map(|key| key.0)), self.owner.id());
-        wire.is_server = server.is_some();
+        (wire.is_server, wire.reader) = (server.is_some(), Some(self.owner.clone()));
         wire
     }
 

@@ -30,6 +30,8 @@ pub struct Wire {
     pub via: Option<PublicKey>,
     /// Whether it sends asks as a home does, without their secret.
     pub is_server: bool,
+    /// Whose chain says which record began `tenure`.
+    pub reader: Option<guildhall_client::Group>,
     salts: AtomicU64,
 }
 
@@ -52,7 +54,7 @@ pub fn every_read(stream: StreamId) -> Vec<Operation> {
 
 impl Wire {
     pub fn new(host: Host, group: GroupId) -> Self {
-        Self { host, group, tenure: 0, via: None, is_server: false, salts: 0.into() }
+        Self { host, group, tenure: 0, via: None, is_server: false, reader: None, salts: 0.into() }
     }
 
     pub fn now(&self) -> Time {
@@ -78,7 +80,13 @@ impl Wire {
     }
 
     pub fn submit(&self, entries: Vec<Addressed>) -> Request {
-        let submit = Submit { group: self.group, tenure: self.tenure, nonce: [0; 16], entries };
+        let submit = Submit {
+            group: self.group,
+            tenure: self.tenure,
+            record: None,
+            nonce: [0; 16],
+            entries,
+        };
         match self.via.filter(|_| !self.is_server) {
             Some(home) => {
                 Request::via_home(&super::key_of("anyone"), home, Relayed::Submit(submit))
@@ -90,11 +98,28 @@ impl Wire {
     pub fn ask(&self, user: &SecretKey, operation: Operation) -> Request {
         let Self { group, tenure, via, .. } = *self;
         let (nonce, expires) = (Ask::nonce_of(&SECRET), self.now() + 120);
-        let ask = Ask { group, tenure, user: user.public(), via, nonce, expires, operation };
+        let ask = Ask {
+            group,
+            tenure,
+            record: self.record(),
+            user: user.public(),
+            via,
+            nonce,
+            expires,
+            operation,
+        };
         match self.is_server {
             true => Request::Ask(user.sign(ask)),
             false => Request::for_ask(user, user.sign(ask), SECRET),
         }
+    }
+
+    /// That of a tenure which the reader does not know of is made up.
+    fn record(&self) -> Option<Hash> {
+        let chain =
+            self.reader.as_ref().filter(|it| it.id() == self.group).and_then(|it| it.chain());
+        let record = chain.and_then(|chain| Some(chain.tenure(self.tenure)?.record));
+        self.via.is_none().then(|| record.unwrap_or(Hash(self.group.0)))
     }
 
     fn id(&self) -> TenureId {
@@ -114,7 +139,13 @@ impl Wire {
     /// Passes `request` on as a home that claims to hold the start of the stream.
     pub fn pass(&self, request: &Request) -> Bytes {
         let (request, held) = (request.to_bytes(), vec![0..2, 2..4]);
-        encode_versioned(&Up::Pass { tenure: self.tenure, time_left_ms: u32::MAX, request, held })
+        encode_versioned(&Up::Pass {
+            tenure: self.tenure,
+            record: None,
+            time_left_ms: u32::MAX,
+            request,
+            held,
+        })
     }
 
     pub fn changes(&self, trunk: u64, changes: impl IntoIterator<Item = Change>) -> Bytes {
@@ -185,6 +216,7 @@ impl Wire {
             true => {
                 let up = Up::Pass {
                     tenure: self.tenure,
+                    record: None,
                     time_left_ms: u32::MAX,
                     request: request.to_bytes(),
                     held: Vec::new(),

@@ -134,7 +134,7 @@ fn a_copy_in_progress_does_not_show_at_its_target() {
         let requests = [
             wire.ask(&member.key, open(Vec::new(), None)),
             wire.submit(vec![wire.entry(&member.key, scene.stream, text("anyone there?"))]),
-            Request::Chain { group: wire.group, known: 0 },
+            Request::Chain { group: wire.group, known: 0, last: None },
         ];
         let ask = async || {
             let calls = requests.iter().map(|request| wire.call((&second, 0), request));

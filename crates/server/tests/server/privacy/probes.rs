@@ -172,10 +172,18 @@ impl Twin {
         let snapshot = wire.call(at, &wire.ask(&key, open(Vec::new(), None))).await;
         let Frame::Snapshot { statement, .. } = snapshot else { panic!("{snapshot:?}") };
         let chain = self.scene.owner.chain().unwrap();
-        let lookup = Lookup { user, home: server, group, known: 0, tenure: 0, hints: Vec::new() };
+        let lookup = Lookup {
+            user,
+            home: server,
+            group,
+            known: 0,
+            tenure: 0,
+            last: None,
+            hints: Vec::new(),
+        };
         let stale = key.sign(guildhall_protocol::Order { tenure: 9, ..chain.order(server) });
         let requests = [
-            Request::Chain { group, known: 0 },
+            Request::Chain { group, known: 0, last: None },
             Request::Lookup(key.sign(lookup)),
             Request::Register(key.sign(Registration { user, home: server, handle: name.into() })),
             Request::Found(key.sign(Charter {

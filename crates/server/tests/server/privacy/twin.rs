@@ -246,6 +246,7 @@ impl Twin {
             Visible::HandOff => {
                 let order = self.order(&key_of("owner"), &self.second);
                 self.record("the handoff", (self.authority(), 0), wire, &order).await;
+                self.scene.owner.locate().await.unwrap();
                 self.wire.tenure = 1;
                 return;
             }

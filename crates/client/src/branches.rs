@@ -1,0 +1,125 @@
+//! Which of two rival branches of the chain a client follows.
+//!
+//! Whoever shows a rival proves only that some authority signed twice, and may be that authority.
+//! So a client keeps its branch, with two exceptions: the user joins by a link that names the
+//! other, or the branch never served the user and its own server says that it is on the other.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use guildhall_protocol::{Card, Chain, ChainPart, InviteLink, Signed, StreamId};
+
+use crate::group::Knowledge;
+use crate::{Error, Fault, Group, GroupState, Link};
+
+impl Knowledge {
+    /// Drops the heads of `stream` that `tenure` signed, and has it delivered again from `position`.
+    pub fn rewind(&mut self, stream: StreamId, tenure: u32, position: u64) {
+        self.heads.forget_tenure(stream, tenure);
+        self.cursors.0.entry(stream).and_modify(|it| *it = it.capped(position));
+        self.rewinds.push((stream, position));
+    }
+
+    /// Each stream with each tenure after `tenure` that has signed one of its heads.
+    fn served_after(&self, tenure: u32) -> BTreeSet<(StreamId, u32)> {
+        let signers = self.heads.all().map(|kept| (kept.head.stream, kept.tenure()));
+        signers.filter(|(_, signer)| *signer > tenure).collect()
+    }
+}
+
+impl Group {
+    /// Verifies what `source` sent, and keeps what is new.
+    pub(crate) fn learn<'a>(
+        &self,
+        part: &ChainPart,
+        source: impl Into<Option<&'a Arc<Link>>>,
+    ) -> Result<(), Fault> {
+        let (source, mut knowledge) = (source.into(), self.knowledge());
+        let ours = knowledge.directory.chain.clone();
+        let rival = ours.as_ref().and_then(|ours| ours.rival(part));
+        let proof = ours.as_ref().zip(rival.as_ref()).and_then(|(a, b)| a.evidence_against(b));
+        let Some(((ours, rival), (signer, evidence))) = ours.zip(rival).zip(proof) else {
+            let is_news = knowledge.directory.learn(self.id(), part, source)?;
+            drop(knowledge);
+            is_news.then(|| self.announce_change());
+            return Ok(());
+        };
+        let is_wanted = knowledge.directory.wanted.is_some_and(|wanted| rival.has(wanted));
+        let is_disowned = source.is_some_and(|source| source.server() == ours.current().server);
+        let is_taken =
+            (is_wanted || is_disowned) && knowledge.served_after(signer.number).is_empty();
+        let directory = &mut knowledge.directory;
+        if is_taken {
+            directory.take(Some(rival), part.card.as_ref(), source);
+        } else if let Some(card) = part.card.as_ref().filter(|_| directory.wanted.is_some()) {
+            // The rival may lead to the link's record.
+            directory.add_hint(card.value.hint.clone());
+        }
+        drop(knowledge);
+        self.announce_change();
+        let fault = Fault::Forked(Box::new(evidence));
+        self.note_incident(signer.server, &fault);
+        if is_taken { Ok(()) } else { Err(fault) }
+    }
+
+    /// Makes sure that requests go to no tenure before the link's, and to none on another branch.
+    pub(crate) async fn follow_link(&self, link: &InviteLink) -> Result<(), Error> {
+        let is_followed = {
+            let directory = &mut self.knowledge().directory;
+            // The link that this group was made from may have been false.
+            if directory.usable().is_none() {
+                directory.least_tenure = directory.least_tenure.min(link.tenure);
+                directory.wanted = directory.lacking(link.last);
+            }
+            directory.tenure() >= link.tenure && directory.lacking(link.last) == directory.wanted
+        };
+        if !is_followed {
+            Box::pin(self.search_by(link)).await?;
+        }
+        link.hints.iter().for_each(|hint| self.add_hint(hint.clone()));
+        Ok(())
+    }
+
+    /// Anyone can write a link, so the search runs on a copy of what is known. Only its chain and
+    /// card are taken, and a rival branch only if its authority has answered.
+    async fn search_by(&self, link: &InviteLink) -> Result<(), Error> {
+        let heads = Default::default();
+        let copy =
+            self.client().restore(GroupState { least_tenure: link.tenure, heads, ..self.state() });
+        copy.want(link);
+        link.hints.iter().for_each(|hint| copy.add_hint(hint.clone()));
+        let reached = copy.probe().await;
+        copy.take_incidents().iter().for_each(|it| self.note_incident(it.server, &it.fault));
+        if let GroupState { chain: Some(chain), card, .. } = copy.state()
+            && (reached.is_ok() || self.chain().is_none_or(|ours| ours.fork(&chain).is_none()))
+        {
+            self.change_to(chain, card)?;
+        }
+        reached.map(drop)
+    }
+
+    pub(crate) fn want(&self, link: &InviteLink) {
+        let directory = &mut self.knowledge().directory;
+        directory.wanted = directory.lacking(link.last);
+    }
+
+    /// Follows `chain`, unless the one known goes further on the same branch. If that means giving
+    /// up what another branch has served, the user is told once.
+    fn change_to(&self, chain: Chain, card: Option<Signed<Card>>) -> Result<(), Error> {
+        let mut knowledge = self.knowledge();
+        let ours = knowledge.directory.chain.clone();
+        let proof = ours.as_ref().and_then(|ours| ours.evidence_against(&chain));
+        let is_longer = ours.is_none_or(|ours| ours.records().len() < chain.records().len());
+        let lost = proof.as_ref().map(|(signer, _)| knowledge.served_after(signer.number));
+        let chain = (is_longer || proof.is_some()).then_some(chain);
+        knowledge.directory.take(chain, card.as_ref(), None);
+        // Nothing is left to show how much of what was delivered the two branches share.
+        lost.iter().flatten().for_each(|&(stream, tenure)| knowledge.rewind(stream, tenure, 0));
+        drop(knowledge);
+        self.announce_change();
+        match proof.filter(|_| lost.is_some_and(|lost| !lost.is_empty())) {
+            Some((_, evidence)) => Err(Error::Forked(Box::new(evidence))),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,318 @@
+//! An authority that keeps an owner's order can sign two tenures with one number.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use guildhall_client::{Error, Fault, Group, Options, Session, View};
+use guildhall_host::{Handler, Incoming, Response, Route};
+use guildhall_protocol::*;
+use guildhall_server::peers::{Heard, PeerFrame, PeerRequest};
+use parking_lot::Mutex;
+
+use crate::harness::*;
+
+fn only(frame: Frame) -> Response {
+    stream::iter([frame.to_bytes()]).boxed()
+}
+
+fn released(chain: &Chain, succession: Signed<Succession>, by: &SecretKey) -> Chain {
+    chain.clone().appended(&[Record::Handoff(Handoff::release(succession, by))]).unwrap()
+}
+
+async fn chain_at(scene: &Scene, site: &Site) -> Vec<Record> {
+    let request = Request::Chain { group: scene.owner.id(), known: 0, last: None };
+    let Frame::Chain(part) = scene.wire(None).call((site, 0), &request).await else { panic!() };
+    part.records
+}
+
+async fn show(scene: &Scene, site: &Site, chain: ChainPart) {
+    let witness = Request::Witness { group: scene.owner.id(), chain, statement: None };
+    assert_eq!(scene.wire(None).call((site, 0), &witness).await, Frame::Done);
+}
+
+async fn new_link(scene: &Scene) -> InviteLink {
+    scene.owner.invite(&[scene.stream], HOUR, None).await.unwrap()
+}
+
+async fn join(user: &User, link: &InviteLink) -> Result<Session, Error> {
+    user.group.join(link, &View::default()).await
+}
+
+/// Panics unless `group` holds evidence against the first server, and has called nobody a liar.
+fn blames_only_the_source(scene: &Scene, group: &Group) {
+    let incidents = group.take_incidents();
+    assert!(!incidents.iter().any(|it| matches!(it.fault, Fault::Lied(_))), "{incidents:?}");
+    let mut own = incidents.iter().filter(|it| it.server == scene.first.key());
+    let evidence =
+        own.find_map(|it| if let Fault::Forked(it) = &it.fault { Some(it) } else { None });
+    assert_eq!(evidence.expect("evidence").check().map(|it| it.tenures), Ok([0, 0]));
+}
+
+#[test]
+fn an_ask_that_was_sent_to_a_rival_tenure_is_of_no_use_at_the_true_one() {
+    // A succession does not prove that its server holds the key, so the rival can name the true one.
+    for has_true_key in [false, true] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (member, chain) = (scene.member().await, scene.owner.chain().unwrap());
+            let (outgoing, server) = (scene.tenure_key(&scene.first, 0), &scene.first.config.key);
+            let order = key_of("owner").sign(chain.order(server.public()));
+            let second = scene.hand_off("second").await;
+            let true_key = scene.owner.chain().unwrap().current().key;
+            let key = if has_true_key { true_key } else { key_of("rival").public() };
+            let rival = released(&chain, server.sign(Succession { order, key }), &outgoing);
+            let stolen = Arc::new(Mutex::new(None));
+            let steal = stolen.clone();
+            scene.first.alter(move |called, _| {
+                let is_new = |it: &Request| it.ask().is_some_and(|ask| ask.value.tenure == 1);
+                called.request().filter(is_new).map(|it| steal.lock().replace(it));
+                only(Frame::Chain(rival.part(0, None)))
+            });
+            let _ = timeout(seconds(3), member.group.resume(&View::default())).await;
+            let request = stolen.lock().take().expect("an ask for the rival");
+            let answer = scene.wire(None).call((&second, 0), &request).await;
+            assert!(matches!(answer, Frame::Chain(ChainPart { skipped: 0, .. })), "{answer:?}");
+        });
+    }
+}
+
+#[test]
+fn a_direct_ask_that_names_no_record_is_turned_away() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (wire, owner) = (scene.wire(None), key_of("owner"));
+        let Request::Ask(ask) = wire.ask(&owner, Operation::Heads) else { unreachable!() };
+        let unbound = Request::Ask(owner.sign(Ask { record: None, ..ask.value }));
+        let answer = wire.call((&scene.first, 0), &unbound).await;
+        assert!(matches!(answer, Frame::Problem(Problem::BadRequest(_))), "{answer:?}");
+    });
+}
+
+/// The source offers one order twice, and signs a release for each acceptance. It hides the homes
+/// from the owner, and shows the dead release to `home`, and from then on to whoever calls it.
+async fn release_twice(scene: &Scene, home: &Site) -> Site {
+    let (chain, second) = (scene.owner.chain().unwrap(), scene.site("second").await);
+    let (order, source) = (key_of("owner").sign(chain.order(second.key())), scene.first.hint());
+    let offer = PeerRequest::Offer { attempt: 0, records: chain.records().to_vec(), order, source };
+    let wire = scene.wire(Some(scene.first.key()));
+    let answer =
+        Heard::from_prefixed(&wire.raw((&second, 0), Route::Server, offer.to_bytes()).await);
+    let Some(Heard::Peer(PeerFrame::Accepted { succession, card, .. })) = answer else { panic!() };
+    let dead = released(&chain, succession, &scene.tenure_key(&scene.first, 0)).part(0, Some(card));
+    show(scene, home, dead.clone()).await;
+    scene.world.cut("owner:0", home.node(0).address());
+    scene.owner.hand_off(&second.hint()).await.unwrap();
+    sleep(seconds(600)).await;
+    assert_eq!(chain_at(scene, home).await, dead.records);
+    scene.first.alter(move |_, _| only(Frame::Chain(dead.clone())));
+    second
+}
+
+#[test]
+fn a_member_who_was_shown_a_dead_release_is_set_right_by_its_target() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (reader, writer) = (scene.member().await, scene.member().await);
+        let home = scene.home("home").await;
+        scene.join(&scene.resident(&home).await).await;
+        let _second = release_twice(&scene, &home).await;
+        reader.group.resume(&View::default()).await.unwrap();
+        let entry = scene.wire(None).entry(&writer.key, scene.stream, text("saved"));
+        writer.group.commit(entry).await.unwrap();
+        for member in [reader, writer] {
+            assert_eq!(member.group.chain(), scene.owner.chain());
+            blames_only_the_source(&scene, &member.group);
+        }
+    });
+}
+
+#[test]
+fn a_home_that_was_shown_a_dead_release_is_set_right_by_its_target() {
+    for has_new_link in [true, false] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let home = scene.home("home").await;
+            let resident = scene.resident(&home).await;
+            scene.join(&resident).await;
+            let _second = release_twice(&scene, &home).await;
+            scene.first.crash_all();
+            let (link, newcomer) = (new_link(&scene).await, scene.resident(&home).await);
+            if has_new_link {
+                assert!(join(&newcomer, &link).await.unwrap().is_via_home());
+            } else {
+                resident.group.resume(&View::default()).await.unwrap();
+                blames_only_the_source(&scene, &resident.group);
+            }
+            assert_eq!(chain_at(&scene, &home).await, scene.owner.chain().unwrap().records());
+        });
+    }
+}
+
+/// The first server renews its tenure by an order that the owner takes for failed, and keeps that
+/// aside while the group goes to a second. Returns that one, and the owner's view of the rival,
+/// which the first serves from then on. `meanwhile` runs before the true handoff.
+async fn serve_a_rival(scene: &Scene, meanwhile: impl AsyncFnOnce(ChainPart)) -> (Site, Group) {
+    let device = scene.device(&key_of("owner"), Options::default());
+    let homes = scene.world.node("home:0");
+    scene.first.each(|node| scene.world.cut(node.address(), homes.address()));
+    scene.world.cut(device.node.address(), homes.address());
+    scene.first.settle().await;
+    let before = scene.first.back_up();
+    device.group.hand_off(&scene.first.hint()).await.unwrap();
+    scene.first.settle().await;
+    let rival = scene.first.back_up();
+    let request = Request::Chain { group: scene.owner.id(), known: 0, last: None };
+    let Frame::Chain(part) = scene.wire(None).call((&scene.first, 0), &request).await else {
+        panic!()
+    };
+    scene.first.restore(&before).await;
+    meanwhile(part).await;
+    let second = scene.hand_off("second").await;
+    sleep(seconds(600)).await;
+    scene.first.restore(&rival).await;
+    scene.world.heal();
+    (second, device.group)
+}
+
+#[test]
+fn a_new_link_brings_a_member_off_a_rival_that_served_them_and_says_so_once() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let member = scene.member().await;
+        let (second, _) = serve_a_rival(&scene, async |_| {}).await;
+        let mut session = member.group.resume(&View::default()).await.unwrap();
+        let receipt = member.group.send_text(scene.stream, "false").await.unwrap();
+        reach(&mut session, scene.stream, receipt.position()).await;
+        drop(session);
+        let (base, last) = (member.group.state(), scene.say("true").await);
+
+        // Being shown the other branch moves nobody.
+        member.group.add_hint(second.hint());
+        member.group.clone().ask_second_source().await;
+        assert_ne!(member.group.chain(), scene.owner.chain());
+        blames_only_the_source(&scene, &member.group);
+
+        let link: InviteLink = new_link(&scene).await.to_string().parse().unwrap();
+        let Some(Error::Forked(evidence)) = join(&member, &link).await.err() else { panic!() };
+        assert_eq!(evidence.check().map(|it| it.tenures), Ok([0, 0]));
+        let events = reach(&mut join(&member, &link).await.unwrap(), scene.stream, last).await;
+        assert_eq!(texts(&delivered(&events, scene.stream)), ["true"]);
+
+        // Whichever process saves last, the change stays.
+        for (mut own, other) in
+            [(member.group.state(), base.clone()), (base.clone(), member.group.state())]
+        {
+            own.merge_since(&base, other);
+            assert_eq!(own.chain(), scene.owner.chain().as_deref());
+            member.group.client().restore(own).snapshot().await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn one_users_link_to_a_rival_moves_no_other_user_of_their_home() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        let (resident, absent) = (scene.resident(&home).await, scene.resident(&home).await);
+        scene.join(&resident).await;
+        scene.join(&absent).await;
+        let (_second, rival) = serve_a_rival(&scene, async |_| {}).await;
+        let mut session = resident.group.resume(&View::default()).await.unwrap();
+        catch_up(&mut session).await;
+        let link = rival.invite(&[scene.stream], HOUR, None).await.unwrap();
+        let lured = scene.resident(&home).await;
+        assert!(!join(&lured, &link).await.unwrap().is_via_home());
+        assert_eq!(lured.group.chain(), rival.chain());
+
+        // Nor does anybody's word but the owner's, or the owner's to another server.
+        let chain = rival.chain().unwrap().part(0, None);
+        let word = |server| Endorsement { server, group: rival.id(), chain: chain.clone() };
+        for word in
+            [lured.key.sign(word(home.key())), key_of("owner").sign(word(scene.first.key()))]
+        {
+            scene.wire(None).call((&home, 0), &Request::Endorse(word)).await;
+        }
+        let events = reach(&mut session, scene.stream, scene.say("true").await).await;
+        assert!(session.is_via_home() && reconnects(&events) == 0);
+        assert!(absent.group.resume(&View::default()).await.unwrap().is_via_home());
+        assert_eq!(absent.group.chain(), scene.owner.chain());
+    });
+}
+
+#[test]
+fn the_owner_brings_a_home_off_a_rival_that_would_serve_it() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        let resident = scene.resident(&home).await;
+        scene.join(&resident).await;
+        sleep(seconds(120)).await;
+        let _sites = serve_a_rival(&scene, async |rival| show(&scene, &home, rival).await).await;
+        home.crash_all();
+        home.start_all().await;
+        assert!(resident.group.resume(&View::default()).await.unwrap().is_via_home());
+        assert_eq!(resident.group.chain(), scene.owner.chain());
+    });
+}
+
+#[test]
+fn nobody_moves_an_authority_off_the_branch_that_it_serves() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (second, rival) = serve_a_rival(&scene, async |_| {}).await;
+        let chain = rival.chain().unwrap().part(0, None);
+        let word =
+            key_of("owner").sign(Endorsement { server: second.key(), group: rival.id(), chain });
+        scene.wire(None).call((&second, 0), &Request::Endorse(word)).await;
+        assert_eq!(chain_at(&scene, &second).await, scene.owner.chain().unwrap().records());
+        scene.say("still served").await;
+    });
+}
+
+#[test]
+fn a_source_gains_nothing_by_keeping_the_homes_cards_from_the_target() {
+    struct NoCards(Arc<guildhall_server::Server>);
+    impl Handler for NoCards {
+        fn handle(self: Arc<Self>, request: Incoming) -> Response {
+            match (request.route, PeerRequest::from_bytes(&request.body)) {
+                (Route::Server, Ok(PeerRequest::Cards { .. })) => {
+                    stream::iter([PeerFrame::Yes.to_bytes()]).boxed()
+                }
+                _ => self.0.clone().handle(request),
+            }
+        }
+    }
+    // The source names the home when it is asked, or it did so for an earlier invite.
+    for names_homes in [true, false] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (home, second) = (scene.home("home").await, scene.site("second").await);
+            let user = scene.resident(&home).await;
+            scene.join(&user).await;
+            for at in second.replicas() {
+                second.node(at).serve(Arc::new(NoCards(second.server(at))));
+            }
+            sleep(seconds(120)).await;
+            if !names_homes {
+                new_link(&scene).await;
+                let key = scene.tenure_key(&scene.first, 0);
+                scene.first.alter(move |called, response| match called.operation() {
+                    Some(Operation::Homes) => {
+                        answering(&key, &called, vec![], vec![Verdict::Homes(vec![])])
+                    }
+                    _ => response,
+                });
+            }
+            scene.first.settle().await;
+            let before = scene.first.back_up();
+            scene.first.each(|node| scene.world.cut(node.address(), "home:0"));
+            scene.owner.hand_off(&second.hint()).await.unwrap();
+            sleep(seconds(60)).await;
+            scene.first.restore(&before).await;
+            scene.world.heal();
+            let receipt = user.group.send_text(scene.stream, "saved").await.unwrap();
+            assert_eq!(receipt.header().tenure, 1);
+        });
+    }
+}
