@@ -11,6 +11,7 @@
 //! | [`check`], [`report`] | Gates and figures, from the record alone, with `guildhall-judge` |
 //! | [`fleet`] | The same run, shared among many machines |
 //! | [`news`] | What those machines tell each other |
+//! | [`packets`] | Such a run on one machine, with real packets between its sites |
 //! | [`calls`] | Times what one user calls, on idle servers |
 //!
 //! `plan`, `record`, `check` and `report` use nothing of the product's.
@@ -26,6 +27,7 @@ pub mod fleet;
 pub mod keys;
 pub mod network;
 pub mod news;
+pub mod packets;
 pub mod plan;
 pub mod record;
 pub mod report;

@@ -9,10 +9,10 @@ use std::process::ExitCode;
 use anyhow::Context;
 use clap::{Args, Parser};
 use guildhall_lab::cluster::{binary, process};
-use guildhall_lab::fleet;
 use guildhall_lab::report::Report;
 use guildhall_lab::run::{RunOptions, run};
 use guildhall_lab::scenario::Scenario;
+use guildhall_lab::{fleet, packets};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -32,6 +32,9 @@ enum Command {
     Share(fleet::ShareArguments),
     /// Merges the records of a run on many machines, and reports and exits as `run` does.
     Merge(fleet::MergeArguments),
+    /// Runs a scenario on this machine with real packets between its sites. Needs root or a user
+    /// namespace.
+    Packets(packets::PacketsArguments),
     /// Times each thing that a user calls, on idle servers, and checks every answer.
     Calls(guildhall_lab::calls::Arguments),
     /// Makes one of the joins that `calls` times.
@@ -88,6 +91,7 @@ fn main() -> ExitCode {
         Command::Run(arguments) => run_scenario(arguments),
         Command::Share(arguments) => fleet::share(&arguments),
         Command::Merge(arguments) => fleet::merge(&arguments),
+        Command::Packets(arguments) => packets::run(&arguments),
         Command::Calls(arguments) => guildhall_lab::calls::run(&arguments),
         Command::JoinOnce { task } => guildhall_lab::calls::join_once(&task),
         Command::Tether { parent, cores, command } => {

@@ -30,8 +30,7 @@ impl Cores {
         (share, here): (Share, &[ReplicaId]),
         turn: usize,
     ) -> std::io::Result<Self> {
-        let allowed = sched_getaffinity(None)?;
-        let mut shared = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)));
+        let mut shared = allowed()?;
         let count = shared.len();
         shared.rotate_left(turn % count);
         let named = here.iter().filter(|id| plan.federation.servers[id.server].named);
@@ -62,6 +61,12 @@ impl Cores {
     pub fn of_replica(&self, server: ServerNumber, replica: usize) -> &[usize] {
         self.pinned.get(&(server, replica)).unwrap_or(&self.shared)
     }
+}
+
+/// The cores that this thread may run on.
+pub fn allowed() -> std::io::Result<Vec<usize>> {
+    let allowed = sched_getaffinity(None)?;
+    Ok(Vec::from_iter((0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core))))
 }
 
 /// Confines this thread, and those that it starts, to `cores`.

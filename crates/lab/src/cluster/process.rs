@@ -36,22 +36,42 @@ pub fn tether(parent: i32, cores: &[usize], command: &[OsString]) -> anyhow::Res
     Err(Command::new(program).args(arguments).exec()).context(format!("cannot run {program:?}"))
 }
 
+/// A thread that starts children. The death signal follows the thread that started a child, so it
+/// must last as long as they are to.
+pub struct Spawner(mpsc::Sender<(Command, mpsc::Sender<io::Result<Child>>)>);
+
+impl Spawner {
+    /// Runs `prepare` on the new thread first.
+    pub fn start<T: Send + 'static>(prepare: impl FnOnce() -> T + Send + 'static) -> (Self, T) {
+        let ((sender, jobs), (tell, prepared)) = (mpsc::channel(), mpsc::channel());
+        let spawner = Self(sender);
+        std::thread::spawn(move || {
+            let _ = tell.send(prepare());
+            for (mut command, child) in jobs {
+                let _ = child.send(command.spawn());
+            }
+        });
+        (spawner, prepared.recv().expect("the thread that starts children panicked"))
+    }
+
+    pub fn spawn(&self, command: Command) -> io::Result<Process> {
+        let (sender, child) = mpsc::channel();
+        self.0.send((command, sender)).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        child.recv().map_err(io::Error::other)?.map(Process)
+    }
+}
+
 /// A running child. Dropping it kills it.
 pub struct Process(Child);
 
 impl Process {
-    /// The death signal follows the thread that started a child, so one lasting thread starts all.
     pub fn spawn(command: Command) -> io::Result<Self> {
-        type Job = (Command, mpsc::Sender<io::Result<Child>>);
-        static JOBS: LazyLock<mpsc::Sender<Job>> = LazyLock::new(|| {
-            let (sender, jobs) = mpsc::channel::<Job>();
-            let start = |(mut command, child): Job| drop(child.send(command.spawn()));
-            std::thread::spawn(move || jobs.into_iter().for_each(start));
-            sender
-        });
-        let (sender, child) = mpsc::channel();
-        JOBS.send((command, sender)).map_err(|_| io::ErrorKind::BrokenPipe)?;
-        child.recv().map_err(io::Error::other)?.map(Self)
+        static SPAWNER: LazyLock<Spawner> = LazyLock::new(|| Spawner::start(|| ()).0);
+        SPAWNER.spawn(command)
+    }
+
+    pub fn wait(mut self) -> io::Result<std::process::ExitStatus> {
+        self.0.wait()
     }
 
     pub fn id(&self) -> u32 {

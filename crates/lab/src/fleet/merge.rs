@@ -24,22 +24,25 @@ use crate::scenario::Scenario;
 #[derive(Args)]
 pub struct MergeArguments {
     /// The scenario file.
-    scenario: PathBuf,
+    pub scenario: PathBuf,
     /// The record of every machine.
     #[arg(required = true)]
-    records: Vec<PathBuf>,
+    pub records: Vec<PathBuf>,
     /// Judge the run without these machines, whose records were lost with them.
     #[arg(long, value_name = "N,...", value_delimiter = ',')]
-    lost: Vec<usize>,
+    pub lost: Vec<usize>,
+    /// Add this to the report's notes, such as what the network was set to do.
+    #[arg(long = "note", value_name = "TEXT")]
+    pub notes: Vec<String>,
     /// Write the report here, as JSON.
     #[arg(long, value_name = "FILE")]
-    report: Option<PathBuf>,
+    pub report: Option<PathBuf>,
     /// Draw join latency over time here, as SVG.
     #[arg(long, value_name = "FILE")]
-    plot: Option<PathBuf>,
+    pub plot: Option<PathBuf>,
     /// List every join here, as CSV.
     #[arg(long, value_name = "FILE")]
-    joins: Option<PathBuf>,
+    pub joins: Option<PathBuf>,
 }
 
 /// A run's report, with what each machine and process used.
@@ -54,7 +57,7 @@ struct Merged {
 
 /// Checks a run and reports on it. Returns the exit status.
 pub fn merge(arguments: &MergeArguments) -> anyhow::Result<u8> {
-    let MergeArguments { scenario: path, records, lost, report, plot, joins } = arguments;
+    let MergeArguments { scenario: path, records, lost, notes, report, plot, joins } = arguments;
     let scenario = Scenario::load(path).with_context(|| path.display().to_string())?;
     let load = |path: &PathBuf| {
         let unpack = || fs::read(path).map(|bytes| Ok((Part::unpack(&bytes)?, bytes.len())))?;
@@ -75,6 +78,7 @@ pub fn merge(arguments: &MergeArguments) -> anyhow::Result<u8> {
         }
         None => judge(&plan, parts, lost),
     };
+    judged.notes.extend_from_slice(notes);
     judged.add_figure("records_mib", sizes.iter().sum::<usize>() as f64 / MIB, None);
     let merged = Merged { report: judged, busiest, course };
     let json = serde_json::to_string_pretty(&merged)? + "\n";

@@ -1,0 +1,190 @@
+//! A scenario's sites on one machine, with real packets between them.
+//!
+//! Each site is a network namespace whose hosts play their [shares](crate::fleet). The delay, the
+//! loss and the limit on bandwidth lie beneath TCP, so they cost what they cost on a real path.
+
+mod line;
+mod site;
+
+use std::fmt::Write;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::{Args, value_parser};
+use line::{Conditions, Line};
+use site::Site;
+
+use crate::cluster::cores;
+use crate::cluster::process::{Process, WorkDirectory, tethered};
+use crate::fleet::{self, MergeArguments};
+use crate::plan::sequence;
+use crate::scenario::{Network, Scenario};
+
+const VOID: u8 = 4;
+const SITES_MAX: usize = 16;
+const POLL: Duration = Duration::from_millis(100);
+
+#[derive(Args)]
+pub struct PacketsArguments {
+    /// The scenario file. It must have two sites or more.
+    scenario: PathBuf,
+    /// Write the report, the plot, the joins and each host's log and record in this directory.
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// Packets lost between sites, each way [default: each link's loss_share].
+    #[arg(long, value_name = "X", value_parser = within(0.0, 100.0))]
+    loss_percent: Option<f64>,
+    /// The round trip between sites [default: each link's rtt_ms].
+    #[arg(long, value_name = "X", value_parser = within(0.0, 10_000.0))]
+    rtt_ms: Option<f64>,
+    /// What a link between sites carries, each way [default: its mbit_s, or no limit].
+    #[arg(long, value_name = "X", value_parser = within(0.01, 1e6))]
+    mbit_s: Option<f64>,
+    /// A limited link drops what would wait longer than this.
+    #[arg(long, value_name = "X", default_value_t = 100.0, value_parser = within(0.0, 10_000.0))]
+    queue_ms: f64,
+    /// The largest packet between sites.
+    #[arg(long, value_name = "N", default_value_t = 1_500, value_parser = value_parser!(u16).range(576..))]
+    packet_bytes: u16,
+    /// The only congestion control that connections can have.
+    #[arg(long, value_name = "NAME", default_value = "cubic")]
+    congestion_control: String,
+    /// Hosts in each site. A server's three replicas never share one.
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u8).range(1..=64))]
+    hosts: u8,
+    /// Use this seed instead of the scenario's.
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// Leave the servers' files and logs in the output directory.
+    #[arg(long)]
+    keep: bool,
+    /// The binary to run [default: the one beside the lab's, or else on the path].
+    #[arg(long, value_name = "FILE", env = "GUILDHALL_BINARY")]
+    guildhall: Option<PathBuf>,
+}
+
+fn within(least: f64, most: f64) -> impl Fn(&str) -> Result<f64, String> + Clone {
+    move |text| {
+        let number = text.parse().ok().filter(|number| (least..=most).contains(number));
+        number.ok_or(format!("expected a number from {least} to {most}"))
+    }
+}
+
+/// Plays the scenario, and reports and exits as `merge` does.
+pub fn run(arguments: &PacketsArguments) -> anyhow::Result<u8> {
+    let PacketsArguments { scenario: path, out, hosts, .. } = arguments;
+    let scenario = Scenario::load(path).with_context(|| path.display().to_string())?;
+    let network = scenario.network.as_ref().filter(|it| (2..=SITES_MAX).contains(&it.sites.len()));
+    let network =
+        network.with_context(|| format!("the scenario must have from 2 to {SITES_MAX} sites"))?;
+    let binary = arguments.guildhall.clone().map_or_else(crate::cluster::binary::find, Ok)?;
+    fs::create_dir_all(out).with_context(|| format!("cannot use {}", out.display()))?;
+    let parent = if arguments.keep { out.clone() } else { std::env::temp_dir() };
+    let directory = WorkDirectory::new(&parent, arguments.keep)?;
+    let seed = arguments.seed.unwrap_or(scenario.seed);
+    let (sites, notes) = connect(arguments, network, seed)?;
+
+    let mut list = String::new();
+    for (site, spec) in sites.iter().zip(&network.sites) {
+        (0..*hosts)
+            .try_for_each(|host| writeln!(list, "{} 1 site={}", site.address(host), spec.name))?;
+    }
+    fs::write(out.join("hosts"), list)?;
+    let (count, cores) = (sites.len() * usize::from(*hosts), cores::allowed()?);
+    let file = |index: usize, extension| out.join(index.to_string()).with_extension(extension);
+    let mut shares = Vec::new();
+    for index in 0..count {
+        // Hosts that pin replicas would all choose the same cores.
+        let is_apart = scenario.federation.replica_cores.is_some() && cores.len() >= count;
+        let own = Vec::from_iter(cores.iter().copied().skip(index).step_by(count));
+        let mut share = tethered(&std::env::current_exe()?, if is_apart { &own } else { &cores })?;
+        share.arg("share").arg(path).arg("--hosts").arg(out.join("hosts"));
+        share.args(["--index", &index.to_string(), "--seed", &seed.to_string()]);
+        share.arg("--record").arg(file(index, "record")).arg("--guildhall").arg(&binary);
+        share.arg("--dir").arg(&directory.path).args(arguments.keep.then_some("--keep"));
+        shares.push(sites[index / usize::from(*hosts)].spawn(logged(share, &file(index, "log"))?)?);
+    }
+    eprintln!("{count} hosts are playing, and log to {}", out.display());
+    if let Some((index, status)) = first_failure(&mut shares) {
+        let log = fs::read_to_string(file(index, "log")).unwrap_or_default();
+        let last = log.lines().last().unwrap_or("it said nothing").escape_debug();
+        ensure!(status == Some(VOID.into()), "host {index} failed: {last}");
+        eprintln!("host {index}: {last}");
+        return Ok(VOID);
+    }
+    fleet::merge(&MergeArguments {
+        scenario: path.clone(),
+        records: (0..count).map(|index| file(index, "record")).collect(),
+        lost: Vec::new(),
+        notes,
+        report: Some(out.join("report.json")),
+        plot: Some(out.join("joins.svg")),
+        joins: Some(out.join("joins.csv")),
+    })
+}
+
+fn logged(mut command: Command, log: &Path) -> std::io::Result<Command> {
+    let log = File::create(log)?;
+    command.stdout(log.try_clone()?).stderr(log);
+    Ok(command)
+}
+
+/// Waits until all have ended well, or one has not. Returns its index and exit code.
+fn first_failure(shares: &mut [Process]) -> Option<(usize, Option<i32>)> {
+    loop {
+        let statuses = Vec::from_iter(shares.iter_mut().map(Process::exit_status));
+        if let Some(index) = statuses.iter().position(|one| one.is_some_and(|it| !it.success())) {
+            return Some((index, statuses[index]?.code()));
+        } else if statuses.iter().all(Option::is_some) {
+            return None;
+        }
+        std::thread::sleep(POLL);
+    }
+}
+
+/// Makes the sites and the lines between them, which last as long as the process. Also returns
+/// each link's conditions in words.
+fn connect(
+    arguments: &PacketsArguments,
+    network: &Network,
+    seed: u64,
+) -> anyhow::Result<(Vec<Arc<Site>>, Vec<String>)> {
+    let PacketsArguments { packet_bytes, congestion_control: control, .. } = arguments;
+    let create = |number| Site::create(number as u8, *packet_bytes, control).map(Arc::new);
+    let sites = (0..network.sites.len()).map(create).collect::<anyhow::Result<Vec<_>>>()?;
+    let mut notes = Vec::new();
+    for (from, site) in sites.iter().enumerate() {
+        let mut lines = Vec::new();
+        for (to, far) in sites.iter().enumerate() {
+            let names = [from, to].map(|site| &network.sites[site].name);
+            let conditions = conditions(arguments, network, names);
+            if from < to {
+                let [from, to] = names.map(|name| name.escape_debug());
+                let packets = format!("packets of {packet_bytes} bytes, and only {control}");
+                notes.push(format!("between {from} and {to}: {conditions}, {packets}"));
+            }
+            let random = sequence(seed, "packets", (from * sites.len() + to) as u64);
+            lines.push((Line::new(conditions, random), far.clone()));
+        }
+        site.clone().relay(lines);
+    }
+    Ok((sites, notes))
+}
+
+fn conditions(arguments: &PacketsArguments, network: &Network, names: [&String; 2]) -> Conditions {
+    let link = network.links.iter().find(|link| names.iter().all(|it| link.between.contains(it)));
+    let time = |ms: f64| Duration::from_secs_f64(ms / 1e3);
+    let rtt_ms = arguments.rtt_ms.unwrap_or(link.map_or(network.site_rtt_ms, |link| link.rtt_ms));
+    let loss_share = arguments.loss_percent.map(|percent| percent / 100.0);
+    Conditions {
+        delay: time(rtt_ms / 2.0),
+        jitter: time(link.map_or(0.0, |link| link.jitter_ms / 2.0)),
+        loss_share: loss_share.or(link.map(|link| link.loss_share)).unwrap_or(0.0),
+        mbit_s: arguments.mbit_s.or(link.and_then(|link| link.mbit_s)),
+        queue: time(arguments.queue_ms),
+    }
+}
