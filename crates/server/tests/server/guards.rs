@@ -68,6 +68,7 @@ fn a_tail_that_is_behind_gets_nothing_that_a_former_authority_signed_past_the_tr
         let before = scene.first.back_up();
         let ways = [&scene.first, &second].into_iter().flat_map(|site| &site.config.replicas);
         ways.for_each(|address| scene.world.cut(address, "home:0"));
+        scene.world.cut("owner:0", "home:0");
         scene.owner.hand_off(&second.hint()).await.unwrap();
         scene.chatter(3).await;
         sleep(seconds(600)).await;
