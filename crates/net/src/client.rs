@@ -5,8 +5,9 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
+use bytes::Bytes;
 use futures::future::BoxFuture;
+use futures::{StreamExt, TryStreamExt};
 use guildhall_host::{Call, Lane, Net, NetError, OpenFiles, Reply, Route, ServerKey, Threads};
 use http::{HeaderValue, StatusCode};
 use parking_lot::Mutex;
@@ -131,12 +132,13 @@ impl Net for HttpNet {
         let links = self.0.links.lock();
         let models = links.iter().filter(|(target, _)| *target.address == *like);
         let live = models.filter(|(target, _)| target.lane != Lane::History);
-        let sizes = live.map(|(_, (link, _))| link.sizes()).max();
+        let loads = live.map(|(_, (link, _))| link.load());
+        let load = loads.fold([0.0; 2], |sum, load| [sum[0] + load[0], sum[1] + load[1]]);
         drop(links);
         let target =
             Target { server, address: address.into(), lane: Lane::Live, is_replica: false };
-        if let Some((sizes, link)) = sizes.zip(self.0.link(&target).ok()) {
-            link.warm(sizes);
+        if let Ok(link) = self.0.link(&target) {
+            link.warm(load);
         }
     }
 }
@@ -187,10 +189,12 @@ impl Links {
         if let Some((since, link)) = was_queued.then_some(began).or(backlog).zip(link.upgrade()) {
             link.saw_backlog(Kind::Calls, since);
         }
-        Ok(match head.headers.remove(PIECES) {
-            Some(name) => Gathering::new(link, name, reply).boxed(),
-            None => reply,
-        })
+        let (kind, reply) = match head.headers.remove(PIECES) {
+            Some(name) => (Kind::Stripes, Gathering::new(link.clone(), name, reply).boxed()),
+            None => (Kind::Calls, reply),
+        };
+        let count = move |bytes: &Bytes| _ = link.upgrade().map(|it| it.carried(kind, bytes.len()));
+        Ok(reply.inspect_ok(count).boxed())
     }
 
     fn link(&self, target: &Target) -> Result<Arc<Link>, NetError> {

@@ -66,7 +66,12 @@ impl Connection {
     }
 
     pub fn is_open(&self) -> bool {
-        matches!(self.opened.clone().now_or_never(), Some(Ok(Ok(_))))
+        self.until_opened().now_or_never() == Some(true)
+    }
+
+    /// Whether it could be opened.
+    pub async fn until_opened(&self) -> bool {
+        matches!(self.opened.clone().await, Ok(Ok(_)))
     }
 
     pub fn is_unused(&self) -> bool {

@@ -13,6 +13,7 @@ mod client;
 mod connect;
 mod connection;
 mod deal;
+mod demand;
 mod drive;
 mod gate;
 mod gather;

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use crate::NetOptions;
 use crate::connect::Target;
 use crate::connection::{Connection, Open};
+use crate::demand::{Demand, connections_for};
 use crate::gauge::Gauge;
 use crate::growth::{Backlog, Growth};
 use crate::path::Path;
@@ -41,6 +42,7 @@ pub(crate) enum Kind {
 struct Set {
     connections: Vec<Arc<Connection>>,
     growth: Growth,
+    demand: Demand,
 }
 
 /// See the module.
@@ -71,6 +73,7 @@ impl Link {
     /// A place on the connection that can send `bytes` soonest, and then has fewest replies to
     /// bring. Also says whether they will wait behind others even there.
     pub fn least_busy(self: &Arc<Self>, bytes: usize) -> (Open, bool) {
+        self.carried(Kind::Calls, bytes);
         let sets = self.sets.lock();
         let mut best: Option<((i64, usize), _, _)> = None;
         for connection in sets[Kind::Calls as usize].connections.iter().filter(|it| it.is_open()) {
@@ -96,7 +99,7 @@ impl Link {
 
     /// Bytes have just come from the peer, and show that there has been a backlog `since` then.
     pub fn saw_backlog(self: &Arc<Self>, kind: Kind, since: Instant) {
-        let Set { connections, growth } = &mut self.sets.lock()[kind as usize];
+        let Set { connections, growth, .. } = &mut self.sets.lock()[kind as usize];
         if connections.len() >= CONNECTIONS_MAX || !connections.iter().all(|it| it.is_open()) {
             return;
         }
@@ -125,18 +128,34 @@ impl Link {
         }
     }
 
-    /// How many connections there are of each [`Kind`].
-    pub fn sizes(&self) -> [usize; 2] {
-        self.sets.lock().each_ref().map(|set| set.connections.len())
+    /// Counts bytes that would go by this `kind` of connection.
+    pub fn carried(&self, kind: Kind, bytes: usize) {
+        self.sets.lock()[kind as usize].demand.add(bytes, Instant::now().into_std());
     }
 
-    /// Grows to `sizes`, and has open replies take the stripes.
-    pub fn warm(self: &Arc<Self>, sizes: [usize; 2]) {
-        drop(self.first());
-        for (set, size) in self.sets.lock().iter_mut().zip(sizes) {
-            self.grow(&mut set.connections, size);
-        }
-        self.warmed.send_replace(());
+    /// Recent bytes a second, for each [`Kind`].
+    pub fn load(&self) -> [f64; 2] {
+        let now = Instant::now().into_std();
+        self.sets.lock().each_ref().map(|set| set.demand.rate(now))
+    }
+
+    /// Grows to take over another link's `load`, and has open replies take the stripes. The first
+    /// connection shows how long the path is: a short one soon clears any backlog by itself.
+    pub fn warm(self: &Arc<Self>, load: [f64; 2]) {
+        let (first, link) = (self.first(), Arc::downgrade(self));
+        tokio::spawn(async move {
+            first.connection.until_opened().await.then_some(())?;
+            let link = link.upgrade()?;
+            let round_trip = link.path.round_trip()?;
+            for (set, rate) in link.sets.lock().iter_mut().zip(load) {
+                let size = connections_for(rate, round_trip);
+                if size > 1 {
+                    link.grow(&mut set.connections, size);
+                }
+            }
+            link.warmed.send_replace(());
+            Some(())
+        });
     }
 
     /// Yields after each later [`Self::warm`].

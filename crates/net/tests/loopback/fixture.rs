@@ -181,6 +181,7 @@ pub struct Traffic {
     pub frozen: watch::Sender<bool>,
     /// The wait after each 16 KiB.
     pub pause: Duration,
+    pub connect_time: Duration,
 }
 
 impl Tap {
@@ -220,6 +221,9 @@ impl Dial for Tap {
         self.0.dialled.fetch_add(1, SeqCst);
         let tap = self.clone();
         Box::pin(async move {
+            if !tap.0.connect_time.is_zero() {
+                sleep(tap.0.connect_time).await;
+            }
             let (from_server, to_server) = connect_tcp(to).await?.into_split();
             let (near, far) = tokio::io::duplex(16 << 10);
             let (from_client, to_client) = tokio::io::split(far);

@@ -98,17 +98,19 @@ async fn a_silent_peer_gets_no_further_connection_and_shows_no_progress() {
 }
 
 #[tokio::test]
-async fn a_warmed_link_has_as_many_connections_as_its_model() {
-    let (old, new, tap) =
-        (Server::start(Limits::default()), Server::start(Limits::default()), narrow());
+async fn a_far_link_is_warmed_for_the_traffic_of_a_near_one() {
+    let (old, new) = (Server::start(Limits::default()), Server::start(Limits::default()));
+    let connect_time = Duration::from_millis(80);
+    let tap = Tap(Arc::new(Traffic { connect_time, ..Traffic::default() }));
     let net = tap.net(peer([2; 32]));
-    let mut reply = net.call(trunk(&old, "count")).await.unwrap();
-    read_until(&mut reply, &mut 0, |_| tap.dialled() > 2).await;
-    let (call, size) = (trunk(&new, "hold"), tap.dialled());
+    for _ in 0..500 {
+        fetch(&net, trunk(&old, vec![1; 10_000])).await.unwrap();
+    }
+    let (call, before) = (trunk(&new, "hold"), tap.dialled());
     net.warm(call.server, &call.address, &old.address.to_string());
-    until(|| tap.dialled() == 2 * size).await;
+    until(|| tap.dialled() >= before + 16).await;
     assert_eq!(soon(net.call(call).await.unwrap().next()).await, Some(Ok("held".into())));
-    assert_eq!(tap.dialled(), 2 * size);
+    assert_eq!(tap.dialled(), before + 16);
 }
 
 #[tokio::test]
