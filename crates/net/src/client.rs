@@ -182,18 +182,21 @@ impl Links {
             return Err(broken(format!("the server refused the call: {}", head.status)));
         }
         let reply = Body::new(stream, open).boxed();
-        if !is_pooled {
+        if route == Route::Client || lane == Lane::Log {
             return Ok(reply);
         }
         let backlog = head.headers.contains_key(BACKLOG).then(Instant::now);
         if let Some((since, link)) = was_queued.then_some(began).or(backlog).zip(link.upgrade()) {
             link.saw_backlog(Kind::Calls, since);
         }
-        let (kind, reply) = match head.headers.remove(PIECES) {
-            Some(name) => (Kind::Stripes, Gathering::new(link.clone(), name, reply).boxed()),
-            None => (Kind::Calls, reply),
+        let reply = match head.headers.remove(PIECES) {
+            Some(name) => Gathering::new(link.clone(), name, reply).boxed(),
+            None => reply,
         };
-        let count = move |bytes: &Bytes| _ = link.upgrade().map(|it| it.carried(kind, bytes.len()));
+        // A fellow replica's replies count too, since it may be passing on a far server's.
+        let answered = Instant::now();
+        let count =
+            move |bytes: &Bytes| _ = link.upgrade().map(|it| it.carried(answered, bytes.len()));
         Ok(reply.inspect_ok(count).boxed())
     }
 

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 /// Older bytes count for less, by a factor of e for each so long.
-const MEMORY: Duration = Duration::from_secs(2);
+pub(crate) const MEMORY: Duration = Duration::from_secs(2);
 /// What TCP sends before its first acknowledgement.
 const FIRST_WINDOW_BYTES: f64 = 14_000.0;
 /// Traffic piles up for about so many round trips while a group changes servers.

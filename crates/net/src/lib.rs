@@ -4,6 +4,8 @@
 //! the request, and a status of 200 is followed by the streamed response. A server is known by the
 //! Ed25519 key that its handshake proves; names and dates in certificates are ignored.
 //!
+//! Between servers, calls and the pieces of long replies are spread over a pool of connections.
+//!
 //! [`HttpNet`] makes calls, [`serve`] answers them, and [`serve_web`] answers browsers.
 
 mod address;

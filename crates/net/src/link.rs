@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use crate::NetOptions;
 use crate::connect::Target;
 use crate::connection::{Connection, Open};
-use crate::demand::{Demand, connections_for};
+use crate::demand::{Demand, MEMORY, connections_for};
 use crate::gauge::Gauge;
 use crate::growth::{Backlog, Growth};
 use crate::path::Path;
@@ -73,7 +73,7 @@ impl Link {
     /// A place on the connection that can send `bytes` soonest, and then has fewest replies to
     /// bring. Also says whether they will wait behind others even there.
     pub fn least_busy(self: &Arc<Self>, bytes: usize) -> (Open, bool) {
-        self.carried(Kind::Calls, bytes);
+        self.carried(Instant::now(), bytes);
         let sets = self.sets.lock();
         let mut best: Option<((i64, usize), _, _)> = None;
         for connection in sets[Kind::Calls as usize].connections.iter().filter(|it| it.is_open()) {
@@ -128,9 +128,11 @@ impl Link {
         }
     }
 
-    /// Counts bytes that would go by this `kind` of connection.
-    pub fn carried(&self, kind: Kind, bytes: usize) {
-        self.sets.lock()[kind as usize].demand.add(bytes, Instant::now().into_std());
+    /// Counts bytes of a request or reply that `began` then. A lasting one would go by stripes.
+    pub fn carried(&self, began: Instant, bytes: usize) {
+        let now = Instant::now();
+        let kind = if now - began > MEMORY { Kind::Stripes } else { Kind::Calls };
+        self.sets.lock()[kind as usize].demand.add(bytes, now.into_std());
     }
 
     /// Recent bytes a second, for each [`Kind`].
