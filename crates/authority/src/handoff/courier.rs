@@ -95,6 +95,15 @@ impl Courier {
         self.window.borrow().round_trip()
     }
 
+    /// Gives urgent requests as many connections as the bulk has, so that each fragment fits the
+    /// window of one and all cross in one flight.
+    pub fn warm(&self) {
+        let health = self.health.borrow();
+        for (address, _) in self.addresses.iter().zip(&*health).filter(|(_, it)| it.leads) {
+            self.replica.host.net.warm(self.target.0, address, address);
+        }
+    }
+
     pub async fn turn(&self) -> Turn {
         self.turns.clone().lock_owned().await
     }
@@ -128,6 +137,8 @@ impl Courier {
             if answer.is_some() {
                 rtt.sample(sent.elapsed());
                 self.window.send_modify(|window| window.pinged(sent, Instant::now()));
+                let (took, window_bytes) = (sent.elapsed(), self.window.borrow().bytes());
+                tracing::trace!(replica, ?took, window_bytes, "pinged a handoff's target");
             }
             sleep(if answer.is_some() { PING_PAUSE } else { RETRY_MAX }).await;
         }

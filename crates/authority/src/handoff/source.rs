@@ -276,6 +276,7 @@ impl Driver {
         let notice = (NOTICE_ROUND_TRIPS * self.courier.round_trip()).clamp(NOTICE_MIN, NOTICE_MAX);
         let (ends_at, replica) = (Instant::now() + notice, self.local.replica().clone());
         self.trace("giving notice");
+        self.courier.warm();
         self.local.hub().announce(&successor);
         let request = ReplicaRequest::Announce { tenure: self.local.id, successor };
         self.local.replica().spawn(async move {

@@ -28,9 +28,8 @@ const ROUNDS_KEPT: usize = 16;
 pub struct Window {
     bytes: usize,
     in_flight_bytes: usize,
-    /// It doubles with each round trip until the link first shows that it is full.
-    is_starting: bool,
-    is_crowded: bool,
+    /// Since pings last showed a queue.
+    calm_rounds: usize,
     /// The quickest ping of all, and of each recent round.
     round_trip: Option<Duration>,
     rounds: VecDeque<Duration>,
@@ -43,8 +42,7 @@ impl Window {
         Self {
             bytes: BYTES_MIN,
             in_flight_bytes: 0,
-            is_starting: true,
-            is_crowded: false,
+            calm_rounds: ROUNDS_KEPT,
             round_trip: None,
             rounds: VecDeque::new(),
             round_began: now,
@@ -54,6 +52,10 @@ impl Window {
     /// Of the empty link, as far as it has been seen.
     pub fn round_trip(&self) -> Duration {
         self.round_trip.unwrap_or_default()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     pub fn fragment_bytes(&self) -> usize {
@@ -73,10 +75,13 @@ impl Window {
         let was_used = self.in_flight_bytes >= self.bytes / 2;
         self.in_flight_bytes -= bytes;
         let Some(took) = took else { return };
-        if took > LATE + LATE_ROUND_TRIPS * self.round_trip() {
+        let late = LATE + LATE_ROUND_TRIPS * self.round_trip();
+        if took > late {
             self.shrink_to(self.bytes.saturating_sub(bytes / 2));
-        } else if was_used && !self.is_crowded {
-            let more = if self.is_starting { bytes } else { bytes / 8 };
+        } else if was_used && self.calm_rounds > 0 {
+            // It doubles with each round trip only while neither sign is near.
+            let is_far = self.calm_rounds >= ROUNDS_KEPT && took < late / 2;
+            let more = if is_far { bytes } else { bytes / 8 };
             self.bytes = (self.bytes + more).min(BYTES_MAX);
         }
     }
@@ -92,8 +97,9 @@ impl Window {
         self.rounds.truncate(ROUNDS_KEPT - 1);
         self.rounds.push_front(took);
         let base = self.rounds.iter().copied().fold(took, Duration::min);
-        self.is_crowded = took > base + QUEUE_MAX;
-        if self.is_crowded {
+        self.calm_rounds += 1;
+        if took > base + QUEUE_MAX {
+            self.calm_rounds = 0;
             // To what the link carries with no queue, so that the next rounds see it empty.
             let share = base.div_duration_f64(took).max(0.5);
             self.shrink_to((self.bytes as f64 * share) as usize);
@@ -101,7 +107,7 @@ impl Window {
     }
 
     fn shrink_to(&mut self, bytes: usize) {
-        (self.bytes, self.is_starting) = (bytes.max(BYTES_MIN), false);
+        self.bytes = bytes.max(BYTES_MIN);
     }
 }
 
