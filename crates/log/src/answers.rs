@@ -3,14 +3,16 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use guildhall_flow::TIMEOUT_MIN;
+use guildhall_host::Response;
 use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, VoteRequest};
 use tokio::time::{Instant, timeout};
 
 use crate::entry::count_through;
 use crate::gate::Standing;
 use crate::orders::Order;
-use crate::replica::Replica;
+use crate::replica::{Replica, Service};
 use crate::timing::HEARTBEAT;
 use crate::wal::Progress;
 use crate::wire::{Answer, Append, Letter, Purpose, Request, frame_prefix};
@@ -19,24 +21,31 @@ use crate::{proposals, reads, votes};
 /// A replica with more entries than this left to apply would be a slow leader.
 const BACKLOG_ENTRIES_MAX: u64 = 256;
 
-/// The chunks of the response. A request that makes no sense gets none.
-pub async fn respond(replica: Arc<Replica>, message: Bytes) -> Vec<Bytes> {
-    let Some(letter) = Letter::<Request>::decode(&message) else { return Vec::new() };
+/// The response, which is empty if the request makes no sense.
+pub async fn respond(replica: Arc<Replica>, message: Bytes) -> Response {
+    let Some(letter) = Letter::<Request>::decode(&message) else { return stream::empty().boxed() };
     let Letter { from, to, nonce, .. } = letter;
     drop(message);
     let peer = usize::from(from);
     let is_ours =
         usize::from(to) == replica.config.replica && replica.config.peers().any(|p| p == peer);
     if !is_ours || !letter.body.is_sound(from) || replica.state.lock().stopped {
-        return Vec::new();
+        return stream::empty().boxed();
     }
     let body = replica.open_letter(letter);
-    if !matches!(body, Request::Append(_) | Request::Ping) {
+    if !matches!(body, Request::Append(_) | Request::Ping | Request::Watch) {
         replica.wake();
     }
-    let mut attachment = Vec::new();
+    let (mut attachment, is_watch) = (Vec::new(), matches!(body, Request::Watch));
     let answer = answer(&replica, peer, body, &mut attachment).await.unwrap_or(Answer::Refused);
-    [vec![replica.letter(peer, nonce, answer).to_frame()], attachment].concat()
+    let stays_open = is_watch && matches!(answer, Answer::Done);
+    let chunks =
+        stream::iter([vec![replica.letter(peer, nonce, answer).to_frame()], attachment].concat());
+    if !stays_open {
+        return chunks.boxed();
+    }
+    let stops = async move { replica.until_service(|service| service == Service::Refusing).await };
+    chunks.chain(stream::pending().take_until(stops)).boxed()
 }
 
 async fn answer(
@@ -79,6 +88,9 @@ async fn answer(
             Some(Answer::Manifest(mark))
         }
         Request::Ping => Some(Answer::Done),
+        Request::Watch => {
+            (replica.service().route()?.leader == replica.config.replica).then_some(Answer::Done)
+        }
     }
 }
 

@@ -108,10 +108,10 @@ impl ElectionTimer {
         let others = config.succession().filter(|peer| Some(*peer) != state.ballot.leader());
         let ahead = others.take_while(|peer| *peer != config.replica).count() as u32;
         let rank = if state.has_resigned() { 2 } else { ahead };
-        let silence = state.delays.stretch(CAMPAIGN_AFTER + rank * CAMPAIGN_STAGGER);
+        let stagger = state.delays.stretch(rank * CAMPAIGN_STAGGER);
         // Whoever is ahead in line must be heard first, or the votes would split again and again.
         let turn = rank * state.delays.round_trip();
-        let is_overdue = state.contact_at.is_none_or(|at| now >= at + silence + turn);
+        let is_overdue = state.overdue_at().is_none_or(|at| now >= at + stagger + turn);
         let due = (config.is_alone() || is_overdue)
             && now >= state.campaign_after + turn
             && state.is_caught_up()

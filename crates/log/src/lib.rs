@@ -24,6 +24,7 @@ mod delays;
 mod election_timer;
 mod entry;
 mod gate;
+mod leader_watch;
 mod log;
 mod loss;
 mod machine;

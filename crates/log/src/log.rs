@@ -19,8 +19,8 @@ use crate::reads::{READERS_MAX, Reader};
 use crate::replica::{Replica, Service};
 use crate::wal::{Opened, Wal};
 use crate::{
-    Config, Machine, OpenError, Status, answers, election_timer, proposals, reads, refill,
-    rtt_probe, start, status, time, time_saver,
+    Config, Machine, OpenError, Status, answers, election_timer, leader_watch, proposals, reads,
+    refill, rtt_probe, start, status, time, time_saver,
 };
 
 /// One replica of a log. Dropping the last clone stops it as a crash would.
@@ -63,6 +63,7 @@ impl<M: Machine> Log<M> {
         let tasks = Mutex::new(vec![
             Task::spawn(start::run(replica.clone())),
             Task::spawn(election_timer::run(replica.clone())),
+            Task::spawn(leader_watch::run(replica.clone())),
             Task::spawn(proposals.clone().run(replica.clone())),
             Task::spawn(reads::run(replica.clone(), reader_queue)),
             Task::spawn(refill::run(replica.clone())),
@@ -156,7 +157,7 @@ impl<M: Machine> Log<M> {
 
     /// Answers a peer's request, given without its first byte.
     pub fn handle(&self, message: Bytes) -> Response {
-        answers::respond(self.0.replica.clone(), message).map(stream::iter).flatten_stream().boxed()
+        answers::respond(self.0.replica.clone(), message).flatten_stream().boxed()
     }
 
     /// Keeps this replica out of the log, as a failing disk would, until it is called with `None`.

@@ -55,5 +55,6 @@ pub async fn vote(
 fn is_leased(replica: &Replica) -> bool {
     let state = replica.state.lock();
     *replica.leads.borrow()
-        || state.leased_at.is_some_and(|at| at.elapsed() < state.delays.stretch(LEASE))
+        || state.leader_gone_at.is_none()
+            && state.leased_at.is_some_and(|at| at.elapsed() < state.delays.stretch(LEASE))
 }

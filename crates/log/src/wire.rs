@@ -54,6 +54,8 @@ pub enum Request {
     },
     Manifest,
     Ping,
+    /// A leader answers, and then keeps the call open.
+    Watch,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -79,6 +79,11 @@ impl Replica {
         }
     }
 
+    /// A call to `peer` that stays open, if it leads.
+    pub async fn open_watch(&self, peer: usize) -> Result<Frames, CallError> {
+        Ok(self.begin(peer, Lane::Log, Request::Watch, ANSWER_BYTES_MAX).await?.1)
+    }
+
     async fn begin(
         &self,
         peer: usize,

@@ -98,6 +98,7 @@ impl Replica {
             contact_at: None,
             served_at: Instant::now(),
             leased_at: None,
+            leader_gone_at: None,
             wanted_at: Instant::now(),
             next_heartbeat_at: None,
             campaign_after: Instant::now(),
@@ -168,6 +169,7 @@ impl Replica {
         self.wal.save_ballot(ballot).await;
         self.update(|state| {
             state.ballot = ballot;
+            state.leader_gone_at.take_if(|_| ballot.elected);
             (state.is_saving_ballot, state.is_handing_over) = (false, false);
             state.ballot_sync_time = began.elapsed().min(timing::DISK_STALL / 4);
             state.followers = Default::default();

@@ -23,6 +23,8 @@ pub struct State {
     pub served_at: Instant,
     /// When a leader was last heard, other than at rest.
     pub leased_at: Option<Instant>,
+    /// When the last leader's process was found to have ended, until another leads.
+    pub leader_gone_at: Option<Instant>,
     /// When a caller or a peer last wanted anything.
     pub wanted_at: Instant,
     /// Set in a leader that rests.
@@ -54,9 +56,10 @@ impl State {
         self.resigned_until.is_some_and(|until| Instant::now() < until)
     }
 
-    /// When the silence since the last contact becomes too long.
+    /// When the silence since the last contact becomes too long, or the leader went.
     pub fn overdue_at(&self) -> Option<Instant> {
-        Some(self.contact_at? + self.delays.stretch(timing::CAMPAIGN_AFTER))
+        let silent_at = || Some(self.contact_at? + self.delays.stretch(timing::CAMPAIGN_AFTER));
+        self.leader_gone_at.or_else(silent_at)
     }
 
     /// An election syncs up to four ballots in turn, so on a slow disk it gets longer. It also

@@ -69,6 +69,27 @@ fn losing_the_leader_pauses_writes_for_under_500_ms_and_fails_no_follower() {
 }
 
 #[test]
+fn a_leader_whose_process_ends_is_replaced_without_waiting_for_silence() {
+    let pauses = (0..100).map(|seed| {
+        run(async {
+            let cluster = Cluster::running(seed).await;
+            cluster.replicas().for_each(|r| cluster.node(r).set_disk_delay(ms(0), ms(5)));
+            let _load = (seed % 2 == 0).then(|| cluster.load(ms(2)));
+            sleep(ms(500 + cluster.world.random().below(2000))).await;
+            let began = Instant::now();
+            cluster.kill(0);
+            cluster.write(1 + seed as usize / 2 % 2, 1).await;
+            assert_eq!(cluster.status(1).term, 2, "seed {seed}");
+            began.elapsed()
+        })
+    });
+    let mut pauses: Vec<_> = pauses.collect();
+    pauses.sort();
+    println!("median {:?}, longest {:?}", pauses[50], pauses[99]);
+    assert!(pauses[99] < ms(150), "{:?}", pauses[99]);
+}
+
+#[test]
 fn a_cut_off_replica_turns_callers_away_and_disturbs_nobody() {
     for replica in [0, 1] {
         run(async {
