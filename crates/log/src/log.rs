@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt};
 use guildhall_flow::WAIT_LIMIT;
 use guildhall_host::{Host, Response, Task};
 use parking_lot::Mutex;

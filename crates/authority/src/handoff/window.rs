@@ -24,15 +24,25 @@ const LATE_ROUND_TRIPS: u32 = 5;
 /// Delay that outlasts this many rounds, in each of which the window shrank, is not the copy's.
 /// Yielding to it would starve the copy and help nobody.
 const ROUNDS_KEPT: usize = 16;
+/// Less than all, so that the copy does give way to traffic that has grown.
+const FLOOR_SHARE: f64 = 0.8;
+
+/// From one ping's answer to the next one's.
+struct Round {
+    ping: Duration,
+    length: Duration,
+    acknowledged_bytes: usize,
+}
 
 pub struct Window {
     bytes: usize,
     in_flight_bytes: usize,
     /// Since pings last showed a queue.
     calm_rounds: usize,
-    /// The quickest ping of all, and of each recent round.
+    /// The quickest ping of all.
     round_trip: Option<Duration>,
-    rounds: VecDeque<Duration>,
+    rounds: VecDeque<Round>,
+    acknowledged_bytes: usize,
     /// A ping that left before this belongs to a round that has been judged.
     round_began: Instant,
 }
@@ -45,6 +55,7 @@ impl Window {
             calm_rounds: ROUNDS_KEPT,
             round_trip: None,
             rounds: VecDeque::new(),
+            acknowledged_bytes: 0,
             round_began: now,
         }
     }
@@ -75,6 +86,7 @@ impl Window {
         let was_used = self.in_flight_bytes >= self.bytes / 2;
         self.in_flight_bytes -= bytes;
         let Some(took) = took else { return };
+        self.acknowledged_bytes += bytes;
         let late = LATE + LATE_ROUND_TRIPS * self.round_trip();
         if took > late {
             self.shrink_to(self.bytes.saturating_sub(bytes / 2));
@@ -93,17 +105,30 @@ impl Window {
         if sent < self.round_began {
             return;
         }
-        self.round_began = now;
+        let length = now - std::mem::replace(&mut self.round_began, now);
+        let acknowledged_bytes = std::mem::take(&mut self.acknowledged_bytes);
         self.rounds.truncate(ROUNDS_KEPT - 1);
-        self.rounds.push_front(took);
-        let base = self.rounds.iter().copied().fold(took, Duration::min);
+        self.rounds.push_front(Round { ping: took, length, acknowledged_bytes });
+        let base = self.rounds.iter().map(|round| round.ping).fold(took, Duration::min);
         self.calm_rounds += 1;
         if took > base + QUEUE_MAX {
             self.calm_rounds = 0;
             // To what the link carries with no queue, so that the next rounds see it empty.
             let share = base.div_duration_f64(took).max(0.5);
-            self.shrink_to((self.bytes as f64 * share) as usize);
+            // What the link has lately carried in a round trip needs no queue, so the rest of the
+            // delay is somebody else's.
+            let floor = self.best_rate() * base.as_secs_f64() * FLOOR_SHARE;
+            self.shrink_to(self.bytes.min(floor.max(self.bytes as f64 * share) as usize));
         }
+    }
+
+    /// Bytes a second, over a few rounds together because acknowledgements come in bursts.
+    fn best_rate(&self) -> f64 {
+        let rate = |rounds: &[&Round]| {
+            let bytes: usize = rounds.iter().map(|round| round.acknowledged_bytes).sum();
+            bytes as f64 / rounds.iter().map(|round| round.length).sum::<Duration>().as_secs_f64()
+        };
+        Vec::from_iter(&self.rounds).windows(3).map(rate).fold(0.0, f64::max)
     }
 
     fn shrink_to(&mut self, bytes: usize) {
