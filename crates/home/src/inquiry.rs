@@ -8,20 +8,21 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use guildhall_host::{Lane, Route};
+use guildhall_flow::WAIT_LIMIT;
+use guildhall_host::{Lane, Net, Route};
 use guildhall_link::Link;
 use guildhall_protocol::{
     Frame, GroupId, Hash, Hint, Problem, Request, Tag, encode_versioned, hash,
 };
 use guildhall_replica::peer::Heard;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Home;
 use crate::home::Asking;
 use crate::way::ends_of_trunk;
 
-/// How long a lookup waits for a hint, and how long that hint's answer then stands for others.
+/// How long a lookup waits for a hint that is silent, and how long an answer stands for others.
 const LOOKUP_WAIT: Duration = Duration::from_secs(1);
 
 /// A question to a server that may know a group's chain as far as the tenure `least` and the
@@ -75,13 +76,17 @@ impl Home {
                     (inquiry.hint, first, Route::Client, request.to_bytes())
                 }
             };
+            // A sibling's fellows are heard from all the time.
+            let watched =
+                sibling.map_or(hint.addresses.clone(), |it| vec![own.replicas[it].clone()]);
             let (net, random) = (self.replica.host.net.clone(), self.replica.host.random.clone());
             let link = Link::starting_at(&hint, net, random, first);
             let ((done, answered), home) = (oneshot::channel(), self.clone());
             self.replica.spawn(async move {
                 let until = Instant::now() + LOOKUP_WAIT;
-                if let Ok(Ok((frame, _))) =
-                    timeout_at(until, link.call(route, Lane::Live, body)).await
+                let (net, call) = (&*home.replica.host.net, link.call(route, Lane::Live, body));
+                if let Ok(Some(Ok((frame, _)))) =
+                    timeout(WAIT_LIMIT, unless_silent(net, &watched, call)).await
                     && let Some(Heard::Client(Frame::Chain(part))) = Heard::from_prefixed(&frame)
                 {
                     let _ = home.replica.hear(hint.server, group, &part).await;
@@ -94,4 +99,21 @@ impl Home {
         };
         self.asking.lock().entry(question).or_insert_with(ask).clone()
     }
+}
+
+/// Gives up on `call` once nothing has come from any of `addresses` for a while.
+async fn unless_silent<T>(
+    net: &dyn Net,
+    addresses: &[String],
+    call: impl Future<Output = T>,
+) -> Option<T> {
+    let signs =
+        || Vec::from_iter(addresses.iter().map(|it| (net.progress(it), net.round_trip(it))));
+    let (mut call, mut last) = (std::pin::pin!(call), None);
+    while last.replace(signs()) != last {
+        if let Ok(answer) = timeout(LOOKUP_WAIT, &mut call).await {
+            return Some(answer);
+        }
+    }
+    None
 }

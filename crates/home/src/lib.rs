@@ -9,7 +9,7 @@
 //! | `proxy`, `cache` | Carries a request to the authority, and keeps the pages that come back |
 //! | `upstreams` | The authorities that this replica has a trunk to, and which groups cross each |
 //! | `upstream` | One authority: the window of requests, and a handle on the trunk's task |
-//! | `outage` | Has a few users find out whether only this home is cut off |
+//! | `outage` | Finds out why an authority is out of reach |
 //! | `way` | The candidates for a trunk, and a call to one of them |
 //! | `siblings` | Shares the trunks with the server's other replicas |
 

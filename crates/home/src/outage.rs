@@ -1,10 +1,15 @@
-//! Finds out, through a few users, whether an authority is down or only this home is cut off.
+//! Finds out why an authority is out of reach: it is down, its group has moved, or only this home
+//! is cut off, which a few users can tell.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 
-use guildhall_protocol::{Attestation, Frame, PublicKey, Signed, Status};
+use guildhall_machine::TenureId;
+use guildhall_protocol::limits::STATUS_PERIOD;
+use guildhall_protocol::{Attestation, Frame, Lookup, PublicKey, Signed, Status};
 use guildhall_replica::{Answer, Load};
 use guildhall_trunk::Event;
+use tokio::time::sleep;
 
 use crate::Home;
 use crate::upstream::Upstream;
@@ -29,6 +34,27 @@ impl Home {
             }
         }
         Ok(Frame::Done)
+    }
+
+    /// Returns once the group has turned out to have a later tenure than `id`. While its authority
+    /// is down the hints are asked, ever more rarely.
+    pub(crate) async fn until_moved(
+        self: &Arc<Self>,
+        lookup: &Signed<Lookup>,
+        id: TenureId,
+        upstream: &Upstream,
+    ) {
+        let mut states = upstream.state.subscribe();
+        for round in 1u32.. {
+            let _ = states.wait_for(|state| state.outage.is_some()).await;
+            if round.is_power_of_two() {
+                let _ = Box::pin(self.find(lookup, id.number + 1)).await;
+            }
+            if self.leading_somewhere(&lookup.value, id.number + 1).is_some() {
+                return;
+            }
+            sleep(STATUS_PERIOD).await;
+        }
     }
 
     /// For as long as a request waits: asks its user to check if the lot falls on them, and tells

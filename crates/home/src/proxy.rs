@@ -1,13 +1,11 @@
 //! Carries a user's request to their group's authority, wherever that is or goes, and the answer back.
 
-use std::future::pending;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use guildhall_link::decode_frame;
-use guildhall_machine::{Known, TenureId};
-use guildhall_protocol::limits::STATUS_PERIOD;
+use guildhall_machine::Known;
 use guildhall_protocol::{
     Ask, Frame, Lookup, Operation, Positions, Problem, PublicKey, Relayed, Request, Signed, Submit,
     Want,
@@ -113,24 +111,6 @@ impl Home {
                 self.check_registered(authors.clone()).await?;
                 Ok(authors.next().ok_or(Problem::NotRegistered)?)
             }
-        }
-    }
-
-    /// Returns once the authority is down and the group has turned out to have a later one.
-    async fn until_moved(
-        self: &Arc<Self>,
-        lookup: &Signed<Lookup>,
-        id: TenureId,
-        upstream: &Upstream,
-    ) {
-        upstream.until_down().await;
-        let mut found = Box::pin(self.find(lookup, id.number + 1)).await;
-        while let Ok(None) = found {
-            tokio::time::sleep(STATUS_PERIOD).await;
-            found = Ok(self.leading_somewhere(&lookup.value, id.number + 1));
-        }
-        if found.is_err() {
-            pending().await
         }
     }
 

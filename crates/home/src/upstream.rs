@@ -108,11 +108,6 @@ impl Upstream {
         self.outage().map(|it| if it == Status::CutOff { it } else { Status::UpstreamDown })
     }
 
-    /// Returns once the authority is out of reach.
-    pub async fn until_down(&self) {
-        let _ = self.state.subscribe().wait_for(|state| state.outage.is_some()).await;
-    }
-
     /// [`Self::outage`], now and at each change. Holds the trunk open.
     pub fn outages(self: Arc<Self>) -> BoxStream<'static, Option<Status>> {
         let next = async |(upstream, last): (Arc<Self>, Option<Option<Status>>)| {

@@ -42,7 +42,9 @@ impl Operator {
         adversary: Option<&Arc<Adversary>>,
     ) -> Arc<Self> {
         let key = stage.dice.key();
-        let machine = |replica| Machine::new(stage, &format!("{name}{replica}:1"));
+        let addresses = Vec::from_iter((0..replicas).map(|replica| format!("{name}{replica}:1")));
+        stage.plan.uplink.inspect(|uplink| stage.world.set_uplink(&addresses, *uplink));
+        let machine = |address: &String| Machine::new(stage, address);
         Arc::new(Self {
             stage: stage.clone(),
             name: name.into(),
@@ -51,7 +53,7 @@ impl Operator {
             key,
             logs: stage.plan.logs,
             sealed_apart: stage.dice.one_in(2),
-            machines: Mutex::new((0..replicas).map(machine).collect()),
+            machines: Mutex::new(addresses.iter().map(machine).collect()),
         })
     }
 

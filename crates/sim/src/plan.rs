@@ -5,6 +5,7 @@ use std::fmt::Debug;
 use std::time::Duration;
 
 use guildhall_client::Options;
+use guildhall_testhost::Uplink;
 
 use crate::actions::{ACTIONS, Action};
 use crate::dice::{Dice, ms};
@@ -28,6 +29,8 @@ pub struct Plan {
     pub fault_gap_ms: u64,
     pub handoff_gap_ms: Option<u64>,
     pub delay_max: Duration,
+    /// What lies between each server and the rest of the world.
+    pub uplink: Option<Uplink>,
     pub disk_delay_max: Duration,
     /// A replica that catches up is held up by as much as this, as if history were deep.
     pub history_delay_ms: u64,
@@ -62,6 +65,7 @@ impl Plan {
             fault_gap_ms: dice.pick(&[300, 1000, 3000]),
             handoff_gap_ms: dice.pick(handoff_gaps_ms),
             delay_max: ms(dice.pick(&[1, 2, 2, 8, 25])),
+            uplink: None,
             disk_delay_max: ms(dice.pick(&[0, 1, 3, 15])),
             history_delay_ms: dice.pick(&[0, 0, 200, 1500, 5000]),
             server_delay_ms: dice.pick(&[0, 0, 60, 700]),
@@ -75,6 +79,16 @@ impl Plan {
             faults: thinned(dice, FAULTS),
             dishonesty,
         }
+    }
+
+    /// In one run of four, puts each server behind a link that is far, slow or lossy.
+    pub fn draw_uplink(&mut self, dice: &Dice) {
+        self.uplink = dice.one_in(4).then(|| Uplink {
+            bits_per_s: dice.pick(&[None, Some(100_000_000), Some(2_000_000)]),
+            delay: ms(dice.pick(&[5, 20, 20, 75])),
+            loss_odds: dice.pick(&[None, Some(1000), Some(100)]),
+            connection_bytes_per_s: dice.pick(&[None, Some(700_000), Some(200_000)]),
+        });
     }
 
     /// Makes the action, fault or lie of this name common. A lie has the run to itself.

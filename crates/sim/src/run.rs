@@ -51,6 +51,7 @@ fn run_guarded(seed: u64, focus: Option<&str>) -> Report {
 async fn simulate(seed: u64, focus: Option<&str>) -> Report {
     let dice = Dice::new(seed);
     let mut plan = Plan::draw(&dice);
+    plan.draw_uplink(&Dice::new(!seed));
     focus.inspect(|name| plan.focus_on(name));
     let stage = Stage::new(dice, plan);
     // Founding and registering meet lost answers and repeated requests too.
