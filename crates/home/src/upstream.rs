@@ -39,8 +39,10 @@ pub struct Upstream {
 pub(crate) struct TrunkState {
     pub card: Signed<Card>,
     pub outage: Option<Status>,
-    /// The open trunk's id and address, unless it leads to a sibling.
-    pub direct: Option<(u64, Arc<str>)>,
+    /// The open trunk's id, unless it leads to a sibling.
+    pub trunk: Option<u64>,
+    /// Where it leads, to a sibling or not.
+    pub peer: Option<Arc<str>>,
 }
 
 /// To the trunk's task.
@@ -72,7 +74,7 @@ impl Upstream {
         let upstream = Self {
             net,
             commands,
-            state: watch::Sender::new(TrunkState { card, outage: None, direct: None }),
+            state: watch::Sender::new(TrunkState { card, outage: None, trunk: None, peer: None }),
             reminders: watch::Sender::default(),
             requests_made: AtomicU64::new(0),
             live: Turns::new(LIVE_WINDOW, WAITING_MAX, WAITING_PER_USER_MAX),
@@ -95,7 +97,7 @@ impl Upstream {
 
     /// The id of this replica's own trunk at the authority, if it has one.
     pub fn trunk(&self) -> Option<u64> {
-        self.state.borrow().direct.as_ref().map(|(id, _)| *id)
+        self.state.borrow().trunk
     }
 
     /// What to tell users, if the authority is out of reach.

@@ -15,7 +15,7 @@ use guildhall_trunk::{Action, Down, Event, HomeEnd, RequestId, Up};
 use tokio::time::{Instant, sleep_until};
 
 use super::Upstreams;
-use crate::upstream::{Command, Order, TrunkState, Upstream};
+use crate::upstream::{Command, Order, Upstream};
 use crate::way::Ways;
 
 /// The first frame of a reply, and the rest of it.
@@ -243,15 +243,15 @@ impl Connection {
     fn publish(&mut self, upstream: &Arc<Upstream>) {
         let (trunk, outage) = (self.machine.trunk(), self.machine.outage());
         self.trunk.take_if(|_| trunk.is_none());
-        let direct = trunk.filter(|(_, peer)| self.ways.is_direct(*peer));
-        let was = (upstream.outage(), upstream.trunk());
-        if was != (outage, direct.map(|(id, _)| id)) {
-            let direct = direct.map(|(id, peer)| (id, self.ways.address(peer)));
-            upstream
-                .state
-                .send_modify(|state| *state = TrunkState { outage, direct, ..state.clone() });
-        }
-        if was.0 != outage {
+        let peer = trunk.map(|(_, peer)| self.ways.address(peer));
+        let trunk = trunk.filter(|(_, peer)| self.ways.is_direct(*peer)).map(|(id, _)| id);
+        let was_told = upstream.outage();
+        upstream.state.send_if_modified(|state| {
+            let is_news = (state.outage, state.trunk, &state.peer) != (outage, trunk, &peer);
+            (state.outage, state.trunk, state.peer) = (outage, trunk, peer);
+            is_news
+        });
+        if was_told != outage {
             self.upstreams.review(upstream);
         }
     }

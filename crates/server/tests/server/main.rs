@@ -43,3 +43,4 @@ mod spot_checks;
 mod timing;
 mod trunks;
 mod versions;
+mod warming;
