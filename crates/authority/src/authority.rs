@@ -7,7 +7,7 @@ use guildhall_flow::Turns;
 use guildhall_machine::TenureId;
 use guildhall_protocol::{Card, GroupId, PublicKey, Signed};
 use guildhall_replica::{Load, Replica};
-use guildhall_tail::{Ration, Trunks};
+use guildhall_tail::RateLimit;
 use parking_lot::Mutex;
 
 use crate::handoff::Assemblies;
@@ -19,9 +19,7 @@ pub struct Authority {
     pub(crate) replica: Arc<Replica>,
     pub(crate) queues: Queues,
     /// For the tails that no home carries.
-    pub(crate) direct_tails: Ration,
-    /// Those that homes have opened to this replica.
-    pub trunks: Trunks,
+    pub(crate) direct_tails: RateLimit,
     pub(crate) trunk_cards: TrunkCards,
     pub(crate) assemblies: Assemblies,
 }
@@ -29,9 +27,10 @@ pub struct Authority {
 impl Authority {
     /// It does nothing of its own accord until [`Self::start`].
     pub fn new(replica: Arc<Replica>) -> Arc<Self> {
-        let (queues, trunks, trunk_cards, assemblies) = Default::default();
-        let direct_tails = Ration::new(tokio::runtime::Handle::current().metrics().num_workers());
-        Arc::new(Self { replica, queues, direct_tails, trunks, trunk_cards, assemblies })
+        let (queues, trunk_cards, assemblies) = Default::default();
+        let direct_tails =
+            RateLimit::new(tokio::runtime::Handle::current().metrics().num_workers());
+        Arc::new(Self { replica, queues, direct_tails, trunk_cards, assemblies })
     }
 }
 

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use guildhall_machine::TenureId;
-use guildhall_protocol::{Ask, Operation, Positions, PublicKey, Signed, Submit};
+use guildhall_protocol::{Ask, Operation, PublicKey, Signed, Submit};
 use guildhall_replica::peer::{PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, Shard, bad_request, one};
+use guildhall_trunk::Held;
 
 use crate::trunks::watch_quorum;
 use crate::{Authority, LocalTenure, handoff};
@@ -36,12 +37,12 @@ impl Authority {
         if ask.value.record.is_none() {
             return Err(bad_request("a direct ask must name the record that began its tenure"));
         }
-        local.reached_by(1).answer(ask, None, Vec::new()).await
+        local.reached_by(1).answer(ask, None, None).await
     }
 
     /// Answers an ask that names this server as its home.
     pub async fn ask(self: Arc<Self>, id: TenureId, ask: Signed<Ask>) -> Answer {
-        self.tenure(id).reached_by(1).answer(ask, None, Vec::new()).await
+        self.tenure(id).reached_by(1).answer(ask, None, None).await
     }
 
     /// Answers the other side of a handoff.
@@ -98,10 +99,10 @@ impl LocalTenure {
         self,
         ask: Signed<Ask>,
         home: Option<PublicKey>,
-        held: Vec<Positions>,
+        held: Option<Held>,
     ) -> Answer {
         match ask.value.operation {
-            Operation::Open(_) => self.open(ask, home).await,
+            Operation::Open(_) => self.open(ask, home, held).await,
             Operation::Heads | Operation::Homes => Box::pin(self.summary(ask, home)).await,
             Operation::HandOff { .. } => Box::pin(handoff::order(self, ask, home)).await,
             _ => self.replica().clone().host.threads.history(self.read(ask, home, held)).await,

@@ -8,7 +8,7 @@ use guildhall_machine::history::{PAGE_BYTES_MAX, ReadError, Reader, Stream, stor
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::{Head, PublicKey, Slot, Statement, StreamId, Tip};
 use guildhall_tail::{
-    Access, BACKFILL_SLOTS_MAX, BATCH_BYTES_MAX, Batch, Feed, Hub, Source, Wakes,
+    Access, BACKFILL_SLOTS_MAX, BATCH_BYTES_MAX, Backfill, Batch, Feed, Hub, Publisher, Wakes,
 };
 use guildhall_trunk::{End, Ending};
 
@@ -47,7 +47,7 @@ fn build(
 impl LocalTenure {
     pub fn hub(&self) -> Arc<Hub> {
         let state = &self.shard().state;
-        state.hubs.get_or_make(self.id, || Hub::new(self.clone(), state.fanout.clone()))
+        state.hubs.get_or_make(self.id, || Hub::publishing(self.clone(), state.fanout.clone()))
     }
 
     /// One batch from `from`, if `user` may have it.
@@ -97,21 +97,14 @@ impl LocalTenure {
     }
 }
 
-impl Source for LocalTenure {
-    fn backfill(
-        &self,
-        stream: StreamId,
-        user: PublicKey,
-        from: u64,
-    ) -> BoxFuture<'static, Option<Arc<Batch>>> {
+impl Publisher for LocalTenure {
+    fn backfill(&self, stream: StreamId, user: PublicKey, from: u64) -> Backfill {
         let local = self.clone();
         Box::pin(async move { local.batch_for(&local.signing()?, (stream, user), from).await })
     }
 
-    fn size(&self, stream: StreamId) -> Option<u64> {
-        Some(
-            self.glance().and_then(|cut| Some(cut.group.streams.get(&stream)?.size())).unwrap_or(0),
-        )
+    fn size(&self, stream: StreamId) -> u64 {
+        self.glance().and_then(|cut| Some(cut.group.streams.get(&stream)?.size())).unwrap_or(0)
     }
 
     fn fill<'a>(&'a self, feed: &'a Arc<Feed>, wakes: &'a mut Wakes) -> BoxFuture<'a, ()> {
@@ -140,5 +133,11 @@ impl Source for LocalTenure {
         let offers = if grants.is_empty() { None } else { cut.offers_digest(user) };
         let grants = grants.iter().map(Grant::terms).collect();
         Some(Access { tenure: self.id.number, grants, offers })
+    }
+
+    fn may_read(&self, user: PublicKey, home: PublicKey, stream: StreamId, from: u64) -> bool {
+        let cut = self.signing().filter(|cut| cut.check_relay(user, Some(home)).is_ok());
+        // Whoever was removed and has come back since has a later join.
+        cut.and_then(|cut| cut.grant(user, stream)).is_some_and(|it| it.terms().joined < from)
     }
 }

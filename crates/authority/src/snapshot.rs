@@ -8,12 +8,12 @@ use guildhall_machine::Written;
 use guildhall_machine::history::{Archive, PAGE_BYTES_MAX, Reach, ReadError};
 use guildhall_protocol::limits::{LISTING_ROWS_MAX, SNAPSHOT_PAGES_WEIGHT};
 use guildhall_protocol::{
-    Ask, Frame, Operation, Page, Positions, Problem, PublicKey, Refusal, Signed, Statement,
-    StreamId, StreamSnapshot, Verdict, Want, Window,
+    Ask, Frame, Operation, Page, Problem, PublicKey, Refusal, Signed, Statement, StreamId,
+    StreamSnapshot, Verdict, Want, Window,
 };
 use guildhall_replica::{Answer, Load, Reader, SNAPSHOT_PART_BYTES, bad_request, one};
 use guildhall_tail::Tail;
-use guildhall_trunk::{Down, thin};
+use guildhall_trunk::{Down, Held, Thin};
 
 use crate::LocalTenure;
 use crate::access::Grant;
@@ -39,18 +39,22 @@ fn parts(
     grants.iter().map(part).collect()
 }
 
-/// The answer to a read, without what the home that asked already holds.
-fn read_frame(statement: Signed<Statement>, mut part: StreamSnapshot, held: &[Positions]) -> Bytes {
-    let page = part.page.as_mut().filter(|_| !held.is_empty());
-    match page.map(|page| thin(&mut page.span, held)) {
-        Some(gaps) => Down::Thin { statement, part: Box::new(part), gaps }.to_bytes(),
-        None => Frame::Snapshot { statement, streams: vec![part] }.to_bytes(),
+/// A snapshot, without what the home that asked has said that it holds.
+fn frame(statement: Signed<Statement>, streams: Vec<StreamSnapshot>, held: Option<&Held>) -> Bytes {
+    match held {
+        Some(held) => Down::Thin(Box::new(Thin::new(statement, streams, held))).to_bytes(),
+        None => Frame::Snapshot { statement, streams }.to_bytes(),
     }
 }
 
 impl LocalTenure {
     /// Join, snapshot and tail. `relay` is the home that passed it on, which carries the tail itself.
-    pub async fn open(self, ask: Signed<Ask>, relay: Option<PublicKey>) -> Answer {
+    pub async fn open(
+        self,
+        ask: Signed<Ask>,
+        relay: Option<PublicKey>,
+        mut held: Option<Held>,
+    ) -> Answer {
         let Operation::Open(open) = &ask.value.operation else {
             return Err(bad_request("not an open"));
         };
@@ -95,14 +99,24 @@ impl LocalTenure {
         };
         let verdicts = written.into_iter().map(verdict).chain(Verdict::on_pages(&streams));
         let statement = cut.sign(Some(claim.digest), heads.clone(), verdicts.collect());
-        let frame = Frame::Snapshot { statement, streams }.to_bytes();
+        let (trunks, tenure) = (&self.replica().trunks, (self.id.group, self.id.number));
+        if let Some((home, held)) = relay.zip(held.as_mut()) {
+            trunks.add_sent(home, tenure, held);
+        }
+        let frame = frame(statement, streams, held.as_ref());
         let snapshot =
             one(admission.hold_snapshot(Reader { user, relay }, frame).map_err(no_room)?);
         metrics::counter!("guildhall_snapshots_total").increment(1);
+        if let Some(trunk) = relay.zip(held.and_then(|held| held.trunk))
+            && open.tail.is_some()
+        {
+            trunks.start_early(trunk, tenure, user, heads);
+            return Ok(snapshot);
+        }
         let Some(mode) = tail else { return Ok(snapshot) };
         let ticket = admission.admit_tail(user, heads.len()).map_err(no_room)?;
-        let (reader, ration) = ((user, self.id.number), self.authority.direct_tails.clone());
-        let tail = ration.limit(Tail::frames(move || self.hub(), reader, heads, mode));
+        let (reader, limit) = ((user, self.id.number), self.authority.direct_tails.clone());
+        let tail = limit.apply(Tail::frames(move || self.hub(), reader, heads, mode));
         Ok(snapshot.chain(ticket.keep_with(tail)).boxed())
     }
 
@@ -128,7 +142,7 @@ impl LocalTenure {
         self,
         ask: Signed<Ask>,
         relay: Option<PublicKey>,
-        held: Vec<Positions>,
+        held: Option<Held>,
     ) -> Answer {
         let (user, admission) = (ask.value.user, &self.replica().admission);
         let recent = self.recent().await?;
@@ -155,11 +169,8 @@ impl LocalTenure {
                 let (grant, archive) = (grant(want.stream)?, &self.shard().state.archive);
                 let part =
                     grant.snapshot(archive, Reach::Bulk, Some(&want), false, PAGE_BYTES_MAX)?;
-                read_frame(
-                    sign(&grant, Verdict::on_pages(std::slice::from_ref(&part))),
-                    part,
-                    &held,
-                )
+                let statement = sign(&grant, Verdict::on_pages(std::slice::from_ref(&part)));
+                frame(statement, vec![part], held.as_ref())
             }
             Operation::List { stream, map, from, rows } => {
                 let (grant, rows) = (grant(stream)?, rows.clamp(1, LISTING_ROWS_MAX));

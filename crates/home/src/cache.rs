@@ -8,34 +8,27 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_flow::SWEEP_PERIOD;
 use guildhall_machine::TenureId;
 use guildhall_machine::history::BLOCK_SLOTS;
 use guildhall_protocol::tree::SIZE_MAX;
 use guildhall_protocol::verify::{AuthorCheck, Verifier};
 use guildhall_protocol::{
-    Ask, Chain, Claim, Positions, Signed, Slots, Span, Statement, StreamId, StreamSnapshot, Want,
+    Ask, Chain, Claim, Signed, Slots, Span, Statement, StreamId, StreamSnapshot, Want,
 };
+use guildhall_trunk::Kept;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache as Lru;
 use tokio::time::Instant;
 
 /// The cache is in memory only, so purged text never reaches a home's disk.
 const CACHE_BYTES: u64 = 128 << 20;
-/// A piece goes when the authority has not vouched for it for this long, and any purged text with it.
-const PIECE_AGE: Duration = Duration::from_secs(40);
+/// Slots go when the authority has not vouched for them for this long, and any purged text with them.
+pub const VOUCHED_AGE_MAX: Duration = Duration::from_secs(40);
 
 /// One whole block.
-pub struct Piece {
-    start: u64,
+struct Piece {
     slots: Slots,
     vouched: Instant,
-}
-
-impl Piece {
-    pub fn positions(&self) -> Positions {
-        self.start..self.start + BLOCK_SLOTS
-    }
 }
 
 #[derive(Clone)]
@@ -77,11 +70,15 @@ impl Default for Cache {
 }
 
 impl Cache {
-    /// The pieces that the answer to `want` may need, ascending.
-    pub fn pieces_for(&self, tenure: TenureId, want: &Want) -> Vec<Arc<Piece>> {
+    /// The pieces that the answer to `want` may need.
+    pub fn kept_for(&self, tenure: TenureId, want: &Want) -> Kept {
         let positions = want.window.within(0..SIZE_MAX);
         let blocks = positions.start / BLOCK_SLOTS..positions.end.div_ceil(BLOCK_SLOTS);
-        blocks.filter_map(|index| self.0.get(&(tenure, want.stream, index))).collect()
+        let run = |index: u64| {
+            let slots = self.0.get(&(tenure, want.stream, index))?.slots.clone();
+            Some((index * BLOCK_SLOTS..(index + 1) * BLOCK_SLOTS, slots))
+        };
+        Kept { runs: blocks.filter_map(run).collect(), ..Kept::default() }
     }
 
     /// Keeps the whole blocks of the page that answers `ask`, a read of `stream`. The answer is
@@ -109,70 +106,20 @@ impl Cache {
         for (start, held, block) in blocks {
             // A copy, so that the rest of the answer is not kept alive with it.
             let slots = held.map_or_else(|| Slots(block.0.to_vec().into()), |it| it.slots.clone());
-            self.0.insert(key(start), Arc::new(Piece { start, slots, vouched: Instant::now() }));
+            self.0.insert(key(start), Arc::new(Piece { slots, vouched: Instant::now() }));
         }
     }
 
-    pub async fn sweep(&self) {
-        loop {
-            tokio::time::sleep(SWEEP_PERIOD).await;
-            self.0.retain(|_, piece| piece.vouched.elapsed() < PIECE_AGE);
-        }
+    pub fn sweep(&self) {
+        self.0.retain(|_, piece| piece.vouched.elapsed() < VOUCHED_AGE_MAX);
     }
-}
-
-/// Undoes [`guildhall_trunk::thin`]. `None` if a gap is not one of `pieces`' to fill.
-pub fn fill(span: &mut Span, gaps: &[Positions], pieces: &[Arc<Piece>]) -> Option<()> {
-    let (mut parts, mut position, mut sent) =
-        (Vec::new(), span.opening.position, span.slots.clone());
-    for gap in gaps {
-        let covers =
-            |piece: &&Arc<Piece>| piece.start <= gap.start && gap.end <= piece.positions().end;
-        let piece = pieces.iter().find(covers)?;
-        let before = sent.slice(0, gap.start.checked_sub(position)?);
-        let held = piece.slots.slice(gap.start - piece.start, gap.end.checked_sub(gap.start)?);
-        sent = Slots(sent.0.slice(before.0.len()..));
-        parts.extend([before.0, held.0]);
-        position = gap.end;
-    }
-    if !parts.is_empty() {
-        parts.push(sent.0);
-        span.slots = Slots(parts.concat().into());
-    }
-    Some(())
 }
 
 #[cfg(test)]
 mod tests {
-    use guildhall_protocol::{Content, Entry, GroupId, Hash, Opening, SecretKey, Slot, Tip};
-    use guildhall_trunk::thin;
+    use guildhall_protocol::{Content, Entry, Slot, Tip};
 
     use super::*;
-
-    #[test]
-    fn a_thinned_page_is_filled_to_what_the_authority_has_and_never_with_purged_text() {
-        let (group, key) = (GroupId::ZERO, SecretKey::from_seed([1; 32]));
-        let message = |position: u64| {
-            let body = position.to_string().into();
-            let content = Content::Message { content_type: "text/plain".into(), body };
-            let entry = Entry::sign(&key, group, group.stream(), [0; 16], 0, content);
-            Slot::Full { time: 0, entry, changes: Vec::new() }
-        };
-        let mut slots = Vec::from_iter((0..300).map(message));
-        let pieces = [0, 64, 192].map(|start| {
-            let slots = Slots::from_iter(&slots).slice(start, BLOCK_SLOTS);
-            Arc::new(Piece { start, slots, vouched: Instant::now() })
-        });
-        slots[70] = Slot::Withheld { time: 0, author: Hash::ZERO, entry: Hash::ZERO, purge: 400 };
-        let opening = Opening { position: 10, ..Tip::start(group, group.stream(), 0).opening() };
-        let whole = Span { opening, slots: Slots::from_iter(&slots[10..]), closing: Vec::new() };
-
-        let mut span = whole.clone();
-        let gaps = thin(&mut span, &pieces.each_ref().map(|piece| piece.positions()));
-        assert_eq!(gaps, [10..64, 64..70, 71..128, 192..256]);
-        assert_eq!(fill(&mut span.clone(), &gaps, &pieces[..2]), None);
-        assert_eq!((fill(&mut span, &gaps, &pieces), span), (Some(()), whole));
-    }
 
     #[test]
     fn a_page_that_does_not_verify_is_not_kept() {
@@ -209,6 +156,6 @@ mod tests {
             page: Some(Page { span, purges: Vec::new() }),
         };
         cache.keep(&chain, (&ask, stream), &key(TENURE).sign(statement), &[part]);
-        assert!(cache.pieces_for(TenureId::current(&chain), &want).is_empty());
+        assert!(cache.kept_for(TenureId::current(&chain), &want).runs.is_empty());
     }
 }

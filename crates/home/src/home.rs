@@ -8,7 +8,6 @@ use futures::future::{BoxFuture, Shared};
 use guildhall_machine::TenureId;
 use guildhall_protocol::{Ask, Hash, PublicKey, Signed, Submit};
 use guildhall_replica::{Answer, Replica};
-use guildhall_tail::Trunks;
 use parking_lot::Mutex;
 
 use crate::cache::Cache;
@@ -35,25 +34,28 @@ pub struct Home {
     pub(crate) introduced: Mutex<BTreeMap<PublicKey, u32>>,
     pub(crate) cache: Cache,
     pub(crate) upstreams: Arc<Upstreams>,
-    /// Those that the server's other replicas have opened to this one.
-    pub(crate) sibling_trunks: Trunks,
 }
 
 impl Home {
     /// Opens no trunk yet. Its tasks end with the replica.
     pub fn start(replica: Arc<Replica>, local: impl LocalAuthority) -> Arc<Self> {
         let (upstreams, local) = (Upstreams::new(replica.clone()), Box::new(local));
-        let (asking, introduced, cache, sibling_trunks) = Default::default();
-        let home =
-            Arc::new(Self { replica, local, asking, introduced, cache, upstreams, sibling_trunks });
+        let (asking, introduced, cache) = Default::default();
+        let home = Arc::new(Self { replica, local, asking, introduced, cache, upstreams });
         let sweeper = home.clone();
-        home.replica.spawn(async move { sweeper.cache.sweep().await });
+        home.replica.spawn(async move {
+            loop {
+                tokio::time::sleep(guildhall_flow::SWEEP_PERIOD).await;
+                sweeper.cache.sweep();
+                sweeper.upstreams.screens.sweep();
+            }
+        });
         home
     }
 
     /// Sends every reader, and the replicas that share a trunk, to another replica.
     pub fn close_all(&self) {
-        self.sibling_trunks.close_all();
+        self.upstreams.sibling_trunks.close_all();
         self.upstreams.end_all();
     }
 }

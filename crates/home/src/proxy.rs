@@ -7,17 +7,16 @@ use futures::StreamExt;
 use guildhall_link::decode_frame;
 use guildhall_machine::Known;
 use guildhall_protocol::{
-    Ask, Frame, Lookup, Operation, Positions, Problem, PublicKey, Relayed, Request, Signed, Submit,
-    Want,
+    Ask, Frame, Lookup, Operation, Problem, PublicKey, Relayed, Request, Signed, Submit, Want,
 };
 use guildhall_replica::{Answer, Load, Reader, Reply, one};
 use guildhall_tail::Tail;
-use guildhall_trunk::{Class, Down, Up};
+use guildhall_trunk::{Class, Down, Held, Kept, Up};
 use tokio::time::Instant;
 
+use crate::Home;
 use crate::caller::OwnAsk;
 use crate::upstream::Upstream;
-use crate::{Home, cache};
 
 /// A request that is known to be for this home.
 #[derive(Clone)]
@@ -121,19 +120,19 @@ impl Home {
         (user, deadline): (PublicKey, Instant),
         request: &Carried,
     ) -> Answer {
-        let pass = async |class, request: Request, held: Vec<Positions>| {
+        let pass = async |class, request: Request, held: Option<Held>| {
             let time_left_ms = deadline.duration_since(Instant::now()).as_millis() as u32;
             let (tenure, request) = (known.tenure().number, request.to_bytes());
             let record = Some(known.chain.current().record);
             let up = Up::Pass { tenure, record, time_left_ms, request, held };
-            let answer = upstream.call(class, &up).await?;
+            let answer = self.upstreams.call(upstream, class, up).await?;
             let version = self.replica.versions.check_answer(known.chain.current().server, &answer);
             if version.is_err() || is_elsewhere(&answer) { Err(Reply(answer)) } else { Ok(answer) }
         };
         let signed = match request {
             Carried::Ask(ask) => ask.as_ask(),
             Carried::Submit(submit) => {
-                return pass(Class::Live(user), Request::Submit(submit.clone()), Vec::new())
+                return pass(Class::Live(user), Request::Submit(submit.clone()), None)
                     .await
                     .map(one);
             }
@@ -144,7 +143,7 @@ impl Home {
                 if open.tail.is_some() {
                     self.replica.admission.check(&[Load::Tails(user)])?;
                 }
-                let answer = pass(Class::Join(user), request, Vec::new()).await?;
+                let answer = pass(Class::Join(user), request, None).await?;
                 // Not `Busy`, which would say that nothing was done.
                 let answer = self
                     .replica
@@ -165,18 +164,18 @@ impl Home {
                 Ok(one(answer).chain(ticket.keep_with(tail)).boxed())
             }
             Operation::Heads | Operation::Homes => {
-                pass(Class::Live(user), request, Vec::new()).await.map(one)
+                pass(Class::Live(user), request, None).await.map(one)
             }
-            Operation::HandOff { .. } => pass(Class::Control, request, Vec::new()).await.map(one),
+            Operation::HandOff { .. } => pass(Class::Control, request, None).await.map(one),
             Operation::List { .. } | Operation::Offers { .. } => {
-                pass(Class::History(user), request, Vec::new()).await.map(one)
+                pass(Class::History(user), request, None).await.map(one)
             }
             Operation::Read(want) => {
-                let pieces = self.cache.pieces_for(known.tenure(), want);
-                let held = pieces.iter().map(|piece| piece.positions()).collect();
-                let answer = pass(Class::History(user), request, held).await?;
+                let kept = self.cache.kept_for(known.tenure(), want);
+                let held = Held { trunk: None, streams: [(want.stream, kept.held(false))].into() };
+                let answer = pass(Class::History(user), request, Some(held)).await?;
                 let keep =
-                    self.clone().keep_page(known.clone(), (ask.clone(), *want), answer, pieces);
+                    self.clone().keep_page(known.clone(), (ask.clone(), *want), answer, kept);
                 self.replica.host.threads.history(keep).await.map(one)
             }
         }
@@ -188,23 +187,16 @@ impl Home {
         known: Arc<Known>,
         (ask, want): (Ask, Want),
         answer: Bytes,
-        pieces: Vec<Arc<cache::Piece>>,
+        kept: Kept,
     ) -> Answer<Bytes> {
-        let (statement, streams, answer) = match Down::from_prefixed(&answer) {
-            Some(Down::Thin { statement, mut part, gaps }) => {
-                let page = part.page.as_mut().ok_or(Problem::Unavailable)?;
-                cache::fill(&mut page.span, &gaps, &pieces).ok_or(Problem::Unavailable)?;
-                let hits = gaps.iter().map(|gap| gap.end - gap.start).sum();
-                metrics::counter!("guildhall_cached_slots_served_total").increment(hits);
-                (statement, vec![*part], None)
-            }
-            _ => match decode_frame(&answer) {
-                Ok(Frame::Snapshot { statement, streams }) => (statement, streams, Some(answer)),
-                _ => return Ok(answer),
-            },
-        };
+        let Some(Down::Thin(thin)) = Down::from_prefixed(&answer) else { return Ok(answer) };
+        let gaps = thin.gaps().flat_map(|(_, gaps)| gaps);
+        let hits = gaps.fold(0, |sum: u64, gap| sum.wrapping_add(gap.end.wrapping_sub(gap.start)));
+        let filled = thin.fill([(want.stream, kept)].into());
+        let (statement, streams) = filled.ok_or(Problem::Unavailable)?;
+        metrics::counter!("guildhall_cached_slots_served_total").increment(hits);
         self.cache.keep(&known.chain, (&ask, want.stream), &statement, &streams);
-        Ok(answer.unwrap_or_else(|| Frame::Snapshot { statement, streams }.to_bytes()))
+        Ok(Frame::Snapshot { statement, streams }.to_bytes())
     }
 }
 

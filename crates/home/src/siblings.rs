@@ -27,7 +27,8 @@ impl Groups for Relayed {
 impl Home {
     /// Answers another replica of this home, which shares a trunk.
     pub async fn answer_sibling(self: Arc<Self>, via: ViaReplica) -> Answer {
-        let (ViaReplica { authority: key, card, class, up }, trunks) = (via, &self.sibling_trunks);
+        let (ViaReplica { authority: key, card, class, up }, trunks) =
+            (via, &self.upstreams.sibling_trunks);
         let upstream =
             card.map(|card| self.upstreams.to(&card)).or_else(|| self.upstreams.get(key));
         let upstream = upstream.ok_or(Problem::Unavailable)?;
@@ -59,7 +60,7 @@ impl Home {
                 true
             }
             Up::Pass { .. } | Up::Backfill { .. } => {
-                return Ok(one(upstream.call(class, &up).await?));
+                return Ok(one(self.upstreams.call(&upstream, class, up).await?));
             }
         };
         Ok(one(done.then_some(Down::Done).ok_or(Problem::Unavailable)?.to_bytes()))

@@ -9,7 +9,8 @@ use futures::stream::{self, BoxStream, StreamExt};
 use guildhall_flow::Turns;
 use guildhall_host::Net;
 use guildhall_protocol::{Card, Frame, GroupId, Problem, PublicKey, Signed, Status};
-use guildhall_trunk::{Change, Class, Event, RequestId, Up};
+use guildhall_trunk::{Change, Class, Dictionary, Event, RequestId, Up};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -30,6 +31,8 @@ pub struct Upstream {
     /// Changes about once a second during an outage. Each request that waits has a receiver.
     pub(crate) reminders: watch::Sender<()>,
     requests_made: AtomicU64,
+    /// For the flushes of its trunk.
+    pub(crate) dictionary: Mutex<Dictionary>,
     live: Turns<PublicKey>,
     history: Turns<PublicKey>,
 }
@@ -77,6 +80,7 @@ impl Upstream {
             state: watch::Sender::new(TrunkState { card, outage: None, trunk: None, peer: None }),
             reminders: watch::Sender::default(),
             requests_made: AtomicU64::new(0),
+            dictionary: Mutex::default(),
             live: Turns::new(LIVE_WINDOW, WAITING_MAX, WAITING_PER_USER_MAX),
             history: Turns::new(HISTORY_WINDOW, WAITING_MAX, WAITING_PER_USER_MAX),
         };

@@ -91,6 +91,11 @@ impl<M: Machine> Log<M> {
         confirmed.await.map_err(|_| Unavailable)
     }
 
+    /// Returns once calls are no longer refused outright.
+    pub async fn until_serving(&self) {
+        self.0.replica.until_service(|service| service != Service::Refusing).await;
+    }
+
     /// The agreed time in Unix seconds. It follows two replicas' clocks, but not through a leap
     /// that nobody has confirmed. It never falls or stands still, is never below the time of a
     /// published command, and advances without entries. It is 0 until anything is known.

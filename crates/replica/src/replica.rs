@@ -5,9 +5,9 @@ use std::sync::{Arc, OnceLock};
 
 use futures::future::{join_all, try_join_all};
 use guildhall_host::Host;
-use guildhall_machine::Known;
+use guildhall_machine::{Known, TenureId};
 use guildhall_protocol::{Card, GroupId, Signed};
-use guildhall_tail::Fanout;
+use guildhall_tail::{Fanout, Trunks};
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -33,6 +33,8 @@ pub struct Replica {
     pub memory: Memory,
     pub versions: Versions,
     pub fanout: Arc<Fanout>,
+    /// Those that homes have opened to this replica.
+    pub trunks: Trunks,
     /// Chains that were just learned, and are still on their way into the log.
     pub(crate) learning: RwLock<BTreeMap<GroupId, Arc<Known>>>,
     pub(crate) chain_listener: OnceLock<Box<dyn Fn(GroupId) + Send + Sync>>,
@@ -48,6 +50,14 @@ fn sign_card(config: &Config, serial: u64) -> Signed<Card> {
 }
 
 impl Replica {
+    /// Tells each of the group's homes that has a trunk here which server `id` is about to hand to.
+    pub fn announce(&self, id: TenureId, successor: &Signed<Card>) {
+        if let Some(group) = self.shard(id.group).view().groups.get(&id) {
+            let has_members = |home: &_| group.homes.members_at(home) > 0;
+            self.trunks.announce((id.group, id.number), successor, has_members);
+        }
+    }
+
     /// Opens the data. If damage makes the opening wait, `report` is told in words.
     pub async fn open(
         host: Host,
@@ -60,9 +70,16 @@ impl Replica {
             return Err(OpenError::Config("the server's name or web address is too long".into()));
         }
         Admission::announce_counters();
-        for name in
-            ["authority_requests", "snapshots", "pages", "cached_slots_served", "trunk_openings"]
-        {
+        for name in [
+            "authority_requests",
+            "snapshots",
+            "pages",
+            "cached_slots_served",
+            "trunk_openings",
+            "trunk_open_answers",
+            "trunk_open_answer_bytes",
+            "trunk_opens_repeated",
+        ] {
             metrics::counter!(format!("guildhall_{name}_total")).increment(0);
         }
         let config = Arc::new(config);
@@ -86,6 +103,7 @@ impl Replica {
             admission: Admission::default(),
             versions: Versions::new(),
             fanout,
+            trunks: Trunks::default(),
             learning: RwLock::default(),
             chain_listener: OnceLock::new(),
             card: Mutex::new(card),

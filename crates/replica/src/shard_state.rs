@@ -173,9 +173,9 @@ fn wake_tails(hubs: &Hubs<TenureId>, fanout: &Fanout, view: &View, changes: &Cha
     let mut last: Option<(TenureId, Option<Arc<Hub>>)> = None;
     for (id, stream) in &changes.streams {
         last = last.filter(|(last, _)| last == id).or_else(|| Some((*id, hubs.get(id))));
-        last.iter().flat_map(|(_, hub)| hub).for_each(|hub| hub.stir(*stream));
+        last.iter().flat_map(|(_, hub)| hub).for_each(|hub| hub.committed(*stream));
     }
     let ended = |id: &&TenureId| !view.groups.get(*id).is_some_and(|group| group.tenure.governs());
     let ended = changes.phases.iter().filter(ended);
-    ended.filter_map(|id| hubs.get(id)).for_each(|hub| hub.stir_all());
+    ended.filter_map(|id| hubs.get(id)).for_each(|hub| hub.check_ending());
 }

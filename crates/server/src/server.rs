@@ -62,7 +62,7 @@ impl Server {
         let shards = &self.replica.shards;
         self.draining.store(true, Ordering::Relaxed);
         join_all(shards.iter().map(|shard| shard.log.step_down())).await;
-        self.authority.trunks.close_all();
+        self.replica.trunks.close_all();
         self.home.close_all();
         shards.iter().for_each(|shard| shard.state.hubs.end_all());
         tokio::time::sleep(DRAIN).await;

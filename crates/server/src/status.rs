@@ -115,7 +115,7 @@ impl Server {
             groups: groups().filter(|group| group.tenure.governs()).count(),
             accounts: views[0].accounts.len(),
             open_tails: self.replica.fanout.open_tails(),
-            open_trunks: self.authority.trunks.count(),
+            open_trunks: self.replica.trunks.count(),
             damaged_values: self
                 .replica
                 .shards

@@ -112,6 +112,11 @@ impl Batch {
         &self.statement
     }
 
+    /// Its slots.
+    pub fn slots(&self) -> &Slots {
+        &self.slots
+    }
+
     pub(crate) fn tenure(&self) -> u32 {
         self.statement.value.tenure
     }

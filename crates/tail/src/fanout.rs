@@ -8,14 +8,15 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, timeout_at};
 
 use crate::feed::RING_AGE;
-use crate::listener::{Listener, Waker};
-use crate::{Feed, Hub};
+use crate::listener::Waker;
+use crate::{Feed, Wakes};
 
 const TICK: Duration = Duration::from_millis(50);
 /// The first commit of a stream that has been quiet this long does not wait for a tick. Old
@@ -25,28 +26,12 @@ const LULL: Duration = Duration::from_secs(1);
 /// quarter of it. Beyond that, each waits longer for its turn and gets more in it.
 const WAKES_PER_CORE: usize = 250;
 
-/// Those to wake after some change to hubs or feeds.
-#[derive(Default)]
-pub struct Wakes {
-    wakers: Vec<Arc<Waker>>,
-    pub(crate) filled: Vec<Weak<Feed>>,
+/// Whoever can fill a feed, or with none, find out whether its source has ended.
+pub(crate) trait Fill: Send + Sync {
+    fn fill<'a>(&'a self, feed: Option<Arc<Feed>>, wakes: &'a mut Wakes) -> BoxFuture<'a, ()>;
 }
 
-impl Wakes {
-    pub(crate) fn add(&mut self, listener: &Listener) {
-        listener.is_stirred.store(true, Ordering::Release);
-        self.add_waker(&listener.waker);
-    }
-
-    pub(crate) fn add_waker(&mut self, waker: &Arc<Waker>) {
-        if !waker.is_due.swap(true, Ordering::AcqRel) {
-            self.wakers.push(waker.clone());
-        }
-    }
-}
-
-/// A feed to fill, or with none, a hub that may have ended.
-type Stirred = (Arc<Hub>, Option<Arc<Feed>>);
+type Queued = (Arc<dyn Fill>, Option<Arc<Feed>>);
 
 /// See the module. Its [task](Self::run) must be running.
 pub struct Fanout {
@@ -60,8 +45,8 @@ pub struct Fanout {
 
 #[derive(Default)]
 struct State {
-    urgent: Vec<Stirred>,
-    stirred: Vec<Stirred>,
+    urgent: Vec<Queued>,
+    queued: Vec<Queued>,
     trunks: Vec<Arc<Waker>>,
     tails: VecDeque<Arc<Waker>>,
     /// When the lists above, but for `urgent`, are next served. `None` while they are empty.
@@ -97,17 +82,17 @@ impl Fanout {
         }
     }
 
-    pub(crate) fn stir(&self, hub: &Arc<Hub>, feed: Option<&Arc<Feed>>) {
-        if feed.is_some_and(|feed| feed.is_stirred.swap(true, Ordering::AcqRel)) {
+    pub(crate) fn queue(&self, hub: Arc<dyn Fill>, feed: Option<&Arc<Feed>>) {
+        if feed.is_some_and(|feed| feed.is_queued.swap(true, Ordering::AcqRel)) {
             return;
         }
         let is_busy = feed.and_then(|feed| feed.filled_at()).is_some_and(|at| at.elapsed() < LULL);
-        let (stirred, mut state) = ((hub.clone(), feed.cloned()), self.state.lock());
+        let (queued, mut state) = ((hub, feed.cloned()), self.state.lock());
         if is_busy {
-            state.stirred.push(stirred);
+            state.queued.push(queued);
             self.need_tick(&mut state);
         } else {
-            state.urgent.push(stirred);
+            state.urgent.push(queued);
             self.work.notify_one();
         }
     }
@@ -159,23 +144,23 @@ impl Fanout {
         }
     }
 
-    /// Fills the feeds that were stirred, and wakes the readers that were put off. Never returns.
+    /// Fills the feeds that were queued, and wakes the readers that were put off. Never returns.
     pub async fn run(self: Arc<Self>) {
         loop {
             let now = Instant::now();
-            let (stirred, is_tick, old) = {
+            let (queued, is_tick, old) = {
                 let state = &mut *self.state.lock();
                 let is_tick = state.tick_due.take_if(|due| *due <= now).is_some();
-                let mut stirred = std::mem::take(&mut state.urgent);
+                let mut queued = std::mem::take(&mut state.urgent);
                 if is_tick {
-                    stirred.append(&mut state.stirred);
+                    queued.append(&mut state.queued);
                 }
                 let old = state.aging.partition_point(|(filled, _)| *filled + RING_AGE <= now);
-                (stirred, is_tick, Vec::from_iter(state.aging.drain(..old)))
+                (queued, is_tick, Vec::from_iter(state.aging.drain(..old)))
             };
             old.iter().filter_map(|(_, feed)| feed.upgrade()).for_each(|feed| feed.age(now));
             let mut wakes = Wakes::default();
-            for (hub, feed) in stirred {
+            for (hub, feed) in queued {
                 hub.fill(feed, &mut wakes).await;
                 consume_budget().await;
             }

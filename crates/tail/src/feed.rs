@@ -1,22 +1,43 @@
 //! One stream's recent batches, and who is reading them.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use guildhall_protocol::{StreamId, Tip};
+use guildhall_protocol::{Positions, Slots, StreamId, Tip};
 use parking_lot::{Mutex, RwLock};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use crate::listener::Listener;
-use crate::{Batch, Wakes};
+use crate::Batch;
+use crate::listener::{Listener, Waker};
 
 /// A reader further behind than this is served by a backfill.
 pub(crate) const RING_AGE: Duration = Duration::from_secs(8);
 const RING_BYTES: usize = 8 << 20;
 /// Readers that wait their turn fall behind alike, so a few joined batches serve them all.
 const JOINED_MAX: usize = 8;
+
+/// Those to wake after some change to hubs or feeds.
+#[derive(Default)]
+pub struct Wakes {
+    pub(crate) wakers: Vec<Arc<Waker>>,
+    pub(crate) filled: Vec<Weak<Feed>>,
+}
+
+impl Wakes {
+    pub(crate) fn add(&mut self, listener: &Listener) {
+        listener.has_changed.store(true, Ordering::Release);
+        self.add_waker(&listener.waker);
+    }
+
+    pub(crate) fn add_waker(&mut self, waker: &Arc<Waker>) {
+        if !waker.is_due.swap(true, Ordering::AcqRel) {
+            self.wakers.push(waker.clone());
+        }
+    }
+}
 
 pub(crate) enum Next {
     Batch(Arc<Batch>),
@@ -32,9 +53,13 @@ pub struct Feed {
     /// Where the source's last batch ended. Only the source uses it.
     pub tip: Mutex<Option<Tip>>,
     /// It waits in the fan-out's list to be filled.
-    pub(crate) is_stirred: AtomicBool,
+    pub(crate) is_queued: AtomicBool,
     /// The position after the last batch. An idle reader looks at nothing else.
     end: AtomicU64,
+    /// Batches have come since the source was last told what to send, so each later one will too.
+    is_flowing: AtomicBool,
+    /// One of those two has changed.
+    moved: Notify,
     state: RwLock<State>,
     joined: Mutex<VecDeque<Arc<Batch>>>,
 }
@@ -59,8 +84,8 @@ impl State {
 
 impl Feed {
     pub(crate) fn new(stream: StreamId, end: u64) -> Self {
-        let (tip, is_stirred, state, joined) = Default::default();
-        Self { stream, tip, is_stirred, end: end.into(), state, joined }
+        let (tip, is_queued, is_flowing, moved, state, joined) = Default::default();
+        Self { stream, tip, is_queued, end: end.into(), is_flowing, moved, state, joined }
     }
 
     /// The position after the last batch.
@@ -68,9 +93,51 @@ impl Feed {
         self.end.load(Ordering::Acquire)
     }
 
+    /// Gives a feed that has no position yet the position `end`.
+    pub(crate) fn place(&self, end: u64) {
+        let _state = self.state.write();
+        let _ = self.end.compare_exchange(0, end, Ordering::AcqRel, Ordering::Acquire);
+    }
+
+    /// Whether all that the source sends of the stream from now on will get here.
+    pub fn is_flowing(&self) -> bool {
+        self.is_flowing.load(Ordering::Acquire)
+    }
+
+    /// Notes that batches which were on their way may be lost.
+    pub(crate) fn interrupt(&self) {
+        self.is_flowing.store(false, Ordering::Release);
+        self.moved.notify_waiters();
+    }
+
+    /// Returns once the feed has reached `end`, or has stopped flowing.
+    pub async fn until_reached(&self, end: u64) {
+        loop {
+            let moved = self.moved.notified();
+            if self.end() >= end || !self.is_flowing() {
+                return;
+            }
+            moved.await;
+        }
+    }
+
+    /// The slots at `positions`, if they are all here.
+    pub fn slots(&self, positions: Positions) -> Option<Slots> {
+        let (ring, Positions { start, end }) = (&self.state.read().ring, positions);
+        let index = ring.partition_point(|(_, batch)| batch.end <= start);
+        (ring.get(index)?.1.start <= start && end <= self.end()).then_some(())?;
+        let batches = ring.range(index..).map(|(_, batch)| batch).take_while(|it| it.start < end);
+        let within = |batch: &Arc<Batch>| {
+            let first = start.max(batch.start);
+            batch.slots().slice(first - batch.start, end - first).0
+        };
+        Some(Slots(Vec::from_iter(batches.map(within)).concat().into()))
+    }
+
     /// Adds what is new of `batch`. If that leaves a gap, the older batches are dropped.
     pub fn push(self: &Arc<Self>, batch: Arc<Batch>, wakes: &mut Wakes) {
         let (mut state, end) = (self.state.write(), self.end());
+        self.is_flowing.store(true, Ordering::Release);
         if batch.end <= end {
             return;
         }
@@ -81,6 +148,7 @@ impl Feed {
         state.ring.push_back((Instant::now(), batch));
         state.listeners.values().for_each(|listener| wakes.add(listener));
         wakes.filled.push(Arc::downgrade(self));
+        self.moved.notify_waiters();
     }
 
     /// Moves on to `end` without the batches between. Readers that need them will backfill.
@@ -89,6 +157,7 @@ impl Feed {
         state.drop_while(|_, _| true);
         self.end.fetch_max(end, Ordering::AcqRel);
         state.listeners.values().for_each(|listener| wakes.add(listener));
+        self.moved.notify_waiters();
     }
 
     /// When the last batch came, if it is still here.
@@ -135,10 +204,12 @@ impl Feed {
         self.state.write().listeners.insert(listener.number, listener.clone());
     }
 
-    /// Returns whether nobody is left.
-    pub(crate) fn unsubscribe(&self, listener: &Listener) -> bool {
-        let listeners = &mut self.state.write().listeners;
-        listeners.remove(&listener.number);
-        listeners.is_empty()
+    pub(crate) fn unsubscribe(&self, listener: &Listener) {
+        self.state.write().listeners.remove(&listener.number);
+    }
+
+    /// Whether anyone reads it.
+    pub fn is_followed(&self) -> bool {
+        !self.state.read().listeners.is_empty()
     }
 }

@@ -1,128 +1,132 @@
 //! The feeds and the readers of one group.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Weak};
 
 use futures::future::BoxFuture;
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
-use guildhall_protocol::{Attestation, Card, ChainPart, Hash, PublicKey, Signed, Status, StreamId};
-use guildhall_trunk::{Change, Ending, Grant};
+use guildhall_protocol::{Attestation, PublicKey, Status, StreamId};
+use guildhall_trunk::{Change, Ending};
 use parking_lot::Mutex;
 
+use crate::fanout::Fill;
 use crate::listener::{Listener, Waker};
-use crate::{Batch, Fanout, Feed, Wakes};
+use crate::source::Source;
+use crate::{Access, Fanout, Feed, Publisher, Relay, Wakes};
 
 /// How far before a stream's end a new feed may start.
 const SHARED_SLOTS: u64 = PAGE_SLOTS_MAX as u64;
 
-/// All that one user may read, by the word of one tenure.
-#[derive(Clone, Debug)]
-pub struct Access {
-    /// The tenure. Its word is good only for what it signs itself.
-    pub tenure: u32,
-    /// One for each of the user's streams.
-    pub grants: Vec<Grant>,
-    /// A digest of the user's offers, if they have any.
-    pub offers: Option<Hash>,
-}
-
-/// Where a hub's batches come from. An authority is asked for them, and a home is told what its
-/// readers want, so each leaves the other's methods as they are.
-pub trait Source: Send + Sync + 'static {
-    /// One batch from `from` for a reader who is behind the feed, if they may have it.
-    fn backfill(
-        &self,
-        stream: StreamId,
-        user: PublicKey,
-        from: u64,
-    ) -> BoxFuture<'static, Option<Arc<Batch>>>;
-
-    /// At an authority: how many commits `stream` has.
-    fn size(&self, _stream: StreamId) -> Option<u64> {
-        None
-    }
-
-    /// At an authority: adds what has been committed since to `feed`.
-    fn fill<'a>(&'a self, _feed: &'a Arc<Feed>, _wakes: &'a mut Wakes) -> BoxFuture<'a, ()> {
-        Box::pin(async {})
-    }
-
-    /// At an authority: why it signs nothing beyond its present heads, if so.
-    fn ending(&self) -> Option<Ending> {
-        None
-    }
-
-    /// At an authority: what `user` may read now, and if a `home` asks, may be sent through it.
-    fn access(&self, _user: PublicKey, _home: Option<PublicKey>) -> Option<Access> {
-        None
-    }
-
-    /// At a home: what its readers want has changed. The hub is locked, which orders the changes.
-    fn changed(&self, _change: Change) {}
-
-    /// At a home: the rest of the chain, if `tenure` has ended.
-    fn chain_after(&self, _tenure: u32) -> Option<ChainPart> {
-        None
-    }
-}
-
 /// See the module. It lasts as long as anyone reads it.
 pub struct Hub {
-    pub(crate) source: Box<dyn Source>,
+    pub(crate) source: Source,
     pub(crate) fanout: Arc<Fanout>,
     state: Mutex<State>,
     outage: Mutex<Option<Status>>,
 }
 
-/// Every feed has a listener, and every reader's listener is in `listeners`.
+/// Every feed has a listener or a guard, and every reader's listener is in `listeners`.
 #[derive(Default)]
 struct State {
     feeds: BTreeMap<StreamId, Arc<Feed>>,
+    /// How many guards each feed has, if any.
+    guards: BTreeMap<StreamId, usize>,
     listeners: BTreeMap<u64, Arc<Listener>>,
     readers: BTreeMap<(PublicKey, u64), Arc<Listener>>,
 }
 
 impl State {
+    fn is_current(&self, feed: &Arc<Feed>) -> bool {
+        self.feeds.get(&feed.stream).is_some_and(|now| Arc::ptr_eq(now, feed))
+    }
+
     fn listeners_of(&self, user: PublicKey) -> impl Iterator<Item = &Arc<Listener>> {
         self.readers.range((user, 0)..=(user, u64::MAX)).map(|(_, listener)| listener)
     }
 }
 
+/// Keeps a home's feed taking what its trunk brings, whether or not anyone follows the stream.
+pub struct FeedGuard {
+    hub: Arc<Hub>,
+    /// The feed.
+    pub feed: Arc<Feed>,
+}
+
+impl Drop for FeedGuard {
+    fn drop(&mut self) {
+        let (mut state, stream) = (self.hub.state.lock(), self.feed.stream);
+        if state.is_current(&self.feed)
+            && let Some(count @ 2..) = state.guards.remove(&stream)
+        {
+            state.guards.insert(stream, count - 1);
+        }
+        self.hub.drop_if_unused(&mut state, &self.feed);
+    }
+}
+
+impl Fill for Hub {
+    fn fill<'a>(&'a self, feed: Option<Arc<Feed>>, wakes: &'a mut Wakes) -> BoxFuture<'a, ()> {
+        Box::pin(async move {
+            let Some(publisher) = self.source.publisher() else { return };
+            // Asked first, so that the feeds are filled to the source's very end.
+            let ending = publisher.ending();
+            let feeds = match ending {
+                Some(_) => self.state.lock().feeds.values().cloned().collect(),
+                None => Vec::from_iter(feed),
+            };
+            for feed in &feeds {
+                feed.is_queued.store(false, Ordering::Release);
+                publisher.fill(feed, wakes).await;
+            }
+            ending.into_iter().for_each(|ending| self.end(ending));
+        })
+    }
+}
+
 impl Hub {
-    /// A hub that nobody reads yet.
-    pub fn new(source: impl Source, fanout: Arc<Fanout>) -> Arc<Self> {
-        let (state, outage) = Default::default();
-        Arc::new(Self { source: Box::new(source), fanout, state, outage })
+    /// An authority's hub, which nobody reads yet.
+    pub fn publishing(publisher: impl Publisher, fanout: Arc<Fanout>) -> Arc<Self> {
+        Self::new(Source::Log(Box::new(publisher)), fanout)
     }
 
-    /// The feed of `stream`, if anyone reads it.
+    /// A home's hub, which nobody reads yet.
+    pub fn relaying(relay: impl Relay, fanout: Arc<Fanout>) -> Arc<Self> {
+        Self::new(Source::Trunk(Box::new(relay)), fanout)
+    }
+
+    fn new(source: Source, fanout: Arc<Fanout>) -> Arc<Self> {
+        let (state, outage) = Default::default();
+        Arc::new(Self { source, fanout, state, outage })
+    }
+
+    /// The feed of `stream`, if anyone reads or guards it.
     pub fn feed(&self, stream: StreamId) -> Option<Arc<Feed>> {
         self.state.lock().feeds.get(&stream).cloned()
     }
 
+    /// Guards the feed of `stream`, which is made if need be. The source is told nothing.
+    pub fn guard(self: &Arc<Self>, stream: StreamId) -> FeedGuard {
+        let mut state = self.state.lock();
+        *state.guards.entry(stream).or_default() += 1;
+        let feed = state.feeds.entry(stream).or_insert_with(|| Arc::new(Feed::new(stream, 0)));
+        FeedGuard { hub: self.clone(), feed: feed.clone() }
+    }
+
     /// Notes that `stream` has new commits.
-    pub fn stir(self: &Arc<Self>, stream: StreamId) {
-        self.feed(stream).inspect(|feed| self.fanout.stir(self, Some(feed)));
+    pub fn committed(self: &Arc<Self>, stream: StreamId) {
+        self.feed(stream).inspect(|feed| self.fanout.queue(self.clone(), Some(feed)));
     }
 
     /// Notes that the source may have ended.
-    pub fn stir_all(self: &Arc<Self>) {
-        self.fanout.stir(self, None);
+    pub fn check_ending(self: &Arc<Self>) {
+        self.fanout.queue(self.clone(), None);
     }
 
-    pub(crate) async fn fill(&self, feed: Option<Arc<Feed>>, wakes: &mut Wakes) {
-        // Asked first, so that the feeds are filled to the source's very end.
-        let ending = self.source.ending();
-        let feeds = match ending {
-            Some(_) => self.state.lock().feeds.values().cloned().collect(),
-            None => Vec::from_iter(feed),
-        };
-        for feed in &feeds {
-            feed.is_stirred.store(false, Ordering::Release);
-            self.source.fill(feed, wakes).await;
+    fn tell_relay(&self, change: Change) {
+        if let Some(relay) = self.source.relay() {
+            relay.changed(change);
         }
-        ending.into_iter().for_each(|ending| self.end(ending));
     }
 
     /// Tells the readers of `user` what they may read, or with `None` to ask the source again.
@@ -133,22 +137,16 @@ impl Hub {
         }
     }
 
-    /// Tells the trunks which server the group is about to be handed to.
-    pub fn announce(&self, successor: &Signed<Card>) {
-        for listener in self.state.lock().listeners.values().filter(|it| it.waker.is_trunk) {
-            listener.inbox.lock().successor = Some(successor.clone());
-            listener.wake_now();
-        }
-    }
-
     /// Ends every present reader after what the feeds hold. Later ones start afresh.
     pub fn end(&self, ending: Ending) {
         let mut state = self.state.lock();
-        for listener in std::mem::take(&mut *state).listeners.values() {
+        let old = std::mem::take(&mut *state);
+        old.feeds.values().for_each(|feed| self.forget(feed));
+        for listener in old.listeners.values() {
             listener.inbox.lock().ending = Some(ending.clone());
             listener.wake_now();
         }
-        self.source.changed(Change::Close);
+        self.tell_relay(Change::Close);
     }
 
     /// Tells the source all that the readers want, as it would be told by a hub that was empty.
@@ -158,7 +156,9 @@ impl Hub {
         users.dedup();
         let follow = |feed: &Arc<Feed>| Change::Follow { stream: feed.stream, from: feed.end() };
         let changes = users.into_iter().map(Change::AddReader);
-        changes.chain(state.feeds.values().map(follow)).for_each(|it| self.source.changed(it));
+        let followed = state.feeds.values().filter(|feed| feed.is_followed());
+        changes.chain(followed.map(follow)).for_each(|change| self.tell_relay(change));
+        state.feeds.values().for_each(|feed| feed.interrupt());
         // A trunk to another replica finds out here that its tenure has ended.
         state.listeners.values().filter(|it| it.waker.is_trunk).for_each(|it| it.wake_now());
     }
@@ -189,7 +189,8 @@ impl Hub {
 
     pub(crate) fn listen(&self, waker: Arc<Waker>) -> Arc<Listener> {
         let number = self.fanout.listeners_made.fetch_add(1, Ordering::Relaxed);
-        let listener = Listener { number, waker, is_stirred: true.into(), inbox: Mutex::default() };
+        let listener =
+            Listener { number, waker, has_changed: true.into(), inbox: Mutex::default() };
         self.state.lock().listeners.entry(number).or_insert(Arc::new(listener)).clone()
     }
 
@@ -202,7 +203,7 @@ impl Hub {
         if state.listeners.contains_key(&listener.number) {
             state.readers.insert((user, listener.number), listener.clone());
             listener.inbox.lock().access.entry(user).or_default();
-            self.source.changed(Change::AddReader(user));
+            self.tell_relay(Change::AddReader(user));
         }
     }
 
@@ -212,7 +213,7 @@ impl Hub {
         if state.readers.remove(&(user, listener.number)).is_some()
             && state.listeners_of(user).next().is_none()
         {
-            self.source.changed(Change::RemoveReader(user));
+            self.tell_relay(Change::RemoveReader(user));
         }
     }
 
@@ -222,71 +223,49 @@ impl Hub {
         stream: StreamId,
         from: u64,
     ) -> Arc<Feed> {
-        // Before the lock: a source is locked while it stirs its hubs.
-        let size = self.source.size(stream);
+        // Before the lock: a publisher is locked while it tells its hubs of commits.
+        let size = self.source.publisher().map(|publisher| publisher.size(stream));
         // Readers who come back together share the batches that they missed, if those are few.
         let from = size.map_or(from, |size| from.clamp(size.saturating_sub(SHARED_SLOTS), size));
         let mut state = self.state.lock();
         if !state.listeners.contains_key(&listener.number) {
             return Arc::new(Feed::new(stream, 0));
         }
-        let feed = state.feeds.entry(stream).or_insert_with(|| {
-            let feed = Arc::new(Feed::new(stream, from));
-            self.source.changed(Change::Follow { stream, from });
-            self.fanout.stir(self, Some(&feed));
-            feed
-        });
+        let feed = state.feeds.entry(stream).or_insert_with(|| Arc::new(Feed::new(stream, 0)));
+        if !feed.is_followed() {
+            feed.place(from);
+            match &self.source {
+                Source::Log(_) => self.fanout.queue(self.clone(), Some(feed)),
+                Source::Trunk(relay) => {
+                    relay.changed(Change::Follow { stream, from: from.max(feed.end()) })
+                }
+            }
+        }
         feed.subscribe(listener);
         feed.clone()
     }
 
     pub(crate) fn unsubscribe(&self, listener: &Listener, feed: &Arc<Feed>) {
         let mut state = self.state.lock();
-        let is_current = state.feeds.get(&feed.stream).is_some_and(|now| Arc::ptr_eq(now, feed));
-        if feed.unsubscribe(listener) && is_current {
+        feed.unsubscribe(listener);
+        if state.is_current(feed) && !feed.is_followed() {
+            self.tell_relay(Change::Unfollow(feed.stream));
+        }
+        self.drop_if_unused(&mut state, feed);
+    }
+
+    fn drop_if_unused(&self, state: &mut State, feed: &Arc<Feed>) {
+        if state.is_current(feed) && !feed.is_followed() && !state.guards.contains_key(&feed.stream)
+        {
             state.feeds.remove(&feed.stream);
-            self.source.changed(Change::Unfollow(feed.stream));
+            self.forget(feed);
         }
     }
-}
 
-/// Hubs by name.
-pub struct Hubs<K>(Mutex<BTreeMap<K, Weak<Hub>>>);
-
-impl<K> Default for Hubs<K> {
-    fn default() -> Self {
-        Self(Mutex::default())
-    }
-}
-
-impl<K: Ord> Hubs<K> {
-    /// The hub, if anyone reads it.
-    pub fn get(&self, key: &K) -> Option<Arc<Hub>> {
-        self.0.lock().get(key)?.upgrade()
-    }
-
-    /// The hub, which `make` makes if need be.
-    pub fn get_or_make(&self, key: K, make: impl FnOnce() -> Arc<Hub>) -> Arc<Hub> {
-        let mut hubs = self.0.lock();
-        if let Some(hub) = hubs.get(&key).and_then(Weak::upgrade) {
-            return hub;
+    fn forget(&self, feed: &Feed) {
+        feed.interrupt();
+        if let Some(relay) = self.source.relay() {
+            relay.forget(feed.stream);
         }
-        if hubs.len().is_multiple_of(256) {
-            hubs.retain(|_, hub| hub.strong_count() > 0);
-        }
-        let hub = make();
-        hubs.insert(key, Arc::downgrade(&hub));
-        hub
-    }
-
-    /// Whether nobody reads any.
-    pub fn is_idle(&self) -> bool {
-        self.0.lock().values().all(|hub| hub.strong_count() == 0)
-    }
-
-    /// Sends every reader to another replica.
-    pub fn end_all(&self) {
-        let hubs: Vec<_> = self.0.lock().values().filter_map(Weak::upgrade).collect();
-        hubs.iter().for_each(|hub| hub.end(Ending::Replica));
     }
 }

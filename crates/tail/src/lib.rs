@@ -1,26 +1,32 @@
 //! Fan-out, the same at an authority and at a home.
 //!
-//! A [`Source`] fills one [`Feed`] for each stream of a [`Hub`] with signed [`Batch`]es: at an
-//! authority from its log, and at a home from a trunk. Each user's [`Tail`] and each of the open
-//! [`Trunks`] reads the feeds from positions of its own. One [`Fanout`] for the whole replica
-//! decides when feeds are filled and readers are woken.
+//! A [`Hub`] has one [`Feed`] of signed [`Batch`]es for each stream of a group. At an authority a
+//! [`Publisher`] fills them from its log, and at a home a [`Relay`] from a trunk. Each user's
+//! [`Tail`] and each of the open [`Trunks`] reads the feeds from positions of its own. One
+//! [`Fanout`] for the whole replica decides when feeds are filled and readers are woken.
 
 mod batch;
 mod fanout;
 mod feed;
 mod hub;
+mod hubs;
 mod listener;
-mod ration;
+mod rate_limit;
+mod source;
 mod subscriber;
 mod tail;
+mod trunk_end;
 mod trunk_group;
 mod trunks;
 
 pub use batch::{BATCH_BYTES_MAX, Batch};
-pub use fanout::{Fanout, Wakes};
-pub use feed::Feed;
-pub use hub::{Access, Hub, Hubs, Source};
-pub use ration::Ration;
+pub use fanout::Fanout;
+pub use feed::{Feed, Wakes};
+pub use hub::{FeedGuard, Hub};
+pub use hubs::Hubs;
+pub use listener::Access;
+pub use rate_limit::RateLimit;
+pub use source::{Backfill, Publisher, Relay};
 pub use tail::Tail;
 pub use trunks::{Groups, Trunks};
 

@@ -4,12 +4,21 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use guildhall_protocol::{Attestation, Card, PublicKey, Signed};
-use guildhall_trunk::Ending;
+use guildhall_protocol::{Attestation, Hash, PublicKey};
+use guildhall_trunk::{Ending, Grant};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::Access;
+/// All that one user may read, by the word of one tenure.
+#[derive(Clone, Debug)]
+pub struct Access {
+    /// The tenure. Its word is good only for what it signs itself.
+    pub tenure: u32,
+    /// One for each of the user's streams.
+    pub grants: Vec<Grant>,
+    /// A digest of the user's offers, if they have any.
+    pub offers: Option<Hash>,
+}
 
 /// Wakes one response: a tail, or a trunk with all its groups.
 #[derive(Default)]
@@ -27,7 +36,7 @@ pub(crate) struct Listener {
     pub number: u64,
     pub waker: Arc<Waker>,
     /// Something has happened in this hub since the reader last looked.
-    pub is_stirred: AtomicBool,
+    pub has_changed: AtomicBool,
     pub inbox: Mutex<Inbox>,
 }
 
@@ -35,7 +44,6 @@ pub(crate) struct Listener {
 pub(crate) struct Inbox {
     /// Readers whose access may have changed. `None` is for the source to say.
     pub access: BTreeMap<PublicKey, Option<Access>>,
-    pub successor: Option<Signed<Card>>,
     /// For a tail: its user is asked to have the authority sign this.
     pub check: Option<Attestation>,
     /// Set once, after the last batch.
@@ -44,7 +52,7 @@ pub(crate) struct Inbox {
 
 impl Listener {
     pub fn wake_now(&self) {
-        self.is_stirred.store(true, Ordering::Release);
+        self.has_changed.store(true, Ordering::Release);
         self.waker.woken.notify_one();
     }
 }

@@ -1,4 +1,6 @@
 //! The trunks that this replica serves: to homes, and to the other replicas of its own server.
+//!
+//! Each is a [`TrunkEnd`], which decides. This does its waiting.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -6,21 +8,19 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
-use guildhall_protocol::{GroupId, PublicKey};
-use guildhall_trunk::{CHANGES_MAX, Change, Down, Ending, FLUSH_BYTES, Section};
+use guildhall_protocol::{Card, GroupId, Head, PublicKey, Signed};
+use guildhall_trunk::{CHANGES_MAX, Dictionary, Down, Ending, Held};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::Notify;
 
 use crate::listener::Waker;
-use crate::trunk_group::TrunkGroup;
+use crate::trunk_end::{Changes, Flush, Tenure, TrunkEnd};
 use crate::{Fanout, Hub, Wakes};
 
 /// Trunks between one pair of servers at one replica: one for each of the home's replicas, and one
 /// that is being replaced. A further one closes the oldest.
 const TRUNKS_PER_PEER_MAX: usize = 4;
 
-type Changes = Vec<(GroupId, u32, Change)>;
-type Tenure = (GroupId, u32);
 type Found = Result<Arc<Hub>, Ending>;
 
 /// The groups that a trunk can follow.
@@ -29,17 +29,34 @@ pub trait Groups: Send + Sync + 'static {
     fn hub(&self, group: GroupId, tenure: u32) -> BoxFuture<'static, Result<Arc<Hub>, Ending>>;
 }
 
-/// See the module.
-#[derive(Default)]
-pub struct Trunks(Arc<Mutex<Inlets>>);
+/// See the module. A clone is the same trunks.
+#[derive(Clone, Default)]
+pub struct Trunks(Arc<Mutex<BTreeMap<PublicKey, VecDeque<Arc<Trunk>>>>>);
 
-/// By peer, oldest first. The lock is held by the one change that is under way.
-type Inlets = BTreeMap<PublicKey, VecDeque<(u64, Arc<tokio::sync::Mutex<Inlet>>)>>;
+struct Trunk {
+    id: u64,
+    /// `None` once it is closed.
+    end: Mutex<Option<TrunkEnd>>,
+    /// Is woken when a flush is due.
+    waker: Arc<Waker>,
+    /// The end has had an input, or is closed.
+    input: Notify,
+    /// A flush has been gathered, or never will be.
+    flushed: Notify,
+    /// Is held by the one change that is under way.
+    changing: tokio::sync::Mutex<()>,
+}
 
-struct Inlet {
-    sender: mpsc::Sender<Changes>,
-    /// Of the last changes taken.
-    serial: Option<u64>,
+impl Trunk {
+    fn with<T>(&self, act: impl FnOnce(&mut TrunkEnd) -> T) -> Option<T> {
+        self.end.lock().as_mut().map(act)
+    }
+
+    fn close(&self) {
+        drop(self.end.lock().take());
+        self.input.notify_one();
+        self.flushed.notify_one();
+    }
 }
 
 impl Trunks {
@@ -52,48 +69,85 @@ impl Trunks {
         groups: impl Groups,
         fanout: Arc<Fanout>,
     ) -> BoxStream<'static, Down> {
-        let (sender, changes) = mpsc::channel(1);
-        let inlet = Inlet { sender, serial: None };
-        let mut inlets = self.0.lock();
-        let own = inlets.entry(peer).or_default();
-        own.drain(..own.len().saturating_sub(TRUNKS_PER_PEER_MAX - 1));
-        own.push_back((id, Arc::new(inlet.into())));
-        let trunk = Trunk {
-            place: (self.0.clone(), peer, id),
-            home,
-            source: Box::new(groups),
-            fanout,
-            changes,
-            waker: Arc::new(Waker { is_trunk: true, ..Waker::default() }),
-            groups: BTreeMap::new(),
-            finding: FuturesUnordered::new(),
-            waiting: BTreeMap::new(),
-            refused: Vec::new(),
-            turn: (GroupId::ZERO, 0),
-            is_cut_short: false,
+        let waker = Arc::new(Waker { is_trunk: true, ..Waker::default() });
+        let end = Mutex::new(Some(TrunkEnd::new(home, waker.clone())));
+        let (input, flushed, changing) = Default::default();
+        let trunk = Arc::new(Trunk { id, end, waker, input, flushed, changing });
+        let oldest = {
+            let mut all = self.0.lock();
+            let own = all.entry(peer).or_default();
+            own.push_back(trunk.clone());
+            (own.len() > TRUNKS_PER_PEER_MAX).then(|| own.pop_front()).flatten()
         };
-        stream::unfold(trunk, async |mut trunk| Some((trunk.next().await?, trunk))).boxed()
+        oldest.inspect(|oldest| oldest.close());
+        let driver = Driver {
+            place: (self.clone(), peer),
+            trunk,
+            is_paced: home.is_some(),
+            groups: Box::new(groups),
+            fanout,
+            lookups: FuturesUnordered::new(),
+            dictionary: Dictionary::default(),
+            is_due: false,
+        };
+        stream::unfold(driver, async |mut driver| Some((driver.next().await?, driver))).boxed()
+    }
+
+    fn get(&self, (peer, id): (PublicKey, u64)) -> Option<Arc<Trunk>> {
+        self.0.lock().get(&peer)?.iter().find(|trunk| trunk.id == id).cloned()
     }
 
     /// Passes `changes` to a trunk, unless it has had those or later ones. Returns `false` if it is
     /// closed, or the home broke a limit.
-    pub async fn change(
+    pub async fn change(&self, name: (PublicKey, u64), serial: u64, mut changes: Changes) -> bool {
+        let Some(trunk) = self.get(name).filter(|_| changes.len() <= CHANGES_MAX) else {
+            return false;
+        };
+        let Ok(_only) = trunk.changing.try_lock() else { return false };
+        loop {
+            changes = match trunk.with(|end| end.handle_changes(serial, changes)) {
+                Some(Ok(())) => break,
+                Some(Err(changes)) => changes,
+                None => return false,
+            };
+            trunk.flushed.notified().await;
+        }
+        trunk.input.notify_one();
+        true
+    }
+
+    /// Adds to `held` what is on its way to `home`, on the trunk that it names.
+    pub fn add_sent(&self, home: PublicKey, tenure: Tenure, held: &mut Held) {
+        if let Some(trunk) = held.trunk.and_then(|id| self.get((home, id))) {
+            trunk.with(|end| held.add_sent(|stream| end.sent(tenure, stream)));
+        }
+    }
+
+    /// Starts the streams of a snapshot for `user` on a trunk, without waiting to be asked.
+    pub fn start_early(
         &self,
-        (peer, id): (PublicKey, u64),
-        serial: u64,
-        changes: Changes,
-    ) -> bool {
-        let inlet = self.0.lock().get(&peer).and_then(|own| {
-            own.iter().find(|(trunk, _)| *trunk == id).map(|(_, inlet)| inlet.clone())
-        });
-        match inlet.and_then(|inlet| inlet.try_lock_owned().ok()) {
-            Some(inlet) if inlet.serial >= Some(serial) => true,
-            Some(mut inlet) if changes.len() <= CHANGES_MAX => {
-                let is_open = inlet.sender.send(changes).await.is_ok();
-                inlet.serial = Some(serial);
-                is_open
-            }
-            _ => false,
+        name: (PublicKey, u64),
+        tenure: Tenure,
+        user: PublicKey,
+        heads: Vec<Head>,
+    ) {
+        let is_news = |trunk: &Arc<Trunk>| {
+            trunk.with(|end| end.handle_snapshot(tenure, user, heads)) == Some(true)
+        };
+        self.get(name).filter(is_news).inspect(|trunk| trunk.input.notify_one());
+    }
+
+    /// Tells each peer that `is_concerned`, at once, which server `tenure` is about to hand to.
+    pub fn announce(
+        &self,
+        tenure: Tenure,
+        successor: &Signed<Card>,
+        is_concerned: impl Fn(&PublicKey) -> bool,
+    ) {
+        let all = self.0.lock().clone();
+        for trunk in all.iter().filter(|(peer, _)| is_concerned(peer)).flat_map(|(_, own)| own) {
+            trunk.with(|end| end.handle_notice(tenure, successor.clone()));
+            trunk.waker.woken.notify_one();
         }
     }
 
@@ -104,138 +158,83 @@ impl Trunks {
 
     /// Sends every peer to another replica.
     pub fn close_all(&self) {
-        self.0.lock().clear();
+        let all = std::mem::take(&mut *self.0.lock());
+        all.values().flatten().for_each(|trunk| trunk.close());
     }
 }
 
-struct Trunk {
-    place: (Arc<Mutex<Inlets>>, PublicKey, u64),
-    home: Option<PublicKey>,
-    source: Box<dyn Groups>,
+/// One trunk's response.
+struct Driver {
+    place: (Trunks, PublicKey),
+    trunk: Arc<Trunk>,
+    /// It leads to another server, so its flushes are a tick apart.
+    is_paced: bool,
+    groups: Box<dyn Groups>,
     fanout: Arc<Fanout>,
-    changes: mpsc::Receiver<Changes>,
-    waker: Arc<Waker>,
-    groups: BTreeMap<Tenure, TrunkGroup>,
-    /// One for each key of `waiting`. A group that is slow to find holds up no other.
-    finding: FuturesUnordered<BoxFuture<'static, (Tenure, Found)>>,
-    waiting: BTreeMap<Tenure, Vec<Change>>,
-    refused: Vec<(Tenure, Ending)>,
-    /// The group at which the last flush ran out of room. The next goes on after it.
-    turn: Tenure,
-    is_cut_short: bool,
+    lookups: FuturesUnordered<BoxFuture<'static, (Tenure, Found)>>,
+    dictionary: Dictionary,
+    is_due: bool,
 }
 
-impl Trunk {
+impl Driver {
     /// The next flush, or `None` once the trunk is closed.
     async fn next(&mut self) -> Option<Down> {
         loop {
-            if !self.is_cut_short {
+            while !self.is_due {
                 self.wait().await?;
             }
-            let sections = self.flush().await?;
-            if !sections.is_empty() {
-                return Some(Down::Flush(sections));
+            match self.trunk.with(TrunkEnd::poll_flush)? {
+                Flush::Behind(backfill) => {
+                    let batch = backfill.await;
+                    self.trunk.with(|end| end.handle_backfill(batch))?;
+                }
+                Flush::Ready { sections, is_full } => {
+                    self.is_due = is_full;
+                    self.trunk.flushed.notify_one();
+                    if !sections.is_empty() {
+                        return Some(Down::Flush(self.dictionary.pack(sections)));
+                    }
+                }
+                Flush::Closed => return None,
             }
         }
     }
 
-    /// Takes changes until a flush is due.
     async fn wait(&mut self) -> Option<()> {
-        let mut taken: usize = self.waiting.values().map(Vec::len).sum();
-        loop {
-            tokio::select! {
-                biased;
-                () = self.waker.woken.notified() => return Some(()),
-                Some((tenure, hub)) = self.finding.next() => self.found(tenure, hub),
-                changes = self.changes.recv(), if taken < CHANGES_MAX => {
-                    let changes = changes?;
-                    taken += changes.len();
-                    changes.into_iter().for_each(|change| self.apply(change));
+        tokio::select! {
+            biased;
+            () = self.trunk.waker.woken.notified() => {
+                self.is_due = true;
+                return Some(());
+            }
+            Some((tenure, hub)) = self.lookups.next() => {
+                self.trunk.with(|end| end.handle_hub(tenure, hub))?;
+            }
+            () = self.trunk.input.notified() => {
+                while let Some(tenure) = self.trunk.with(TrunkEnd::poll_lookup)? {
+                    let hub = self.groups.hub(tenure.0, tenure.1);
+                    self.lookups.push(hub.map(move |hub| (tenure, hub)).boxed());
                 }
             }
-            let mut wakes = Wakes::default();
-            wakes.add_waker(&self.waker);
-            match self.home {
-                Some(_) => self.fanout.wake_paced(wakes),
-                None => self.fanout.wake(wakes),
-            }
         }
-    }
-
-    fn apply(&mut self, (group, number, change): (GroupId, u32, Change)) {
-        let tenure = (group, number);
-        if change == Change::Close {
-            self.groups.remove(&tenure);
-            self.waiting.entry(tenure).and_modify(Vec::clear);
-        } else if let Change::Chain(_) = change {
-            // It means nothing here, and unlike the others it is large, so it must not wait.
-        } else if let Some(group) = self.groups.get_mut(&tenure) {
-            group.apply(change);
-        } else {
-            let find = || {
-                let hub = self.source.hub(group, number);
-                self.finding.push(hub.map(move |hub| (tenure, hub)).boxed());
-                Vec::new()
-            };
-            self.waiting.entry(tenure).or_insert_with(find).push(change);
+        let mut wakes = Wakes::default();
+        wakes.add_waker(&self.trunk.waker);
+        match self.is_paced {
+            true => self.fanout.wake_paced(wakes),
+            false => self.fanout.wake(wakes),
         }
-    }
-
-    fn found(&mut self, tenure: Tenure, hub: Found) {
-        let changes = self.waiting.remove(&tenure).unwrap_or_default();
-        match hub {
-            Ok(hub) => {
-                let mut group = TrunkGroup::new(hub, self.waker.clone(), self.home);
-                changes.into_iter().for_each(|change| group.apply(change));
-                self.groups.insert(tenure, group);
-            }
-            Err(ending) => self.refused.push((tenure, ending)),
-        }
-    }
-
-    async fn flush(&mut self) -> Option<Vec<Section>> {
-        let (mut sections, mut room) = (Vec::new(), FLUSH_BYTES);
-        let stirred = self.groups.iter().filter(|(_, group)| group.take_stirred());
-        let mut stirred = Vec::from_iter(stirred.map(|(tenure, _)| *tenure));
-        let first = stirred.partition_point(|tenure| *tenure <= self.turn);
-        stirred.rotate_left(first);
-        for tenure in stirred {
-            let group = self.groups.get_mut(&tenure)?;
-            let mut section = Section::new(tenure.0, tenure.1);
-            if room > 0 {
-                self.turn = tenure;
-                let ending = group.gather(&mut section, &mut room).await.err();
-                if ending.is_some() || group.is_empty() {
-                    self.groups.remove(&tenure);
-                }
-                self.refused.extend(ending.map(|ending| (tenure, ending)));
-            }
-            if let Some(group) = self.groups.get(&tenure).filter(|_| room == 0) {
-                group.stir();
-            }
-            sections.extend(Some(section).filter(|section| !section.is_empty()));
-        }
-        while room > 0
-            && let Some(((group, tenure), ending)) = self.refused.pop()
-        {
-            let Ending::Group(end) = ending else { return None };
-            let section = Section { end: Some(end), ..Section::new(group, tenure) };
-            room = room.saturating_sub(guildhall_protocol::encode(&section).len());
-            sections.push(section);
-        }
-        self.is_cut_short = room == 0;
-        Some(sections)
+        Some(())
     }
 }
 
-impl Drop for Trunk {
+impl Drop for Driver {
     fn drop(&mut self) {
-        let (inlets, peer, id) = &self.place;
-        let mut inlets = inlets.lock();
-        if let Some(own) = inlets.get_mut(peer) {
-            own.retain(|(trunk, _)| trunk != id);
+        self.trunk.close();
+        let (mut all, peer) = (self.place.0.0.lock(), &self.place.1);
+        if let Some(own) = all.get_mut(peer) {
+            own.retain(|trunk| !Arc::ptr_eq(trunk, &self.trunk));
             if own.is_empty() {
-                inlets.remove(peer);
+                all.remove(peer);
             }
         }
     }

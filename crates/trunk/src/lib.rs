@@ -6,19 +6,24 @@
 //! - [`Up`] and [`Down`] are what the two ends say.
 //! - [`HomeEnd`] is the home's end: which replica has the trunk, and where each request goes.
 //! - [`Seen`] is what the home shows when it reconnects, so that lost commits are found out.
-//! - [`Subscriptions`] is the authority's end: which streams a home may be sent, and from where.
+//! - [`Subscriptions`] is what the authority's end knows: which streams a home may be sent, and
+//!   from where.
+//! - [`Thin`] leaves out of an answer what the home has, and a [`Dictionary`] what slots repeat.
 
+mod dictionary;
 mod home_end;
 mod message;
+mod section;
 mod seen;
 mod subscriptions;
 mod thin;
 
+pub use dictionary::{Dictionary, PackedBatch};
 pub use home_end::{Action, Event, HomeEnd, LINGER, Links, RequestId};
 pub use message::{
-    Batch, CHANGES_MAX, Change, Class, Down, End, Ending, FLUSH_BYTES, FRAME_BYTES_MAX, Grant,
-    REPLICA_TAG, Section, Up, ViaReplica,
+    CHANGES_MAX, Change, Class, Down, FLUSH_BYTES, FRAME_BYTES_MAX, REPLICA_TAG, Up, ViaReplica,
 };
+pub use section::{Batch, End, Ending, Grant, Section};
 pub use seen::{SEEN_MAX, Seen};
 pub use subscriptions::{Cursor, Subscriptions};
-pub use thin::thin;
+pub use thin::{Held, HeldStream, Kept, Thin};

@@ -1,16 +1,17 @@
 //! What the two ends of a trunk say. Each [`Up`] is a call of its own on one connection, so no
 //! answer waits for another, or for a flush.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use guildhall_protocol::{
-    Card, ChainPart, Frame, GroupId, Hash, Nonce, Opening, Positions, PublicKey, Signature, Signed,
-    Slots, Statement, Status, StreamId, StreamSnapshot, decode_message,
+    Card, ChainPart, Frame, GroupId, Hash, Nonce, PublicKey, Signed, Statement, Status, StreamId,
+    decode_message,
 };
 use serde::{Deserialize, Serialize};
+
+use crate::{Batch, Held, PackedBatch, Section, Thin};
 
 /// The first byte of a [`Down`], which no client frame starts with.
 const DOWN_TAG: u8 = 0x7e;
@@ -36,14 +37,14 @@ pub enum Up {
     Change { trunk: u64, serial: u64, changes: Vec<(GroupId, u32, Change)> },
     /// Answered once the replica has shown, with a quorum, that it is current.
     Ping,
-    /// A user's request, for `tenure` to answer as it would the user. `held` is what the home
-    /// already has of the page that it asks for.
+    /// A user's request, for `tenure` to answer as it would the user. With `held`, a snapshot
+    /// comes as a [`Down::Thin`].
     Pass {
         tenure: u32,
         record: Option<Hash>,
         time_left_ms: u32,
         request: Bytes,
-        held: Vec<Positions>,
+        held: Option<Held>,
     },
     /// One batch from `from`, for a reader who is behind what the home still holds.
     Backfill { group: GroupId, tenure: u32, stream: StreamId, user: PublicKey, from: u64 },
@@ -117,110 +118,32 @@ pub enum Down {
     /// The first frame: the replica is current, and this is its server's card.
     Accepted(Signed<Card>),
     /// All that has gathered since the last flush.
-    Flush(Vec<Section>),
+    Flush(Vec<Section<PackedBatch>>),
     /// From a replica of the home that passes its own trunk on: what to tell users, if that is down.
     Outage(Option<Status>),
     /// Answers a change or a ping.
     Done,
     /// Answers a backfill.
     Batch(Batch),
-    /// Answers a read, with a page that lacks the slots in `gaps`.
-    Thin { statement: Signed<Statement>, part: Box<StreamSnapshot>, gaps: Vec<Positions> },
+    /// Answers an open or a read, without what the home holds.
+    Thin(Box<Thin>),
 }
 
 impl Down {
     /// The frame, with its prefix.
     pub fn to_bytes(&self) -> Bytes {
-        let size = |batch: &Batch| batch.slots.0.len() + 128;
-        let slots = match self {
-            Self::Flush(sections) => sections.iter().flat_map(|it| &it.batches).map(size).sum(),
+        let bytes = match self {
+            Self::Flush(sections) => {
+                sections.iter().flat_map(|it| &it.batches).map(PackedBatch::size_hint).sum()
+            }
+            Self::Thin(_) => 8 << 10,
             _ => 0,
         };
-        Frame::prefixed(&(DOWN_TAG, self), slots + 256)
+        Frame::prefixed(&(DOWN_TAG, self), bytes + 256)
     }
 
     /// Decodes a frame with its prefix. `None` if it is of another kind, or malformed.
     pub fn from_prefixed(frame: &[u8]) -> Option<Self> {
         decode_message(frame.get(4..)?.strip_prefix(&[DOWN_TAG])?).ok()
     }
-}
-
-/// One group's part of a flush, to be taken in the order of its fields.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Section {
-    /// The group.
-    pub group: GroupId,
-    /// The tenure that signed the batches and gave the grants. Both lapse with it.
-    pub tenure: u32,
-    /// Everything that each of these readers may read now.
-    pub grants: Vec<(PublicKey, Vec<Grant>)>,
-    /// For those of them who have offers, a digest that changes with the offers.
-    pub offers: BTreeMap<PublicKey, Hash>,
-    /// Commits, in order within each stream.
-    pub batches: Vec<Batch>,
-    /// Streams that go on at a later position. Readers backfill what lies before it.
-    pub skips: Vec<(StreamId, u64)>,
-    /// The server that the group is about to be handed to.
-    pub successor: Option<Signed<Card>>,
-    /// If set, the authority has forgotten the home's readers and streams in this group.
-    pub end: Option<End>,
-}
-
-impl Section {
-    /// A section that says nothing yet.
-    pub fn new(group: GroupId, tenure: u32) -> Self {
-        let (grants, offers, batches, skips, successor, end) = Default::default();
-        Self { group, tenure, grants, offers, batches, skips, successor, end }
-    }
-
-    /// Whether it still says nothing.
-    pub fn is_empty(&self) -> bool {
-        *self == Self::new(self.group, self.tenure)
-    }
-}
-
-/// A member's right to read one stream, until the commit that removes them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Grant {
-    /// The stream.
-    pub stream: StreamId,
-    /// The first position that they may read.
-    pub floor: u64,
-    /// The commit that admitted them. An earlier removal does not end this grant.
-    pub joined: u64,
-    /// The stream's size when the grant was made. A reader who starts past it could miss their removal.
-    pub size: u64,
-}
-
-/// Consecutive commits. The home links them, and so can rebuild the statement that was signed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Batch {
-    /// The stream.
-    pub stream: StreamId,
-    /// The position of the first slot.
-    pub start: u64,
-    /// The tip at `start`, unless the last batch of this stream ended there.
-    pub opening: Option<Box<Opening>>,
-    /// At least one.
-    pub slots: Slots,
-    /// The tenure's, over the statement of a tail frame with these slots.
-    pub signature: Signature,
-}
-
-/// Why a group's subscriptions are over.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum End {
-    /// The tenure has ended, as this part of the chain shows.
-    Moved(ChainPart),
-    /// The group is not served here, so its readers must resume and find out why.
-    Renew,
-}
-
-/// Why a replica stops serving a group's readers.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Ending {
-    /// Every replica would say the same.
-    Group(End),
-    /// This replica alone cannot go on, and another can.
-    Replica,
 }

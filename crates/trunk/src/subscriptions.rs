@@ -2,13 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use guildhall_protocol::{PublicKey, StreamId};
+use guildhall_protocol::{Positions, PublicKey, StreamId};
 
 use crate::Grant;
 
 /// Streams that a home may follow with no reader in them, beyond as many as it has readers in. An
 /// honest home has some while a removal is on its way to it.
 const UNGRANTED_MAX: usize = 1024;
+
+/// What a stream may be sent before the home asks for it, in case it never does.
+const EARLY_BYTES_MAX: usize = 64 << 10;
 
 /// Where a followed stream goes on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,6 +20,15 @@ pub struct Cursor {
     pub position: u64,
     /// Whether the home lacks the tip there.
     pub needs_opening: bool,
+}
+
+/// One stream that is sent.
+#[derive(Debug)]
+struct Flow {
+    /// What has been sent since the last opening. The stream goes on at its end.
+    sent: Positions,
+    /// Until the home follows it: the user whose snapshot started it, and the bytes left.
+    early: Option<(PublicKey, usize)>,
 }
 
 /// One home's readers and streams in one tenure of one group.
@@ -30,7 +42,9 @@ pub struct Subscriptions {
     readers: BTreeMap<PublicKey, Vec<Grant>>,
     /// The same grants by stream, lowest floor first. No set is empty.
     floors: BTreeMap<StreamId, BTreeSet<(u64, PublicKey)>>,
-    cursors: BTreeMap<StreamId, Cursor>,
+    flows: BTreeMap<StreamId, Flow>,
+    /// How many of those the home follows.
+    followed: usize,
 }
 
 impl Subscriptions {
@@ -70,7 +84,12 @@ impl Subscriptions {
 
     /// Whether any stream is followed.
     pub fn follows_any(&self) -> bool {
-        !self.cursors.is_empty()
+        self.followed > 0
+    }
+
+    /// Whether no stream is followed, or was started early.
+    pub fn is_empty(&self) -> bool {
+        self.flows.is_empty()
     }
 
     /// The streams that `user` may read.
@@ -83,25 +102,49 @@ impl Subscriptions {
     /// A grant ends when its removal is sent, and this may pass over one. So each of the stream's
     /// readers must be granted anew before more of it is sent.
     pub fn follow(&mut self, stream: StreamId, from: u64) {
-        self.cursors.insert(stream, Cursor { position: from, needs_opening: true });
+        self.unfollow(stream);
+        self.flows.insert(stream, Flow { sent: from..from, early: None });
+        self.followed += 1;
+    }
+
+    /// Starts `stream` at `from`, just past the head of a snapshot for `user`, unless the home
+    /// follows it. Returns whether it did. It flows for a bounded number of bytes and needs no
+    /// grant, so the caller must check before each batch that `user` may still read it.
+    pub fn start_early(&mut self, user: PublicKey, stream: StreamId, from: u64) -> bool {
+        let from = match self.flows.get(&stream) {
+            Some(Flow { early: None, .. }) => return false,
+            Some(flow) => from.min(flow.sent.end),
+            None => from,
+        };
+        self.flows.insert(stream, Flow { sent: from..from, early: Some((user, EARLY_BYTES_MAX)) });
+        true
+    }
+
+    /// The user for whom `stream` was started early, until the home follows it.
+    pub fn early_reader(&self, stream: StreamId) -> Option<PublicKey> {
+        Some(self.flows.get(&stream)?.early?.0)
     }
 
     /// Whether the home follows too many streams that it has no reader in.
     pub fn is_over_limit(&self) -> bool {
-        !self.is_trusted && self.cursors.len() > 2 * self.floors.len() + UNGRANTED_MAX
+        !self.is_trusted && self.followed > 2 * self.floors.len() + UNGRANTED_MAX
     }
 
     /// Stops following `stream`.
     pub fn unfollow(&mut self, stream: StreamId) {
-        self.cursors.remove(&stream);
+        let was_followed = self.flows.remove(&stream).is_some_and(|flow| flow.early.is_none());
+        self.followed -= usize::from(was_followed);
     }
 
     /// Where `stream` goes on, if it flows.
     pub fn cursor(&self, stream: StreamId) -> Option<Cursor> {
-        let cursor = *self.cursors.get(&stream)?;
-        let floor = if self.is_trusted { 0 } else { self.floors.get(&stream)?.first()?.0 };
-        let jumped = Cursor { position: floor, needs_opening: true };
-        Some(if cursor.position < floor { jumped } else { cursor })
+        let Flow { sent, early } = self.flows.get(&stream)?;
+        let is_free = self.is_trusted || early.is_some();
+        let floor = if is_free { 0 } else { self.floors.get(&stream)?.first()?.0 };
+        Some(Cursor {
+            position: sent.end.max(floor),
+            needs_opening: sent.is_empty() || sent.end < floor,
+        })
     }
 
     /// The readers of `stream`. The first may read it from its cursor on.
@@ -109,9 +152,25 @@ impl Subscriptions {
         self.floors.get(&stream).into_iter().flatten().map(|(_, user)| *user)
     }
 
-    /// Notes that `stream` has been sent up to `end`.
-    pub fn sent(&mut self, stream: StreamId, end: u64) {
-        self.cursors.insert(stream, Cursor { position: end, needs_opening: false });
+    /// Moves `stream` from its cursor to `end`, for a batch of about so many `bytes`. Returns
+    /// `false`, and stops the stream, if the batch is not to be sent.
+    pub fn send(&mut self, stream: StreamId, end: u64, bytes: usize) -> bool {
+        let cursor = self.cursor(stream);
+        let Some((cursor, flow)) = cursor.zip(self.flows.get_mut(&stream)) else { return false };
+        flow.sent = if cursor.needs_opening { cursor.position..end } else { flow.sent.start..end };
+        if let Some((_, left)) = &mut flow.early {
+            let Some(rest) = left.checked_sub(bytes) else {
+                self.flows.remove(&stream);
+                return false;
+            };
+            *left = rest;
+        }
+        true
+    }
+
+    /// The positions of `stream` that have been sent in one run, up to its cursor.
+    pub fn sent(&self, stream: StreamId) -> Option<Positions> {
+        Some(self.flows.get(&stream)?.sent.clone())
     }
 }
 
@@ -141,7 +200,8 @@ mod tests {
         home.grant(ADA, since(3));
         assert_eq!(position(&home), Some(5));
 
-        home.sent(CIRCLE, 11);
+        assert!(home.send(CIRCLE, 11, 0));
+        assert_eq!(home.sent(CIRCLE), Some(5..11));
         home.remove(ADA, CIRCLE, 10);
         assert_eq!(home.cursor(CIRCLE), Some(Cursor { position: 20, needs_opening: true }));
         assert_eq!(home.readers_of(CIRCLE).next(), Some(BOB));
@@ -156,6 +216,19 @@ mod tests {
         home.grant(ADA, since(20));
         home.remove(ADA, CIRCLE, 10);
         assert_eq!(position(&home), Some(20));
+    }
+
+    #[test]
+    fn a_stream_that_was_started_early_stops_by_itself_unless_the_home_follows_it() {
+        let mut home = Subscriptions::default();
+        assert!(home.start_early(ADA, CIRCLE, 7) && !home.follows_any());
+        assert!(home.send(CIRCLE, 8, EARLY_BYTES_MAX) && !home.send(CIRCLE, 9, 1));
+        assert!(home.is_empty());
+
+        home.start_early(ADA, CIRCLE, 9);
+        home.follow(CIRCLE, 9);
+        assert_eq!((home.early_reader(CIRCLE), position(&home)), (None, None));
+        assert!(!home.start_early(BOB, CIRCLE, 12));
     }
 
     #[test]

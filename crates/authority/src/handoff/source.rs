@@ -277,7 +277,7 @@ impl Driver {
         let (ends_at, replica) = (Instant::now() + notice, self.local.replica().clone());
         self.trace("giving notice");
         self.courier.warm();
-        self.local.hub().announce(&successor);
+        replica.announce(self.local.id, &successor);
         let request = ReplicaRequest::Announce { tenure: self.local.id, successor };
         self.local.replica().spawn(async move {
             all_replicas_say(&replica.host, &replica.config, &request).await;

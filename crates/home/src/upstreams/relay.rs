@@ -2,32 +2,36 @@
 
 use std::sync::Arc;
 
-use futures::future::BoxFuture;
+use guildhall_link::decode_frame;
 use guildhall_machine::TenureId;
-use guildhall_protocol::{ChainPart, GroupId, PublicKey, StreamId, Tip};
-use guildhall_tail::{Access, Batch, Hub, Source, Wakes};
-use guildhall_trunk::{Change, Class, Down, End, Ending, Section, Seen, Up};
-use parking_lot::Mutex;
+use guildhall_protocol::{ChainPart, Frame, GroupId, PublicKey, StreamId, Tip};
+use guildhall_tail::{Access, Backfill, Batch, Hub, Relay, Wakes};
+use guildhall_trunk::{
+    Change, Class, Down, End, Ending, FRAME_BYTES_MAX, PackedBatch, Section, Up,
+};
 
-use super::Upstreams;
+use super::{Route, Upstreams};
+use crate::upstream::Upstream;
 
-pub(crate) struct Relay {
+pub(crate) struct GroupRelay {
     pub upstreams: Arc<Upstreams>,
     pub group: GroupId,
 }
 
-impl Source for Relay {
-    fn backfill(
-        &self,
-        stream: StreamId,
-        user: PublicKey,
-        from: u64,
-    ) -> BoxFuture<'static, Option<Arc<Batch>>> {
+impl Relay for GroupRelay {
+    fn backfill(&self, stream: StreamId, user: PublicKey, from: u64) -> Backfill {
         let (upstreams, group) = (self.upstreams.clone(), self.group);
         Box::pin(async move {
-            let (tenure, upstream) = upstreams.of_group(group)?;
-            let up = Up::Backfill { group, tenure, stream, user, from };
-            let answer = upstream.call(Class::Live(user), &up).await.ok()?;
+            let mut least = 0;
+            // Each round asks a later tenure than the last, so the chain's length bounds them.
+            let (tenure, answer) = loop {
+                let (tenure, upstream) = upstreams.of_group(group).filter(|it| it.0 >= least)?;
+                let up = Up::Backfill { group, tenure, stream, user, from };
+                let answer = upstream.call(Class::Live(user), &up).await.ok()?;
+                let Ok(Frame::Chain(part)) = decode_frame(&answer) else { break (tenure, answer) };
+                upstreams.replica.learn(group, &part);
+                least = tenure + 1;
+            };
             let Down::Batch(sent) = Down::from_prefixed(&answer)? else { return None };
             let opening = sent.opening.as_ref().filter(|opening| opening.position == from)?;
             Batch::linked(&mut Tip::open(group, stream, opening).ok()?, tenure, sent)
@@ -43,65 +47,98 @@ impl Source for Relay {
     fn chain_after(&self, tenure: u32) -> Option<ChainPart> {
         self.upstreams.replica.chain_after(TenureId { group: self.group, number: tenure })
     }
+
+    fn forget(&self, stream: StreamId) {
+        self.upstreams.screens.forget(self.group, stream);
+    }
 }
 
-impl Drop for Relay {
+impl Drop for GroupRelay {
     fn drop(&mut self) {
         self.upstreams.unroute(self.group);
     }
 }
 
-/// Passes on what the hub's own tenure has sent.
-pub(crate) fn take_section(
-    upstreams: &Arc<Upstreams>,
-    (hub, seen): (&Hub, &Mutex<Seen>),
-    Section { group, tenure, grants, offers, batches, skips, successor: _, end }: Section,
-    wakes: &mut Wakes,
-) {
-    for (user, grants) in grants {
-        let offers = offers.get(&user).copied();
-        hub.grant(user, Some(Access { tenure, grants, offers }), wakes);
-    }
-    let is_linked = batches
-        .into_iter()
-        .all(|batch| take_batch((hub, seen), (group, tenure), batch, wakes).is_some());
-    for (stream, position) in skips {
-        hub.feed(stream).filter(|it| it.end() < position).inspect(|it| it.skip_to(position, wakes));
-    }
-    if let Some(End::Moved(part)) = &end {
-        upstreams.replica.learn(group, part);
-        upstreams.follow_chain(group);
-    }
-    let has_moved = upstreams.route(group).is_some_and(|route| route.tenure > tenure);
-    // The readers hold signed heads, so they are the ones who can show what went wrong.
-    if !is_linked || end.is_some() && !has_moved {
-        hub.end(Ending::Group(End::Renew));
-    }
-}
-
-/// `None` if the batch is not the continuation of what the feed has had.
-fn take_batch(
-    (hub, seen): (&Hub, &Mutex<Seen>),
-    (group, tenure): (GroupId, u32),
-    sent: guildhall_trunk::Batch,
-    wakes: &mut Wakes,
-) -> Option<()> {
-    let Some(feed) = hub.feed(sent.stream) else { return Some(()) };
-    let mut tip = feed.tip.lock();
-    if let Some(opening) = &sent.opening {
-        let opened = Tip::open(group, sent.stream, opening).ok()?;
-        let is_rival =
-            |old: &Tip| old.size() == opened.size() && old.previous() != opened.previous();
-        if tip.as_ref().is_some_and(is_rival) {
-            return None;
+impl Upstreams {
+    /// Takes a flush of the trunk to `upstream`. Each must be given, in order.
+    pub(crate) fn take_flush(
+        self: &Arc<Self>,
+        upstream: &Arc<Upstream>,
+        sections: Vec<Section<PackedBatch>>,
+    ) {
+        let (mut wakes, mut room) = (Wakes::default(), FRAME_BYTES_MAX);
+        for packed in sections {
+            let (group, tenure) = (packed.group, packed.tenure);
+            self.warm(upstream, &packed);
+            let section = upstream.dictionary.lock().unpack(packed, &mut room);
+            // Only the server of the last tenure known is heard, and only for that tenure.
+            let is_heard = |it: &Route| it.tenure == tenure && Arc::ptr_eq(&it.upstream, upstream);
+            if let Some(route) = self.route(group).filter(is_heard)
+                && let Some(hub) = route.hub.upgrade()
+                && section
+                    .and_then(|it| self.take_section((&hub, &route), it, &mut wakes))
+                    .is_none()
+            {
+                // The readers hold signed heads, so they are the ones who can show what went wrong.
+                hub.end(Ending::Group(End::Renew));
+            }
         }
-        *tip = Some(opened);
+        self.replica.fanout.wake(wakes);
     }
-    // It may have been sent for an earlier feed of this stream. An opening will follow it.
-    if let Some(tip) = tip.as_mut().filter(|tip| tip.size() == sent.start) {
-        let batch = Batch::linked(tip, tenure, sent)?;
-        seen.lock().note(batch.statement());
-        feed.push(batch, wakes);
+
+    /// Passes on what the hub's own tenure has sent. `None` if its readers cannot go on.
+    fn take_section(
+        self: &Arc<Self>,
+        (hub, route): (&Hub, &Route),
+        Section { group, tenure, grants, offers, batches, skips, end, .. }: Section,
+        wakes: &mut Wakes,
+    ) -> Option<()> {
+        for (user, grants) in grants {
+            let offers = offers.get(&user).copied();
+            hub.grant(user, Some(Access { tenure, grants, offers }), wakes);
+        }
+        let is_linked =
+            batches.into_iter().all(|it| self.take_batch((hub, route), group, it, wakes).is_some());
+        for (stream, position) in skips {
+            if let Some(feed) = hub.feed(stream).filter(|feed| feed.end() < position) {
+                feed.skip_to(position, wakes);
+                self.screens.forget(group, stream);
+            }
+        }
+        if let Some(End::Moved(part)) = &end {
+            self.replica.learn(group, part);
+            self.follow_chain(group);
+        }
+        let has_moved = self.route(group).is_some_and(|route| route.tenure > tenure);
+        (is_linked && (end.is_none() || has_moved)).then_some(())
     }
-    Some(())
+
+    /// `None` if the batch is not the continuation of what the feed has had.
+    fn take_batch(
+        &self,
+        (hub, route): (&Hub, &Route),
+        group: GroupId,
+        sent: guildhall_trunk::Batch,
+        wakes: &mut Wakes,
+    ) -> Option<()> {
+        let Some(feed) = hub.feed(sent.stream) else { return Some(()) };
+        let mut tip = feed.tip.lock();
+        if let Some(opening) = &sent.opening {
+            let opened = Tip::open(group, sent.stream, opening).ok()?;
+            let is_rival =
+                |old: &Tip| old.size() == opened.size() && old.previous() != opened.previous();
+            if tip.as_ref().is_some_and(is_rival) {
+                return None;
+            }
+            *tip = Some(opened);
+        }
+        // It may have been sent for an earlier feed of this stream. An opening will follow it.
+        if let Some(tip) = tip.as_mut().filter(|tip| tip.size() == sent.start) {
+            let batch = Batch::linked(tip, route.tenure, sent)?;
+            route.seen.lock().note(batch.statement());
+            self.screens.take_batch(group, feed.stream, &batch);
+            feed.push(batch, wakes);
+        }
+        Some(())
+    }
 }

@@ -74,12 +74,7 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
             return Ok(PeerFrame::Digests(shard.state.comparison.digests.lock().clone()));
         }
         ReplicaRequest::Announce { tenure, successor } => {
-            replica
-                .shard(tenure.group)
-                .state
-                .hubs
-                .get(&tenure)
-                .inspect(|hub| hub.announce(&successor));
+            replica.announce(tenure, &successor);
             return Ok(PeerFrame::Yes);
         }
         ReplicaRequest::Space { from, reading } => {

@@ -60,7 +60,7 @@ fn large_requests_that_wait_are_capped_and_hold_up_no_small_one() {
             record: None,
             time_left_ms: u32::MAX,
             request: large,
-            held: Vec::new(),
+            held: None,
         });
         // With no quorum, a request for a group that this replica does not hold waits.
         let mut unknown = scene.wire(None);

@@ -43,7 +43,8 @@ fn a_home_hears_nothing_of_a_group_from_another_server_or_for_another_tenure() {
             // It takes the user's grants away, which shows whether it could give any.
             let mut section = Section::new(scene.owner.id(), tenure);
             section.grants.push((user.id, Vec::new()));
-            let flush = Down::Flush(vec![section]).to_bytes();
+            let flush =
+                Down::Flush(guildhall_trunk::Dictionary::default().pack(vec![section])).to_bytes();
             let sent =
                 |trunk: &&mpsc::UnboundedSender<_>| trunk.unbounded_send(flush.clone()).is_ok();
             assert_eq!(trunks.lock().iter().filter(sent).count(), 1);

@@ -134,7 +134,7 @@ fn a_home_gets_nothing_for_users_who_never_chose_it() {
         else {
             panic!("not just one flush")
         };
-        let is_bare = |it: &guildhall_trunk::Section| {
+        let is_bare = |it: &guildhall_trunk::Section<_>| {
             it.batches.is_empty() && it.grants.iter().all(|(_, grants)| grants.is_empty())
         };
         assert!(sections.iter().all(is_bare));

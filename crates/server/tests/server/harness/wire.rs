@@ -12,7 +12,7 @@ use guildhall_protocol::{
     TailMode, Time, Verdict, Want, Window, decode, encode_versioned,
 };
 use guildhall_server::peers::{NextStep, PeerRequest, TenureId};
-use guildhall_trunk::{Change, Down, Up};
+use guildhall_trunk::{Change, Down, Held, HeldStream, Up};
 
 use super::{Duration, Site, timeout};
 
@@ -138,7 +138,14 @@ impl Wire {
 
     /// Passes `request` on as a home that claims to hold the start of the stream.
     pub fn pass(&self, request: &Request) -> Bytes {
-        let (request, held) = (request.to_bytes(), vec![0..2, 2..4]);
+        let held = HeldStream { runs: vec![0..2, 2..4], is_flowing: true, ..HeldStream::default() };
+        let streams = match request.ask().map(|ask| &ask.value.operation) {
+            Some(Operation::Read(want)) => vec![want.stream],
+            Some(Operation::Open(open)) => open.wants.iter().map(|want| want.stream).collect(),
+            _ => Vec::new(),
+        };
+        let streams = streams.into_iter().map(|stream| (stream, held.clone())).collect();
+        let (request, held) = (request.to_bytes(), Some(Held { trunk: Some(1), streams }));
         encode_versioned(&Up::Pass {
             tenure: self.tenure,
             record: None,
@@ -219,7 +226,7 @@ impl Wire {
                     record: None,
                     time_left_ms: u32::MAX,
                     request: request.to_bytes(),
-                    held: Vec::new(),
+                    held: None,
                 };
                 self.raw(at, Route::Trunk, encode_versioned(&up)).await
             }

@@ -16,13 +16,13 @@ const BURST: Duration = Duration::from_millis(500);
 
 /// Frames go in the order in which they became ready. Each tail has one waiting, so tails take turns.
 #[derive(Clone)]
-pub struct Ration {
+pub struct RateLimit {
     bytes_per_s: f64,
     /// When the frames so far would have been sent, with nothing saved up.
     spent_until: Arc<Mutex<Instant>>,
 }
 
-impl Ration {
+impl RateLimit {
     /// For a replica with so many `cores`.
     pub fn new(cores: usize) -> Self {
         let spent_until = Arc::new(Mutex::new(Instant::now()));
@@ -39,19 +39,18 @@ impl Ration {
     }
 
     /// The same frames, within the budget. A long wait follows a status, so it is not taken for silence.
-    pub fn limit(self, frames: BoxStream<'static, Bytes>) -> BoxStream<'static, Bytes> {
+    pub fn apply(self, frames: BoxStream<'static, Bytes>) -> BoxStream<'static, Bytes> {
         let next =
-            async |(ration, mut frames, held): (Self, BoxStream<'static, Bytes>, Option<_>)| {
+            async |(limit, mut frames, held): (Self, BoxStream<'static, Bytes>, Option<_>)| {
                 let (due, frame) = match held {
                     Some(held) => held,
                     None => {
                         let frame = frames.next().await?;
-                        let due = (!Frame::is_status(&frame))
-                            .then(|| ration.spend(frame.len()))
-                            .flatten();
+                        let due =
+                            (!Frame::is_status(&frame)).then(|| limit.spend(frame.len())).flatten();
                         if due.is_some_and(|due| due > Instant::now() + STATUS_PERIOD / 16) {
                             let status = Frame::Status(Status::Idle).to_bytes();
-                            return Some((status, (ration, frames, Some((due, frame)))));
+                            return Some((status, (limit, frames, Some((due, frame)))));
                         }
                         (due, frame)
                     }
@@ -59,7 +58,7 @@ impl Ration {
                 if let Some(due) = due {
                     Box::pin(sleep_until(due)).await;
                 }
-                Some((frame, (ration, frames, None)))
+                Some((frame, (limit, frames, None)))
             };
         stream::unfold((self, frames, None), next).boxed()
     }
@@ -74,9 +73,9 @@ mod tests {
     #[test]
     fn tails_share_the_budget_evenly_and_are_told_that_they_wait() {
         guildhall_testhost::run(async {
-            let (ration, frame) = (Ration::new(1), Bytes::from(vec![0xff; 1 << 20]));
+            let (limit, frame) = (RateLimit::new(1), Bytes::from(vec![0xff; 1 << 20]));
             let read = async |_| {
-                let frames = ration.clone().limit(stream::repeat(frame.clone()).boxed());
+                let frames = limit.clone().apply(stream::repeat(frame.clone()).boxed());
                 let frames = frames.take_until(tokio::time::sleep(Duration::from_secs(100)));
                 let count = async |(statuses, others), frame: Bytes| match Frame::is_status(&frame)
                 {

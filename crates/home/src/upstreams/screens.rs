@@ -1,0 +1,189 @@
+//! The newest slots, the settings and the seal of streams that users have lately opened, kept so
+//! that the authority need not send them with every join.
+//!
+//! A screen begins with an answer and grows with its stream's batches. It goes when the stream is
+//! no longer followed, and a purge takes from it what it covers. The authority still decides
+//! every answer: see [`guildhall_trunk::Thin`].
+
+use std::sync::Arc;
+
+use guildhall_protocol::{
+    GroupId, Head, Opening, Slot, Slots, StreamId, StreamSnapshot, Tagged, decode,
+};
+use guildhall_tail::{Batch, Feed};
+use guildhall_trunk::Kept;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache as Lru;
+use tokio::time::Instant;
+
+use crate::cache::VOUCHED_AGE_MAX;
+
+/// All screens, and the slots of one.
+const SCREENS_BYTES: u64 = 32 << 20;
+const SCREEN_SLOTS: u64 = 128;
+const SCREEN_BYTES: usize = 128 << 10;
+
+/// Consecutive slots, none of which a commit up to the last has purged.
+#[derive(Clone)]
+struct Run {
+    start: u64,
+    end: u64,
+    slots: Slots,
+}
+
+impl Run {
+    fn new(start: u64, slots: Slots) -> Self {
+        Self { start, end: start.saturating_add(slots.count()), slots }
+    }
+
+    /// The newest slots of both.
+    fn merged(self, other: Self) -> Self {
+        let (old, new) = if self.start <= other.start { (self, other) } else { (other, self) };
+        if new.end <= old.end {
+            return old;
+        }
+        let added = new.slots.slice(old.end.saturating_sub(new.start), u64::MAX);
+        let purged_end = |slot: &[u8]| {
+            let slot = Slot::plain_time(slot).is_none().then(|| decode::<Slot>(slot).ok())??;
+            Some(slot.entry()?.content.purged().last()?.end)
+        };
+        let first = added.encoded().filter_map(purged_end).max().unwrap_or(0).min(new.end);
+        // What lies between two runs may have purged the older.
+        let first = first.max(if new.start > old.end { new.start } else { old.start });
+        let first = first.max(new.end.saturating_sub(SCREEN_SLOTS));
+        let kept = old.slots.slice(first - old.start, u64::MAX);
+        let added = added.slice(first.saturating_sub(old.end.max(new.start)), u64::MAX);
+        // A copy, so that nothing that is dropped is kept alive.
+        Self { start: first, end: new.end, slots: Slots([kept.0, added.0].concat().into()) }
+    }
+}
+
+#[derive(Clone)]
+struct Screen {
+    run: Run,
+    /// With no runs.
+    state: Arc<Kept>,
+    /// When the authority last showed that none of it is purged.
+    vouched: Instant,
+}
+
+#[derive(Clone)]
+struct BySize;
+
+impl<K> Weighter<K, Screen> for BySize {
+    fn weight(&self, _: &K, screen: &Screen) -> u64 {
+        /// The most that settings and a seal come to.
+        const STATE_BYTES: u64 = 12 << 10;
+        screen.run.slots.0.len() as u64 + STATE_BYTES
+    }
+}
+
+/// See the module. A screen changes only while its feed's tip is locked, so it misses no batch.
+pub(crate) struct Screens(Lru<(GroupId, StreamId), Screen, BySize>);
+
+impl Default for Screens {
+    fn default() -> Self {
+        Self(Lru::with_weighter(1024, SCREENS_BYTES, BySize))
+    }
+}
+
+impl Screens {
+    pub fn get(&self, group: GroupId, stream: StreamId) -> Option<Kept> {
+        let Screen { run, state, .. } = self.0.get(&(group, stream))?;
+        Some(Kept { runs: vec![(run.start..run.end, run.slots)], ..(*state).clone() })
+    }
+
+    /// Keeps what an answer shows of the stream of `feed`, whose head it gives as `head`.
+    pub fn take_part(&self, group: GroupId, feed: &Feed, head: &Head, part: &StreamSnapshot) {
+        let (_no_batch, key) = (feed.tip.lock(), (group, feed.stream));
+        let (old, end) = (self.0.peek(&key), head.position.saturating_add(1));
+        let page =
+            part.page.as_ref().map(|it| Run::new(it.span.opening.position, it.span.slots.clone()));
+        let page = page.filter(|page| page.end == end && page.slots.0.len() <= SCREEN_BYTES);
+        let mut run = page.unwrap_or_else(|| Run::new(end, Slots::default()));
+        if let Some(old) = &old {
+            run = old.run.clone().merged(run);
+        }
+        if run.end < feed.end() {
+            let Some(since) = feed.slots(run.end..feed.end()) else { return };
+            run = run.clone().merged(Run::new(run.end, since));
+        }
+        let is_small = |(opening, slots): &(Opening, Slots)| {
+            opening.peaks.len() <= u64::BITS as usize && slots.0.len() <= 512
+        };
+        let seal = part.seal.as_ref().map(|it| (it.opening.clone(), it.slots.clone()));
+        let seal = seal.filter(is_small).or_else(|| old?.state.seal.clone());
+        let settings = Some((part.settings.digest(), part.settings.clone()));
+        self.put(key, run, Arc::new(Kept { runs: Vec::new(), settings, seal }));
+    }
+
+    /// Adds `batch` to its stream's screen, if that has one.
+    pub fn take_batch(&self, group: GroupId, stream: StreamId, batch: &Batch) {
+        let key = (group, stream);
+        if let Some(Screen { run, state, .. }) = self.0.peek(&key) {
+            let new = Run { start: batch.start, end: batch.end, slots: batch.slots().clone() };
+            self.put(key, run.merged(new), state);
+        }
+    }
+
+    fn put(&self, key: (GroupId, StreamId), run: Run, state: Arc<Kept>) {
+        match run.slots.0.len() <= SCREEN_BYTES {
+            true => self.0.insert(key, Screen { run, state, vouched: Instant::now() }),
+            false => drop(self.0.remove(&key)),
+        }
+    }
+
+    pub fn forget(&self, group: GroupId, stream: StreamId) {
+        self.0.remove(&(group, stream));
+    }
+
+    /// Drops those that may have been purged unseen, as while their authority is out of reach.
+    pub fn sweep(&self) {
+        self.0.retain(|_, screen| screen.vouched.elapsed() < VOUCHED_AGE_MAX);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use guildhall_protocol::{Content, Entry, Positions, SecretKey};
+
+    use super::*;
+
+    /// Each slot is a message that holds its position, but for a purge of `purged` at `purge`.
+    fn run(positions: Positions, purge: Option<(u64, Positions)>) -> Run {
+        let slot = |position: u64| {
+            let content = match purge.clone().filter(|(at, _)| *at == position) {
+                Some((_, range)) => Content::Purge { ranges: vec![range] },
+                None => Content::Message {
+                    content_type: String::new(),
+                    body: position.to_string().into(),
+                },
+            };
+            let key = SecretKey::from_seed([1; 32]);
+            let entry = Entry::sign(&key, GroupId::ZERO, StreamId::ZERO, [0; 16], 0, content);
+            Slot::Full { time: 0, entry, changes: Vec::new() }
+        };
+        Run::new(positions.start, Slots::from_iter(&Vec::from_iter(positions.map(slot))))
+    }
+
+    #[test]
+    fn runs_merge_to_the_newest_slots_that_no_purge_or_gap_has_touched() {
+        let purge = Some((25, 3..8));
+        for (one, other, purge, expected) in [
+            (0..20, 10..30, None, 0..30),
+            (0..20, 20..30, None, 0..30),
+            (0..20, 5..10, None, 0..20),
+            (0..20, 21..30, None, 21..30),
+            (0..20, 21..21, None, 21..21),
+            (0..100, 90..200, None, 200 - SCREEN_SLOTS..200),
+            (0..20, 10..30, purge, 8..30),
+            (0..20, 20..30, Some((25, 22..24)), 24..30),
+        ] {
+            let [one, other, expected] = [one, other, expected].map(|it| run(it, purge.clone()));
+            for merged in [one.clone().merged(other.clone()), other.merged(one)] {
+                assert_eq!((merged.start, merged.end), (expected.start, expected.end));
+                assert_eq!(merged.slots, expected.slots);
+            }
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! What a flush says of one group.
+
+use std::collections::BTreeMap;
+
+use guildhall_protocol::{
+    Card, ChainPart, GroupId, Hash, Opening, PublicKey, Signature, Signed, Slots, StreamId,
+};
+use serde::{Deserialize, Serialize};
+
+/// One group's part of a flush, to be taken in the order of its fields.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Section<B = Batch> {
+    /// The group.
+    pub group: GroupId,
+    /// The tenure that signed the batches and gave the grants. Both lapse with it.
+    pub tenure: u32,
+    /// Everything that each of these readers may read now.
+    pub grants: Vec<(PublicKey, Vec<Grant>)>,
+    /// For those of them who have offers, a digest that changes with the offers.
+    pub offers: BTreeMap<PublicKey, Hash>,
+    /// Commits, in order within each stream.
+    pub batches: Vec<B>,
+    /// Streams that go on at a later position. Readers backfill what lies before it.
+    pub skips: Vec<(StreamId, u64)>,
+    /// The server that the group is about to be handed to.
+    pub successor: Option<Signed<Card>>,
+    /// If set, the authority has forgotten the home's readers and streams in this group.
+    pub end: Option<End>,
+}
+
+impl Section {
+    /// A section that says nothing yet.
+    pub fn new(group: GroupId, tenure: u32) -> Self {
+        let (grants, offers, batches, skips, successor, end) = Default::default();
+        Self { group, tenure, grants, offers, batches, skips, successor, end }
+    }
+
+    /// Whether it still says nothing.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::new(self.group, self.tenure)
+    }
+}
+
+impl<B> Section<B> {
+    /// The same section, with its batches in another form.
+    pub(crate) fn try_map<C>(self, map: impl FnMut(B) -> Option<C>) -> Option<Section<C>> {
+        let Self { group, tenure, grants, offers, batches, skips, successor, end } = self;
+        let batches = batches.into_iter().map(map).collect::<Option<_>>()?;
+        Some(Section { group, tenure, grants, offers, batches, skips, successor, end })
+    }
+}
+
+/// A member's right to read one stream, until the commit that removes them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    /// The stream.
+    pub stream: StreamId,
+    /// The first position that they may read.
+    pub floor: u64,
+    /// The commit that admitted them. An earlier removal does not end this grant.
+    pub joined: u64,
+    /// The stream's size when the grant was made. A reader who starts past it could miss their removal.
+    pub size: u64,
+}
+
+/// Consecutive commits. The home links them, and so can rebuild the statement that was signed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// The stream.
+    pub stream: StreamId,
+    /// The position of the first slot.
+    pub start: u64,
+    /// The tip at `start`, unless the last batch of this stream ended there.
+    pub opening: Option<Box<Opening>>,
+    /// At least one.
+    pub slots: Slots,
+    /// The tenure's, over the statement of a tail frame with these slots.
+    pub signature: Signature,
+}
+
+/// Why a group's subscriptions are over.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum End {
+    /// The tenure has ended, as this part of the chain shows.
+    Moved(ChainPart),
+    /// The group is not served here, so its readers must resume and find out why.
+    Renew,
+}
+
+/// Why a replica stops serving a group's readers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// Every replica would say the same.
+    Group(End),
+    /// This replica alone cannot go on, and another can.
+    Replica,
+}
