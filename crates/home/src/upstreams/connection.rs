@@ -246,11 +246,9 @@ impl Connection {
         let peer = trunk.map(|(_, peer)| self.ways.address(peer));
         let trunk = trunk.filter(|(_, peer)| self.ways.is_direct(*peer)).map(|(id, _)| id);
         let was_told = upstream.outage();
-        upstream.state.send_if_modified(|state| {
-            let is_news = (state.outage, state.trunk, &state.peer) != (outage, trunk, &peer);
-            (state.outage, state.trunk, state.peer) = (outage, trunk, peer);
-            is_news
-        });
+        if (was_told, upstream.trunk()) != (outage, trunk) || upstream.state.borrow().peer != peer {
+            upstream.state.send_modify(|it| (it.outage, it.trunk, it.peer) = (outage, trunk, peer));
+        }
         if was_told != outage {
             self.upstreams.review(upstream);
         }
