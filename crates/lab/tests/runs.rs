@@ -156,3 +156,12 @@ fn an_overload_lands_through_homes_and_a_silent_authority_is_read_from_its_disks
     let counts = ["checked", "violations", "unread"].map(|key| saved[key].as_u64());
     assert_eq!(counts, [203, 3, 3].map(Some), "{report:#}");
 }
+
+#[test]
+fn members_return_with_heads_to_a_group_whose_old_server_is_gone() {
+    let _turn = MACHINE.lock();
+    let directory = tempfile::tempdir().unwrap();
+    let output = lab(&scenario("tests/scenarios/retired.toml"), directory.path()).output().unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && text.contains("reconnect_p99_ms"), "{text}");
+}

@@ -101,7 +101,11 @@ fn last_synced(
 ) -> (Vec<Hint>, Option<GroupState>) {
     let group = planned.arrival.group;
     let heads = Vec::from_iter(streams.filter_map(|stream| {
-        world.old_heads.get()?.get(&(stream, last_position(world, stream, planned)?)).copied()
+        let head = world.old_heads.get()?.get(&(stream, last_position(world, stream, planned)?));
+        if head.is_none() && stream == world.plan.group(group).groupwide {
+            world.recorder.part().void = Some("a returning member had no stored head".into());
+        }
+        head.copied()
     }));
     let tenure = heads.iter().map(|(_, tenure)| *tenure).max().unwrap_or(0) as usize;
     let hints = world.link_hints(group, world.plan.group(group).tenures[tenure]);
@@ -133,7 +137,8 @@ pub async fn read_old_heads(world: &World) -> anyhow::Result<OldHeads> {
     for (group, returns) in returns {
         let group = plan.group(group);
         for stream in (group.groupwide..group.circles.end).chain(group.hidden.clone()) {
-            if plan.stream(stream).members.iter().any(|user| share.has_user(plan, *user)) {
+            let mut members = plan.stream(stream).members.iter();
+            if stream == group.groupwide || members.any(|user| share.has_user(plan, *user)) {
                 let positions = returns.iter().filter_map(|one| last_position(world, stream, one));
                 wanted.push((stream, BTreeSet::from_iter(positions)));
             }
