@@ -74,5 +74,3 @@ all connect directly.
 |---|---|
 | Twelve interleaved ranges for each machine | Even, but of 1,000 machines one called 78 others, where the test allows 60. |
 | Each of a site's three largest homes divided among all its machines | Chosen. No machine has over a tenth. |
-
-This has not run on separate machines.

@@ -8,8 +8,8 @@ fixed time either idles fifty machines or voids the run. The end has the same tr
 until the last final read. So each machine shows its stage, and waits for the others. The same datagrams
 carry the time.
 
-Two things that one process simply knew had to be found out. The end of a handoff is read from the group's
-chain. A fault's victim is chosen a second before the strike: a machine that asked a little late would see
+Two things that one process simply knew had to be found out. The end of a handoff was read from the group's
+chain, until [that became a load](a-true-lab.md#how-a-machine-learns-of-a-handoff). A fault's victim is chosen a second before the strike: a machine that asked a little late would see
 the next leader, and kill that too. The merge voids a run in which this happens all the same.
 
 Clients need each stream's length and expired slots, which used to come from building it. None of that
@@ -118,6 +118,39 @@ Its figures are in [the manual](../docs/performance.md#lanternfall-on-1000-machi
   been written down. A plot should be committed before anything else is tried.
 
 A repeat needs about 28 minutes of 1,102 cores, ten of them for the machines to start.
+
+## Runs of the second release
+
+These are of commit `65ece1e`, one run each, with the scenarios unchanged and new seeds. The reports are in [runs](runs), where
+the two in JSON keep only the busiest machines and processes. The lab then had [errors of its own](a-true-lab.md), so
+reconnects and outages do not compare with later runs.
+
+The 1,000 machines had 1,102 cores: eight each for the two authorities' six replicas, 12 with four and 24 with two for the
+largest homes, and one each for 538 other servers' and 420 clients' machines. The 90 had 384 cores. Sites were 80 ms apart,
+with 5 ms of jitter, over user-space tunnels. Unless a row says otherwise, packets had up to 60,000 bytes, with BBR and no loss.
+
+| Scenario, machines | Network | Gates | Join p99 at the switch (joins); of the rush, ms | Commit p99, ms | Handoff, s | Connections |
+|---|---|---|---|---|---|---|
+| [Lanternfall, 1,000](runs/lanternfall-1000-65ece1e.json) | | all held | 353 (62); 215 | 227 | 405 | 3,519 |
+| [Avalanche, 1,000](runs/avalanche-1000-65ece1e.json) | | all held | 581 (1,469); 250 | 232 | 23 | 1,111 |
+| [Avalanche, 90](runs/avalanche-90-cubic-65ece1e.txt) | 1,500 bytes, CUBIC | all held | 1,019 (1,637); 872 | 264 | 23 | 1,040 |
+| [Avalanche, 90](runs/avalanche-90-cubic-loss-65ece1e.txt) | and 0.1% loss | **1,250 missed deadlines** | no switch; 39,812 | 3,827 | **never** | 1,201 |
+| [Avalanche, 90](runs/avalanche-90-bbr-loss-65ece1e.txt) | the same with BBR | all held | 1,308 (1,359); 5,154 | 5,622 | 27 | 1,314 |
+| [Fan-out, 116](runs/fanout-116-65ece1e.txt) | one site | **1,235 missed deadlines** | 1,731 (405); 24,013 | 7,749 | 12 | 14,161 |
+| [Long tail, 90](runs/long-tail-90-65ece1e.txt) | | **2,930 violations of gate 10**; void | | | | 1,622 |
+| [Long tail, 1,000](runs/long-tail-1000-65ece1e.txt) | | **gates 1, 6 and 10**; void | | | **never** | 15,453 |
+
+![Lanternfall's joins on 1,000 machines](runs/lanternfall-1000-65ece1e.svg)
+
+![Avalanche's joins on 1,000 machines](runs/avalanche-1000-65ece1e.svg)
+
+- Lanternfall missed seven budgets. Its two faults were kills, and no power was cut.
+- In the run with CUBIC and no loss, one clients' machine was near its limit. With BBR and loss, joins took up to 10 s after
+  the switch. That was not traced, but at this packet size a tunnel carries only a few hundred Mbit/s.
+- Fan-out had 40 machines of four cores for homes and 70 for clients, the busiest at 87%. Its tail lag p99 was 24 s.
+- On 90 machines, the long tail's clients lacked a socket 86,281 times after the largest home died.
+- On 1,000, the lab swamped the retiring server. 129 tails stopped, and 24,884 commits were reported missing. The examples
+  are all in that server's groups, which could not be read. Its disks were not kept, so a loss is neither shown nor ruled out.
 
 ## What would break first at ten times the size
 

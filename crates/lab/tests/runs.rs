@@ -161,7 +161,17 @@ fn an_overload_lands_through_homes_and_a_silent_authority_is_read_from_its_disks
 fn members_return_with_heads_to_a_group_whose_old_server_is_gone() {
     let _turn = MACHINE.lock();
     let directory = tempfile::tempdir().unwrap();
-    let output = lab(&scenario("tests/scenarios/retired.toml"), directory.path()).output().unwrap();
+    let cache = directory.path().join("cache");
+    let mut command = lab(&scenario("tests/scenarios/retired.toml"), directory.path());
+    let output = command.arg("--cache").arg(&cache).output().unwrap();
     let text = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success() && text.contains("reconnect_p99_ms"), "{text}");
+
+    // The authority began with its homes' cards, which is all that would have a home's name.
+    let starting = std::fs::read_dir(cache).unwrap().next().unwrap().unwrap().path();
+    let authority = starting.join("server-12");
+    let holds_card = |(file, _): &(PathBuf, _)| {
+        String::from_utf8_lossy(&std::fs::read(authority.join(file)).unwrap()).contains("server-3")
+    };
+    assert!(guildhall_lab::cluster::disk::files(&authority).iter().any(holds_card));
 }
