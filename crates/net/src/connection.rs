@@ -25,9 +25,6 @@ use crate::pieces::{LINGER, PIECES};
 use crate::session::SharedSession;
 use crate::watch::{Patience, Usage};
 
-/// Live work may keep a healthy peer's history threads waiting for seconds.
-const HISTORY_PATIENCE_FACTOR: u32 = 10;
-
 type Opened = Result<SendRequest<Bytes>, NetError>;
 
 /// Held by its link and by each open call. The last to let go closes it.
@@ -106,11 +103,7 @@ fn run(
         tokio::task::yield_now().await;
         let patience = Patience {
             dead_after: options.dead_after,
-            delivered_factor: if target.lane == Lane::History {
-                HISTORY_PATIENCE_FACTOR
-            } else {
-                1
-            },
+            is_low_priority: target.lane == Lane::History,
             quiet_after: options.idle_after,
             idle_after: if spare.is_some() { LINGER } else { options.idle_after },
             path,

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 /// Older bytes count for less, by a factor of e for each so long.
 pub(crate) const MEMORY: Duration = Duration::from_secs(2);
 /// What TCP sends before its first acknowledgement.
-const FIRST_WINDOW_BYTES: f64 = 14_000.0;
+pub(crate) const FIRST_WINDOW_BYTES: f64 = 14_000.0;
 /// Traffic piles up for about so many round trips while a group changes servers.
 const PAUSE_ROUND_TRIPS: f64 = 3.0;
 

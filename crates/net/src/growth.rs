@@ -4,6 +4,8 @@
 
 use std::time::{Duration, Instant};
 
+use crate::demand::FIRST_WINDOW_BYTES;
+
 /// A doubling that raised the rate by less found the path full, not the connections' windows.
 const GAIN_MIN: f64 = 1.25;
 
@@ -17,6 +19,14 @@ pub(crate) struct Backlog {
     pub moved: u64,
     /// A few round trips: long enough for a rate to show.
     pub period: Duration,
+    /// Bytes a second below which the set is [crowded](crowded_below).
+    pub crowded_below: f64,
+}
+
+/// A connection starts with a whole first window. If those that there are cannot keep half of one
+/// under way, they are starving each other, or the path is too short for windows to matter.
+pub(crate) fn crowded_below(connections: usize, round_trip: Duration) -> f64 {
+    connections as f64 * FIRST_WINDOW_BYTES / 2.0 / round_trip.as_secs_f64()
 }
 
 #[derive(Debug, Default)]
@@ -41,7 +51,8 @@ impl Growth {
     }
 
     /// Whether to double a set that has grown before, and all of whose connections are open.
-    pub fn continues(&mut self, Backlog { since, now, moved, period }: Backlog) -> bool {
+    pub fn continues(&mut self, backlog: Backlog) -> bool {
+        let Backlog { since, now, moved, period, crowded_below } = backlog;
         let is_unbroken = self.seen.replace(now).is_some_and(|seen| since <= seen + period);
         let Some((began, before)) = self.measuring.filter(|it| is_unbroken && it.1 <= moved) else {
             self.measuring = Some((now, moved));
@@ -51,7 +62,7 @@ impl Growth {
             return false;
         }
         let rate = (moved - before) as f64 / (now - began).as_secs_f64();
-        let has_risen = rate > self.rate_before * GAIN_MIN;
+        let has_risen = rate > crowded_below.max(self.rate_before * GAIN_MIN);
         self.rate_before = if has_risen { rate } else { rate.min(self.rate_before) };
         self.measuring = (!has_risen).then_some((now, moved));
         has_risen
@@ -71,7 +82,8 @@ mod tests {
         for ms in (0..60_000).step_by(gap_ms as usize) {
             moved += rate(ms, size) * gap_ms;
             let now = began + Duration::from_millis(ms);
-            let backlog = Backlog { since: now, now, moved, period: PERIOD };
+            let crowded_below = crowded_below(size as usize, Duration::from_millis(80));
+            let backlog = Backlog { since: now, now, moved, period: PERIOD, crowded_below };
             if if size == 1 { growth.begins(backlog) } else { growth.continues(backlog) } {
                 size *= 2;
             }
@@ -82,7 +94,12 @@ mod tests {
     #[test]
     fn it_stops_one_doubling_past_what_the_path_carries() {
         let with_path = |path: u64| size_after(50, |_, size| (700 * size).min(path));
-        assert_eq!([125, 1400, 2800, 5600].map(with_path), [4, 4, 8, 16]);
+        assert_eq!([125, 1400, 2800, 5600].map(with_path), [2, 4, 8, 16]);
+    }
+
+    #[test]
+    fn an_uneven_rate_on_a_narrow_path_earns_only_the_first_doubling() {
+        assert_eq!(size_after(50, |ms, _| [20, 125][(ms / 1000 % 2) as usize]), 2);
     }
 
     #[test]
@@ -97,15 +114,21 @@ mod tests {
 
     #[test]
     fn a_path_that_gets_worse_is_tried_again() {
-        let each = |ms: u64| if ms < 10_000 { 700 } else { [50, 70][(ms / 1000 % 2) as usize] };
-        assert!(size_after(50, |ms, size| (each(ms) * size).min(1400)) >= 32);
+        let each = |ms: u64| if ms < 10_000 { 700 } else { [100, 140][(ms / 1000 % 2) as usize] };
+        assert!(size_after(50, |ms, size| (each(ms) * size).min(1400)) >= 16);
     }
 
     #[test]
     fn a_peer_that_refuses_the_first_doubling_is_asked_once_in_a_period() {
         let (mut growth, began) = (Growth::default(), Instant::now());
         let times = (0..3600).map(|ms| began + Duration::from_millis(ms));
-        let backlogs = times.map(|now| Backlog { since: now, now, moved: 0, period: PERIOD });
+        let backlogs = times.map(|now| Backlog {
+            since: now,
+            now,
+            moved: 0,
+            period: PERIOD,
+            crowded_below: 0.0,
+        });
         assert_eq!(backlogs.filter(|backlog| growth.begins(*backlog)).count(), 10);
     }
 }

@@ -18,7 +18,7 @@ use crate::connect::Target;
 use crate::connection::{Connection, Open};
 use crate::demand::{Demand, MEMORY, connections_for};
 use crate::gauge::Gauge;
-use crate::growth::{Backlog, Growth};
+use crate::growth::{Backlog, Growth, crowded_below};
 use crate::path::Path;
 use crate::pieces::CONNECTIONS_MAX;
 
@@ -108,6 +108,7 @@ impl Link {
             now: Instant::now().into_std(),
             moved: connections.iter().map(|it| it.gauge.moved()).sum(),
             period: self.path.period(),
+            crowded_below: crowded_below(connections.len(), self.path.shortest_round_trip()),
         };
         let grows = match connections.len() {
             0 | 1 => growth.begins(backlog),

@@ -21,7 +21,8 @@ pub(crate) struct Path(Arc<Shared>);
 #[derive(Default)]
 struct Shared {
     rtt: Mutex<Rtt>,
-    connected_in: Mutex<Option<Duration>>,
+    /// The last time that a connection took to open, and the shortest.
+    connected_in: Mutex<Option<(Duration, Duration)>>,
     gauges: Mutex<Vec<Weak<Gauge>>>,
     progress: Arc<AtomicU64>,
 }
@@ -33,7 +34,8 @@ impl Path {
 
     /// A TCP connection `took` so long to open, which is one round trip and no work of the peer.
     pub fn connected(&self, took: Duration) {
-        *self.0.connected_in.lock() = Some(took);
+        let known = &mut *self.0.connected_in.lock();
+        *known = Some((took, known.map_or(took, |(_, shortest)| took.min(shortest))));
         self.sample(took);
     }
 
@@ -44,7 +46,12 @@ impl Path {
     }
 
     pub fn round_trip(&self) -> Option<Duration> {
-        *self.0.connected_in.lock()
+        self.0.connected_in.lock().map(|(last, _)| last)
+    }
+
+    /// The round trip without any queue, as far as is known.
+    pub fn shortest_round_trip(&self) -> Duration {
+        self.0.connected_in.lock().map_or(Duration::ZERO, |(_, shortest)| shortest)
     }
 
     /// How long to wait for one round trip: at least `floor`.
@@ -76,6 +83,11 @@ impl Path {
         for gauge in self.0.gauges.lock().iter().filter_map(Weak::upgrade) {
             gauge.count_acknowledged();
         }
+        self.counted_progress()
+    }
+
+    /// As [`Self::progress`], but for uploads only as far as it has been looked at.
+    pub fn counted_progress(&self) -> u64 {
         self.0.progress.load(Ordering::Relaxed)
     }
 

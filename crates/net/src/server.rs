@@ -174,7 +174,7 @@ async fn converse(gate: Arc<Gate>, peer: Peer, link: SharedSession) {
     let (half, idle_after) = (silence / 2, silence * factor);
     let patience = Patience {
         dead_after: half,
-        delivered_factor: 1,
+        is_low_priority: false,
         quiet_after: half,
         idle_after,
         path: Path::default(),

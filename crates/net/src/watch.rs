@@ -13,6 +13,8 @@ use crate::path::Path;
 
 /// Silence is counted in checks, not by the clock, so a pause of this process blames no peer.
 const SILENT_CHECKS_MAX: u32 = 6;
+/// For a connection that is likely just starved: of the path by others, or of the peer's cores.
+const STARVED_CHECKS_MAX: u32 = 60;
 
 /// What a connection is being used for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,8 +31,8 @@ pub(crate) enum Usage {
 pub(crate) struct Patience {
     /// While something is expected, despite a ping. The path stretches it.
     pub(crate) dead_after: Duration,
-    /// Times that, while the peer's host has acknowledged everything. So only its process is slow.
-    pub(crate) delivered_factor: u32,
+    /// Whether other work may keep a healthy peer's process from answering.
+    pub(crate) is_low_priority: bool,
     /// While calls are merely open. Then a pong is expected.
     pub(crate) quiet_after: Duration,
     /// While none is.
@@ -44,6 +46,8 @@ pub(crate) struct Watch {
     gauge: Arc<Gauge>,
     /// As of the last check.
     acknowledged: u64,
+    /// Of all connections to the peer, halfway through this one's silence.
+    path_progress: u64,
     pinged_at: Option<Instant>,
     silent_checks: u32,
     /// Most connections expect nothing, so such a one is not checked until its usage rises above
@@ -63,12 +67,14 @@ impl Patience {
 impl Watch {
     pub(crate) fn new(pings: Option<PingPong>, patience: Patience, gauge: Arc<Gauge>) -> Self {
         let timer = Box::pin(sleep(patience.period()));
-        let (acknowledged, pinged_at, silent_checks, resting, is_owed) = Default::default();
+        let (acknowledged, path_progress, pinged_at, silent_checks, resting, is_owed) =
+            Default::default();
         Self {
             patience,
             pings,
             gauge,
             acknowledged,
+            path_progress,
             pinged_at,
             silent_checks,
             resting,
@@ -121,13 +127,25 @@ impl Watch {
                     (self.resting, wait) = (Some(usage), rest.saturating_sub(wait));
                 }
             }
-            if self.silent_checks >= SILENT_CHECKS_MAX * self.patience.delivered_factor
-                || self.silent_checks >= SILENT_CHECKS_MAX && !self.gauge.is_delivered()
-            {
+            if self.is_dead() {
                 return Poll::Ready(());
             }
             self.timer.as_mut().reset(Instant::now() + wait);
         }
+    }
+
+    fn is_dead(&mut self) -> bool {
+        let progress = self.patience.path.counted_progress();
+        if self.silent_checks <= SILENT_CHECKS_MAX / 2 {
+            self.path_progress = progress;
+        }
+        // A firewall that has forgotten this connection lets nothing of it be acknowledged.
+        let is_starved = || {
+            progress > self.path_progress
+                || self.patience.is_low_priority && self.gauge.is_delivered()
+        };
+        self.silent_checks >= STARVED_CHECKS_MAX
+            || self.silent_checks >= SILENT_CHECKS_MAX && !is_starved()
     }
 
     /// Whether the peer has taken some of a backlog since the last check.
@@ -166,7 +184,7 @@ mod tests {
         let (path, gauge) = Default::default();
         Watch::new(
             None,
-            Patience { dead_after, delivered_factor: 1, quiet_after, idle_after, path },
+            Patience { dead_after, is_low_priority: false, quiet_after, idle_after, path },
             gauge,
         )
     }

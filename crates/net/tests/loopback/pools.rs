@@ -12,9 +12,10 @@ use tokio::time::sleep;
 
 use crate::fixture::*;
 
-/// At most 3 MB/s each way on each connection.
+/// A long path, with at most 3 MB/s each way on each connection.
 fn narrow() -> Tap {
-    Tap(Arc::new(Traffic { pause: Duration::from_millis(5), ..Traffic::default() }))
+    let [pause, connect_time] = [5, 80].map(Duration::from_millis);
+    Tap(Arc::new(Traffic { pause, connect_time, ..Traffic::default() }))
 }
 
 fn trunk(server: &Server, body: impl Into<bytes::Bytes>) -> Call {
