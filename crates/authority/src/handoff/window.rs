@@ -1,10 +1,10 @@
 //! How many bytes of a copy may be on the wire. No I/O and no clock.
 //!
-//! It grows from what was acknowledged, and shrinks on two signs that the link is full: pings, which
-//! wait in the same queues as joins, come late; or its own fragments do, where each connection has
-//! a queue to itself.
+//! It grows from what was acknowledged, and shrinks on two signs that it has filled the link. Pings,
+//! which wait in the same queues as joins, come late while a larger window brings no higher rate. Or
+//! its own fragments come late, as they do where each connection has a queue to itself. Late pings
+//! alone mean nothing: a busy machine makes those too, and yielding to it would starve the copy.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -15,36 +15,33 @@ pub const FRAGMENT_BYTES_MIN: usize = 12 << 10;
 const FRAGMENTS: usize = 96;
 const BYTES_MIN: usize = 3 * FRAGMENT_BYTES_MIN;
 const BYTES_MAX: usize = FRAGMENTS * (160 << 10);
-/// What a copy may add to the round trip of others.
+/// A ping is late if it takes this much longer than the quickest.
 const QUEUE_MAX: Duration = Duration::from_millis(25);
+/// For this many rounds of pings after the link was full, the window grows only gently.
+const GENTLE_ROUNDS: usize = 16;
+/// The link is full once the window has grown by the first factor, and the rate not by the second.
+const TRIAL_GROWTH: f64 = 1.25;
+const TRIAL_GAIN: f64 = 1.05;
+/// It then falls to what the link carries with no queue, but to no less than this part of the window
+/// that had the best rate: the rest of the delay may be somebody else's.
+const KNEE_SHARE: f64 = 0.65;
 /// A fragment is late after this and [`LATE_ROUND_TRIPS`]. Loss lets a connection carry only a part
 /// of one in each round trip, and the next must already be waiting there.
 const LATE: Duration = Duration::from_millis(250);
 const LATE_ROUND_TRIPS: u32 = 5;
-/// Delay that outlasts this many rounds, in each of which the window shrank, is not the copy's.
-/// Yielding to it would starve the copy and help nobody.
-const ROUNDS_KEPT: usize = 16;
-/// Less than all, so that the copy does give way to traffic that has grown.
-const FLOOR_SHARE: f64 = 0.8;
-
-/// From one ping's answer to the next one's.
-struct Round {
-    ping: Duration,
-    length: Duration,
-    acknowledged_bytes: usize,
-}
 
 pub struct Window {
     bytes: usize,
     in_flight_bytes: usize,
-    /// Since pings last showed a queue.
-    calm_rounds: usize,
     /// The quickest ping of all.
     round_trip: Option<Duration>,
-    rounds: VecDeque<Round>,
-    acknowledged_bytes: usize,
+    is_crowded: bool,
     /// A ping that left before this belongs to a round that has been judged.
     round_began: Instant,
+    acknowledged_bytes: usize,
+    /// The best rate since the window last shrank, in bytes a second, and the window that had it.
+    knee: (f64, usize),
+    rounds_since_full: usize,
 }
 
 impl Window {
@@ -52,11 +49,12 @@ impl Window {
         Self {
             bytes: BYTES_MIN,
             in_flight_bytes: 0,
-            calm_rounds: ROUNDS_KEPT,
             round_trip: None,
-            rounds: VecDeque::new(),
-            acknowledged_bytes: 0,
+            is_crowded: false,
             round_began: now,
+            acknowledged_bytes: 0,
+            knee: (0.0, BYTES_MIN),
+            rounds_since_full: GENTLE_ROUNDS,
         }
     }
 
@@ -89,12 +87,12 @@ impl Window {
         self.acknowledged_bytes += bytes;
         let late = LATE + LATE_ROUND_TRIPS * self.round_trip();
         if took > late {
-            self.shrink_to(self.bytes.saturating_sub(bytes / 2));
-        } else if was_used && self.calm_rounds > 0 {
+            self.bytes = self.bytes.saturating_sub(bytes / 2).max(BYTES_MIN);
+        } else if was_used && self.rounds_since_full > 0 {
             // It doubles with each round trip only while neither sign is near.
-            let is_far = self.calm_rounds >= ROUNDS_KEPT && took < late / 2;
-            let more = if is_far { bytes } else { bytes / 8 };
-            self.bytes = (self.bytes + more).min(BYTES_MAX);
+            let is_far =
+                !self.is_crowded && self.rounds_since_full >= GENTLE_ROUNDS && took < late / 2;
+            self.bytes = (self.bytes + if is_far { bytes } else { bytes / 8 }).min(BYTES_MAX);
         }
     }
 
@@ -106,33 +104,24 @@ impl Window {
             return;
         }
         let length = now - std::mem::replace(&mut self.round_began, now);
-        let acknowledged_bytes = std::mem::take(&mut self.acknowledged_bytes);
-        self.rounds.truncate(ROUNDS_KEPT - 1);
-        self.rounds.push_front(Round { ping: took, length, acknowledged_bytes });
-        let base = self.rounds.iter().map(|round| round.ping).fold(took, Duration::min);
-        self.calm_rounds += 1;
-        if took > base + QUEUE_MAX {
-            self.calm_rounds = 0;
-            // To what the link carries with no queue, so that the next rounds see it empty.
-            let share = base.div_duration_f64(took).max(0.5);
-            // What the link has lately carried in a round trip needs no queue, so the rest of the
-            // delay is somebody else's.
-            let floor = self.best_rate() * base.as_secs_f64() * FLOOR_SHARE;
-            self.shrink_to(self.bytes.min(floor.max(self.bytes as f64 * share) as usize));
+        let rate = std::mem::take(&mut self.acknowledged_bytes) as f64 / length.as_secs_f64();
+        let base = self.round_trip();
+        self.is_crowded = took > base + QUEUE_MAX;
+        self.rounds_since_full += 1;
+        // What it acknowledged was sent under the larger window.
+        if self.rounds_since_full == 1 {
+            return;
         }
-    }
-
-    /// Bytes a second, over a few rounds together because acknowledgements come in bursts.
-    fn best_rate(&self) -> f64 {
-        let rate = |rounds: &[&Round]| {
-            let bytes: usize = rounds.iter().map(|round| round.acknowledged_bytes).sum();
-            bytes as f64 / rounds.iter().map(|round| round.length).sum::<Duration>().as_secs_f64()
-        };
-        Vec::from_iter(&self.rounds).windows(3).map(rate).fold(0.0, f64::max)
-    }
-
-    fn shrink_to(&mut self, bytes: usize) {
-        self.bytes = bytes.max(BYTES_MIN);
+        // Less than one more fragment could not have raised the rate.
+        let tried_bytes = (self.knee.1 as f64 * TRIAL_GROWTH) as usize;
+        let tried_bytes = tried_bytes.max(self.knee.1 + 3 * FRAGMENT_BYTES_MIN / 2).min(BYTES_MAX);
+        if rate > self.knee.0 * TRIAL_GAIN {
+            self.knee = (rate, self.bytes);
+        } else if self.is_crowded && self.bytes >= tried_bytes {
+            let unqueued = self.bytes as f64 * base.div_duration_f64(took);
+            self.bytes = (unqueued.max(self.knee.1 as f64 * KNEE_SHARE) as usize).max(BYTES_MIN);
+            (self.knee, self.rounds_since_full) = ((0.0, self.bytes), 0);
+        }
     }
 }
 
@@ -142,10 +131,10 @@ mod tests {
 
     const ROUND_TRIP: Duration = Duration::from_millis(80);
 
-    /// Plays `rounds` on a link with one queue, in which others keep `others` waiting from the third
-    /// round on. Returns the share of the link that the copy had, and the longest wait that it
+    /// Plays `rounds` on a link with one queue, to which something else adds `others_ms` in each
+    /// round. Returns the share of the link that the copy had, and the longest wait that it
     /// caused, both in the second half.
-    fn play(bytes_per_s: f64, others: Duration, rounds: u32) -> (f64, Duration) {
+    fn play(bytes_per_s: f64, others_ms: impl Fn(u32) -> u64, rounds: u32) -> (f64, Duration) {
         let mut now = Instant::now();
         let (mut window, mut carried, mut span, mut worst) = (Window::new(now), 0, 0.0, ROUND_TRIP);
         for round in 0..rounds {
@@ -155,7 +144,7 @@ mod tests {
                 count += 1;
             }
             let own = ROUND_TRIP.max(Duration::from_secs_f64((count * size) as f64 / bytes_per_s));
-            let took = own + if round >= 2 { others } else { Duration::ZERO };
+            let took = own + Duration::from_millis(others_ms(round));
             window.pinged(now, now + took);
             now += took;
             // Each that is acknowledged makes room for another.
@@ -175,14 +164,17 @@ mod tests {
     #[test]
     fn it_fills_a_link_of_any_rate_and_keeps_its_queue_short() {
         for bytes_per_s in [1e6, 1e7, 1e8] {
-            let (share, queue) = play(bytes_per_s, Duration::ZERO, 400);
+            let (share, queue) = play(bytes_per_s, |_| 0, 400);
             assert!(share > 0.9 && queue < 2 * QUEUE_MAX, "{bytes_per_s}: {share}, {queue:?}");
         }
     }
 
     #[test]
     fn delay_that_it_does_not_cause_does_not_starve_it() {
-        let (share, _) = play(1e7, Duration::from_millis(60), 400);
-        assert!(share > 0.4, "{share}");
+        let steady = |round: u32| if round < 2 { 0 } else { 60 };
+        let random =
+            |round: u32| u64::from(round.wrapping_pow(3).wrapping_mul(2_654_435_761) >> 8) % 70;
+        let shares = [play(1e8, steady, 400).0, play(1e8, random, 400).0];
+        assert!(shares.iter().all(|share| *share > 0.5), "{shares:?}");
     }
 }
