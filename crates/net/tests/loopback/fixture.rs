@@ -216,10 +216,19 @@ impl Tap {
     }
 }
 
+/// Counts a connection as closed, also one that is given up while it is being dialled.
+struct Closes(Tap);
+
+impl Drop for Closes {
+    fn drop(&mut self) {
+        self.0.0.closed.fetch_add(1, SeqCst);
+    }
+}
+
 impl Dial for Tap {
     fn dial(&self, to: SocketAddr, _: Lane) -> BoxFuture<'static, io::Result<Box<dyn ByteStream>>> {
         self.0.dialled.fetch_add(1, SeqCst);
-        let tap = self.clone();
+        let (tap, closes) = (self.clone(), Closes(self.clone()));
         Box::pin(async move {
             if !tap.0.connect_time.is_zero() {
                 sleep(tap.0.connect_time).await;
@@ -232,7 +241,7 @@ impl Dial for Tap {
                     _ = tap.pump(from_client, to_server, &tap.0.flights) => {}
                     _ = tap.pump(from_server, to_client, &tap.0.answers) => {}
                 }
-                tap.0.closed.fetch_add(1, SeqCst);
+                drop(closes);
             });
             Ok(Box::new(near) as _)
         })
