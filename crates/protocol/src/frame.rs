@@ -297,7 +297,7 @@ pub enum HandoffOutcome {
     /// The target runs a release that the authority cannot talk to.
     #[error("the target server speaks wire version {0}, and the group's authority another")]
     Incompatible(u8),
-    /// The group does not fit on the target's disks.
+    /// The group does not fit on the target's disks, or in its memory.
     #[error("the target server has no room for the group")]
     NoRoom,
 }
