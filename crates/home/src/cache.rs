@@ -8,12 +8,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_machine::TenureId;
 use guildhall_machine::history::BLOCK_SLOTS;
 use guildhall_protocol::tree::SIZE_MAX;
 use guildhall_protocol::verify::{AuthorCheck, Verifier};
 use guildhall_protocol::{
-    Ask, Chain, Claim, Signed, Slots, Span, Statement, StreamId, StreamSnapshot, Want,
+    Ask, Chain, Claim, Hash, Signed, Slots, Span, Statement, StreamId, StreamSnapshot, Want,
 };
 use guildhall_trunk::Kept;
 use quick_cache::Weighter;
@@ -61,7 +60,8 @@ fn whole_blocks(span: &Span) -> impl Iterator<Item = (u64, Slots)> {
     })
 }
 
-pub struct Cache(Lru<(TenureId, StreamId, u64), Arc<Piece>, BySize>);
+/// By the record that began the tenure, the stream and the block.
+pub struct Cache(Lru<(Hash, StreamId, u64), Arc<Piece>, BySize>);
 
 impl Default for Cache {
     fn default() -> Self {
@@ -71,7 +71,8 @@ impl Default for Cache {
 
 impl Cache {
     /// The pieces that the answer to `want` may need.
-    pub fn kept_for(&self, tenure: TenureId, want: &Want) -> Kept {
+    pub fn kept_for(&self, chain: &Chain, want: &Want) -> Kept {
+        let tenure = chain.current().record;
         let positions = want.window.within(0..SIZE_MAX);
         let blocks = positions.start / BLOCK_SLOTS..positions.end.div_ceil(BLOCK_SLOTS);
         let run = |index: u64| {
@@ -91,7 +92,7 @@ impl Cache {
         parts: &[StreamSnapshot],
     ) {
         let Some(page) = parts.first().and_then(|part| part.page.as_ref()) else { return };
-        let tenure = TenureId::current(chain);
+        let tenure = chain.current().record;
         let key = |start: u64| (tenure, stream, start / BLOCK_SLOTS);
         let with_held = |(start, block): (u64, Slots)| {
             (start, self.0.peek(&key(start)).filter(|held| held.slots == block), block)
@@ -156,6 +157,6 @@ mod tests {
             page: Some(Page { span, purges: Vec::new() }),
         };
         cache.keep(&chain, (&ask, stream), &key(TENURE).sign(statement), &[part]);
-        assert!(cache.kept_for(TenureId::current(&chain), &want).runs.is_empty());
+        assert!(cache.kept_for(&chain, &want).runs.is_empty());
     }
 }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt, stream};
+use guildhall_host::Response;
 use guildhall_link::decode_frame;
 use guildhall_machine::Known;
 use guildhall_protocol::{
@@ -161,6 +162,7 @@ impl Home {
                     .or(Err(Problem::Unavailable))?;
                 let tail =
                     Tail::frames(move || upstreams.hub(id.group), (user, id.number), heads, mode);
+                let tail = self.clone().unless_branch_is_left(known.clone(), tail);
                 Ok(one(answer).chain(ticket.keep_with(tail)).boxed())
             }
             Operation::Heads | Operation::Homes => {
@@ -171,7 +173,7 @@ impl Home {
                 pass(Class::History(user), request, None).await.map(one)
             }
             Operation::Read(want) => {
-                let kept = self.cache.kept_for(known.tenure(), want);
+                let kept = self.cache.kept_for(&known.chain, want);
                 let held = Held { trunk: None, streams: [(want.stream, kept.held(false))].into() };
                 let answer = pass(Class::History(user), request, Some(held)).await?;
                 let keep =
@@ -179,6 +181,19 @@ impl Home {
                 self.replica.host.threads.history(keep).await.map(one)
             }
         }
+    }
+
+    /// A change of branch ends the tails that have begun. One that begins later, from a snapshot
+    /// made under `known`, would take it for the word of the new branch's tenure of that number.
+    fn unless_branch_is_left(self: Arc<Self>, known: Arc<Known>, tail: Response) -> Response {
+        let checked = move |(first, rest): (Option<Bytes>, Response)| match self
+            .upstreams
+            .is_on_branch(known.chain.group(), known.chain.current().record)
+        {
+            true => stream::iter(first).chain(rest).boxed(),
+            false => one(Frame::Renew.to_bytes()),
+        };
+        tail.into_future().map(checked).flatten_stream().boxed()
     }
 
     /// Fills in what the authority left out of a page because the cache has it, and keeps the rest.

@@ -6,19 +6,22 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
-use guildhall_protocol::{GroupId, Problem};
+use guildhall_protocol::{GroupId, Problem, PublicKey};
 use guildhall_replica::{Answer, one};
 use guildhall_tail::{Groups, Hub};
 use guildhall_trunk::{Change, Down, End, Ending, Event, Up, ViaReplica};
 
 use crate::Home;
 
-struct Relayed(Arc<Home>);
+/// The home, and the authority whose trunk the sibling shares.
+struct Relayed(Arc<Home>, PublicKey);
 
 impl Groups for Relayed {
     fn hub(&self, group: GroupId, tenure: u32) -> BoxFuture<'static, Result<Arc<Hub>, Ending>> {
-        let is_known =
-            self.0.replica.known(group).is_some_and(|known| known.tenure().number >= tenure);
+        // A sibling that is still on a rival branch means another tenure by that number.
+        let server =
+            self.0.replica.known(group).and_then(|it| Some(it.chain.tenure(tenure)?.server));
+        let is_known = server == Some(self.1);
         let hub = is_known.then(|| self.0.upstreams.hub(group));
         Box::pin(ready(hub.ok_or(Ending::Group(End::Renew))))
     }
@@ -37,7 +40,7 @@ impl Home {
                 let flushes = trunks.open(
                     (key, trunk),
                     None,
-                    Relayed(self.clone()),
+                    Relayed(self.clone(), key),
                     self.replica.fanout.clone(),
                 );
                 let accepted = stream::iter([Down::Accepted(upstream.card())]);

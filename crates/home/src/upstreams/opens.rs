@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use guildhall_protocol::{
-    Frame, GroupId, Open, Operation, Problem, Request, Signed, Statement, StreamId, StreamSnapshot,
+    Frame, GroupId, Hash, Open, Operation, Problem, Request, Signed, Statement, StreamId,
+    StreamSnapshot,
 };
 use guildhall_tail::{FeedGuard, Hub};
 use guildhall_trunk::{Class, Down, Held, Kept, Thin, Up};
@@ -33,10 +34,11 @@ impl Upstreams {
         class: Class,
         mut up: Up,
     ) -> Result<Bytes, Problem> {
-        let Some((group, tenure, open)) = open_in(class, &up) else {
+        let Some((group, record, open)) = open_in(class, &up) else {
             return upstream.call(class, &up).await;
         };
-        let is_current = self.replica.known(group).is_some_and(|it| it.tenure().number == tenure);
+        let is_current =
+            self.replica.known(group).is_some_and(|it| it.chain.current().record == record);
         let hub = match open.tail {
             Some(_) if is_current => Some(self.hub(group)),
             _ => self.hubs.get(&group).filter(|_| is_current),
@@ -94,12 +96,12 @@ impl Upstreams {
     }
 }
 
-/// The group, the tenure that is asked, and the open, if `up` passes one on.
-fn open_in(class: Class, up: &Up) -> Option<(GroupId, u32, Open)> {
-    let (Class::Join(_), Up::Pass { tenure, request, .. }) = (class, up) else { return None };
+/// The group, the record of the tenure that is asked, and the open, if `up` passes one on.
+fn open_in(class: Class, up: &Up) -> Option<(GroupId, Hash, Open)> {
+    let (Class::Join(_), Up::Pass { record, request, .. }) = (class, up) else { return None };
     let Request::Ask(ask) = Request::from_bytes(request).ok()? else { return None };
     let Operation::Open(open) = ask.value.operation else { return None };
-    Some((ask.value.group, *tenure, open))
+    Some((ask.value.group, (*record)?, open))
 }
 
 /// Waits for the batches that were sent before the answer. `None` if they will not come, or if

@@ -25,7 +25,8 @@ impl Relay for GroupRelay {
             let mut least = 0;
             // Each round asks a later tenure than the last, so the chain's length bounds them.
             let (tenure, answer) = loop {
-                let (tenure, upstream) = upstreams.of_group(group).filter(|it| it.0 >= least)?;
+                let (tenure, upstream) = upstreams.of_group(group)?;
+                let tenure = Some(tenure.number).filter(|tenure| *tenure >= least)?;
                 let up = Up::Backfill { group, tenure, stream, user, from };
                 let answer = upstream.call(Class::Live(user), &up).await.ok()?;
                 let Ok(Frame::Chain(part)) = decode_frame(&answer) else { break (tenure, answer) };

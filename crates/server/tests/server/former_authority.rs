@@ -9,7 +9,7 @@ use guildhall_testhost::Image;
 use crate::harness::*;
 
 /// What arrives in the next two seconds, and whether the reply ended.
-async fn listen(reply: &mut Reply) -> (Vec<u8>, bool) {
+pub async fn listen(reply: &mut Reply) -> (Vec<u8>, bool) {
     let mut bytes = Vec::new();
     let read = async {
         while let Some(Ok(chunk)) = reply.next().await {

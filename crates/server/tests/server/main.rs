@@ -34,6 +34,7 @@ mod refusals;
 mod rejoins;
 mod retiring;
 mod rival_branches;
+mod rival_homes;
 mod sealed_history;
 mod slow_copies;
 mod slow_links;

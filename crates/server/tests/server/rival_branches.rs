@@ -25,7 +25,7 @@ async fn chain_at(scene: &Scene, site: &Site) -> Vec<Record> {
     part.records
 }
 
-async fn show(scene: &Scene, site: &Site, chain: ChainPart) {
+pub async fn show(scene: &Scene, site: &Site, chain: ChainPart) {
     let witness = Request::Witness { group: scene.owner.id(), chain, statement: None };
     assert_eq!(scene.wire(None).call((site, 0), &witness).await, Frame::Done);
 }
@@ -151,7 +151,7 @@ fn a_home_that_was_shown_a_dead_release_is_set_right_by_its_target() {
 /// The first server renews its tenure by an order that the owner takes for failed, and keeps that
 /// aside while the group goes to a second. Returns that one, and the owner's view of the rival,
 /// which the first serves from then on. `meanwhile` runs before the true handoff.
-async fn serve_a_rival(scene: &Scene, meanwhile: impl AsyncFnOnce(ChainPart)) -> (Site, Group) {
+pub async fn serve_a_rival(scene: &Scene, meanwhile: impl AsyncFnOnce(ChainPart)) -> (Site, Group) {
     let device = scene.device(&key_of("owner"), Options::default());
     let homes = scene.world.node("home:0");
     scene.first.each(|node| scene.world.cut(node.address(), homes.address()));
