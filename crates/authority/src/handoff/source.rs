@@ -29,9 +29,10 @@ const NOTICE_ROUND_TRIPS: u32 = 8;
 /// Homes may be far although the target is near, and a target chooses its own round trip.
 const NOTICE_MIN: Duration = Duration::from_millis(250);
 const NOTICE_MAX: Duration = Duration::from_secs(3);
-/// During the notice a pass leaves this often, with at most so many requests under way.
-const NOTICE_PASS_PERIOD: Duration = Duration::from_millis(20);
-const NOTICE_REQUESTS_MAX: usize = 8;
+/// Passes during the notice, and requests under way. Each waits at the target until the one before
+/// is in its log, so more would make a queue for the remainder to wait in.
+const NOTICE_PASSES: u32 = 2 * NOTICE_ROUND_TRIPS;
+const NOTICE_REQUESTS_MAX: usize = 3;
 
 /// Cards in one request, which is then at most about 700 KiB.
 pub(super) const CARDS_AT_ONCE: usize = 256;
@@ -269,12 +270,12 @@ impl Driver {
     }
 
     /// Has every replica tell the homes whom to connect to, and gives them time for it. New commits
-    /// follow as they are made, so that next to nothing is left at the freeze.
+    /// follow meanwhile, so that little is left at the freeze.
     async fn give_notice(&self, sender: &mut Sender) -> Result<(), Failure> {
         let accepted = self.group().and_then(|group| group.tenure.outgoing()?.accepted.clone());
         let Some((_, successor)) = accepted else { return Ok(()) };
         let notice = (NOTICE_ROUND_TRIPS * self.courier.round_trip()).clamp(NOTICE_MIN, NOTICE_MAX);
-        let (ends_at, replica) = (Instant::now() + notice, self.local.replica().clone());
+        let (began, replica) = (Instant::now(), self.local.replica().clone());
         self.trace("giving notice");
         self.courier.warm();
         replica.announce(self.local.id, &successor);
@@ -282,14 +283,14 @@ impl Driver {
         self.local.replica().spawn(async move {
             all_replicas_say(&replica.host, &replica.config, &request).await;
         });
-        loop {
+        for pass in 1..=NOTICE_PASSES {
             sender.until_fewer_than(NOTICE_REQUESTS_MAX).await?;
-            let Some(group) = self.group() else { return Ok(()) };
-            sender.pass(group, NextStep::Wait, false).await?;
-            if Instant::now() >= ends_at {
-                return Ok(());
+            let due = began + notice * pass / NOTICE_PASSES;
+            if let Some(group) = self.group().filter(|_| Instant::now() < due) {
+                sender.pass(group, NextStep::Wait, false).await?;
             }
-            sender.meanwhile(sleep_until(ends_at.min(Instant::now() + NOTICE_PASS_PERIOD))).await?;
+            sender.meanwhile(sleep_until(due)).await?;
         }
+        Ok(())
     }
 }

@@ -17,7 +17,7 @@ use guildhall_replica::{
 };
 use tokio::time::{Instant, timeout};
 
-use super::copy::weight;
+use super::copy::{CHUNK_BYTES, weight};
 use super::source::CARDS_AT_ONCE;
 use crate::{Authority, LocalTenure};
 
@@ -197,14 +197,14 @@ async fn verify(
     then: &NextStep,
 ) -> Result<Vec<Hashed>, impl Error + use<>> {
     let (group, time_limit) = (local.id.group, local.shard().log.time_limit());
-    let is_small = weight(&parts) <= INLINE_BYTES;
+    let bytes = weight(&parts);
     let all = move || Hashed::verified(group, parts, time_limit);
     let threads = &local.replica().host.threads;
     match then {
-        _ if is_small => all(),
-        NextStep::Wait => threads.bulk(all).await,
-        // The group is frozen, so these do not queue behind a checkpoint.
-        NextStep::Ready(_) | NextStep::Activate(_) => threads.read(all).await,
+        _ if bytes <= INLINE_BYTES => all(),
+        NextStep::Wait if bytes > CHUNK_BYTES / 2 => threads.bulk(all).await,
+        // The group is frozen or about to be, so these do not queue behind a checkpoint.
+        _ => threads.read(all).await,
     }
 }
 
