@@ -1,21 +1,26 @@
 //! Calls to a server, by way of whichever of its replicas works.
 
+mod call;
+mod reply;
+mod silence;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use guildhall_flow::{CALL_LIMIT, Rtt, backoff};
-use guildhall_host::{Call, Frames, Lane, Net, NetError, Random, Route};
-use guildhall_protocol::limits::{ADDRESSES_MAX, FIRST_STATUS, FRAME_BYTES_MAX, STATUS_PERIOD};
-use guildhall_protocol::{DecodeError, Frame, Hint, Problem, PublicKey, decode_message};
+use guildhall_flow::{CALL_LIMIT, Rtt};
+use guildhall_host::{Frames, Lane, Net, NetError, Random, Route};
+use guildhall_protocol::limits::{ADDRESSES_MAX, STATUS_PERIOD};
+use guildhall_protocol::{DecodeError, Frame, Hint, PublicKey, decode_message};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until};
 
-/// More than ten minutes of statuses, so a reply this long comes from a replica that works.
-const ANSWER_BYTES_MIN: usize = 4096;
+use crate::call::Calling;
+pub use crate::call::{Hedge, Observer};
+pub use crate::reply::Reply;
+
+/// A server that works sends a frame in each status period. This allows half of one more.
+const SILENT_AFTER: Duration = STATUS_PERIOD.saturating_mul(3).checked_div(2).unwrap();
 
 /// Why no replica answered. The request may or may not have taken effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,22 +45,6 @@ impl CallError {
     }
 }
 
-/// When a byte of some reply last came.
-#[derive(Clone, Default)]
-pub struct Pulse(Arc<Mutex<Option<Instant>>>);
-
-impl Pulse {
-    /// When that was.
-    pub fn last(&self) -> Option<Instant> {
-        *self.0.lock()
-    }
-
-    /// Notes a sign of life.
-    pub fn beat(&self) {
-        *self.0.lock() = Some(Instant::now());
-    }
-}
-
 /// One server's key and addresses, with what its callers have learned of its replicas.
 ///
 /// A link starts at a random replica and stays with it while it works. A replica that is working
@@ -67,22 +56,20 @@ pub struct Link {
     net: Arc<dyn Net>,
     random: Arc<dyn Random>,
     health: Mutex<Health>,
+    /// For each replica, tells its open replies that it was silent when another answered.
+    deserted: Vec<watch::Sender<()>>,
 }
 
+#[derive(Default)]
 struct Health {
     preferred: usize,
     /// Of the first byte of a live reply.
     rtt: Rtt,
     sent: u64,
+    /// One bit for each replica that has been called since its connections were closed.
+    called: u32,
     /// Every replica has failed since one last answered with more than the chain.
     is_out: bool,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Asked {
-    Not,
-    Waiting,
-    Failed,
 }
 
 impl Link {
@@ -113,8 +100,15 @@ impl Link {
         let addresses = server.addresses.iter().take(ADDRESSES_MAX);
         let addresses: Vec<_> = addresses.map(|address| address.as_str().into()).collect();
         let preferred = preferred % addresses.len().max(1);
-        let health = Mutex::new(Health { preferred, rtt: Rtt::default(), sent: 0, is_out: false });
-        Self { server: server.server, addresses, net, random, health }
+        let health = Mutex::new(Health { preferred, ..Health::default() });
+        let deserted = addresses.iter().map(|_| watch::Sender::new(())).collect();
+        Self { server: server.server, addresses, net, random, health, deserted }
+    }
+
+    /// A link to this one of the replicas alone.
+    pub fn only(&self, replica: usize) -> Self {
+        let hint = Hint { server: self.server, addresses: vec![self.addresses[replica].to_string()] };
+        Self::starting_at(&hint, self.net.clone(), self.random.clone(), 0)
     }
 
     /// The key that every call is pinned to.
@@ -146,12 +140,14 @@ impl Link {
         }
     }
 
-    /// How long after a frame the next may take to begin, if it was promised within `period`.
-    pub fn silence_limit(&self, lane: Lane, period: Duration) -> Duration {
-        // Pages and copies are served at low priority, and the trouble is likely to be the caller's
-        // own link, which a second copy would have to share.
-        let least = if lane == Lane::Live { Duration::ZERO } else { CALL_LIMIT };
-        least.max(period + self.health.lock().rtt.timeout())
+    /// Closes the connections to every replica but `kept`, each once its calls have ended.
+    pub fn close(&self, kept: Option<usize>) {
+        let kept = kept.map_or(0, |replica| 1 << replica);
+        let mut health = self.health.lock();
+        let closed = health.called & !kept;
+        health.called &= kept;
+        let addresses = self.addresses.iter().enumerate();
+        addresses.filter(|(at, _)| closed >> at & 1 == 1).for_each(|(_, it)| self.net.close(it));
     }
 
     /// Sends `body`. Returns the first frame that is no status, with its prefix, and the rest of
@@ -167,151 +163,53 @@ impl Link {
         lane: Lane,
         body: Bytes,
     ) -> Result<(Bytes, Frames), CallError> {
-        self.call_with(&Pulse::default(), route, lane, body).await
+        let (frame, reply) = self.call_with((route, lane, body), Hedge::Late, &()).await?;
+        Ok((frame, reply.frames))
     }
 
-    /// As [`Self::call`]. `pulse` follows the replies, to their end.
+    /// As [`Self::call`]. A reply that ends after an interim frame other than a status has that
+    /// for its answer.
     pub async fn call_with(
         &self,
-        pulse: &Pulse,
-        route: Route,
-        lane: Lane,
-        body: Bytes,
-    ) -> Result<(Bytes, Frames), CallError> {
-        let mut asked = vec![Asked::Not; self.addresses.len()];
-        // The replica whose answer is on its way. A second copy would only share the caller's link.
-        let answering = watch::Sender::new(None);
-        let mut attempts = FuturesUnordered::new();
-        let mut failure = CallError::Net(NetError::Unreachable("no address".into()));
-        // Before any sample, the timeout already allows for two handshakes.
-        let first = if self.health.lock().rtt.is_unknown() { Duration::ZERO } else { FIRST_STATUS };
-        let (called, mut silences, mut rounds) = (Instant::now(), 0, 0);
-        loop {
-            let (began, latest) = (Instant::now(), self.choose(&mut asked));
-            let wait = match latest {
-                Some(replica) => {
-                    let attempt = self.attempt((replica, &answering), pulse, (route, lane), &body);
-                    let mut answering = answering.subscribe();
-                    attempts.push(async move {
-                        tokio::select! {
-                            biased;
-                            _ = answering.wait_for(|it| it.is_some_and(|it| it != replica)) => (replica, None),
-                            result = attempt => (replica, Some(result)),
-                        }
-                    });
-                    match lane {
-                        // Two silent replicas point to load, which more copies would add to.
-                        Lane::Live => self.silence_limit(lane, first) * (1 << silences.min(2)),
-                        _ => CALL_LIMIT / 2,
-                    }
-                }
-                None if attempts.is_empty() => {
-                    self.health.lock().is_out = true;
-                    return Err(failure);
-                }
-                None => {
-                    // Those that failed may be in an election, which a silent one has missed.
-                    let failed = asked.iter_mut().filter(|asked| **asked == Asked::Failed);
-                    failed.for_each(|asked| *asked = Asked::Not);
-                    rounds += 1;
-                    backoff(
-                        rounds,
-                        (called.elapsed() / 8).min(STATUS_PERIOD),
-                        u64::from_le_bytes(self.random.bytes()),
-                    )
-                }
-            };
-            let silence = async {
-                let mut due = began + wait;
-                while Instant::now() < due {
-                    sleep_until(due).await;
-                    let heard = pulse.last().filter(|heard| *heard >= began);
-                    due = heard.map_or(due, |at| at + self.silence_limit(lane, STATUS_PERIOD));
-                }
-            };
-            let ended = async {
-                loop {
-                    match attempts.next().await? {
-                        (replica, Some(result)) => return Some((replica, result)),
-                        (outrun, None) => asked[outrun] = Asked::Not,
-                    }
-                }
-            };
-            tokio::select! {
-                biased;
-                Some((replica, result)) = ended => match result {
-                    Ok(answer) => {
-                        let mut health = self.health.lock();
-                        health.preferred = replica;
-                        // A replica gives the chain from memory, also while it can serve nothing else.
-                        health.is_out = health.is_out && matches!(decode_frame(&answer.0), Ok(Frame::Chain(_)));
-                        return Ok(answer);
-                    }
-                    Err(error) => {
-                        asked[replica] = Asked::Failed;
-                        self.avoid(replica);
-                        // A refusal is no sign that an answer is on its way.
-                        *pulse.0.lock() = None;
-                        let is_refusal = error == CallError::Unavailable;
-                        failure = failure.or_more_telling(error);
-                        if is_refusal && attempts.is_empty() && self.health.lock().is_out {
-                            return Err(failure);
-                        }
-                    }
-                },
-                () = silence => {
-                    silences += u32::from(latest.is_some());
-                    latest.into_iter().for_each(|replica| self.avoid(replica));
-                }
-            }
-            answering.send_replace(None);
-        }
+        call: (Route, Lane, Bytes),
+        hedge: Hedge,
+        observer: &dyn Observer,
+    ) -> Result<(Bytes, Reply), CallError> {
+        Calling::new(self, call, observer).run(hedge).await
     }
 
-    /// Marks and returns the next replica to ask.
-    fn choose(&self, asked: &mut [Asked]) -> Option<usize> {
-        let mut health = self.health.lock();
-        let mut order = (0..asked.len()).map(|step| (health.preferred + step) % asked.len());
-        let replica = order.find(|&replica| asked[replica] == Asked::Not)?;
-        asked[replica] = Asked::Waiting;
+    /// The next replica to ask, of those that `may` be.
+    fn choose(&self, may: impl Fn(usize) -> bool) -> Option<usize> {
+        let (mut health, count) = (self.health.lock(), self.addresses.len());
+        let replica = (0..count).map(|step| (health.preferred + step) % count).find(|it| may(*it))?;
         health.sent += 1;
+        health.called |= 1 << replica;
         Some(replica)
     }
 
-    async fn attempt(
-        &self,
-        (replica, answering): (usize, &watch::Sender<Option<usize>>),
-        pulse: &Pulse,
-        (route, lane): (Route, Lane),
-        body: &Bytes,
-    ) -> Result<(Bytes, Frames), CallError> {
-        let (server, address) = (self.server.0, self.addresses[replica].clone());
-        let (began, each_chunk) = (Instant::now(), pulse.clone());
-        let reply =
-            self.net.call(Call { server, address, lane, route, body: body.clone() }).await?;
-        pulse.beat();
-        let (answering, mut bytes) = (answering.clone(), 0);
-        let reply = reply.inspect(move |chunk| {
-            each_chunk.beat();
-            bytes += chunk.as_ref().map_or(0, Bytes::len);
-            answering.send_if_modified(|it| {
-                bytes > ANSWER_BYTES_MIN && *it.get_or_insert(replica) == replica
-            });
-        });
-        let mut frames = Frames::new(reply.boxed(), FRAME_BYTES_MAX);
-        let mut is_first = lane == Lane::Live;
-        loop {
-            let frame = frames.next_prefixed().await?;
-            let frame = frame.ok_or_else(|| NetError::Broken("the reply is empty".into()))?;
-            if std::mem::take(&mut is_first) {
-                self.health.lock().rtt.sample(began.elapsed());
-            }
-            match Frame::problem(&frame) {
-                Some(Problem::Unavailable) => return Err(CallError::Unavailable),
-                _ if Frame::is_status(&frame) => {}
-                _ => return Ok((frame, frames)),
-            }
-        }
+    fn answered(&self, replica: usize, frame: &[u8], silent: impl Iterator<Item = usize>) {
+        let mut health = self.health.lock();
+        health.preferred = replica;
+        health.called |= 1 << replica;
+        // A replica gives the chain from memory, also while it can serve nothing else.
+        health.is_out &= Frame::is_chain(frame);
+        silent.for_each(|replica| self.deserted[replica].send_replace(()));
+    }
+
+    fn is_new(&self) -> bool {
+        self.health.lock().rtt.is_unknown()
+    }
+
+    fn progress(&self, replica: usize) -> u64 {
+        self.net.progress(&self.addresses[replica])
+    }
+
+    /// How much later than it was promised a frame may begin.
+    fn margin(&self, lane: Lane) -> Duration {
+        // Pages and copies are served at low priority, and the trouble is likely to be the caller's
+        // own link, which a second copy would have to share.
+        let least = if lane == Lane::Live { Duration::ZERO } else { CALL_LIMIT - STATUS_PERIOD };
+        least.max(self.health.lock().rtt.timeout())
     }
 }
 

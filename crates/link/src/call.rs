@@ -1,0 +1,248 @@
+//! One request, and its copies to other replicas.
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::task::Poll;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use guildhall_flow::{CALL_LIMIT, backoff};
+use guildhall_host::{Call, Frames, Lane, NetError, Route};
+use guildhall_protocol::limits::{FIRST_STATUS, FRAME_BYTES_MAX, STATUS_PERIOD};
+use guildhall_protocol::{Frame, Problem};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use crate::silence::{Meter, Silence};
+use crate::{CallError, Link, Reply, SILENT_AFTER};
+
+/// More than ten minutes of statuses, so a reply this long comes from a replica that works.
+const ANSWER_BYTES_MIN: usize = 4096;
+
+/// When another replica gets a copy of a request that one has taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hedge {
+    /// Once the first has failed, or is a timeout late.
+    Late,
+    /// Once it has failed or is silent. For a caller in a crowd, which makes every replica late.
+    Silent,
+    /// Never.
+    Never,
+}
+
+/// Follows a call while it waits for its answer.
+pub trait Observer: Sync {
+    /// Sees each frame, with its prefix, and says whether more is to be waited for.
+    fn is_interim(&self, _replica: usize, frame: &Bytes) -> bool {
+        Frame::is_status(frame)
+    }
+
+    /// No replica has given a sign of life for longer than a failover takes.
+    fn silent(&self) {}
+
+    /// One has given a sign since, or has sent so many more bytes of a long reply.
+    fn heard(&self, _bytes: u64) {}
+}
+
+impl Observer for () {}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Asked {
+    Not,
+    Waiting,
+    /// Still waited for, after its time.
+    Late,
+    Failed,
+}
+
+pub(crate) struct Calling<'a> {
+    link: &'a Link,
+    call: (Route, Lane, Bytes),
+    observer: &'a dyn Observer,
+    meter: Meter,
+    /// One bit for each replica that is being waited for.
+    waiting: AtomicU32,
+    /// The replica whose answer is on its way. A second copy would only share the caller's link.
+    answering: watch::Sender<Option<usize>>,
+}
+
+impl<'a> Calling<'a> {
+    pub fn new(link: &'a Link, call: (Route, Lane, Bytes), observer: &'a dyn Observer) -> Self {
+        let (meter, waiting, answering) = (Meter::new(), 0.into(), watch::Sender::new(None));
+        Self { link, call, observer, meter, waiting, answering }
+    }
+
+    pub async fn run(self, hedge: Hedge) -> Result<(Bytes, Reply), CallError> {
+        let (replica, frame, frames) = tokio::select! {
+            biased;
+            answer = self.ask_replicas(hedge) => answer?,
+            never = self.report() => match never {},
+        };
+        Ok((frame, Reply::new(self.link, replica, frames, &self.meter)))
+    }
+
+    fn progress(&self) -> u64 {
+        let waiting = self.waiting.load(Ordering::Relaxed);
+        let replicas = (0..self.link.addresses.len()).filter(|replica| waiting >> replica & 1 == 1);
+        replicas.fold(0, |sum, replica| sum.wrapping_add(self.link.progress(replica)))
+    }
+
+    async fn report(&self) -> Infallible {
+        // All replicas count, or the sum would change with each one that is asked.
+        let progress = || (0..self.link.addresses.len()).map(|it| self.link.progress(it)).sum();
+        let mut silence = Silence::new(&self.meter, progress(), SILENT_AFTER, SILENT_AFTER);
+        let (mut was_silent, mut reported) = (false, 0);
+        loop {
+            let chunks = self.meter.read().chunks;
+            // The replies are read by this same task, so each chunk has this polled.
+            let chunk = poll_fn(|_| match self.meter.read().chunks == chunks {
+                true => Poll::Pending,
+                false => Poll::Ready(()),
+            });
+            let is_silent = tokio::select! {
+                biased;
+                () = chunk, if was_silent => false,
+                is_silent = silence.look(progress, || self.link.margin(self.call.1)) => is_silent,
+            };
+            let bytes = self.meter.read().bytes - reported;
+            if is_silent && !was_silent {
+                self.observer.silent();
+            } else if !is_silent && (was_silent || bytes > ANSWER_BYTES_MIN as u64) {
+                self.observer.heard(bytes);
+                reported += bytes;
+            }
+            was_silent = is_silent;
+        }
+    }
+
+    async fn ask_replicas(&self, hedge: Hedge) -> Result<(usize, Bytes, Frames), CallError> {
+        let (link, lane) = (self.link, self.call.1);
+        let mut asked = vec![Asked::Not; link.addresses.len()];
+        let mut attempts = FuturesUnordered::new();
+        let mut failure = CallError::Net(NetError::Unreachable("no address".into()));
+        let (called, mut silences, mut rounds) = (Instant::now(), 0, 0);
+        loop {
+            let latest = link.choose(|replica| asked[replica] == Asked::Not);
+            let first = match latest {
+                Some(replica) => {
+                    asked[replica] = Asked::Waiting;
+                    attempts.push(self.attempt_unless_outrun(replica));
+                    match (lane, hedge) {
+                        (Lane::Live, Hedge::Late) if link.is_new() => Duration::ZERO,
+                        (Lane::Live, Hedge::Late) => FIRST_STATUS,
+                        _ => SILENT_AFTER,
+                    }
+                }
+                None if attempts.is_empty() => {
+                    link.health.lock().is_out = true;
+                    return Err(failure);
+                }
+                None => {
+                    // Those that failed may be in an election, which a silent one has missed.
+                    let failed = asked.iter_mut().filter(|asked| **asked == Asked::Failed);
+                    failed.for_each(|asked| *asked = Asked::Not);
+                    rounds += 1;
+                    let most = (called.elapsed() / 8).min(STATUS_PERIOD);
+                    backoff(rounds, most, u64::from_le_bytes(link.random.bytes()))
+                }
+            };
+            let is_waiting = |it: &Asked| matches!(it, Asked::Waiting | Asked::Late);
+            let waiting = asked.iter().rfold(0, |bits, it| bits << 1 | u32::from(is_waiting(it)));
+            self.waiting.store(waiting, Ordering::Relaxed);
+            // Two silent replicas point to load, which more copies would add to.
+            let (patience, chunks) = (1 << silences.min(2), self.meter.read().chunks);
+            let first = if latest.is_some() { first * patience } else { first };
+            let mut silence = Silence::new(&self.meter, self.progress(), first, STATUS_PERIOD);
+            let margin = || match latest {
+                _ if self.meter.read().chunks != chunks => link.margin(lane),
+                Some(_) if lane != Lane::Live => CALL_LIMIT / 2 - SILENT_AFTER,
+                Some(_) => link.margin(lane) * patience,
+                None => Duration::ZERO,
+            };
+            let late = silence.until(|| self.progress(), margin);
+            let ended = async {
+                loop {
+                    match attempts.next().await? {
+                        (replica, Some(result)) => return Some((replica, result)),
+                        (outrun, None) => asked[outrun] = Asked::Not,
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                Some((replica, result)) = ended => match result {
+                    Ok((frame, frames)) => {
+                        let late = |other: &usize| *other != replica && asked[*other] == Asked::Late;
+                        link.answered(replica, &frame, (0..asked.len()).filter(late));
+                        return Ok((replica, frame, frames));
+                    }
+                    Err(error) => {
+                        asked[replica] = Asked::Failed;
+                        link.avoid(replica);
+                        let is_last = hedge == Hedge::Never && !error.is_unsent()
+                            || error == CallError::Unavailable
+                                && attempts.is_empty()
+                                && link.health.lock().is_out;
+                        failure = failure.or_more_telling(error);
+                        if is_last {
+                            return Err(failure);
+                        }
+                    }
+                },
+                () = late, if hedge != Hedge::Never => if let Some(replica) = latest {
+                    (silences, asked[replica]) = (silences + 1, Asked::Late);
+                    link.avoid(replica);
+                }
+            }
+            self.answering.send_replace(None);
+        }
+    }
+
+    async fn attempt_unless_outrun(
+        &self,
+        replica: usize,
+    ) -> (usize, Option<Result<(Bytes, Frames), CallError>>) {
+        let mut answering = self.answering.subscribe();
+        tokio::select! {
+            biased;
+            _ = answering.wait_for(|it| it.is_some_and(|it| it != replica)) => (replica, None),
+            result = self.attempt(replica) => (replica, Some(result)),
+        }
+    }
+
+    async fn attempt(&self, replica: usize) -> Result<(Bytes, Frames), CallError> {
+        let (link, (route, lane, body)) = (self.link, self.call.clone());
+        let (server, address) = (link.server.0, link.addresses[replica].clone());
+        let (began, meter) = (Instant::now(), self.meter.clone());
+        let reply = link.net.call(Call { server, address, lane, route, body }).await?;
+        meter.count(0);
+        let (answering, mut bytes) = (self.answering.clone(), 0);
+        let reply = reply.inspect(move |chunk| {
+            let size = chunk.as_ref().map_or(0, Bytes::len);
+            meter.count(size);
+            bytes += size;
+            answering.send_if_modified(|it| {
+                bytes > ANSWER_BYTES_MIN && *it.get_or_insert(replica) == replica
+            });
+        });
+        let mut frames = Frames::new(reply.boxed(), FRAME_BYTES_MAX);
+        let mut last: Option<Bytes> = None;
+        while let Some(frame) = frames.next_prefixed().await? {
+            if last.is_none() && lane == Lane::Live {
+                link.health.lock().rtt.sample(began.elapsed());
+            }
+            if Frame::problem(&frame) == Some(Problem::Unavailable) {
+                return Err(CallError::Unavailable);
+            }
+            if !self.observer.is_interim(replica, &frame) {
+                return Ok((frame, frames));
+            }
+            last = Some(frame);
+        }
+        let last = last.filter(|frame| !Frame::is_status(frame));
+        Ok((last.ok_or_else(|| NetError::Broken("the reply is empty".into()))?, frames))
+    }
+}
