@@ -1,6 +1,5 @@
 //! Signed requests, and what their answers have in common.
 
-use bytes::Bytes;
 use guildhall_protocol::verify::{Lie, Verifier};
 use guildhall_protocol::{
     Ask, Frame, Open, Operation, PublicKey, Refusal, Relayed, Request, Time, Verdict,
@@ -29,7 +28,7 @@ impl Asker {
         tenure: u32,
         via: Option<PublicKey>,
         operation: Operation,
-    ) -> (Bytes, Ask) {
+    ) -> (Request, Ask) {
         sign(group, tenure, via, group.guess_time().saturating_add(LIFETIME_S), operation)
     }
 
@@ -65,7 +64,7 @@ fn sign(
     via: Option<PublicKey>,
     expires: Time,
     operation: Operation,
-) -> (Bytes, Ask) {
+) -> (Request, Ask) {
     let client = group.client();
     let (user, secret) = (client.user(), client.random().bytes());
     let nonce = Ask::nonce_of(&secret);
@@ -76,7 +75,7 @@ fn sign(
         Some(home) => group.via_home(home, Relayed::Ask { ask: signed, secret }),
         None => Request::Ask(signed),
     };
-    (request.to_bytes(), ask)
+    (request, ask)
 }
 
 /// The fault in a frame of the wrong kind. A chain that got this far brought no later tenure.
@@ -92,7 +91,7 @@ fn verdict(group: &Group, verifier: Verifier, ask: &Ask, frame: Frame) -> Result
 }
 
 /// A request that has already expired: its refusal is the cheapest signed time there is.
-struct TimeProbe;
+pub(crate) struct TimeProbe;
 
 impl Question for TimeProbe {
     type Sent = Ask;
@@ -107,7 +106,7 @@ impl Question for TimeProbe {
         group: &Group,
         tenure: u32,
         via: Option<PublicKey>,
-    ) -> Result<(Bytes, Ask), Error> {
+    ) -> Result<(Request, Ask), Error> {
         Ok(sign(group, tenure, via, 0, Operation::Open(Open::default())))
     }
 

@@ -16,7 +16,7 @@ use guildhall_protocol::{
 };
 
 use crate::parallel::in_parallel;
-use crate::{Error, Group};
+use crate::{AuditFault, Error, Group};
 
 /// Commits in one task's part.
 const PART_SLOTS: u64 = 2048;
@@ -43,17 +43,6 @@ pub struct AuditProgress {
     pub signatures: u64,
     /// Withheld slots among the commits.
     pub withheld: u64,
-}
-
-/// What is wrong at a position.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum AuditFault {
-    /// The commit is not what the fold makes of its entry.
-    #[error(transparent)]
-    Replay(#[from] ReplayError),
-    /// The commit fails a reader's checks.
-    #[error(transparent)]
-    Lie(#[from] Lie),
 }
 
 fn failed(position: u64, fault: impl Into<AuditFault>) -> Error {

@@ -3,18 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_flow::{WAIT_LIMIT, backoff};
-use guildhall_host::{Clock, Host, Lane, Net, Random, Route};
-use guildhall_link::decode_frame;
-use guildhall_protocol::verify::{AuthorCheck, CheckAll, Lie};
-use guildhall_protocol::{
-    Chain, Charter, Content, Frame, GroupId, Hint, InviteLink, Policy, Problem, Profile, PublicKey,
-    RECORD_VERSION, Record, Registration, Request, SecretKey,
-};
+use guildhall_host::{Clock, Host, Net, Random};
+use guildhall_link::Link;
+use guildhall_protocol::verify::{AuthorCheck, CheckAll};
+use guildhall_protocol::{Hint, Profile, PublicKey, SecretKey};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Error, Fault, Group, GroupState, Incident, Link, Session, View};
+use crate::dispatcher::Dispatcher;
 
 /// Links that a client remembers the health of.
 const LINKS_MAX: usize = 256;
@@ -46,7 +41,8 @@ pub struct Options {
     pub name: String,
     /// How authors' signatures are checked. An audit checks them all in any case.
     pub authors: Arc<dyn AuthorCheck>,
-    /// How long a request keeps trying while servers are busy, recovering or silent.
+    /// How long a request keeps trying while servers are busy, recovering or silent. Time in which
+    /// its answer is arriving adds up to as much again.
     pub time_limit: Duration,
     /// How long it keeps trying while every server that could help refuses connections or lies.
     pub outage_limit: Duration,
@@ -78,6 +74,7 @@ struct Shared {
     options: Options,
     home: Option<Arc<Link>>,
     links: Mutex<Vec<Arc<Link>>>,
+    dispatcher: Arc<Dispatcher>,
 }
 
 impl Client {
@@ -86,7 +83,16 @@ impl Client {
         let Environment { net, random, .. } = &environment;
         let link = |home| Link::new(home, net.clone(), random.clone());
         let home = options.home.as_ref().map(link).map(Arc::new);
-        Self(Arc::new(Shared { key, environment, options, home, links: Mutex::default() }))
+        let used = home.clone().filter(|_| !options.direct);
+        let dispatcher = Arc::new(Dispatcher::new(used, random.clone(), options.outage_limit));
+        Self(Arc::new(Shared {
+            key,
+            environment,
+            options,
+            home,
+            links: Mutex::default(),
+            dispatcher,
+        }))
     }
 
     /// The user.
@@ -105,63 +111,6 @@ impl Client {
         Profile { name: name.clone(), home: home.as_ref().map(|home| home.server) }
     }
 
-    /// Claims `handle` at the user's home.
-    pub async fn register(&self, handle: &str) -> Result<(), Error> {
-        let link = self.0.home.as_ref().ok_or(Error::NoHome)?;
-        let (user, home) = (self.user(), link.server());
-        let registration = self.0.key.sign(Registration { user, home, handle: handle.into() });
-        match self.call(link, &Request::Register(registration)).await? {
-            Frame::Done => Ok(()),
-            _ => Err(Error::Lied { server: home, lie: Lie::Shape }),
-        }
-    }
-
-    /// Founds a group that `server` governs and the user owns.
-    pub async fn found(&self, server: &Hint, name: &str, history: Policy) -> Result<Group, Error> {
-        let content = Content::Create { name: name.into(), history, profile: self.profile() };
-        content.check_size()?;
-        let (owner, salt) = (self.user(), self.random().bytes());
-        let charter = Charter { version: RECORD_VERSION, owner, server: server.server, salt };
-        let charter = self.0.key.sign(charter);
-        let link = self.link(server);
-        let lied = |lie| Error::Lied { server: server.server, lie };
-        let Frame::Chain(part) = self.call(&link, &Request::Found(charter.clone())).await? else {
-            return Err(lied(Lie::Shape));
-        };
-        let chain = match &part.records[..] {
-            [Record::Genesis(genesis)] if genesis.charter == charter => {
-                Chain::found(genesis.clone()).map_err(|error| lied(error.into()))?
-            }
-            _ => return Err(lied(Lie::OtherRequest)),
-        };
-        let group = self.group(chain.group(), std::slice::from_ref(server));
-        group.learn(&part, &link).map_err(|fault| Incident { server: server.server, fault })?;
-        group.write(group.id().stream(), content).await?;
-        Ok(group)
-    }
-
-    /// A group known only by its id, and by servers that may know more. Nothing is sent yet.
-    pub fn group(&self, id: GroupId, hints: &[Hint]) -> Group {
-        self.restore(GroupState::new(id, 0, hints))
-    }
-
-    /// The group that `link` invites to. Nothing is sent yet.
-    pub fn invited(&self, link: &InviteLink) -> Group {
-        let group = self.restore(GroupState::new(link.group, link.tenure, &link.hints));
-        group.want(link);
-        group
-    }
-
-    /// A group as [`Group::state`] left it. Nothing is sent yet.
-    pub fn restore(&self, state: GroupState) -> Group {
-        Group::new(self.clone(), state)
-    }
-
-    /// Joins by `link`. See [`Group::join`].
-    pub async fn join(&self, link: &InviteLink, view: &View) -> Result<Session, Error> {
-        self.invited(link).join(link, view).await
-    }
-
     pub(crate) fn key(&self) -> &SecretKey {
         &self.0.key
     }
@@ -178,6 +127,19 @@ impl Client {
         &*self.0.environment.clock
     }
 
+    pub(crate) fn dispatcher(&self) -> &Arc<Dispatcher> {
+        &self.0.dispatcher
+    }
+
+    /// The home, whether or not requests go through it.
+    pub(crate) fn account(&self) -> Option<&Arc<Link>> {
+        self.0.home.as_ref()
+    }
+
+    pub(crate) fn is_home(&self, link: &Arc<Link>) -> bool {
+        self.home().is_some_and(|home| Arc::ptr_eq(home, link))
+    }
+
     /// The home, if requests may go through it.
     pub(crate) fn home(&self) -> Option<&Arc<Link>> {
         self.0.home.as_ref().filter(|_| !self.options().direct)
@@ -189,8 +151,11 @@ impl Client {
         if let Some(link) = self.0.home.iter().chain(&*links).find(|link| link.is_to(hint)) {
             return link.clone();
         }
-        if links.len() == LINKS_MAX {
-            links.remove(0);
+        // One that is in use stays, as the link to a group's authority always is.
+        if links.len() >= LINKS_MAX
+            && let Some(unused) = links.iter().position(|link| Arc::strong_count(link) == 1)
+        {
+            links.remove(unused);
         }
         let Environment { net, random, .. } = &self.0.environment;
         let link = Arc::new(Link::new(hint, net.clone(), random.clone()));
@@ -201,48 +166,5 @@ impl Client {
     /// A random time up to `most`.
     pub(crate) fn jitter(&self, most: Duration) -> Duration {
         Duration::from_micros(self.random().below(most.as_micros() as u64))
-    }
-
-    /// The wait before another try, after so many `failures` in a row.
-    pub(crate) fn pause(&self, fault: &Fault, failures: u32) -> Duration {
-        // A request must get a few tries within its time limit, however long the outage.
-        let most = WAIT_LIMIT.min(self.options().time_limit / 2);
-        let asked = match *fault {
-            Fault::Problem(Problem::Busy { retry_after_ms }) => retry_after_ms.into(),
-            _ => 0,
-        };
-        let random = u64::from_le_bytes(self.random().bytes());
-        Duration::from_millis(asked).min(WAIT_LIMIT) + backoff(failures, most, random)
-    }
-
-    /// Sends a request that only one server can answer.
-    async fn call(&self, link: &Link, request: &Request) -> Result<Frame, Error> {
-        let Options { time_limit, outage_limit, .. } = *self.options();
-        let (began, body) = (Instant::now(), request.to_bytes());
-        let mut failures = 0;
-        loop {
-            let left = time_limit.saturating_sub(began.elapsed());
-            let call = link.call(Route::Client, Lane::Live, body.clone());
-            let fault = match timeout(left, call).await {
-                Ok(Ok((frame, _))) => match decode_frame(&frame) {
-                    Ok(Frame::Problem(problem)) => problem.into(),
-                    Ok(frame) => return Ok(frame),
-                    Err(error) => Fault::Lied(error.into()),
-                },
-                Ok(Err(error)) => error.into(),
-                Err(_) => Fault::Silent,
-            };
-            let limit = match fault {
-                _ if fault.is_passing() => time_limit,
-                Fault::Call(_) => outage_limit.min(time_limit),
-                _ => Duration::ZERO,
-            };
-            failures += 1;
-            let pause = self.pause(&fault, failures);
-            if began.elapsed() + pause >= limit {
-                return Err(Incident { server: link.server(), fault }.into());
-            }
-            sleep(pause).await;
-        }
     }
 }

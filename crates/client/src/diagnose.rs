@@ -8,7 +8,6 @@ use guildhall_flow::WAIT_LIMIT;
 use guildhall_protocol::{Chain, Hint, InviteLink, Tenure, Time};
 use tokio::time::{Instant, timeout};
 
-use crate::search::is_home;
 use crate::{Client, Error, Fault, Group};
 
 /// Where an invite leads. Whether it still admits anyone shows only by using it.
@@ -61,7 +60,7 @@ impl Client {
             let usable = alone.knowledge().directory.usable().map(|chain| *chain.current());
             usable.ok_or(Fault::Behind)
         });
-        let (is_home, elapsed) = (is_home(&alone, &source), began.elapsed());
+        let (is_home, elapsed) = (self.is_home(&source), began.elapsed());
         SourceReport { hint: hint.clone(), is_home, elapsed, tenure }
     }
 }

@@ -5,11 +5,12 @@ use std::fmt;
 use guildhall_host::NetError;
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
-    Addressed, Evidence, HandoffOutcome, Mismatch, Problem, PublicKey, Refusal, StreamId,
-    WIRE_VERSION,
+    Addressed, Evidence, HandoffOutcome, Mismatch, Problem, PublicKey, Refusal, ReplayError,
+    StreamId, WIRE_VERSION,
 };
 
-use crate::{AuditFault, CallError};
+use crate::CallError;
+use crate::router::Failure;
 
 /// Why an operation ended without its result. Each message ends with the next step.
 #[allow(missing_docs)]
@@ -143,6 +144,17 @@ fn list(tried: &[Incident]) -> String {
     }
 }
 
+/// What is wrong at a position.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AuditFault {
+    /// The commit is not what the fold makes of its entry.
+    #[error(transparent)]
+    Replay(#[from] ReplayError),
+    /// The commit fails a reader's checks.
+    #[error(transparent)]
+    Lie(#[from] Lie),
+}
+
 /// How one server failed to help.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {
@@ -152,6 +164,12 @@ pub enum Fault {
     /// It had not answered when time ran out, or its tail fell silent.
     #[error("no answer in time")]
     Silent,
+    /// The home said that it cannot reach the authority.
+    #[error("it says that it cannot reach the authority")]
+    UpstreamDown,
+    /// The home said that it cannot, although its users can.
+    #[error("it says that it is cut off from the authority")]
+    CutOff,
     /// It answered with a problem.
     #[error(transparent)]
     Problem(Problem),
@@ -183,6 +201,26 @@ impl From<Problem> for Fault {
 }
 
 impl Fault {
+    /// What the router makes of it.
+    pub(crate) fn failure(&self) -> Failure {
+        match self {
+            Self::Problem(Problem::Busy { retry_after_ms }) => {
+                Failure::Busy((*retry_after_ms).into())
+            }
+            _ if self.is_passing() => Failure::Unavailable,
+            _ if self.is_behind() => Failure::Behind,
+            Self::Silent | Self::UpstreamDown => Failure::Unavailable,
+            Self::Call(_) => Failure::Unreachable,
+            Self::CutOff => Failure::CutOff,
+            Self::Lied(_)
+            | Self::Forked(_)
+            | Self::Withheld
+            | Self::WrongHome
+            | Self::Problem(Problem::NotRegistered) => Failure::Lied,
+            _ => Failure::Declined,
+        }
+    }
+
     /// Whether the server knows less of the chain than the client needs.
     pub(crate) fn is_behind(&self) -> bool {
         matches!(self, Self::Behind | Self::Problem(Problem::UnknownGroup))

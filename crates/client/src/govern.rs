@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use guildhall_protocol::verify::{Lie, Receipt, Verifier};
 use guildhall_protocol::{
@@ -31,8 +30,8 @@ impl Question for Locate {
         group: &Group,
         _: u32,
         _: Option<PublicKey>,
-    ) -> Result<(Bytes, ()), Error> {
-        Ok((group.knowledge().directory.request(group.id()).to_bytes(), ()))
+    ) -> Result<(Request, ()), Error> {
+        Ok((group.knowledge().directory.request(group.id()), ()))
     }
 
     fn check(
@@ -68,7 +67,7 @@ impl Question for HandOff<'_> {
         group: &Group,
         tenure: u32,
         via: Option<PublicKey>,
-    ) -> Result<(Bytes, Ask), Error> {
+    ) -> Result<(Request, Ask), Error> {
         if tenure >= self.order.value.tenure {
             return Err(Refusal::StaleChain.into());
         }

@@ -1,30 +1,26 @@
 //! One user's knowledge of one group.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use guildhall_host::{Lane, Route};
 use guildhall_protocol::limits::HINTS_MAX;
 use guildhall_protocol::{
-    Card, Chain, GroupId, Hint, Lookup, Problem, PublicKey, Relayed, Request, Signed, Statement,
-    StreamId, Time,
+    Attestation, Card, Chain, GroupId, Hash, Hint, InviteLink, Lookup, PublicKey, Relayed, Request,
+    Signed, Statement, StreamId, Tenure, Time,
 };
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use crate::cursor::{Cursor, Cursors};
 use crate::directory::Directory;
 use crate::heads::Heads;
+use crate::router::{Event, Id, Way};
 use crate::{Client, Fault, GroupState, Incident, Link};
 
 /// Incidents kept until they are taken. The oldest make way.
 const INCIDENTS_MAX: usize = 32;
-/// How long requests go direct first after the home failed.
-const HOME_REST: Duration = Duration::from_secs(30);
-/// The same, after a fault that waiting is unlikely to mend.
-const HOME_REST_LONG: Duration = Duration::from_secs(600);
 /// How long a signed time may be counted forward from.
 const TIME_FRESH: Duration = Duration::from_secs(60);
 const WITNESS_LIMIT: Duration = Duration::from_secs(2);
@@ -37,8 +33,35 @@ struct Shared {
     client: Client,
     id: GroupId,
     knowledge: Mutex<Knowledge>,
-    /// Wakes running requests when the directory changes.
-    changed: watch::Sender<()>,
+    /// Its name with the router.
+    route: Id,
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.client.dispatcher().tell(self.route, Event::Forget);
+    }
+}
+
+pub(crate) struct WeakGroup(Weak<Shared>);
+
+impl WeakGroup {
+    pub fn upgrade(&self) -> Option<Group> {
+        self.0.upgrade().map(Group)
+    }
+}
+
+/// The last fault on each way, and those of the sources in the last round.
+#[derive(Clone, Default)]
+pub(crate) struct Reports {
+    ways: [Option<Incident>; 2],
+    pub sources: Vec<Incident>,
+}
+
+impl Reports {
+    pub fn of(&mut self, way: Way) -> &mut Option<Incident> {
+        &mut self.ways[way as usize]
+    }
 }
 
 pub(crate) struct Knowledge {
@@ -48,10 +71,16 @@ pub(crate) struct Knowledge {
     /// See [`Group::rewinds`].
     pub rewinds: Vec<(StreamId, u64)>,
     pub counts: Counts,
-    pub home_rests_until: Option<Instant>,
-    /// Calls that have failed since one last worked. All requests share the count, or in a long
-    /// outage each new one would begin with quick tries again.
-    pub failures: u32,
+    /// What the router's errands have met since a request was last answered.
+    pub reports: Reports,
+    /// Each source of the last round that had a chain, with its number of records.
+    pub shown: Vec<(Arc<Link>, u32)>,
+    /// What the home wants the authority to sign, and which of its replicas does.
+    pub challenge: Option<(Attestation, usize)>,
+    /// The record of the last tenure that the home has brought an answer of.
+    pub known_to_home: Option<Hash>,
+    /// Where the router takes the authority to be.
+    announced: Option<(Tenure, Arc<Link>)>,
     /// The last one signed, which most requests can use as it is.
     lookup: Option<Signed<Lookup>>,
     /// The authority's last signed time, and when it arrived.
@@ -80,13 +109,17 @@ impl Group {
             cursors,
             rewinds: Vec::new(),
             counts: Counts::default(),
-            home_rests_until: None,
-            failures: 0,
+            reports: Reports::default(),
+            shown: Vec::new(),
+            challenge: None,
+            known_to_home: None,
+            announced: None,
             lookup: None,
             time: None,
             incidents: VecDeque::new(),
         });
-        Self(Arc::new(Shared { client, id, knowledge, changed: watch::Sender::new(()) }))
+        let route = client.dispatcher().new_id();
+        Self(Arc::new(Shared { client, id, knowledge, route }))
     }
 
     /// The group's id.
@@ -112,7 +145,8 @@ impl Group {
     /// Adds a server that may know the chain. Requests that are under way use it too.
     pub fn add_hint(&self, hint: Hint) {
         if self.knowledge().directory.add_hint(hint) {
-            self.0.changed.send_replace(());
+            self.announce_change();
+            self.tell_router(Event::Hinted);
         }
     }
 
@@ -169,14 +203,37 @@ impl Group {
         self.0.knowledge.lock()
     }
 
-    pub(crate) fn changes(&self) -> watch::Receiver<()> {
-        self.0.changed.subscribe()
+    pub(crate) fn downgrade(&self) -> WeakGroup {
+        WeakGroup(Arc::downgrade(&self.0))
     }
 
-    /// Returns once what is known `is_enough`.
-    pub(crate) async fn until(&self, is_enough: impl Fn(&Knowledge) -> bool) {
-        let mut changes = self.changes();
-        while !is_enough(&self.knowledge()) && changes.changed().await.is_ok() {}
+    pub(crate) fn route(&self) -> Id {
+        self.0.route
+    }
+
+    pub(crate) fn tell_router(&self, event: Event) {
+        self.client().dispatcher().tell(self.route(), event);
+    }
+
+    /// The last tenure, and a way to its server.
+    pub(crate) fn location(&self) -> Option<(Tenure, Arc<Link>)> {
+        self.knowledge().location(self.client())
+    }
+
+    /// Moves on from `link` to the authority's next known addresses, for the next try.
+    pub(crate) fn try_other_addresses(&self, link: &Arc<Link>) {
+        let knowledge = &mut *self.knowledge();
+        knowledge.directory.authority_failed(self.client(), link);
+        if knowledge.announced.as_ref().is_some_and(|(_, it)| Arc::ptr_eq(it, link))
+            && let Some((_, next)) = knowledge.location(self.client())
+        {
+            knowledge.announced.iter_mut().for_each(|(_, it)| *it = next.clone());
+        }
+    }
+
+    pub(crate) fn challenged(&self, wanted: Attestation, replica: usize) {
+        self.knowledge().challenge = Some((wanted, replica));
+        self.tell_router(Event::Challenged);
     }
 
     pub(crate) fn count_attempt(&self) {
@@ -207,8 +264,19 @@ impl Group {
         Request::ViaHome { lookup: self.lookup(home), request, time_left_ms: u32::MAX, chain: None }
     }
 
-    pub(crate) fn announce_change(&self) {
-        self.0.changed.send_replace(());
+    /// Tells the router if the authority has moved. Returns whether it can be called.
+    pub(crate) fn announce_change(&self) -> bool {
+        let knowledge = &mut *self.knowledge();
+        let now = knowledge.location(self.client());
+        let place = |it: &Option<(Tenure, Arc<Link>)>| {
+            it.as_ref().map(|(tenure, link)| (tenure.record, Arc::as_ptr(link)))
+        };
+        let is_located = now.is_some();
+        if place(&now) != place(&knowledge.announced) {
+            knowledge.announced = now;
+            self.tell_router(Event::Moved { is_located });
+        }
+        is_located
     }
 
     pub(crate) fn note_incident(&self, server: PublicKey, fault: &Fault) {
@@ -220,23 +288,6 @@ impl Group {
             }
             incidents.push_back(incident);
         }
-    }
-
-    pub(crate) fn is_home_resting(&self) -> bool {
-        self.knowledge().home_rests_until > Some(Instant::now())
-    }
-
-    /// Makes requests go direct first for a while.
-    pub(crate) fn rest_home(&self, fault: &Fault) {
-        let rest = match fault {
-            Fault::Lied(_)
-            | Fault::Withheld
-            | Fault::WrongHome
-            | Fault::Problem(Problem::NotRegistered) => HOME_REST_LONG,
-            _ => HOME_REST,
-        };
-        let until = &mut self.knowledge().home_rests_until;
-        *until = (*until).max(Some(Instant::now() + rest));
     }
 
     /// Shows a server that seems to be behind the whole chain, and perhaps a head that it signed.
@@ -251,9 +302,10 @@ impl Group {
     }
 
     /// Sends a request on whose answer nothing depends.
-    pub(crate) async fn tell(&self, link: &Link, request: &Request) {
+    pub(crate) async fn tell(&self, link: &Arc<Link>, request: &Request) {
         let _ =
             timeout(WITNESS_LIMIT, link.call(Route::Client, Lane::Live, request.to_bytes())).await;
+        self.client().dispatcher().release(link);
     }
 
     /// The best guess at the authority's time.
@@ -263,7 +315,30 @@ impl Group {
     }
 }
 
+impl Client {
+    /// A group known only by its id, and by servers that may know more. Nothing is sent yet.
+    pub fn group(&self, id: GroupId, hints: &[Hint]) -> Group {
+        self.restore(GroupState::new(id, 0, hints))
+    }
+
+    /// The group that `link` invites to. Nothing is sent yet.
+    pub fn invited(&self, link: &InviteLink) -> Group {
+        let group = self.restore(GroupState::new(link.group, link.tenure, &link.hints));
+        group.want(link);
+        group
+    }
+
+    /// A group as [`Group::state`] left it. Nothing is sent yet.
+    pub fn restore(&self, state: GroupState) -> Group {
+        Group::new(self.clone(), state)
+    }
+}
+
 impl Knowledge {
+    fn location(&mut self, client: &Client) -> Option<(Tenure, Arc<Link>)> {
+        Some((*self.directory.usable()?.current(), self.directory.authority(client)?))
+    }
+
     /// The authority's time, if it was signed lately.
     pub fn fresh_time(&self) -> Option<Time> {
         self.time.filter(|(_, arrived)| arrived.elapsed() < TIME_FRESH).map(counted_forward)

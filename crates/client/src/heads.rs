@@ -9,19 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::receipts::{Receipts, is_among};
-
-#[derive(Clone)]
-pub(crate) struct SignedHead {
-    pub head: Head,
-    pub statement: Arc<Signed<Statement>>,
-}
-
-impl SignedHead {
-    /// The tenure that signed it.
-    pub fn tenure(&self) -> u32 {
-        self.statement.value.tenure
-    }
-}
+pub(crate) use crate::signed_head::SignedHead;
 
 #[derive(Default)]
 pub(crate) struct Heads {

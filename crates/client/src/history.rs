@@ -1,11 +1,10 @@
 //! Pages of history.
 
-use bytes::Bytes;
 use futures::{Stream, TryFutureExt};
 use guildhall_protocol::limits::{PAGE_SLOTS_MAX, READS_MAX};
 use guildhall_protocol::verify::{AuthorCheck, Commit, Lie, VerifiedStream, Verifier};
 use guildhall_protocol::{
-    Ask, Frame, Operation, Positions, PublicKey, Refusal, StreamId, Want, Window,
+    Ask, Frame, Operation, Positions, PublicKey, Refusal, Request, StreamId, Want, Window,
 };
 
 use crate::anchors::Anchors;
@@ -108,12 +107,12 @@ impl Question for Read<'_> {
         group: &Group,
         tenure: u32,
         via: Option<PublicKey>,
-    ) -> Result<(Bytes, Self::Sent), Error> {
+    ) -> Result<(Request, Self::Sent), Error> {
         let anchors = Anchors::of(group, Some(self.stream));
         let known = anchors.proven.first().map(|anchor| anchor.head.position);
         let want = Want { stream: self.stream, known, window: self.window };
-        let (body, ask) = self.asker.sign(group, tenure, via, Operation::Read(want));
-        Ok((body, (ask, anchors)))
+        let (request, ask) = self.asker.sign(group, tenure, via, Operation::Read(want));
+        Ok((request, (ask, anchors)))
     }
 
     fn check(

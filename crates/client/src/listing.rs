@@ -3,13 +3,12 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::{StreamExt, stream};
 use guildhall_protocol::limits::{LISTING_ROWS_MAX, PAGE_SLOTS_MAX, READS_MAX};
 use guildhall_protocol::verify::{Commit, Lie, Rows, VerifiedListing, Verifier};
 use guildhall_protocol::{
     Ask, Content, Frame, Hash, Head, MapName, Member, MerkleMap, Operation, Profile, PublicKey,
-    Role, Settings, StreamId, Tag, Window, hash,
+    Request, Role, Settings, StreamId, Tag, Window, hash,
 };
 
 use crate::ask::Asker;
@@ -76,7 +75,7 @@ impl Question for List {
         group: &Group,
         tenure: u32,
         via: Option<PublicKey>,
-    ) -> Result<(Bytes, Ask), Error> {
+    ) -> Result<(Request, Ask), Error> {
         Ok(self.asker.sign(group, tenure, via, self.operation.clone()))
     }
 

@@ -1,8 +1,7 @@
 //! A signed request whose whole answer is one statement.
 
-use bytes::Bytes;
 use guildhall_protocol::verify::{Lie, Verifier};
-use guildhall_protocol::{Ask, Frame, Operation, PublicKey, Signed, Statement, Verdict};
+use guildhall_protocol::{Ask, Frame, Operation, PublicKey, Request, Signed, Statement, Verdict};
 
 use crate::ask::Asker;
 use crate::question::{Question, Routing, Setback};
@@ -37,7 +36,7 @@ impl<T> Question for Query<T> {
         group: &Group,
         tenure: u32,
         via: Option<PublicKey>,
-    ) -> Result<(Bytes, Ask), Error> {
+    ) -> Result<(Request, Ask), Error> {
         Ok(self.asker.sign(group, tenure, via, self.operation.clone()))
     }
 

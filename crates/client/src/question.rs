@@ -2,18 +2,17 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use guildhall_host::Frames;
-use guildhall_link::Pulse;
 use guildhall_protocol::verify::{Lie, Verifier};
-use guildhall_protocol::{Frame, PublicKey, Signed, Statement};
+use guildhall_protocol::{Frame, PublicKey, Request, Signed, Statement};
 
-use crate::{Error, Fault, Group, Link};
+use crate::{Error, Fault, Group};
 
 /// How a question travels.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Routing {
     Live,
+    /// Live, and in place of a tail that has ended.
+    Reopen,
     History,
     /// Direct if possible, because a home's copy may be old.
     Direct,
@@ -33,7 +32,7 @@ pub(crate) trait Question {
         group: &Group,
         tenure: u32,
         via: Option<PublicKey>,
-    ) -> Result<(Bytes, Self::Sent), Error>;
+    ) -> Result<(Request, Self::Sent), Error>;
 
     fn check(
         &mut self,
@@ -70,13 +69,4 @@ impl From<Error> for Setback {
     fn from(error: Error) -> Self {
         Self::Final(error)
     }
-}
-
-/// Where an answer came from, and the rest of its reply.
-pub(crate) struct Connection {
-    pub frames: Frames,
-    pub pulse: Pulse,
-    pub link: Arc<Link>,
-    pub replica: usize,
-    pub via_home: bool,
 }

@@ -9,13 +9,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{Head, Header, Refusal, StreamId, Window};
+use guildhall_protocol::{Head, Header, StreamId, Window};
 
-use crate::heads::SignedHead;
-use crate::{Error, Group};
+use crate::signed_head::SignedHead;
 
-/// With this many unchecked in a stream, a write there first checks the oldest.
-const RECEIPTS_MAX: usize = 32;
 /// Receipts within this many positions share one read.
 const WINDOW_SLOTS: u64 = 256;
 
@@ -24,7 +21,7 @@ const WINDOW_SLOTS: u64 = 256;
 pub(crate) struct Receipts {
     streams: BTreeMap<StreamId, Vec<SignedHead>>,
     /// Held during a check's read, so that concurrent calls do not all ask for the same page.
-    turn: Arc<tokio::sync::Mutex<()>>,
+    pub turn: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Receipts {
@@ -63,7 +60,7 @@ impl Receipts {
     }
 
     /// A window that starts at the oldest receipt, if that is before `end`.
-    fn oldest_window(&self, stream: StreamId, end: u64) -> Option<Window> {
+    pub fn oldest_window(&self, stream: StreamId, end: u64) -> Option<Window> {
         let positions = self.of(stream).iter().map(|receipt| receipt.head.position);
         let start = positions.clone().next()?;
         let end = end.min(start.saturating_add(WINDOW_SLOTS));
@@ -76,51 +73,4 @@ impl Receipts {
 pub(crate) fn is_among(head: &Head, commits: &[Commit]) -> Option<bool> {
     let index = commits.binary_search_by_key(&head.position, Commit::position).ok()?;
     Some(commits[index].id() == head.id)
-}
-
-impl Group {
-    /// Fails unless every receipt before `head` is part of the verified history.
-    pub(crate) async fn check_receipts(&self, head: Head) -> Result<(), Error> {
-        self.check_receipts_before(head.stream, head.position).await
-    }
-
-    pub(crate) async fn check_receipts_before(&self, id: StreamId, end: u64) -> Result<(), Error> {
-        self.read_receipts(id, |receipts| receipts.oldest_window(id, end)).await
-    }
-
-    /// Checks receipts of `stream` until there is room for another.
-    pub(crate) async fn make_room_for_receipt(&self, stream: StreamId) -> Result<(), Error> {
-        let next = |receipts: &Receipts| {
-            let is_full = receipts.of(stream).len() >= RECEIPTS_MAX;
-            is_full.then(|| receipts.oldest_window(stream, u64::MAX))?
-        };
-        self.read_receipts(stream, next).await
-    }
-
-    /// Reads each `next` window. A page starts where it was asked to, or at the floor, so each
-    /// read fails or settles the oldest receipt.
-    async fn read_receipts(
-        &self,
-        stream: StreamId,
-        next: impl Fn(&Receipts) -> Option<Window>,
-    ) -> Result<(), Error> {
-        let next = || next(&self.knowledge().heads.receipts);
-        while next().is_some() {
-            let turn = self.knowledge().heads.receipts.turn.clone();
-            let _turn = turn.lock().await;
-            let Some(window) = next() else { break };
-            let read = || self.read_page(stream, window, &*self.client().options().authors);
-            match read().await {
-                // A refusal settles nothing. Only a snapshot shows that the user has left.
-                Err(Error::Refused(Refusal::NoAccess)) => {
-                    self.forget_streams_left().await?;
-                    if next() == Some(window) {
-                        read().await?;
-                    }
-                }
-                read => drop(read?),
-            }
-        }
-        Ok(())
-    }
 }

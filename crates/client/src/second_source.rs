@@ -5,8 +5,7 @@ use futures::FutureExt;
 use futures::future::RemoteHandle;
 use guildhall_flow::CALL_LIMIT;
 
-use crate::search::is_home;
-use crate::{Fault, Group};
+use crate::Group;
 
 /// Spot checks from one answer of a second source to the next question.
 const CHECKS_BETWEEN: u32 = 40;
@@ -54,13 +53,12 @@ impl Group {
         let (client, authority) = (self.client(), self.chain().map(|it| it.current().server));
         let mut links =
             Vec::from_iter(self.knowledge().directory.sources().map(|it| client.link(it)));
-        links.retain(|link| !is_home(&self, link) && Some(link.server()) != authority);
+        links.retain(|link| !client.is_home(link) && Some(link.server()) != authority);
         if links.is_empty() {
             return false;
         }
         let link = &links[client.random().below(links.len() as u64) as usize];
-        let part = tokio::time::timeout(CALL_LIMIT, self.ask_chain(link)).await;
-        let learned = part.unwrap_or(Err(Fault::Silent)).and_then(|part| self.learn(&part, link));
+        let learned = self.consult(link, tokio::time::Instant::now() + CALL_LIMIT).await;
         learned.inspect_err(|fault| self.note_incident(link.server(), fault)).is_ok()
     }
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use guildhall_flow::CALL_LIMIT;
 use guildhall_host::Task;
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::verify::{Commit, Follower, VerifiedSnapshot, VerifiedStream};
@@ -13,18 +12,11 @@ use guildhall_protocol::{Entry, Head, Refusal, StreamId, TailMode, Window};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::open::{Opened, Opener};
+use crate::question::Routing;
+use crate::router::Way;
 use crate::spot_check::SpotChecks;
 use crate::tail::{End, News, Tail};
 use crate::{Cursor, Error, Event, Fault, Group, Incident, Origin};
-
-/// A tail that ends sooner than this adds to a streak, which slows reopening down.
-const BRIEF: Duration = Duration::from_secs(1);
-/// Tails in a streak that are reopened at once.
-const STREAK_FREE: u32 = 3;
-/// A direct tail tries the home again after this and up to as long again, or after an outage the
-/// authority would carry every tail for good. Each try that fails doubles it.
-const DETOUR: Duration = Duration::from_secs(30);
-const DETOUR_MAX: Duration = Duration::from_secs(16 * 60);
 
 enum Done {
     Opened(Opened),
@@ -72,13 +64,10 @@ pub struct Session {
     relocating: Option<Task>,
     /// The last tenure announced.
     tenure: u32,
-    opened_at: Instant,
-    /// How many tails in a row were brief, and when the first of them ended.
-    streak: (u32, Instant),
     /// Since when nobody has been reading the tail.
     unread_since: Instant,
-    /// If the tail goes around the user's home: for how long at least, and until when.
-    detour: Option<(Duration, Instant)>,
+    /// Whether the last tail that ended was direct.
+    was_direct: bool,
     spot_checks: SpotChecks,
     /// Whether the tail's server last said that it cannot reach the authority.
     is_upstream_down: bool,
@@ -110,12 +99,9 @@ impl Session {
             gaps: Vec::new(),
             work: None,
             relocating: None,
-            opened_at: now,
-            streak: (0, now),
             unread_since: now,
-            detour: None,
+            was_direct: false,
         };
-        session.plan_detour();
         session.absorb(pages, None);
         session
     }
@@ -137,7 +123,7 @@ impl Session {
 
     /// Whether the open tail comes through the user's home.
     pub fn is_via_home(&self) -> bool {
-        self.tail.as_ref().is_some_and(|tail| tail.connection.via_home)
+        self.tail.as_ref().is_some_and(|tail| tail.connection.way == Way::Home)
     }
 
     /// Whether a tail is open, as opposed to being reopened.
@@ -176,17 +162,11 @@ impl Session {
                 self.spot_checks.excuse(self.unread_since.elapsed());
                 let reading = Reading(&mut self.unread_since);
                 let behind = self.spot_checks.behind(tail);
-                let detour = self.detour.map(|(_, until)| until);
                 let news = tokio::select! {
                     biased;
-                    () = until(behind) => Err(End::Behind),
-                    () = until(detour) => Err(End::Renew),
+                    () = until(behind) => Err(End::Fault(Fault::Withheld)),
                     // Before the tail, which a home could keep ready for good.
-                    checked = self.spot_checks.next(&self.group) => {
-                        // A home that had to be gone around for it is no way for the tail either.
-                        let is_left = tail.connection.via_home && self.group.is_home_resting();
-                        checked.and(if is_left { Err(End::Renew) } else { Ok(News::Checked) })
-                    }
+                    checked = self.spot_checks.next(&self.group) => checked.map(|()| News::Checked),
                     news = tail.next(&self.group) => news,
                 };
                 drop(reading);
@@ -230,16 +210,15 @@ impl Session {
     fn finish(&mut self, done: Result<Done, Error>) -> Result<(), Error> {
         match done {
             Ok(Done::Opened(Opened { snapshot, pages, connection })) => {
-                if !connection.via_home && snapshot.statement().value.tenure == self.tenure {
+                let is_direct = self.was_direct && connection.way == Way::Direct;
+                if is_direct && snapshot.statement().value.tenure == self.tenure {
                     self.relocating = Some(Task::spawn(relocate(self.group.clone())));
                 }
                 self.tail = self.mode.map(|mode| Tail::new(connection, &snapshot, mode));
                 let previous = std::mem::replace(&mut self.snapshot, Arc::new(snapshot));
-                self.opened_at = Instant::now();
-                self.unread_since = self.opened_at;
+                self.unread_since = Instant::now();
                 self.spot_checks.settle();
                 self.set_upstream_down(false);
-                self.plan_detour();
                 // The group may have moved on since the snapshot, which must not look like going back.
                 self.announce_tenures(self.snapshot.statement().value.tenure);
                 self.absorb(pages, Some(&previous));
@@ -250,17 +229,6 @@ impl Session {
             Err(error) => return Err(error),
         }
         Ok(())
-    }
-
-    fn plan_detour(&mut self) {
-        let (client, now) = (self.group.client(), Instant::now());
-        let last = self.detour.take();
-        if client.home().is_some() && !self.is_via_home() {
-            let span = last.map_or(DETOUR, |(span, _)| (span * 2).min(DETOUR_MAX));
-            let until = self.group.knowledge().home_rests_until.unwrap_or(now).max(now + span);
-            let spread = Duration::from_millis(client.random().below(span.as_millis() as u64));
-            self.detour = Some((span, until + spread));
-        }
     }
 
     /// Turns a new snapshot into events and gaps.
@@ -400,50 +368,28 @@ impl Session {
         let fault = match end {
             End::Final(error) => return Err(error),
             End::Fault(fault) => Some(fault),
-            End::Behind if connection.via_home => {
-                self.group.rest_home(&Fault::Withheld);
-                Some(Fault::Withheld)
-            }
-            End::Behind => Some(Fault::Withheld),
             End::Renew => None,
         };
         let server = connection.link.server();
-        let (count, since) = self.streak;
-        let restless = count > STREAK_FREE && since.elapsed() > CALL_LIMIT;
-        if connection.via_home && restless {
-            self.group.rest_home(&Fault::Silent);
-        }
-        let Some(fault) = fault else { return Ok(()) };
-        self.group.note_incident(server, &fault);
-        connection.link.avoid(connection.replica);
+        self.was_direct = connection.way == Way::Direct;
+        connection.end(&self.group, fault.as_ref());
         match fault {
-            Fault::Lied(_) if connection.via_home => self.group.rest_home(&fault),
-            Fault::Lied(_) => return Err(Incident { server, fault }.into()),
-            _ => {}
+            Some(fault @ Fault::Lied(_)) if self.was_direct => {
+                Err(Incident { server, fault }.into())
+            }
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     fn reopen(&mut self) {
-        let now = Instant::now();
-        if now - self.opened_at >= BRIEF {
-            self.streak = (0, now);
-        }
-        self.streak.0 += 1;
-        let pause = (self.streak.0 > STREAK_FREE)
-            .then(|| self.group.client().pause(&Fault::Silent, self.streak.0 - STREAK_FREE));
         (self.tail, self.gaps) = (None, Vec::new());
         for (stream, position) in self.group.rewinds().into_iter().skip(self.rewinds) {
             self.cursors.entry(stream).and_modify(|next| *next = position.min(*next));
             self.rewinds += 1;
         }
-        let (group, opener) = (self.group.clone(), Opener::resuming(&self.cursors, self.mode));
-        self.work = Some(Box::pin(async move {
-            if let Some(pause) = pause {
-                sleep(pause).await;
-            }
-            opener.run(group).await.map(Done::Opened)
-        }));
+        let (group, mut opener) = (self.group.clone(), Opener::resuming(&self.cursors, self.mode));
+        opener.routing = Routing::Reopen;
+        self.work = Some(Box::pin(async move { opener.run(group).await.map(Done::Opened) }));
     }
 }
 

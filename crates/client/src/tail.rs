@@ -1,30 +1,25 @@
-//! One open tail: its frames, its followers, and the watch for silence.
+//! One open tail: its frames and its followers.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::pin::Pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use guildhall_host::{Lane, NetError};
 use guildhall_link::decode_frame;
-use guildhall_protocol::limits::{IDLE_STATUS_PERIOD, STATUS_PERIOD};
+use guildhall_protocol::limits::STATUS_PERIOD;
 use guildhall_protocol::verify::{
     Commit, Follower, Lie, SignedFrame, VerifiedSnapshot, VerifiedStream, Verifier,
 };
 use guildhall_protocol::{Frame, Head, Statement, Status, StreamId, TailMode};
-use tokio::time::{Instant, Sleep, sleep};
 
+use crate::connection::{Connection, Received};
 use crate::heads::SignedHead;
-use crate::question::Connection;
+use crate::router::Way;
 use crate::{CallError, Error, Fault, Group};
 
 /// The most frames whose signatures are checked together, and the size at which no more are added.
 const TOGETHER_MAX: usize = 32;
 const TOGETHER_BYTES_MAX: usize = 256 << 10;
-
-type Received = Result<Option<Bytes>, NetError>;
 
 fn decode_received(received: Received) -> Result<Frame, End> {
     let frame = received.map_err(|error| End::Fault(CallError::from(error).into()))?;
@@ -39,10 +34,6 @@ pub(crate) struct Tail {
     /// Frames that have been taken in, and what came after them if it was no tail frame.
     signed: VecDeque<Result<SignedFrame, Lie>>,
     after: Option<Result<Frame, End>>,
-    /// Within how long the last frame promised another.
-    period: Duration,
-    /// It is never later than the end of that.
-    watch: Pin<Box<Sleep>>,
 }
 
 /// What a tail brought.
@@ -57,10 +48,8 @@ pub(crate) enum News {
 
 /// Why a tail is over.
 pub(crate) enum End {
-    /// By the server's choice: a handoff, a new stream, or a reader too slow.
+    /// By the router's choice, or the server's: a handoff, a new stream, or a reader too slow.
     Renew,
-    /// It has not brought what a spot check showed.
-    Behind,
     Fault(Fault),
     Final(Error),
 }
@@ -74,10 +63,9 @@ impl From<Lie> for End {
 impl Tail {
     pub fn new(connection: Connection, snapshot: &VerifiedSnapshot, mode: TailMode) -> Self {
         let follower = |stream: &VerifiedStream| (stream.id(), Follower::new(stream, mode));
-        let (streams, watch) =
-            (snapshot.streams().iter().map(follower).collect(), sleep(STATUS_PERIOD));
-        let ((removals, signed, after), period) = (Default::default(), STATUS_PERIOD);
-        Self { connection, streams, removals, signed, after, period, watch: Box::pin(watch) }
+        let streams = snapshot.streams().iter().map(follower).collect();
+        let (removals, signed, after) = Default::default();
+        Self { connection, streams, removals, signed, after }
     }
 
     pub fn follower(&self, stream: StreamId) -> Option<&Follower> {
@@ -117,7 +105,7 @@ impl Tail {
                     return Ok(News::Chain);
                 }
                 Some(Frame::Status(status)) => {
-                    self.expect_within(IDLE_STATUS_PERIOD);
+                    self.connection.take_status(group, status).map_err(End::Fault)?;
                     return Ok(News::Status(status));
                 }
                 Some(Frame::Offers) => return Ok(News::Offers),
@@ -126,24 +114,14 @@ impl Tail {
                 Some(_) => return Err(Lie::Shape.into()),
                 None => {}
             }
-            tokio::select! {
-                biased;
-                first = self.connection.frames.next_prefixed() => self.take_in(group, first)?,
-                () = &mut self.watch => self.check_silence()?,
-            }
-        }
-    }
-
-    /// Notes that the server has promised its next frame within `period`.
-    fn expect_within(&mut self, period: Duration) {
-        if std::mem::replace(&mut self.period, period) > period {
-            self.watch.as_mut().reset(Instant::now() + period);
+            let first = self.connection.next().await.map_err(End::Fault)?;
+            self.take_in(group, first)?;
         }
     }
 
     /// Checks the signatures of `first` and of the tail frames that have arrived behind it.
     fn take_in(&mut self, group: &Group, first: Received) -> Result<(), End> {
-        self.expect_within(STATUS_PERIOD);
+        self.connection.reply.expect_within(STATUS_PERIOD);
         let (mut next, mut frames, mut bytes) = (Some(first), Vec::new(), 0);
         while let Some(received) = next.take() {
             bytes += received.iter().flatten().map(Bytes::len).sum::<usize>();
@@ -152,21 +130,12 @@ impl Tail {
                 other => self.after = Some(other),
             }
             if self.after.is_none() && frames.len() < TOGETHER_MAX && bytes < TOGETHER_BYTES_MAX {
-                next = self.connection.frames.next_prefixed().now_or_never();
+                next = self.connection.reply.frames.next_prefixed().now_or_never();
             }
         }
         group.knowledge().counts.received_bytes += bytes as u64;
         let chain = group.chain().ok_or(End::Renew)?;
         self.signed = SignedFrame::check_all(&chain, frames).into();
-        Ok(())
-    }
-
-    /// Any byte counts, because a large frame on a slow link is late and not lost.
-    fn check_silence(&mut self) -> Result<(), End> {
-        let Connection { link, pulse, .. } = &self.connection;
-        let limit = link.silence_limit(Lane::Live, self.period + STATUS_PERIOD / 2);
-        let due = pulse.last().map(|last| last + limit).filter(|due| *due > Instant::now());
-        self.watch.as_mut().reset(due.ok_or(End::Fault(Fault::Silent))?);
         Ok(())
     }
 
@@ -177,7 +146,9 @@ impl Tail {
         let Some(follower) = self.streams.get_mut(&head.stream) else { return Ok(None) };
         let chain = group.chain().ok_or(End::Renew)?;
         // Such a frame may lie beyond a seal, and a direct tail would end at the seals anyway.
-        if !self.connection.via_home && frame.statement.value.tenure < chain.current().number {
+        if self.connection.way == Way::Direct
+            && frame.statement.value.tenure < chain.current().number
+        {
             return Err(End::Renew);
         }
         let verifier = Verifier { chain: &chain, authors: &*group.client().options().authors };

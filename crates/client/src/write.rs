@@ -13,6 +13,7 @@ use guildhall_protocol::{
 use crate::ask::{LIFETIME_S, unexpected};
 use crate::exchange::Exchange;
 use crate::question::{Question, Routing, Setback};
+use crate::router::Event;
 use crate::{Error, Group};
 
 /// Every copy that is sent holds the same entries. Only the tenure changes.
@@ -31,17 +32,14 @@ impl Question for Submission {
         group: &Group,
         tenure: u32,
         via: Option<PublicKey>,
-    ) -> Result<(Bytes, Submit), Error> {
+    ) -> Result<(Request, Submit), Error> {
         let record = group.knowledge().directory.record_of(tenure).filter(|_| via.is_none());
         let submit = Submit { tenure, record, ..self.0.clone() };
-        let body = match via {
-            Some(home) => group.via_home(home, Relayed::Submit(submit.clone())).to_bytes(),
-            None => Request::Submit(submit.clone()).to_bytes(),
+        let request = match via {
+            Some(home) => group.via_home(home, Relayed::Submit(submit.clone())),
+            None => Request::Submit(submit.clone()),
         };
-        match body.len() <= guildhall_host::Route::Client.request_bytes_max() {
-            true => Ok((body, submit)),
-            false => Err(Refusal::TooLarge.into()),
-        }
+        Ok((request, submit))
     }
 
     fn check(
@@ -112,10 +110,8 @@ impl Group {
         let nonce = self.client().random().bytes();
         let mut submission =
             Submission(Submit { group: self.id(), tenure: 0, record: None, nonce, entries });
-        let (result, delivered) = {
-            let exchange = Exchange::new(self, &mut submission);
-            (exchange.run().await, exchange.progress.may_have_delivered())
-        };
+        let mut exchange = Exchange::new(self);
+        let (result, delivered) = (exchange.run(&mut submission).await, exchange.may_have_arrived);
         let entries = submission.0.entries;
         match result {
             Ok((verdicts, _)) => Ok((verdicts, entries)),
@@ -203,7 +199,7 @@ impl Group {
     /// [profile](crate::Client::profile).
     pub async fn set_profile(&self, profile: Profile) -> Result<Receipt, Error> {
         let receipt = self.write(self.id().stream(), Content::SetProfile(profile)).await?;
-        self.knowledge().home_rests_until = None;
+        self.tell_router(Event::Mended);
         Ok(receipt)
     }
 

@@ -232,7 +232,7 @@ impl<'a> Calling<'a> {
         let mut last: Option<Bytes> = None;
         while let Some(frame) = frames.next_prefixed().await? {
             if last.is_none() && lane == Lane::Live {
-                link.health.lock().rtt.sample(began.elapsed());
+                link.sample(began.elapsed());
             }
             if Frame::problem(&frame) == Some(Problem::Unavailable) {
                 return Err(CallError::Unavailable);

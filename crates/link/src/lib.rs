@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use guildhall_flow::{CALL_LIMIT, Rtt};
+use guildhall_flow::{CALL_LIMIT, Rtt, TIMEOUT_MIN};
 use guildhall_host::{Frames, Lane, Net, NetError, Random, Route};
 use guildhall_protocol::limits::{ADDRESSES_MAX, STATUS_PERIOD};
 use guildhall_protocol::{DecodeError, Frame, Hint, PublicKey, decode_message};
@@ -107,7 +107,8 @@ impl Link {
 
     /// A link to this one of the replicas alone.
     pub fn only(&self, replica: usize) -> Self {
-        let hint = Hint { server: self.server, addresses: vec![self.addresses[replica].to_string()] };
+        let hint =
+            Hint { server: self.server, addresses: vec![self.addresses[replica].to_string()] };
         Self::starting_at(&hint, self.net.clone(), self.random.clone(), 0)
     }
 
@@ -181,7 +182,8 @@ impl Link {
     /// The next replica to ask, of those that `may` be.
     fn choose(&self, may: impl Fn(usize) -> bool) -> Option<usize> {
         let (mut health, count) = (self.health.lock(), self.addresses.len());
-        let replica = (0..count).map(|step| (health.preferred + step) % count).find(|it| may(*it))?;
+        let replica =
+            (0..count).map(|step| (health.preferred + step) % count).find(|it| may(*it))?;
         health.sent += 1;
         health.called |= 1 << replica;
         Some(replica)
@@ -209,7 +211,22 @@ impl Link {
         // Pages and copies are served at low priority, and the trouble is likely to be the caller's
         // own link, which a second copy would have to share.
         let least = if lane == Lane::Live { Duration::ZERO } else { CALL_LIMIT - STATUS_PERIOD };
-        least.max(self.health.lock().rtt.timeout())
+        let rtt = self.health.lock().rtt;
+        // A first call takes two handshakes and the request.
+        let path = rtt.is_unknown().then(|| self.round_trip()).flatten();
+        least.max(rtt.timeout()).max(path.map_or(Duration::ZERO, |path| path * 3 + TIMEOUT_MIN))
+    }
+
+    /// How long the quickest connection took.
+    fn round_trip(&self) -> Option<Duration> {
+        self.addresses.iter().filter_map(|address| self.net.round_trip(address)).min()
+    }
+
+    /// Takes the time until a reply's first frame. A first call's holds its handshakes too, so
+    /// the estimator starts from the connection's own time where that is known.
+    fn sample(&self, took: Duration) {
+        let first = self.is_new().then(|| self.round_trip()).flatten();
+        self.health.lock().rtt.sample(first.unwrap_or(took));
     }
 }
 

@@ -66,7 +66,11 @@ impl Silence {
     ///
     /// The margin begins only when the promise is seen to be broken. So a process that did not run,
     /// or did not read, first takes in what has come meanwhile.
-    pub async fn look(&mut self, progress: impl Fn() -> u64, margin: impl Fn() -> Duration) -> bool {
+    pub async fn look(
+        &mut self,
+        progress: impl Fn() -> u64,
+        margin: impl Fn() -> Duration,
+    ) -> bool {
         (&mut self.timer).await;
         let (received, now) = (self.meter.read(), Instant::now());
         let before = std::mem::replace(&mut self.seen, (received.chunks, progress()));

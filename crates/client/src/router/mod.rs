@@ -189,9 +189,7 @@ impl Router {
             let is_away = self.away.or(route.detour).is_some();
             route.wants_check &= is_away;
             let awaits_home = route.wants_check || self.checking == Some(group);
-            if !(awaits_home || is_away && route.home_may_help) {
-                route.give_up(step, self.outage_limit);
-            }
+            route.give_up(step, self.outage_limit, awaits_home || is_away && route.home_may_help);
             if self.has_home && !is_away {
                 route.hang_up(step);
             }

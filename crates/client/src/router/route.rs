@@ -94,6 +94,10 @@ impl Route {
         } else if way == Way::Direct {
             request.is_lost = true;
         }
+        // A home holds requests through the authority's outages, so this one is its own.
+        if (way, failure) == (Way::Home, Failure::Unavailable) {
+            request.held_at = request.held_at.map(|at| at.min(step.after(FAILOVER)));
+        }
         let mut rest = match failure {
             Failure::Behind | Failure::CutOff | Failure::Declined => Some(REST),
             Failure::Lied => Some(LONG_REST),
@@ -264,7 +268,7 @@ impl Route {
     }
 
     /// Ends the requests that no server can help. Only between rounds of the search.
-    pub fn give_up(&mut self, step: &mut Step, outage_limit: Ms) {
+    pub fn give_up(&mut self, step: &mut Step, outage_limit: Ms, home_may_help: bool) {
         if self.errand.is_some() || self.search.has_hope {
             return;
         }
@@ -272,6 +276,7 @@ impl Route {
             let is_hopeless = request.way == Way::Direct
                 && request.is_lost
                 && request.state != State::Sent
+                && (!home_may_help || request.barred.contains(&Way::Home))
                 && (request.barred.contains(&Way::Direct)
                     || step.has_come(request.hope + outage_limit));
             if is_hopeless {

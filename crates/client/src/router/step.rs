@@ -13,6 +13,8 @@ pub(super) type Span = (Ms, Ms);
 pub(super) const SPREAD: Ms = 500;
 /// Their tails take longer, which leaves the authority's handshakes to those who are waiting.
 pub(super) const TAIL_SPREAD: Ms = 2000;
+/// How long a home that cannot answer is given to elect a leader.
+pub(super) const FAILOVER: Span = (1500, 2000);
 /// How long a home is left alone after a failure, and then between checks.
 pub(super) const REST: Span = (30_000, 60_000);
 /// The same, after a fault that waiting is unlikely to mend.

@@ -2,8 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use serde_json::json;
-
 use super::*;
 
 /// What a model server does with every call.
@@ -82,7 +80,8 @@ impl Model {
         let (now, random) = (self.now, self.roll());
         let (decisions, wake) = self.router.handle((now, random), group, event);
         assert!(wake.is_none_or(|wake| wake > now));
-        self.steps.push(json!([now, random, group, event, decisions, wake]).to_string());
+        self.steps
+            .push(serde_json::to_string(&(now, random, group, event, &decisions, wake)).unwrap());
         self.wake = wake;
         for (group, decision) in decisions {
             self.decisions.push((now, decision));
@@ -239,6 +238,13 @@ fn a_home_that_only_says_to_wait(it: &mut Model) {
     assert_eq!(times!(it, Decision::Fail { .. }), [0; 0]);
 }
 
+fn a_home_with_no_quorum(it: &mut Model) {
+    it.home = Does::Fail(Failure::Unavailable);
+    it.write(1);
+    it.run(3000);
+    assert!(matches!(it.sends(Way::Direct)[..], [1500..2200]));
+}
+
 fn a_home_that_is_cut_off(it: &mut Model) {
     let (request, _) = (it.follow(1), it.follow(2));
     it.home = Does::Wait;
@@ -325,6 +331,7 @@ fn each_story_holds_for_any_chances_and_the_vectors_are_up_to_date() {
         a_stalled_link,
         an_outage_of_the_authority,
         a_home_that_only_says_to_wait,
+        a_home_with_no_quorum,
         a_home_that_is_cut_off,
         a_home_that_lies,
         nobody_takes_calls,

@@ -294,27 +294,28 @@ fn a_home_that_missed_a_handoff_is_told_of_it_and_not_gone_around() {
 }
 
 #[test]
-fn a_late_refusal_of_a_join_that_was_already_signed_anew_causes_no_third() {
+fn a_join_that_changes_its_way_is_signed_anew_only_for_a_refusal() {
     use guildhall_protocol::Operation;
 
     run(async {
         let world = Federation::new(Policy::Full).await;
         let user = world.resident().await;
         user.node.set_clock_offset(200);
-        // The home's refusal of the first join comes while the second is under way directly.
+        // The home still has the first join when that is refused directly.
         user.net.delay_retries(&world.home, Duration::from_secs(4));
-        user.net.delay_retries(&world.first, Duration::from_secs(15));
         user.client.join(&world.link, &View::default()).await.unwrap();
         let joins = |server| {
             let salt = |request: &guildhall_protocol::Request| match &request.ask()?.value.operation
             {
-                Operation::Open(open) => Some(open.joins[0].entry.salt),
+                Operation::Open(open) => Some(open.joins.first()?.entry.salt),
                 _ => None,
             };
             let mut salts = Vec::from_iter(user.net.sent_to(server).iter().filter_map(salt));
             salts.dedup();
             salts
         };
-        assert_eq!((joins(&world.home).len(), joins(&world.home)), (2, joins(&world.first)));
+        sleep(Duration::from_secs(20)).await;
+        let direct = joins(&world.first);
+        assert_eq!((direct.len(), joins(&world.home)), (2, vec![direct[0]]));
     });
 }

@@ -232,8 +232,9 @@ fn an_invented_receipt_or_refusal_is_caught_and_the_entry_lands_once() {
     let lies: [VerdictLie; 2] = [
         |verdict| *verdict = Verdict::Refused(Refusal::NotAllowed),
         |verdict| {
-            let Verdict::Committed(header) = verdict else { unreachable!() };
-            header.position += 1;
+            if let Verdict::Committed(header) = verdict {
+                header.position += 1;
+            }
         },
     ];
     run(async {

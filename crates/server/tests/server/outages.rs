@@ -39,7 +39,10 @@ fn one_write_in_two_seconds_without_a_quorum_reaches_the_authority_at_most_twice
                 receipt.unwrap();
                 let sent = meter.calls(|it| matches!(it.request(), Some(Request::Submit(_)))).len();
                 assert!((1..=2).contains(&sent), "{home_replicas}, {late_ms}: {sent}");
-                assert!(!user.tap.has_called(scene.first.key()));
+                // The user calls the authority only to fetch the signature that the home asks for.
+                let direct = meter.calls(|it| it.caller.is_none());
+                let is_errand = |it: &Called| matches!(it.request(), Some(Request::Attest(_)));
+                assert!(direct.len() <= 2 && direct.iter().all(is_errand));
                 assert_eq!(texts(&history(&scene.owner, scene.stream).await), ["once"]);
             });
         }

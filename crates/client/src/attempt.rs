@@ -1,0 +1,217 @@
+//! One call with a question, and the check of its answer.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use guildhall_host::{Lane, Route};
+use guildhall_link::{CallError, Hedge, Link, Observer, Reply, decode_frame};
+use guildhall_protocol::limits::HANDED_RECORDS_MAX;
+use guildhall_protocol::verify::{Lie, Verifier};
+use guildhall_protocol::{Frame, Refusal, Request, Status};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use crate::error::Fault;
+use crate::group::Group;
+use crate::question::{Question, Routing, Setback};
+use crate::router::{Event, Id, Way};
+
+pub(crate) struct Attempt<'a> {
+    group: &'a Group,
+    pub way: Way,
+    /// `None` for an errand.
+    request: Option<Id>,
+    pub signs: Mutex<Signs>,
+    cut_off: Notify,
+}
+
+/// What is known of a call that has no answer yet.
+#[derive(Default)]
+pub(crate) struct Signs {
+    pub link: Option<Arc<Link>>,
+    pub may_have_arrived: bool,
+    pub has_spoken: bool,
+    /// What is amiss, if anything.
+    pub fault: Option<Fault>,
+}
+
+impl<'a> Attempt<'a> {
+    pub fn new(group: &'a Group, way: Way, request: Option<Id>) -> Self {
+        Self { group, way, request, signs: Mutex::default(), cut_off: Notify::new() }
+    }
+
+    /// Follows the authority's corrections and redirects, but tries nothing twice.
+    pub async fn run<Q: Question>(
+        &self,
+        question: &mut Q,
+        deadline: Option<Instant>,
+    ) -> Result<(Q::Answer, Arc<Link>, Reply), Setback> {
+        loop {
+            match self.ask(question, deadline).await {
+                Err(Setback::Again) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn ask<Q: Question>(
+        &self,
+        question: &mut Q,
+        deadline: Option<Instant>,
+    ) -> Result<(Q::Answer, Arc<Link>, Reply), Setback> {
+        let (group, client) = (self.group, self.group.client());
+        let (asked, link) = match (self.way, client.home()) {
+            (Way::Home, Some(home)) => (group.knowledge().directory.tenure(), home.clone()),
+            _ => {
+                let (tenure, link) = group.location().ok_or(Fault::Behind)?;
+                client.dispatcher().go_direct(group.route(), &link);
+                (tenure.number, link)
+            }
+        };
+        let is_direct = self.way == Way::Direct;
+        let record = || group.knowledge().directory.record_of(asked);
+        let bound_to = record();
+        let (request, sent) =
+            question.request(group, asked, (!is_direct).then(|| link.server()))?;
+        // A request that is signed for one tenure must not go to the server of its rival.
+        if is_direct && group.location().is_none_or(|now| !Arc::ptr_eq(&now.1, &link)) {
+            return Err(Setback::Again);
+        }
+        let body = self.encode(request, deadline)?;
+        let lane = if question.routing() == Routing::History { Lane::History } else { Lane::Live };
+        let hedge = match self.request {
+            None => Hedge::Never,
+            Some(_) if is_direct && client.home().is_some() => Hedge::Silent,
+            Some(_) => Hedge::Late,
+        };
+        group.count_attempt();
+        let had_arrived = {
+            let mut signs = self.signs.lock();
+            signs.link = Some(link.clone());
+            std::mem::replace(&mut signs.may_have_arrived, true)
+        };
+        let called = tokio::select! {
+            biased;
+            called = link.call_with((Route::Client, lane, body), hedge, self) => called,
+            () = self.cut_off.notified() => return Err(Fault::CutOff.into()),
+        };
+        self.signs.lock().may_have_arrived =
+            had_arrived || !called.as_ref().is_err_and(CallError::is_unsent);
+        let (frame, reply) = called.map_err(Fault::from)?;
+        link.close(Some(reply.replica));
+        let frame = group.decode(&frame)?;
+        if let Frame::Chain(part) = &frame {
+            group.learn(part, &link)?;
+        }
+        if is_direct && self.request.is_some() {
+            client.dispatcher().until_home_is_heard(group.route()).await;
+        }
+        // Whatever an ended tenure says is dropped, so that a client never goes back to it.
+        let tenure = group.knowledge().directory.tenure();
+        if tenure > asked && frame.statement().is_none_or(|it| it.value.tenure < tenure)
+            || bound_to.is_some() && bound_to != record()
+        {
+            return Err(Setback::Again);
+        }
+        let chain = group.knowledge().directory.usable().cloned().ok_or(Fault::Behind)?;
+        let verifier = Verifier { chain: &chain, authors: &*client.options().authors };
+        let answer = question.check(group, verifier, sent, frame)?;
+        if !is_direct {
+            group.knowledge().known_to_home = Some(chain.current().record);
+        }
+        Ok((answer, link, reply))
+    }
+
+    /// Tells a home how long the user will wait, and hands it the chain if it may lack that.
+    fn encode(&self, mut request: Request, deadline: Option<Instant>) -> Result<Bytes, Setback> {
+        if let Request::ViaHome { time_left_ms, chain: handed, .. } = &mut request {
+            let left = deadline.map(|at| at.saturating_duration_since(Instant::now()).as_millis());
+            *time_left_ms = left.and_then(|left| left.try_into().ok()).unwrap_or(u32::MAX);
+            let knowledge = self.group.knowledge();
+            let chain = knowledge.directory.usable().filter(|chain| {
+                chain.records().len() <= HANDED_RECORDS_MAX
+                    && knowledge.known_to_home != Some(chain.current().record)
+            });
+            *handed = chain.map(|chain| chain.part(0, knowledge.directory.card.clone()));
+        }
+        loop {
+            let body = request.to_bytes();
+            match &mut request {
+                _ if body.len() <= Route::Client.request_bytes_max() => return Ok(body),
+                Request::ViaHome { chain: chain @ Some(_), .. } => *chain = None,
+                _ => return Err(Setback::Final(Refusal::TooLarge.into())),
+            }
+        }
+    }
+}
+
+impl Observer for Attempt<'_> {
+    fn is_interim(&self, replica: usize, bytes: &Bytes) -> bool {
+        let (group, is_direct) = (self.group, self.way == Way::Direct);
+        if is_direct {
+            self.signs.lock().has_spoken = true;
+            return Frame::is_status(bytes);
+        }
+        let may_be = Frame::is_status(bytes) || Frame::is_chain(bytes);
+        let mut fault = None;
+        let is_interim = match may_be.then(|| decode_frame(bytes)) {
+            // A false one is taken for the answer, which then fails the same check.
+            Some(Ok(Frame::Chain(part))) => group.learn(&part, group.client().home()).is_ok(),
+            Some(Ok(Frame::Status(status))) => {
+                fault = status.is_down().then_some(Fault::UpstreamDown);
+                match status {
+                    Status::Check(wanted) => group.challenged(wanted, replica),
+                    Status::CutOff => self.cut_off.notify_one(),
+                    _ => {}
+                }
+                true
+            }
+            _ => false,
+        };
+        if is_interim {
+            group.knowledge().counts.received_bytes += bytes.len() as u64;
+        }
+        let mut signs = self.signs.lock();
+        (signs.has_spoken, signs.fault) = (true, fault);
+        group.client().dispatcher().heard_home(group.route());
+        is_interim
+    }
+
+    fn silent(&self) {
+        self.signs.lock().fault = Some(Fault::Silent);
+        if let Some(request) = self.request {
+            self.group.tell_router(Event::Silent { request, way: self.way });
+        }
+    }
+
+    fn heard(&self, bytes: u64) {
+        self.signs.lock().fault.take_if(|fault| *fault == Fault::Silent);
+        if let Some(request) = self.request {
+            self.group.tell_router(Event::Heard { request, bytes });
+        }
+    }
+}
+
+impl Group {
+    /// The frame that answered a call, unless it is a problem.
+    pub(crate) fn decode(&self, bytes: &[u8]) -> Result<Frame, Fault> {
+        self.knowledge().counts.received_bytes += bytes.len() as u64;
+        match decode_frame(bytes).map_err(Lie::from)? {
+            Frame::Problem(problem) => Err(problem.into()),
+            frame => Ok(frame),
+        }
+    }
+
+    /// Acts on what `fault` says of the authority's server and addresses.
+    pub(crate) fn direct_call_failed(&self, link: &Arc<Link>, fault: &Fault, is_new: bool) {
+        if fault.is_behind() {
+            link.avoid(link.replica());
+            if is_new {
+                tokio::spawn(self.clone().witness(link.clone(), None));
+            }
+        } else if !fault.is_passing() && matches!(fault, Fault::Call(_)) {
+            self.try_other_addresses(link);
+        }
+    }
+}

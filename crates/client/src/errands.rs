@@ -1,0 +1,196 @@
+//! The calls that the router makes for itself, on behalf of one group.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use guildhall_flow::WAIT_LIMIT;
+use guildhall_host::{Lane, Route, Task};
+use guildhall_link::{Hedge, Link};
+use guildhall_protocol::verify::Lie;
+use guildhall_protocol::{ChainPart, Frame, Request};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::ask::TimeProbe;
+use crate::attempt::Attempt;
+use crate::error::{Fault, Incident};
+use crate::group::Group;
+use crate::question::Setback;
+use crate::router::{Decision, Event, Ms, Outcome, Way};
+
+/// A link that is needed for one call, however that ends.
+struct Borrowed<'a>(&'a Group, &'a Arc<Link>);
+
+impl Drop for Borrowed<'_> {
+    fn drop(&mut self) {
+        self.0.client().dispatcher().release(self.1);
+    }
+}
+
+fn outcome_of(fault: &Fault) -> Outcome {
+    match fault {
+        Fault::Silent => Outcome::Silent,
+        _ if fault.is_passing() || *fault == Fault::UpstreamDown => Outcome::Waiting,
+        _ => Outcome::Failed,
+    }
+}
+
+impl Group {
+    /// Makes sure that a task carries out the router's errands, for as long as the group is used.
+    pub(crate) fn run_errands(&self) {
+        let Some(mut inbox) = self.client().dispatcher().inbox(self.route()) else { return };
+        let group = self.downgrade();
+        tokio::spawn(async move {
+            let [mut errand, mut check, mut vouch]: [Option<Task>; 3] = Default::default();
+            while let (Some(decision), Some(group)) = (inbox.next().await, group.upgrade()) {
+                let slot = match decision {
+                    Decision::Check { .. } => &mut check,
+                    Decision::Vouch => &mut vouch,
+                    _ => &mut errand,
+                };
+                *slot = Some(Task::spawn(group.run_errand(decision)));
+            }
+        });
+    }
+
+    async fn run_errand(self, decision: Decision) {
+        let after = |limit: Ms| Instant::now() + Duration::from_millis(limit);
+        let event = match decision {
+            Decision::Probe { limit } => {
+                Event::Probed { outcome: self.try_way(Way::Direct, after(limit)).await }
+            }
+            Decision::Check { limit } => {
+                Event::Checked { outcome: self.try_way(Way::Home, after(limit)).await }
+            }
+            Decision::Search { source, limit } => self.search(source as usize, after(limit)).await,
+            Decision::Vouch => return drop(timeout(WAIT_LIMIT, self.vouch()).await),
+            _ => return,
+        };
+        self.tell_router(event);
+    }
+
+    async fn try_way(&self, way: Way, deadline: Instant) -> Outcome {
+        let attempt = Attempt::new(self, way, None);
+        let outcome = timeout_at(deadline, attempt.run(&mut TimeProbe, Some(deadline))).await;
+        let signs = attempt.signs.into_inner();
+        let Some(link) = signs.link else { return Outcome::Failed };
+        let (outcome, fault) = match outcome {
+            Ok(Ok(_)) => (Outcome::Answered, None),
+            Ok(Err(Setback::Fault(fault))) => (outcome_of(&fault), Some(fault)),
+            Ok(Err(_)) => (Outcome::Failed, None),
+            Err(_) if signs.has_spoken => (Outcome::Waiting, signs.fault),
+            Err(_) => {
+                link.avoid(link.replica());
+                (Outcome::Silent, Some(Fault::Silent))
+            }
+        };
+        if let (Way::Direct, Some(fault)) = (way, &fault) {
+            self.direct_call_failed(&link, fault, true);
+        }
+        let incident = fault.map(|fault| Incident { server: link.server(), fault });
+        *self.knowledge().reports.of(way) = incident;
+        outcome
+    }
+
+    /// Every server that may know of a later authority, the home last.
+    fn sources(&self) -> Vec<Arc<Link>> {
+        let (client, authority) = (self.client(), self.location().map(|(_, link)| link));
+        let mut links =
+            Vec::from_iter(self.knowledge().directory.sources().map(|it| client.link(it)));
+        links.retain(|link| !client.is_home(link));
+        links.extend(client.home().cloned());
+        links.retain(|link| authority.as_ref().is_none_or(|it| !Arc::ptr_eq(it, link)));
+        links
+    }
+
+    async fn search(&self, index: usize, deadline: Instant) -> Event {
+        let sources = self.sources();
+        let is_last = index + 1 >= sources.len();
+        if index == 0 {
+            let knowledge = &mut *self.knowledge();
+            knowledge.reports.sources.clear();
+            knowledge.shown.clear();
+        }
+        let Some(source) = sources.get(index) else {
+            return Event::Searched { outcome: Outcome::Failed, is_last };
+        };
+        let outcome = match self.consult(source, deadline).await {
+            Ok(records) => {
+                self.knowledge().shown.push((source.clone(), records));
+                self.correct_sources();
+                self.knowledge().directory.usable().map(drop).ok_or(Fault::Behind)
+            }
+            Err(fault) => Err(fault),
+        };
+        let Err(fault) = outcome else {
+            return Event::Searched { outcome: Outcome::Answered, is_last };
+        };
+        let outcome = outcome_of(&fault);
+        self.note_incident(source.server(), &fault);
+        self.knowledge().reports.sources.push(Incident { server: source.server(), fault });
+        Event::Searched { outcome, is_last }
+    }
+
+    /// Learns what `source` has of the chain, and returns how many records that is.
+    pub(crate) async fn consult(
+        &self,
+        source: &Arc<Link>,
+        deadline: Instant,
+    ) -> Result<u32, Fault> {
+        let borrowed = Borrowed(self, source);
+        let part = timeout_at(deadline, self.ask_chain(source)).await.unwrap_or_else(|_| {
+            source.avoid(source.replica());
+            Err(Fault::Silent)
+        })?;
+        self.learn(&part, source)?;
+        // The request that waits for this will go by the same connection.
+        if self.location().is_some_and(|(_, link)| Arc::ptr_eq(&link, source)) {
+            self.client().dispatcher().go_direct(self.route(), source);
+        }
+        drop(borrowed);
+        Ok(part.skipped.saturating_add(part.records.len() as u32))
+    }
+
+    /// The chain that `source` has, still unverified. Only the home gets a signed request, which
+    /// lets it ask others.
+    pub(crate) async fn ask_chain(&self, source: &Arc<Link>) -> Result<ChainPart, Fault> {
+        let client = self.client();
+        let request = match client.is_home(source) {
+            true => Request::Lookup(self.lookup(source.server())),
+            false => self.knowledge().directory.request(self.id()),
+        };
+        let hedge = if client.home().is_some() { Hedge::Silent } else { Hedge::Late };
+        self.knowledge().counts.round_trips += 1;
+        let call = (Route::Client, Lane::Live, request.to_bytes());
+        match self.decode(&source.call_with(call, hedge, &()).await?.0)? {
+            Frame::Chain(part) => Ok(part),
+            _ => Err(Lie::Shape.into()),
+        }
+    }
+
+    /// Shows the chain to each source of this round that still takes itself for the authority.
+    fn correct_sources(&self) {
+        let Some(chain) = self.chain() else { return };
+        let is_mistaken = |(link, records): &mut (Arc<Link>, u32)| {
+            let believed = chain.tenures().iter().rfind(|tenure| tenure.records <= *records);
+            believed.is_some_and(|it| it != chain.current() && it.server == link.server())
+        };
+        let mistaken = Vec::from_iter(self.knowledge().shown.extract_if(.., is_mistaken));
+        for (link, _) in mistaken {
+            tokio::spawn(self.clone().witness(link, None));
+        }
+    }
+
+    /// Brings the home the authority's signature, which shows it that it alone is cut off.
+    async fn vouch(&self) -> Option<()> {
+        let (wanted, replica) = self.knowledge().challenge.take()?;
+        let (_, link) = self.location().filter(|(_, link)| link.server() == wanted.server)?;
+        let borrowed = Borrowed(self, &link);
+        let call = |request: Request| (Route::Client, Lane::Live, request.to_bytes());
+        let attested = link.call_with(call(Request::Attest(wanted.nonce)), Hedge::Never, &()).await;
+        drop(borrowed);
+        let Frame::Attested(signed) = self.decode(&attested.ok()?.0).ok()? else { return None };
+        let home = self.client().home()?.only(replica);
+        home.call_with(call(Request::Reached(signed)), Hedge::Never, &()).await.ok().map(drop)
+    }
+}

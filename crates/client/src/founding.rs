@@ -1,0 +1,89 @@
+//! Registering and founding: the requests that only one server can answer, so have no route.
+
+use std::time::Duration;
+
+use guildhall_flow::{WAIT_LIMIT, backoff};
+use guildhall_host::{Lane, Route};
+use guildhall_link::{Link, decode_frame};
+use guildhall_protocol::verify::Lie;
+use guildhall_protocol::{
+    Chain, Charter, Content, Frame, Hint, Policy, Problem, RECORD_VERSION, Record, Registration,
+    Request,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{Client, Error, Fault, Group, Incident};
+
+impl Client {
+    /// Claims `handle` at the user's home.
+    pub async fn register(&self, handle: &str) -> Result<(), Error> {
+        let link = self.account().ok_or(Error::NoHome)?;
+        let (user, home) = (self.user(), link.server());
+        let registration = self.key().sign(Registration { user, home, handle: handle.into() });
+        match self.call(link, &Request::Register(registration)).await? {
+            Frame::Done => Ok(()),
+            _ => Err(Error::Lied { server: home, lie: Lie::Shape }),
+        }
+    }
+
+    /// Founds a group that `server` governs and the user owns.
+    pub async fn found(&self, server: &Hint, name: &str, history: Policy) -> Result<Group, Error> {
+        let content = Content::Create { name: name.into(), history, profile: self.profile() };
+        content.check_size()?;
+        let (owner, salt) = (self.user(), self.random().bytes());
+        let charter = Charter { version: RECORD_VERSION, owner, server: server.server, salt };
+        let charter = self.key().sign(charter);
+        let link = self.link(server);
+        let lied = |lie| Error::Lied { server: server.server, lie };
+        let founded = self.call(&link, &Request::Found(charter.clone())).await;
+        if self.home().is_some() {
+            self.dispatcher().release(&link);
+        }
+        let Frame::Chain(part) = founded? else {
+            return Err(lied(Lie::Shape));
+        };
+        let chain = match &part.records[..] {
+            [Record::Genesis(genesis)] if genesis.charter == charter => {
+                Chain::found(genesis.clone()).map_err(|error| lied(error.into()))?
+            }
+            _ => return Err(lied(Lie::OtherRequest)),
+        };
+        let group = self.group(chain.group(), std::slice::from_ref(server));
+        group.learn(&part, &link).map_err(|fault| Incident { server: server.server, fault })?;
+        group.write(group.id().stream(), content).await?;
+        Ok(group)
+    }
+
+    async fn call(&self, link: &Link, request: &Request) -> Result<Frame, Error> {
+        let (time_limit, outage_limit) = (self.options().time_limit, self.options().outage_limit);
+        let (began, body) = (Instant::now(), request.to_bytes());
+        let mut failures = 0;
+        loop {
+            let left = time_limit.saturating_sub(began.elapsed());
+            let call = link.call(Route::Client, Lane::Live, body.clone());
+            let fault = match timeout(left, call).await {
+                Ok(Ok((frame, _))) => match decode_frame(&frame) {
+                    Ok(Frame::Problem(problem)) => problem.into(),
+                    Ok(frame) => return Ok(frame),
+                    Err(error) => Fault::Lied(error.into()),
+                },
+                Ok(Err(error)) => error.into(),
+                Err(_) => Fault::Silent,
+            };
+            let (limit, asked_ms) = match fault {
+                Fault::Problem(Problem::Busy { retry_after_ms }) => (time_limit, retry_after_ms),
+                _ if fault.is_passing() => (time_limit, 0),
+                Fault::Call(_) => (outage_limit.min(time_limit), 0),
+                _ => (Duration::ZERO, 0),
+            };
+            failures += 1;
+            let random = u64::from_le_bytes(self.random().bytes());
+            let pause = Duration::from_millis(asked_ms.into()).min(WAIT_LIMIT)
+                + backoff(failures, WAIT_LIMIT.min(time_limit / 2), random);
+            if began.elapsed() + pause >= limit {
+                return Err(Incident { server: link.server(), fault }.into());
+            }
+            sleep(pause).await;
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Joining and resuming.
+
+use std::collections::BTreeMap;
+
+use guildhall_protocol::limits::ENTRIES_MAX;
+use guildhall_protocol::verify::VerifiedSnapshot;
+use guildhall_protocol::{InviteLink, Refusal, SecretKey, StreamId, TailMode, Window};
+
+use crate::open::Opener;
+use crate::{Client, Error, Group, Session};
+
+/// What a session shows.
+#[derive(Clone, Debug)]
+pub struct View {
+    /// How many of the newest readable commits make a first screen.
+    pub first_screen: u32,
+    /// The streams that get one. `None` is the group-wide stream and those being joined.
+    pub streams: Option<Vec<StreamId>>,
+    /// How all the user's streams are followed. With `None` the session ends once caught up.
+    pub tail: Option<TailMode>,
+}
+
+impl Default for View {
+    fn default() -> Self {
+        Self { first_screen: 50, streams: None, tail: Some(TailMode::Full) }
+    }
+}
+
+impl Client {
+    /// Joins by `link`. See [`Group::join`].
+    pub async fn join(&self, link: &InviteLink, view: &View) -> Result<Session, Error> {
+        self.invited(link).join(link, view).await
+    }
+}
+
+impl Group {
+    /// Joins by `link`, and returns with verified state, the first screens and an open tail.
+    ///
+    /// No tenure older than the link's is accepted, whatever is stored. Joining again is harmless.
+    /// If the link names a rival branch of the chain, the client changes to it. One that gives up
+    /// heads of its own branch by that fails once, with [`Error::Forked`].
+    /// The call fails if the link's first invite is refused. A refused circle after that
+    /// shows in the snapshot's [refusals](VerifiedSnapshot::refusals).
+    pub async fn join(&self, link: &InviteLink, view: &View) -> Result<Session, Error> {
+        if link.group != self.id() {
+            return Err(Error::InviteInvalid);
+        }
+        self.follow_link(link).await?;
+        self.start(view, link.invites.clone()).await
+    }
+
+    /// Starts a session as a member. Streams that were read before continue from where they were
+    /// left, under heads proven to descend from those verified then.
+    pub async fn resume(&self, view: &View) -> Result<Session, Error> {
+        self.start(view, Vec::new()).await
+    }
+
+    /// The current state of all the user's streams, with no commits.
+    pub async fn snapshot(&self) -> Result<VerifiedSnapshot, Error> {
+        let snapshot = self.exchange(&mut Opener::resuming(&BTreeMap::new(), None)).await?;
+        for stream in snapshot.streams() {
+            self.check_receipts(stream.head()).await?;
+        }
+        if snapshot.streams().is_empty() { Err(Error::NotMember) } else { Ok(snapshot) }
+    }
+
+    /// Takes a snapshot, which drops the heads and receipts of each stream that it lacks.
+    pub(crate) async fn forget_streams_left(&self) -> Result<(), Error> {
+        self.exchange(&mut Opener::resuming(&BTreeMap::new(), None)).await.map(drop)
+    }
+
+    async fn start(
+        &self,
+        view: &View,
+        invites: Vec<(StreamId, SecretKey)>,
+    ) -> Result<Session, Error> {
+        if invites.len() > ENTRIES_MAX {
+            return Err(Refusal::TooLarge.into());
+        }
+        let cursors = self.knowledge().cursors.starts(view.tail.unwrap_or(TailMode::Full));
+        let mut opener = Opener::resuming(&cursors, view.tail);
+        let joined = invites.iter().map(|(stream, _)| *stream);
+        let usual = || joined.chain([self.id().stream()]).collect();
+        for stream in view.streams.clone().unwrap_or_else(usual) {
+            opener.windows.entry(stream).or_insert(Window::newest(view.first_screen));
+        }
+        opener.invites = invites;
+        let opened = opener.run(self.clone()).await?;
+        if opened.snapshot.streams().is_empty() {
+            return Err(Error::NotMember);
+        }
+        Ok(Session::new(self.clone(), view.tail, cursors, opened))
+    }
+}
