@@ -20,6 +20,8 @@ pub const STEPS: [&str; 6] =
 /// Hands one group from server to server for as long as the run lasts.
 pub async fn run(cast: Arc<Cast>, group: usize, gap_ms: u64) {
     let dice = &cast.stage.dice;
+    // Few orders get as far as the last steps, so an ambush lies in wait until it has struck.
+    let mut step = dice.pick(&STEPS);
     loop {
         dice.pause(0..gap_ms).await;
         let rival = async {
@@ -31,8 +33,8 @@ pub async fn run(cast: Arc<Cast>, group: usize, gap_ms: u64) {
         };
         let target = pick_target(&cast);
         let ambush = async {
-            if !dice.one_in(4) {
-                ambush(&cast, cast.groups[group].id, &target).await;
+            if !dice.one_in(4) && ambush(&cast, cast.groups[group].id, &target, step).await {
+                step = dice.pick(&STEPS);
             }
         };
         join3(order(&cast, group, &target), rival, ambush).await;
@@ -61,9 +63,10 @@ async fn order(cast: &Cast, group: usize, target: &Hint) {
     }
 }
 
-async fn ambush(cast: &Cast, group: GroupId, target: &Hint) {
+/// Returns whether the handoff came to `step`.
+async fn ambush(cast: &Cast, group: GroupId, target: &Hint, step: &str) -> bool {
     let Stage { dice, record, .. } = &*cast.stage;
-    let (step, at_target) = (dice.pick(&STEPS), dice.one_in(2));
+    let at_target = dice.one_in(2);
     let witness = || {
         cast.replicas().find_map(|(operator, replica)| {
             let mut groups = operator.status(replica)?.unsettled.into_iter();
@@ -80,7 +83,7 @@ async fn ambush(cast: &Cast, group: GroupId, target: &Hint) {
             }
         }
     };
-    let Ok((operator, replica, other)) = timeout(seconds(3), watch).await else { return };
+    let Ok((operator, replica, other)) = timeout(seconds(3), watch).await else { return false };
     let is_target = |operator: &Operator| operator.hint().server == target.server;
     let victim = match is_target(operator) == at_target {
         true => operator,
@@ -109,4 +112,5 @@ async fn ambush(cast: &Cast, group: GroupId, target: &Hint) {
         sleep(length).await;
         faults::mend(cast);
     }
+    true
 }
