@@ -1,0 +1,71 @@
+// One request or tail, as the router sees it. A moment that never comes is `Infinity`.
+
+import { type Kind, PAUSE_MAX, type Step, type Way } from "./step.js";
+
+/** A longer time limit does not make a user wait for one server any longer. */
+const HOLD_MAX = 60_000;
+/** A reply that comes at this pace, 32 kbit/s, uses up none of its request's time. */
+const BYTES_PER_MS = 4;
+
+export class Request {
+  state: "Due" | "Sent" | "Open" = "Due";
+  /** When it is due, or since when it has been an open tail. */
+  at = 0;
+  /** From then on its way is doubted, whatever signs of life it gives, since a liar can give any. */
+  heldAt = Infinity;
+  /** The server is silent, and from then on that is acted on. */
+  silentAt = Infinity;
+  /** The authority was not found where it was sought. */
+  isLost = false;
+  /** Ways that have refused it for good. */
+  readonly barred = new Set<Way>();
+  /** Until then, some server had shown that it might answer. */
+  hope = 0;
+  /** How often it has been told `Busy`. */
+  refusals = 0;
+  private readonly began: number;
+  private earned = 0;
+
+  constructor(
+    step: Step,
+    public kind: Kind,
+    private readonly limit: number,
+    public way: Way,
+    due: number,
+  ) {
+    this.began = step.now;
+    this.turn(step, way, due);
+  }
+
+  get deadline(): number {
+    return this.state === "Open" ? Infinity : this.began + this.limit + this.earned;
+  }
+
+  /** A request gets a few tries within its time limit, however long the outage. */
+  get pauseMax(): number {
+    return Math.min(PAUSE_MAX, Math.floor(this.limit / 2));
+  }
+
+  /** Starts afresh on `way`, which gets 60 to 85% of the time that is left. */
+  turn(step: Step, way: Way, due = step.now): void {
+    [this.way, this.state, this.at, this.hope, this.silentAt, this.isLost] = [way, "Due", due, due, Infinity, false];
+    const part = (percent: number) =>
+      Math.floor((Math.min(Math.max(this.deadline - step.now, 0), HOLD_MAX) * percent) / 100);
+    this.heldAt = this.limit === Infinity ? Infinity : step.after([part(60), part(85)]);
+  }
+
+  /** Bytes at most double the limit, so that a liar cannot buy time without end. */
+  hear(bytes: number): void {
+    const time = Math.min(Math.floor(bytes / BYTES_PER_MS), this.limit - this.earned);
+    [this.earned, this.heldAt, this.silentAt] = [this.earned + time, this.heldAt + time, Infinity];
+    this.isLost &&= this.state !== "Sent";
+  }
+
+  isDoubted(step: Step): boolean {
+    return step.hasCome(this.silentAt) || step.hasCome(this.heldAt);
+  }
+
+  isStuck(step: Step): boolean {
+    return this.way === "Direct" && (this.isLost || this.isDoubted(step));
+  }
+}

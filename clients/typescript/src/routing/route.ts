@@ -1,0 +1,212 @@
+// One group's requests and tails, and the errands that find a way for them.
+
+import type { Request } from "./request.js";
+import {
+  errandLimit,
+  type Failure,
+  type Outcome,
+  PAUSE_MAX,
+  PROBE_GAP,
+  REST,
+  SPREAD,
+  type Span,
+  type Step,
+  share,
+} from "./step.js";
+
+/** How long a home is left alone after a fault that waiting is unlikely to mend. */
+const LONG_REST: Span = [600_000, 660_000];
+/** How long a home that cannot answer is given to elect a leader. */
+const FAILOVER: Span = [1500, 2000];
+/** Tails that end within `brief` make a streak. After `free` of them it is slowed, and after `most` the home is left. */
+export const STREAK = { brief: 1000, free: 3, most: 10_000 };
+
+/** A time away from the home. */
+export interface Detour {
+  /** The home is not gone back to sooner, unless the authority cannot be reached without it. */
+  readonly until: number;
+  /** The step that began it, for as long as the user must wait their turn in a crowd. */
+  crowd: Pick<Step, "now" | "random"> | null;
+}
+
+export function detour(step: Step, rest: Span, isCrowd: boolean): Detour {
+  return { until: step.after(rest), crowd: isCrowd ? step : null };
+}
+
+export class Route {
+  readonly requests = new Map<number, Request>();
+  isLocated = false;
+  /** For this group alone. */
+  detour: Detour | null = null;
+  /** Since a call was answered. All requests share it, or in a long outage each would begin with quick tries again. */
+  failures = 0;
+  streak = { count: 0, began: 0 };
+  errand: "Probe" | "Search" | null = null;
+  /** `hasHope`: a source of the latest round may answer later. */
+  search = { source: 0, rounds: 0, due: 0, hasHope: false };
+  /** How many have failed in a row, and the earliest next for a silent home and for one that says to wait. */
+  probes = { failed: 0, silentDue: 0, heldDue: 0 };
+  /** Signatures fetched for the home, and the earliest next. */
+  vouched = { count: 0, due: 0 };
+  wantsCheck = false;
+  checkedAt = 0;
+  homeMayHelp = false;
+  /** A request has no way but direct, and is not getting through. */
+  isStuck = false;
+  private isConnected = false;
+
+  get all(): Request[] {
+    return [...this.requests.values()];
+  }
+
+  fail(step: Step, id: number, request: Request, failure: Failure): void {
+    const { way, state, at, pauseMax } = request;
+    let due = step.now;
+    if (typeof failure === "object")
+      due = step.afterBackoff(++request.refusals, pauseMax) + Math.min(failure.Busy, PAUSE_MAX);
+    else if (failure === "Declined" || failure === "Lied") request.barred.add(way);
+    else if (failure === "Disowned") request.barred.add("Home").add("Direct");
+    else due = step.afterBackoff(++this.failures, pauseMax);
+    [request.state, request.at, request.silentAt] = ["Due", due, Infinity];
+    if (typeof failure === "object" || failure === "Unavailable") request.hope = due;
+    else if (way === "Direct") request.isLost = true;
+    // A home holds requests through the authority's outages, so this one is its own.
+    if (way === "Home" && failure === "Unavailable" && request.heldAt < Infinity)
+      request.heldAt = Math.min(request.heldAt, step.after(FAILOVER));
+    let rest = failure === "Behind" || failure === "CutOff" || failure === "Declined" ? REST : null;
+    if (failure === "Lied") rest = LONG_REST;
+    if (state === "Open") {
+      this.requests.delete(id);
+      const { count, began } = this.streak;
+      const goesOn = count > 0 && step.now < at + STREAK.brief;
+      this.streak = goesOn ? { count: count + 1, began } : { count: 1, began: step.now };
+      if (goesOn && count >= STREAK.free && step.now > began + STREAK.most) rest ??= REST;
+    }
+    if (way === "Home" && rest) this.detour = detour(step, rest, failure === "CutOff");
+  }
+
+  relocate(step: Step, isLocated: boolean): void {
+    for (const [id, request] of this.requests) {
+      if (request.state === "Open") continue;
+      request.barred.delete("Direct");
+      if (request.way === "Direct") {
+        if (request.state === "Sent" && !isLocated) step.decide({ type: "Recall", request: id });
+        request.turn(step, "Direct");
+      } else if (request.isLost && request.silentAt === Infinity) [request.state, request.at] = ["Due", step.now];
+      request.isLost = false;
+    }
+    // What the home itself has said is no reason to doubt it sooner.
+    if (this.errand === "Search") this.probes = { failed: 0, silentDue: 0, heldDue: 0 };
+    [this.isLocated, this.failures] = [isLocated, 0];
+    this.restartSearch(step);
+  }
+
+  restartSearch(step: Step): void {
+    if (this.errand === "Search") this.cancel(step);
+    this.search = { source: 0, rounds: 0, due: 0, hasHope: false };
+  }
+
+  /** The authority cannot be reached from here either, so it may be somewhere else by now. */
+  probeFailed(step: Step): void {
+    const failed = this.probes.failed + 1;
+    this.probes = { failed, silentDue: step.afterBackoff(failed), heldDue: step.after(PROBE_GAP) };
+    for (const request of this.all) if (request.state !== "Open" && request.isDoubted(step)) request.isLost = true;
+  }
+
+  searched(step: Step, outcome: Outcome, isLast: boolean): void {
+    const { search } = this;
+    search.hasHope ||= outcome === "Waiting" || outcome === "Silent";
+    search.source = isLast ? 0 : search.source + 1;
+    if (!isLast) return;
+    const gap = 500 << Math.min(search.rounds++, 5);
+    search.due = this.isLocated ? step.after([gap, 2 * gap]) : step.afterBackoff(search.rounds);
+    for (const request of this.all) {
+      request.isLost &&= request.way === "Direct";
+      if (request.kind === "Direct" && !this.isLocated) request.kind = "Plain";
+    }
+  }
+
+  /** Whether the home is silent, and whether it has held a request or a tail for too long. */
+  doubts(step: Step): { isSilent: boolean; isHeld: boolean } {
+    const atHome = this.all.filter(({ way }) => way === "Home");
+    const haveCome = (moment: "silentAt" | "heldAt") => atHome.filter((it) => step.hasCome(it[moment])).length > 0;
+    return { isSilent: haveCome("silentAt"), isHeld: haveCome("heldAt") };
+  }
+
+  /** Sends each request that is due the way that it should go now. `away` is the whole client's. */
+  send(step: Step, hasHome: boolean, away: Detour | null): void {
+    const detour = this.detour ?? away;
+    const usual = hasHome && !detour ? "Home" : "Direct";
+    this.isStuck = false;
+    for (const [id, request] of this.requests) {
+      if (step.hasCome(request.deadline)) this.end(step, id, "Fail");
+      else if (request.state === "Open" && request.way !== usual) this.end(step, id, "Reopen");
+      if (request.state === "Open" || !this.requests.has(id)) continue;
+      if (request.kind === "Direct" && this.isLocated && request.isStuck(step)) request.kind = "Plain";
+      const way = request.kind === "Direct" || request.barred.has("Home") ? "Direct" : usual;
+      const wasSent = request.state === "Sent";
+      if (way !== request.way) request.turn(step, way);
+      if (request.state === "Due") {
+        const spread = request.kind === "Reopen" ? SPREAD.tail : SPREAD.request;
+        const turn = detour?.crowd ? detour.crowd.now + share(spread, detour.crowd.random) : 0;
+        const isBlocked = way === "Direct" && (!this.isLocated || request.barred.has(way));
+        const isItsTurn = step.hasCome(turn);
+        request.hope = Math.max(request.hope, turn);
+        request.isLost ||= isBlocked && isItsTurn;
+        if (!isBlocked && isItsTurn && step.hasCome(request.at)) {
+          request.state = "Sent";
+          this.isConnected ||= way === "Direct";
+          step.decide({ type: "Send", request: id, way });
+        } else if (wasSent) step.decide({ type: "Recall", request: id });
+      }
+      if (request.isStuck(step)) this.isStuck = true;
+    }
+  }
+
+  /** Begins the errand that is needed, or ends one that no longer is. */
+  runErrands(step: Step): void {
+    const { isSilent, isHeld } = this.doubts(step);
+    const { probes, search } = this;
+    const isProbeDue =
+      !this.errand && ((isSilent && step.hasCome(probes.silentDue)) || (isHeld && step.hasCome(probes.heldDue)));
+    if (isProbeDue && !this.isLocated) this.probeFailed(step);
+    const isLost = this.isStuck || this.all.some(({ isLost }) => isLost);
+    if (this.errand && !(this.errand === "Search" ? isLost : isSilent || isHeld)) this.cancel(step);
+    if (!isLost) search.source = 0;
+    if (!this.errand && isLost && step.hasCome(search.due)) {
+      if (search.source === 0) [search.hasHope, this.wantsCheck] = [false, true];
+      this.errand = "Search";
+      step.decide({ type: "Search", source: search.source, limit: errandLimit(search.rounds) });
+    } else if (isProbeDue && this.isLocated) {
+      // Also one that is dropped has cost the authority a handshake.
+      [this.errand, this.isConnected, probes.heldDue] = ["Probe", true, step.after(PROBE_GAP)];
+      step.decide({ type: "Probe", limit: errandLimit(probes.failed) });
+    }
+  }
+
+  /** Ends the requests that no server can help. Only between rounds of the search. */
+  giveUp(step: Step, outageLimit: number, homeMayHelp: boolean): void {
+    if (this.errand || this.search.hasHope) return;
+    for (const [id, { way, isLost, state, barred, hope }] of this.requests) {
+      if (way !== "Direct" || !isLost || state === "Sent" || (homeMayHelp && !barred.has("Home"))) continue;
+      if (barred.has("Direct") || step.hasCome(hope + outageLimit)) this.end(step, id, "Fail");
+    }
+  }
+
+  /** For a group that goes through the home. */
+  hangUp(step: Step): void {
+    if (!this.isConnected || this.errand === "Probe" || this.all.some(({ way }) => way === "Direct")) return;
+    this.isConnected = false;
+    step.decide({ type: "Close", way: "Direct" });
+  }
+
+  private end(step: Step, request: number, type: "Fail" | "Reopen"): void {
+    this.requests.delete(request);
+    step.decide({ type, request });
+  }
+
+  private cancel(step: Step): void {
+    this.errand = null;
+    step.decide({ type: "Cancel" });
+  }
+}

@@ -1,0 +1,167 @@
+// Which way each of one client's requests and tails goes, and when. There is no I/O and no clock here.
+//
+// `docs/protocol.md` has the rule, and `vectors/routes.json` holds both libraries to it.
+
+import { Request } from "./request.js";
+import { type Detour, detour, Route, STREAK } from "./route.js";
+import { type Event, errandLimit, type Outcome, PROBE_GAP, REST, SPREAD, Step } from "./step.js";
+
+/** Requests that go direct have the home checked sooner, but no more often than this. */
+const CHECK_GAP = 1000;
+
+export class Router {
+  /** By ascending group. */
+  private routes = new Map<number, Route>();
+  /** The home is silent or takes no calls, which is so for every group. */
+  private away: Detour | null = null;
+  /** The group that the one check of the home is under way for. */
+  private checking: number | null = null;
+  /** The earliest next check for a request's sake, and the next in any case. */
+  private checkDue = { wanted: 0, regular: 0 };
+
+  constructor(
+    private readonly hasHome: boolean,
+    private readonly outageLimit: number,
+  ) {}
+
+  /** Takes a time that never falls, and a uniform `random` below 65,536. The step's `wake` wants a `Tick`. */
+  handle(now: number, random: number, group: number, event: Event): Pick<Step, "decisions" | "wake"> {
+    const step = new Step(now, random, group);
+    const wasAtHome = ![...this.routes.values()].some((route) => this.isAway(route));
+    const route = this.routes.get(group);
+    if (event.type === "Begin") this.begin(step, event);
+    else if (route && "request" in event) this.takeOfRequest(step, route, event);
+    else if (route) this.take(step, route, event);
+    if (wasAtHome) this.putOffCheck(step);
+    // Only what is still waited for after the event may wake the router.
+    step.wake = Infinity;
+    this.settle(step);
+    return step;
+  }
+
+  deadlineOf(group: number, request: number): number {
+    return this.routes.get(group)?.requests.get(request)?.deadline ?? 0;
+  }
+
+  private isAway(route: Route): boolean {
+    return (this.away ?? route.detour) !== null;
+  }
+
+  private begin(step: Step, { request, kind, limit, is_located }: Extract<Event, { type: "Begin" }>): void {
+    const route = this.routes.get(step.group) ?? new Route();
+    if (!this.routes.has(step.group))
+      this.routes = new Map([...this.routes.set(step.group, route)].sort(([a], [b]) => a - b));
+    // With nothing under way the home was not checked, so it gets the benefit of the doubt.
+    const hasLapsed = (it: Detour | null) => it && kind !== "Reopen" && step.now >= it.until;
+    if (hasLapsed(this.away) && [...this.routes.values()].every((it) => it.requests.size === 0)) this.away = null;
+    if (hasLapsed(route.detour) && route.requests.size === 0) route.detour = null;
+    const over = route.streak.count - STREAK.free;
+    const due = kind === "Reopen" && over > 0 ? step.afterBackoff(over) : step.now;
+    const way = this.hasHome && !this.isAway(route) && kind !== "Direct" ? "Home" : "Direct";
+    route.requests.set(request, new Request(step, kind, limit ?? Infinity, way, due));
+    route.isLocated = is_located;
+    // The server that is called may be a former authority, and the home may know.
+    route.wantsCheck ||= kind !== "Reopen";
+  }
+
+  /** What names a request or a way that is no longer current is ignored. */
+  private takeOfRequest(step: Step, route: Route, event: Extract<Event, { request: number }>): void {
+    const request = route.requests.get(event.request);
+    if (!request) return;
+    const isCurrent = "way" in event && event.way === request.way && request.state !== "Due";
+    if (event.type === "End") route.requests.delete(event.request);
+    else if (event.type === "Heard") request.hear(event.bytes);
+    else if (event.type === "Upstream") {
+      if (!event.is_down || request.heldAt === Infinity)
+        request.heldAt = event.is_down ? step.after(PROBE_GAP) : Infinity;
+    } else if (event.type === "Silent" && isCurrent && request.silentAt === Infinity) {
+      request.silentAt = step.after([0, event.way === "Home" ? SPREAD.request : 0]);
+    } else if (event.type === "Failed" && isCurrent) {
+      route.fail(step, event.request, request, event.failure);
+      if (event.way === "Home" && event.failure === "Unreachable") this.leave(step, true);
+    } else if (event.type === "Answered") {
+      [request.way, request.state, request.at] = [event.way, "Open", step.now];
+      [request.heldAt, request.silentAt, request.isLost, route.failures] = [Infinity, Infinity, false, 0];
+      if (event.way === "Home") [route.probes, route.vouched.count] = [{ failed: 0, silentDue: 0, heldDue: 0 }, 0];
+      // The connection is there, so the others need not wait their turn.
+      else for (const it of [route.detour, this.away]) if (it) it.crowd = null;
+      if (!route.all.some(({ isLost }) => isLost)) route.restartSearch(step);
+    }
+  }
+
+  private take(step: Step, route: Route, event: Event): void {
+    if (event.type === "Moved") route.relocate(step, event.is_located);
+    else if (event.type === "Hinted") route.restartSearch(step);
+    else if (event.type === "Mended") route.detour = null;
+    else if (event.type === "Checked" && this.checking === step.group) this.checked(step, route, event.outcome);
+    else if (event.type === "Challenged" && route.isLocated && step.now >= route.vouched.due) {
+      route.vouched.due = step.now + (1000 << Math.min(route.vouched.count++, 6));
+      step.decide({ type: "Vouch" });
+    } else if (event.type === "Probed" && route.errand === "Probe") {
+      route.errand = null;
+      if (event.outcome !== "Answered") route.probeFailed(step);
+      else if (route.doubts(step).isSilent) this.leave(step, false);
+      else route.detour = detour(step, REST, false);
+    } else if (event.type === "Searched" && route.errand === "Search") {
+      route.errand = null;
+      route.searched(step, event.outcome, event.is_last);
+    } else if (event.type === "Forget") {
+      route.requests.clear();
+      route.runErrands(step);
+      if (this.hasHome) route.hangUp(step);
+      this.routes.delete(step.group);
+      if (this.checking === step.group) this.checking = null;
+    }
+  }
+
+  private checked(step: Step, route: Route, outcome: Outcome): void {
+    this.checking = null;
+    this.putOffCheck(step);
+    route.homeMayHelp = outcome === "Waiting" || outcome === "Silent";
+    const unlessOver = (it: Detour | null) => (it && !route.isStuck && step.now < it.until ? it : null);
+    if (outcome === "Answered") [this.away, route.detour] = [unlessOver(this.away), unlessOver(route.detour)];
+    // An outage of the authority is waited out at the home.
+    else if (outcome === "Waiting") this.away = route.isStuck ? null : this.away;
+    else if (this.away) step.decide({ type: "Close", way: "Home" });
+  }
+
+  private putOffCheck(step: Step): void {
+    this.checkDue = { wanted: step.now + CHECK_GAP, regular: step.after(REST) };
+  }
+
+  /** Takes the whole client away from its home. */
+  private leave(step: Step, isCrowd: boolean): void {
+    this.away = detour(step, REST, isCrowd);
+    step.decide({ type: "Close", way: "Home" });
+  }
+
+  /** Decides all that follows from the state and the time. */
+  private settle(step: Step): void {
+    for (const [group, route] of this.routes) {
+      step.group = group;
+      route.send(step, this.hasHome, this.away);
+      route.runErrands(step);
+      const isAway = this.isAway(route);
+      route.wantsCheck &&= isAway;
+      route.giveUp(
+        step,
+        this.outageLimit,
+        route.wantsCheck || this.checking === group || (isAway && route.homeMayHelp),
+      );
+      if (this.hasHome && !isAway) route.hangUp(step);
+    }
+    if (this.checking === null) this.check(step);
+  }
+
+  /** One check at a time watches for the home's return. The groups take turns. */
+  private check(step: Step): void {
+    const [first] = [...this.routes]
+      .filter(([, route]) => this.isAway(route) && (route.wantsCheck || route.requests.size > 0))
+      .sort(([, a], [, b]) => Number(b.wantsCheck) - Number(a.wantsCheck) || a.checkedAt - b.checkedAt);
+    if (!first) return;
+    const [group, route] = first;
+    if (!step.hasCome(route.wantsCheck ? this.checkDue.wanted : this.checkDue.regular)) return;
+    [route.wantsCheck, route.checkedAt, this.checking, step.group] = [false, step.now, group, group];
+    step.decide({ type: "Check", limit: errandLimit(route.search.rounds) });
+  }
+}

@@ -1,0 +1,88 @@
+// What the router is told, what it decides, and what one step of it works with. Times are whole milliseconds.
+
+export type Way = "Home" | "Direct";
+/** A `Reopen` is a tail's, which nobody waits for. A `Direct` request avoids the home while it can. */
+export type Kind = "Plain" | "Reopen" | "Direct";
+/** `Unreachable`: no replica took a connection. `Behind`: it lacks part of the chain. `Declined`: its own no. */
+export type Failure =
+  { Busy: number } | "Unavailable" | "Unreachable" | "Behind" | "CutOff" | "Declined" | "Lied" | "Disowned";
+/** Of a probe, a check or a call to a source. */
+export type Outcome = "Answered" | "Waiting" | "Silent" | "Failed";
+
+/** News of one group. An answered request is an open tail until its `End`. */
+export type Event =
+  | { type: "Tick" | "Challenged" | "Hinted" | "Mended" | "Forget" }
+  | { type: "Begin"; request: number; kind: Kind; limit: number | null; is_located: boolean }
+  | { type: "Silent" | "Answered"; request: number; way: Way }
+  | { type: "Heard"; request: number; bytes: number }
+  | { type: "Failed"; request: number; way: Way; failure: Failure }
+  | { type: "Upstream"; request: number; is_down: boolean }
+  | { type: "End"; request: number }
+  | { type: "Moved"; is_located: boolean }
+  | { type: "Probed" | "Checked"; outcome: Outcome }
+  | { type: "Searched"; outcome: Outcome; is_last: boolean };
+
+/** A probe and a search are a group's errands. It has one at a time, which `Cancel` drops. */
+export type Decision =
+  | { type: "Send"; request: number; way: Way }
+  | { type: "Recall" | "Fail" | "Reopen"; request: number }
+  | { type: "Probe" | "Check"; limit: number }
+  | { type: "Search"; source: number; limit: number }
+  | { type: "Cancel" | "Vouch" }
+  | { type: "Close"; way: Way };
+
+/** A wait that is drawn evenly from the first number up to the second. */
+export type Span = readonly [number, number];
+
+/** Users whose home has failed them all at once call the authority within this long. Their tails take longer. */
+export const SPREAD = { request: 500, tail: 2000 };
+/** How long a home is left alone after a failure, and then between checks. */
+export const REST: Span = [30_000, 60_000];
+/** Between probes on behalf of a home that only says to wait. */
+export const PROBE_GAP: Span = [60_000, 120_000];
+/** The longest pause between two tries, and the most that a busy server may add to it. */
+export const PAUSE_MAX = 5000;
+
+/** It grows, or a server that is slow for everyone would only ever see calls that are given up. */
+export function errandLimit(failures: number): number {
+  return 2000 << Math.min(failures, 3);
+}
+
+/** The most that the pause after so many failures in a row may be. */
+export function backoffLimit(failures: number, most = PAUSE_MAX): number {
+  return Math.min(20 * 2 ** Math.max(failures - 1, 0), most);
+}
+
+export function share(whole: number, random: number): number {
+  return Math.floor((whole * random) / 65_536);
+}
+
+export class Step {
+  readonly decisions: [group: number, Decision][] = [];
+  wake = Infinity;
+
+  /** `group` is the one that decisions are for. */
+  constructor(
+    readonly now: number,
+    readonly random: number,
+    public group: number,
+  ) {}
+
+  decide(decision: Decision): void {
+    this.decisions.push([this.group, decision]);
+  }
+
+  /** Whether `moment` has come. If not, the router is woken then. */
+  hasCome(moment: number): boolean {
+    if (moment > this.now) this.wake = Math.min(this.wake, moment);
+    return moment <= this.now;
+  }
+
+  after([least, most]: Span): number {
+    return this.now + least + share(most - least, this.random);
+  }
+
+  afterBackoff(failures: number, most?: number): number {
+    return this.after([0, backoffLimit(failures, most)]);
+  }
+}
