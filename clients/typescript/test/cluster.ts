@@ -77,3 +77,13 @@ export async function startCluster() {
     },
   };
 }
+
+/** Runs `meanwhile` with the processes stopped. */
+export async function frozen(processes: readonly number[], meanwhile: () => Promise<unknown>): Promise<void> {
+  for (const id of processes) process.kill(id, "SIGSTOP");
+  try {
+    await meanwhile();
+  } finally {
+    for (const id of processes) process.kill(id, "SIGCONT");
+  }
+}

@@ -146,5 +146,7 @@ test("a tail stays open through an outage, and tells of its start and its end", 
     user.only("Reachable").map(({ isReachable }) => isReachable),
     [false, true],
   );
-  assert.deepEqual(user.requests, ["home Register", "home Open", "home Submit"]);
+  // The home may have asked the user to find out for it whether the authority is up.
+  const own = user.requests.filter((request) => request !== "direct Attest" && request !== "home Reached");
+  assert.deepEqual(own, ["home Register", "home Open", "home Submit"]);
 });

@@ -328,51 +328,52 @@ test("a write whose receipts are lost is unknown, and then lands once", limit, a
   );
 });
 
-test("a direct tail tries its home ever more rarely, and returns with no gap", limit, async ({ signal, mock }) => {
-  const link = await cluster.found("Detour");
-  const home = parseHint(cluster.hearth).server;
-  let [isDown, skippedMs, lastServer] = [false, 0, ""];
-  for (const clock of [Date, performance]) {
-    const now = clock.now.bind(clock);
-    mock.method(clock, "now", () => now() + skippedMs);
-  }
-  mock.method(Math, "random", () => 0.5);
-  const transport = meddling(async function* (call, body) {
-    if (isDown && call.server === home) throw new Error("the home is down");
-    lastServer = call.server;
-    yield* body;
-  });
-  const client = await atHome({ transport, spotCheckAfterMs: Infinity });
-  isDown = true;
-  const { group, session } = await client.join(link, { signal });
-  const writer = (await direct().join(link, { signal })).group;
-  const watch = new Watch(session);
-  await watch.until("CaughtUp");
+test(
+  "a direct tail stays put until its home is back and rested, and returns with no gap",
+  limit,
+  async ({ signal, mock }) => {
+    const link = await cluster.found("Detour");
+    const home = parseHint(cluster.hearth).server;
+    let [isDown, skippedMs, lastServer, homeCalls] = [false, 0, "", 0];
+    for (const clock of [Date, performance]) {
+      const now = clock.now.bind(clock);
+      mock.method(clock, "now", () => now() + skippedMs);
+    }
+    mock.method(Math, "random", () => 0.5);
+    const transport = meddling(async function* (call, body) {
+      if (call.server === home) call.signal.addEventListener("abort", () => homeCalls++);
+      if (isDown && call.server === home) throw new Error("the home is down");
+      lastServer = call.server;
+      yield* body;
+    });
+    const client = await atHome({ transport, spotCheckAfterMs: Infinity });
+    isDown = true;
+    const { group, session } = await client.join(link, { signal });
+    const watch = new Watch(session);
+    await watch.until("CaughtUp");
 
-  /** How often the tail is reopened once that much time has passed, with a message on its way. */
-  async function reopenedAfter(seconds: number): Promise<number> {
-    const [before, text] = [watch.count("Snapshot"), `at ${skippedMs}`];
-    // Sets the writer's clock.
-    await writer.snapshot();
-    await writer.sendText(group.id, text);
-    skippedMs += seconds * 1000;
-    await watch.until({ text });
-    if (watch.count("CaughtUp") < watch.count("Snapshot")) await watch.until("CaughtUp");
-    return watch.count("Snapshot") - before;
-  }
-  for (const seconds of [45, 90, 180, 360, 720, 1440, 1440]) {
-    assert.deepEqual([await reopenedAfter(seconds - 10), await reopenedAfter(10)], [0, 1], `${seconds} s`);
-  }
-
-  // The time may also run out while the tail is quiet.
-  skippedMs += 1_439_000;
-  await watch.until("CaughtUp");
-
-  isDown = false;
-  assert.deepEqual([await reopenedAfter(1430), await reopenedAfter(10)], [0, 1]);
-  assert.equal(lastServer, home);
-  assert.deepEqual([await reopenedAfter(10_000), watch.count("Reconnecting")], [0, 0]);
-});
+    /** How often the tail is reopened once that much time has passed, and a write has had the home checked. */
+    async function reopenedAfter(seconds: number): Promise<number> {
+      const [before, checked, text] = [watch.count("Snapshot"), homeCalls, `at ${skippedMs}`];
+      skippedMs += seconds * 1000;
+      // Sets the clock.
+      await group.snapshot();
+      while (homeCalls === checked) await setTimeout(10);
+      await group.sendText(group.id, text);
+      await watch.until({ text });
+      if (watch.count("CaughtUp") < watch.count("Snapshot")) await watch.until("CaughtUp");
+      return watch.count("Snapshot") - before;
+    }
+    for (const seconds of [5, 5]) assert.equal(await reopenedAfter(seconds), 0);
+    isDown = false;
+    assert.equal(await reopenedAfter(5), 0);
+    isDown = true;
+    for (const seconds of [45, 1440]) assert.equal(await reopenedAfter(seconds), 0);
+    isDown = false;
+    assert.deepEqual([await reopenedAfter(5), lastServer], [1, home]);
+    assert.deepEqual([await reopenedAfter(10_000), watch.count("Reconnecting")], [0, 0]);
+  },
+);
 
 test("a tail outlives a frozen home and then a killed replica", limit, async ({ signal }) => {
   const link = await cluster.found("Faults");

@@ -101,21 +101,20 @@ test("a key does not print its seed, and bad input is named", () => {
 test("a page that comes slowly is asked for once", async () => {
   const [key, done] = ["00".repeat(32) as Key, encode(Frame, { kind: "Done" })];
   let calls = 0;
-  const links = new Links({
-    addresses: () => ["a:1", "b:1"],
-    async *call() {
-      calls++;
-      yield Uint8Array.of(done.length, 0, 0, 0);
-      await setTimeout(2500);
-      yield done;
+  const links = new Links(
+    {
+      addresses: () => ["a:1", "b:1"],
+      async *call() {
+        calls++;
+        yield Uint8Array.of(done.length, 0, 0, 0);
+        await setTimeout(2500);
+        yield done;
+      },
     },
-  });
+    false,
+  );
   const options = { lane: "history", signal: new AbortController().signal } as const;
   const link = links.to(key, [{ server: key }]);
-  const value = await link.call(
-    { kind: "Chain", group: key, known: 0, last: null },
-    options,
-    ({ first }) => first.kind,
-  );
-  assert.deepEqual([value, calls], ["Done", 1]);
+  const { first } = await link.call({ kind: "Chain", group: key, known: 0, last: null }, options);
+  assert.deepEqual([first.kind, calls], ["Done", 1]);
 });

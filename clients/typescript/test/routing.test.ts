@@ -1,101 +1,48 @@
-// When the client asks whom, against servers that only fail, in virtual time.
+// When the client asks whom, and what it keeps open, against mock servers in virtual time.
 
 import assert from "node:assert/strict";
-import { type TestContext, test } from "node:test";
+import { test } from "node:test";
 import { backoffMs } from "../src/client/timing.js";
+import { Client, Declined, Full, Incompatible, Lie, SecretKey, type Transport, Unreachable } from "../src/index.js";
+import type { Frame } from "../src/wire/frames.js";
 import {
-  Client,
-  Declined,
-  Full,
-  Incompatible,
-  Lie,
-  type Options,
-  SecretKey,
-  type Transport,
-  Unreachable,
-} from "../src/index.js";
-import { Chain } from "../src/verify/chain.js";
-import { decode, encode, list } from "../src/wire/bcs.js";
-import { Frame } from "../src/wire/frames.js";
-import { ChainRecord } from "../src/wire/records.js";
-import { Request } from "../src/wire/requests.js";
-import { type Json, read, vectors } from "./vectors.js";
-
-const vector = vectors("chains").chains.find(({ failure }: Json) => !failure);
-const records = read(list(ChainRecord), vector.records);
-const authority = { server: Chain.verify(vector.group, records).current.server, addresses: ["a0", "a1", "a2"] };
-const home = { server: new SecretKey().public, addresses: ["h0", "h1", "h2"] };
+  type Answer,
+  authority,
+  chainFrame,
+  framed,
+  home,
+  type Reply,
+  scene,
+  signedAnswer,
+  sleep,
+  virtualTime,
+} from "./scene.js";
 
 const UNAVAILABLE: Frame = { kind: "Problem", value: { kind: "Unavailable" } };
 const busy = (retry_after_ms: number): Frame => ({ kind: "Problem", value: { kind: "Busy", retry_after_ms } });
-const status = (kind: "Waiting" | "UpstreamDown"): Frame => ({ kind: "Status", value: { kind } });
+const status = (kind: "Waiting" | "UpstreamDown" | "CutOff"): Frame => ({ kind: "Status", value: { kind } });
 
-/** Stops the clocks, and makes every random draw a half. Gives the way to let time pass until a promise has settled. */
-function virtualTime(context: TestContext) {
-  context.mock.timers.enable({ apis: ["setTimeout", "Date"] });
-  context.mock.method(performance, "now", () => Date.now());
-  context.mock.method(Math, "random", () => 0.5);
-  return async (promise: Promise<unknown>): Promise<unknown> => {
-    const outcomes: unknown[] = [];
-    promise.catch((error) => error).then((outcome) => outcomes.push(outcome));
-    for (;;) {
-      await new Promise(setImmediate);
-      if (outcomes.length > 0) return outcomes[0];
-      context.mock.timers.tick(10);
-    }
-  };
+/** A healthy authority, and a home that gives `reply`. */
+function atHome(reply: (...call: Parameters<Answer>) => Reply): Answer {
+  return (address, request) => (address.startsWith("h") ? reply(address, request) : signedAnswer(request));
 }
 
-/** Null is silence, and a status is repeated each second for good. */
-type Answer = (address: string) => Frame | Error | null;
-
-/** Servers that give the chain to anyone, and `answer` to all else. Each link begins at its replica 1. */
-async function scene(context: TestContext, answer: Answer, options?: Partial<Options>) {
-  const settled = virtualTime(context);
-  const asked: { address: string; atMs: number }[] = [];
-  const located: number[] = [];
-  const transport: Transport = {
-    addresses: ({ addresses }) => addresses ?? [],
-    async *call({ address, body }) {
-      const { kind } = decode(Request, body.subarray(1));
-      const wantsChain = ["Chain", "Lookup"].includes(kind);
-      if (wantsChain) located.push(Date.now());
-      else asked.push({ address, atMs: Date.now() });
-      const chain: Frame = { kind: "Chain", value: { skipped: 0, records, card: null } };
-      const frame = (wantsChain ? chain : answer(address)) ?? (await new Promise<never>(() => {}));
-      if (frame instanceof Error) throw frame;
-      const bytes = encode(Frame, frame);
-      do {
-        yield Uint8Array.of(...new Uint8Array(Uint32Array.of(bytes.length).buffer), ...bytes);
-        await new Promise((resolve) => setTimeout(resolve, 1000));
-      } while (frame.kind === "Status");
-    },
-  };
-  const client = new Client({ key: new SecretKey(), transport, ...options });
-  const group = client.group(vector.group, [authority]);
-  await settled(group.locate());
-  located.length = 0;
-  const times = (address: string) => asked.filter((it) => it.address === address).map(({ atMs }) => atMs);
-  const addresses = () => asked.map(({ address }) => address);
-  return { client, group, settled, times, addresses, located };
-}
-
-test("the backoff doubles within the time limit, on top of what was asked", (context) => {
+test("the backoff doubles up to its limit", (context) => {
   virtualTime(context);
-  const pauses = (limitMs: number) => [1, 2, 8, 2000].map((failures) => backoffMs(failures, limitMs));
-  assert.deepEqual(pauses(4000), [10, 20, 1000, 1000]);
-  assert.deepEqual(pauses(Infinity), [10, 20, 1280, 5000]);
-  assert.deepEqual([backoffMs(1, Infinity, 300), backoffMs(1, Infinity, 60_000)], [310, 10_010]);
+  assert.deepEqual(
+    [1, 2, 8, 2000].map((failures) => backoffMs(failures)),
+    [10, 20, 1280, 2500],
+  );
 });
 
 test("tries thin out in a lasting outage, and the next request does not begin with quick ones", async (context) => {
   const { group, settled, times, located } = await scene(context, () => UNAVAILABLE);
   assert.ok((await settled(group.snapshot())) instanceof Unreachable);
-  assert.deepEqual(times("a0"), [0, 10, 30, 70, 150, 310, 630, 1270, 2550, 5110, 10_110, 15_110]);
+  assert.deepEqual(times("a0"), [0, 10, 30, 70, 150, 310, 630, 1270, 2550, 5050, 7550, 10_050, 12_550, 15_050, 17_550]);
   assert.ok(located.length <= 12, `${located}`);
 
   await settled(group.snapshot());
-  assert.deepEqual(times("a0").slice(12), [20_000, 25_000, 30_000, 35_000]);
+  assert.deepEqual(times("a0").slice(15, 19), [20_050, 22_550, 25_050, 27_550]);
 });
 
 test("a busy replica is asked again when it said, and nobody else is", async (context) => {
@@ -104,7 +51,7 @@ test("a busy replica is asked again when it said, and nobody else is", async (co
   assert.deepEqual(new Set(addresses()), new Set(["a1"]));
   assert.deepEqual(times("a1").slice(0, 4), [0, 3010, 6030, 9070]);
   // A former authority could say `Busy` for ever.
-  assert.equal(located[0], 14_500);
+  assert.equal(located[0]?.atMs, 14_510);
 });
 
 test("a client stays with the busy replica that it found after a failed and a silent one", async (context) => {
@@ -114,42 +61,148 @@ test("a client stays with the busy replica that it found after a failed and a si
   ]);
   const { group, settled, times, addresses } = await scene(context, (address) => answers.get(address) ?? null);
   await settled(group.snapshot());
-  assert.deepEqual(addresses(), ["a1", "a2", "a0", "a0"]);
-  assert.deepEqual(times("a0"), [250, 10_260]);
+  assert.deepEqual(addresses(), ["a1", "a2", "a0", "a0", "a0", "a0"]);
+  assert.deepEqual(times("a0"), [250, 5260, 10_280, 15_320]);
 });
 
 for (const value of ["Waiting", "UpstreamDown"] as const) {
-  for (const [timeLimitMs, directAtMs] of [
-    [20_000, 14_500],
-    [4000, 2900],
-    [50_000, 36_250],
-    [100_000, 43_500],
+  // Each status earns its request a millisecond.
+  for (const [timeLimitMs, probeAtMs] of [
+    [20_000, 14_520],
+    [4000, 2910],
+    [50_000, 36_290],
+    [100_000, 43_550],
   ] as const) {
-    test(`a home that only says ${value} holds a request of ${timeLimitMs} ms for ${directAtMs}`, async (context) => {
-      const options = { home, timeLimitMs };
-      const { group, settled, times, addresses, located } = await scene(context, () => status(value), options);
-      assert.ok((await settled(group.snapshot())) instanceof Unreachable);
-      assert.deepEqual([addresses(), times("a1")], [["h1", "a1"], [directAtMs]]);
-      assert.ok(located.every((atMs) => atMs > directAtMs));
+    test(`a home that only says ${value} holds a request of ${timeLimitMs} ms for ${probeAtMs}`, async (context) => {
+      const { write, settled, times, addresses, located } = await scene(
+        context,
+        atHome(() => status(value)),
+        { home, timeLimitMs },
+      );
+      assert.ok(Array.isArray(await settled(write(1))));
+      assert.deepEqual([addresses(), times("a1"), located], [["h1", "a1", "a1"], [probeAtMs, probeAtMs], []]);
     });
   }
 }
 
+test("a real outage costs the authority one probe a minute, and the error has the home's word", async (context) => {
+  const answer: Answer = (address) => (address.startsWith("h") ? status("UpstreamDown") : null);
+  const { write, settled, addresses, connected } = await scene(context, answer, { home });
+  for (let round = 0; round < 3; round++) {
+    const failures = (await settled(Promise.allSettled([write(1), sleep(50).then(() => write(2))]))) as {
+      reason: Error;
+    }[];
+    assert.match(String(failures[0]?.reason.cause), /h1: it cannot reach the group's authority/);
+  }
+  assert.deepEqual([addresses().filter((it) => !it.startsWith("h")), [...connected]], [["a1"], ["h1"]]);
+});
+
 for (const [name, reply, directAtMs] of [
   ["is silent", null, 1850],
-  ["is unavailable", UNAVAILABLE, 1850],
+  ["is unavailable", UNAVAILABLE, 1780],
   ["takes no connection", new Error("refused"), 250],
-  ["stays busy", busy(3000), 14_500],
+  ["is cut off", status("CutOff"), 250],
+  ["stays busy", busy(3000), 14_510],
   ["does not know the user", { kind: "Problem", value: { kind: "NotRegistered" } }, 0],
   ["lies", { kind: "Done" }, 0],
-] satisfies [string, ReturnType<Answer>, number][]) {
+] satisfies [string, Reply, number][]) {
   test(`a home that ${name} is gone around after ${directAtMs} ms, to one replica`, async (context) => {
-    const answer: Answer = (address) => (address.startsWith("h") ? reply : status("Waiting"));
-    const { group, settled, times, addresses } = await scene(context, answer, { home });
-    await settled(group.snapshot());
-    assert.deepEqual([addresses().filter((it) => it.startsWith("a")), times("a1")], [["a1"], [directAtMs]]);
+    const { write, settled, addresses, connected } = await scene(
+      context,
+      atHome(() => reply),
+      { home },
+    );
+    assert.ok(Array.isArray(await settled(write(1))));
+    assert.deepEqual(
+      [new Set(addresses().filter((it) => !it.startsWith("h"))), Date.now()],
+      [new Set(["a1"]), directAtMs],
+    );
+    if (reply === null || reply instanceof Error) assert.deepEqual([...connected], ["a1"]);
   });
 }
+
+test("a client goes back to its home after a rest, and closes the direct connection", async (context) => {
+  let isDown = true;
+  const answer = atHome((_, request) => (isDown ? new Error("refused") : signedAnswer(request)));
+  const { write, settled, addresses, connected } = await scene(context, answer, { home });
+  await settled(write(1));
+  isDown = false;
+  await settled(sleep(10_000).then(() => write(2)));
+  assert.ok(connected.has("a1"));
+  await settled(sleep(40_000).then(() => write(3)));
+  assert.deepEqual([addresses().at(-1), [...connected]], ["h1", ["h1"]]);
+});
+
+test("a former authority's receipt is not taken once the home is back, and knows better", async (context) => {
+  let isDown = true;
+  const answer: Answer = (address, request) => {
+    if (address.startsWith("h")) return isDown ? new Error("refused") : [100, chainFrame(1), status("UpstreamDown")];
+    // It has kept its key, and is quicker than the home.
+    return signedAnswer(request, address.startsWith("a") ? 0 : 1);
+  };
+  const { write, settled, group, asked } = await scene(context, answer, { home });
+  await settled(write(1));
+  isDown = false;
+  assert.ok(Array.isArray(await settled(sleep(2000).then(() => write(2)))));
+  assert.deepEqual([group.chain?.current.number, asked.at(-1)?.address], [1, "s1"]);
+});
+
+test("a chain that the home sends before it waits is learned at once", async (context) => {
+  const answer: Answer = (address, request) =>
+    address.startsWith("h")
+      ? [chainFrame(1), status("UpstreamDown")]
+      : address.startsWith("a")
+        ? signedAnswer(request)
+        : null;
+  const { write, settled, addresses } = await scene(context, answer, { home });
+  assert.match(String(await settled(write(1))), /OutcomeUnknown/);
+  assert.deepEqual(addresses(), ["h1", "s1"]);
+});
+
+test("a user who is asked brings the authority's signature to that replica of the home, once", async (context) => {
+  const value = { server: authority.server, nonce: "07".repeat(16) };
+  const signed = new SecretKey().signed(() => "00".repeat(32), value);
+  const answer: Answer = (_, { kind }) => {
+    if (kind === "Attest") return { kind: "Attested", value: signed };
+    const check: Frame = { kind: "Status", value: { kind: "Check", value } };
+    return kind === "Reached" ? { kind: "Done" } : [check, 100, check, status("UpstreamDown")];
+  };
+  const { write, settled, asked, connected } = await scene(context, answer, { home });
+  await settled(Promise.race([write(1), sleep(5000)]));
+  assert.deepEqual(
+    asked.slice(1).map(({ address, request }) => [address, request]),
+    [
+      ["a1", { kind: "Attest", value: value.nonce }],
+      ["h1", { kind: "Reached", value: signed }],
+    ],
+  );
+  assert.deepEqual([...connected], ["h1"]);
+});
+
+test("a request carries its time left, and the chain until the home has answered once", async (context) => {
+  const answer = atHome((_, request) => (Date.now() === 0 ? busy(3000) : signedAnswer(request)));
+  const { write, settled, asked } = await scene(context, answer, { home });
+  await settled(write(1).then(() => write(2)));
+  const carried = asked.map(
+    ({ request }) =>
+      request.kind === "ViaHome" && [Math.round(request.time_left_ms / 100), request.chain?.records.length],
+  );
+  assert.deepEqual(carried, [
+    [200, 1],
+    [170, 1],
+    [200, undefined],
+  ]);
+});
+
+test("an answer that is still arriving is not silence, for its own request or for another", async (context) => {
+  const answer = atHome((_, request) => {
+    const bytes = framed(signedAnswer(request));
+    return Date.now() > 0 ? [6000, bytes] : [...bytes].flatMap((byte) => [20, Uint8Array.of(byte)]);
+  });
+  const { write, settled, addresses } = await scene(context, answer, { home });
+  assert.ok(Array.isArray(await settled(Promise.all([write(1), sleep(100).then(() => write(2))]))));
+  assert.deepEqual(addresses(), ["h1", "h1"]);
+});
 
 test("the replicas of a silent home are asked ever more slowly, and once each", async (context) => {
   const { group, settled, times } = await scene(context, () => null, { home });
@@ -160,7 +213,7 @@ test("the replicas of a silent home are asked ever more slowly, and once each", 
 test("a page is given longer to begin", async (context) => {
   const { group, settled, times } = await scene(context, () => null, { home });
   await settled(group.read(group.id, { kind: "From", start: 0n, count: 1 }));
-  assert.deepEqual(["h1", "h2", "a1"].map(times), [[0], [11_000], [11_750]]);
+  assert.deepEqual(["h1", "h2", "a1"].map(times), [[0], [10_000], [10_250]]);
 });
 
 test("liars are not asked twice, and nobody waits for them", async (context) => {

@@ -1,5 +1,6 @@
-import { check } from "../lie.js";
+import { Lie } from "../lie.js";
 import type { Server, Transport } from "../net/transport.js";
+import { PAUSE_MAX } from "../routing/step.js";
 import { hash } from "../rules/hashes.js";
 import type { SecretKey } from "../rules/keys.js";
 import { fits, LIMITS } from "../rules/limits.js";
@@ -7,9 +8,10 @@ import { parseLink } from "../rules/link.js";
 import type { Hint } from "../wire/records.js";
 import type { Hash } from "../wire/state.js";
 import type { User } from "./directory.js";
-import { askedWaitMs, causes, Declined, incompatibility, isDeclined, Unreachable } from "./errors.js";
+import { Dispatcher } from "./dispatcher.js";
+import { CallFailed, Declined, errorOf, Incompatible, Unreachable } from "./errors.js";
 import { Group } from "./group.js";
-import { failureAt, Link, Links, unlessProblem } from "./link.js";
+import { Link, Links } from "./link.js";
 import type { Session, View } from "./session.js";
 import { backoffMs, never, race, sleep } from "./timing.js";
 
@@ -35,35 +37,29 @@ export class Client {
     if (!fits(name, LIMITS.labelBytes)) throw new RangeError(`a name has at most ${LIMITS.labelBytes} bytes`);
     if (!(spotCheckAfterMs > 0)) throw new RangeError("spotCheckAfterMs must be more than 0");
     const homeLink = home ? new Link(transport, home.server, transport.addresses(home)) : null;
-    this.user = { key, name, home: homeLink, links: new Links(transport), timeLimitMs, spotCheckAfterMs };
+    const [links, dispatcher] = [new Links(transport, homeLink !== null), new Dispatcher(homeLink, timeLimitMs)];
+    this.user = { key, name, home: homeLink, links, dispatcher, timeLimitMs, spotCheckAfterMs };
   }
 
   /** Registers the user at their home. Throws `Declined` if the handle is taken or the home says no. */
   async register(handle: string): Promise<void> {
-    const { key, home, timeLimitMs } = this.user;
+    const { key, home, dispatcher, timeLimitMs } = this.user;
     if (!home) throw new RangeError("the client has no home");
     const value = key.signed(hash.registration, { user: key.public, home: home.server, handle });
-    let errors = [failureAt(home.addresses.join(), "no answer")];
-    const ask = async (signal: AbortSignal) => {
+    let cause: unknown = "no answer";
+    // There is no way to choose, since only the home can answer. Only a busy one is asked again.
+    const ask = async (signal: AbortSignal): Promise<boolean> => {
       for (let failures = 1; ; failures++) {
-        try {
-          return await home.call({ kind: "Register", value }, { signal }, ({ first, hangUp }) => {
-            hangUp();
-            check(unlessProblem(first).kind === "Done", "Shape");
-            return true;
-          });
-        } catch (error) {
-          if (!(error instanceof Unreachable)) throw error;
-          errors = error.errors;
-          const askedMs = askedWaitMs(errors);
-          if (askedMs === null) return false;
-          await sleep(backoffMs(failures, timeLimitMs, askedMs), signal);
-        }
+        const { first } = await home.call({ kind: "Register", value }, { signal });
+        if (first.kind === "Done") return true;
+        cause = first.kind === "Problem" ? errorOf(first.value) : new Lie("Shape");
+        if (first.kind !== "Problem" || first.value.kind !== "Busy") return false;
+        await sleep(Math.min(first.value.retry_after_ms, PAUSE_MAX) + backoffMs(failures), signal);
       }
     };
-    if (await race((signal) => [ask(signal)], timeLimitMs, never())) return;
-    const declined = causes(errors).find((cause) => cause instanceof Declined && !isDeclined(cause, "Unavailable"));
-    throw declined ?? incompatibility(errors) ?? new Unreachable(errors);
+    if (await race((signal) => [ask(signal)], timeLimitMs, never())) return dispatcher.tellAll({ type: "Mended" });
+    if (cause instanceof Declined || cause instanceof Incompatible) throw cause;
+    throw new Unreachable([new CallFailed(home.addresses.join(), cause)]);
   }
 
   /** Joins by a pasted invite link. Throws `Refused` if that leaves the user outside the group. */

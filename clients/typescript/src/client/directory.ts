@@ -11,9 +11,10 @@ import type { Verified } from "../verify/verified.js";
 import type { Card, ChainPart, Hint } from "../wire/records.js";
 import type { Lookup, Request } from "../wire/requests.js";
 import type { Hash, Key, Signed } from "../wire/state.js";
-import { incompatibility, OtherBranch, Unreachable } from "./errors.js";
-import { failureAt, type Link, type Links, unlessProblem } from "./link.js";
-import { never, race } from "./timing.js";
+import type { Dispatcher } from "./dispatcher.js";
+import { Behind, errorFor, OtherBranch } from "./errors.js";
+import { type CallOptions, type Link, type Links, runErrand, unlessProblem } from "./link.js";
+import { never } from "./timing.js";
 
 /** What all of one user's groups share. */
 export interface User {
@@ -21,6 +22,7 @@ export interface User {
   readonly name: string;
   readonly home: Link | null;
   readonly links: Links;
+  readonly dispatcher: Dispatcher;
   readonly timeLimitMs: number;
   readonly spotCheckAfterMs: number;
 }
@@ -38,8 +40,10 @@ export class Directory {
   private wanted: Hash | null = null;
   /** The proof from the last rival branch that was met. */
   evidence: Uint8Array | null = null;
-  /** The questions to sources that are under way, which all requests share. */
-  private readonly asking = new Map<Link, Promise<readonly Error[]>>();
+  /** Until then, a request through the home carries the chain, which spares the home a far call. */
+  isKnownAtHome = false;
+  /** Told whenever the chain, the card or the hints may have changed. */
+  changed = () => {};
   /** The last lookup, with its hash, since every request through the home carries one. */
   private signedLookup: { readonly digest: Hash; readonly lookup: Signed<Lookup> } | null = null;
 
@@ -61,10 +65,10 @@ export class Directory {
   }
 
   expect(tenure: number, hints: readonly Hint[]): void {
-    this.asking.clear();
     this.leastTenure = Math.max(this.leastTenure, tenure);
     const distinct = new Map([...hints, ...this.hints].map((hint) => [`${hint.server}@${hint.addresses}`, hint]));
     this.hints = [...distinct.values()].slice(0, LIMITS.hints);
+    this.changed();
   }
 
   /** The chain, unless it is missing or older than an invite. */
@@ -109,12 +113,14 @@ export class Directory {
     const { server } = chain.current;
     if (this.card && this.card.value.hint.server !== server) {
       // A former authority keeps the chain for good, so it stays a source.
-      this.expect(0, [this.card.value.hint]);
+      const { hint } = this.card.value;
       this.card = null;
+      this.expect(0, [hint]);
     }
     if (card?.value.hint.server === server && card.value.serial > (this.card?.value.serial ?? -1n)) {
       this.card = verifyCard(card) ?? this.card;
     }
+    this.changed();
     return chain;
   }
 
@@ -140,25 +146,16 @@ export class Directory {
     return this.signedLookup.lookup;
   }
 
-  /** Asks every source at once, and returns with the first usable chain. Slower ones may still lengthen it. */
+  /** Asks one source after another, the home first, and returns with the first usable chain. */
   async locate(): Promise<Chain> {
-    const errors = await this.askSources((hasAnswered) => hasAnswered);
-    if (errors.length === 0 && this.usable) return this.usable;
-    throw incompatibility(errors) ?? new Unreachable(errors);
-  }
-
-  /** Asks every source at once. Gives nothing as soon as that `isEnough`, and otherwise why any of them failed. */
-  askSources(isEnough: (hasAnswered: boolean) => boolean): Promise<readonly Error[]> {
     const { home } = this.user;
-    const links = new Set([...(home ? [home] : []), ...this.sourceLinks()]);
-    return new Promise((resolve, reject) => {
-      const asked = [...links].map(async (link) => {
-        const errors = await this.ask(link);
-        if (isEnough(errors.length === 0)) resolve([]);
-        return errors;
-      });
-      Promise.all(asked).then((errors) => resolve(errors.flat()), reject);
-    });
+    const errors: Error[] = [];
+    for (const link of [...(home ? [home] : []), ...this.sourceLinks()]) {
+      const failed = await this.askOnce(link);
+      if (failed.length === 0 && this.usable) return this.usable;
+      errors.push(...failed);
+    }
+    throw errorFor(errors);
   }
 
   /**
@@ -169,39 +166,31 @@ export class Directory {
     const answering = [this.user.home?.server, this.chain?.current.server];
     const links = this.sourceLinks().filter(({ server }) => !answering.includes(server));
     const link = links[Math.floor(Math.random() * links.length)];
-    return link !== undefined && (await this.ask(link)).length === 0;
+    return link !== undefined && (await this.askOnce(link)).length === 0;
   }
 
-  private sourceLinks(): Link[] {
+  sourceLinks(): Link[] {
     const links = this.sources().map((source) => this.user.links.to(source.server, [source]));
     return links.filter(({ addresses }) => addresses.length > 0);
   }
 
-  /** Gives why the source failed, if it did. Only the home gets a signed request, which lets it ask others. */
-  private ask(link: Link): Promise<readonly Error[]> {
-    const call = (signal: AbortSignal) => {
-      const request: Request =
-        link === this.user.home
-          ? { kind: "Lookup", value: this.lookup(link.server) }
-          : { kind: "Chain", group: this.group, ...this.held };
-      return link.call(request, { signal }, ({ first, hangUp }) => {
-        hangUp();
-        const frame = unlessProblem(first);
-        check(frame.kind === "Chain", "Shape");
-        this.learn(frame.value, link.server);
-        if (!this.usable) throw new Error("its chain is older than the invite");
-        return [];
-      });
-    };
-    const asking =
-      this.asking.get(link) ??
-      race((signal) => [call(signal)], Math.min(SOURCE_LIMIT_MS, this.user.timeLimitMs), never())
-        .then(
-          (errors) => errors ?? [failureAt(link.addresses.join(), "no answer")],
-          (error: Error) => (error instanceof Unreachable ? error.errors : [error]),
-        )
-        .finally(() => this.asking.delete(link));
-    this.asking.set(link, asking);
-    return asking;
+  /** Learns what a source has of the chain. Only the home gets a signed request, which lets it ask others. */
+  async ask(link: Link, options: CallOptions): Promise<void> {
+    const request: Request =
+      link === this.user.home
+        ? { kind: "Lookup", value: this.lookup(link.server) }
+        : { kind: "Chain", group: this.group, ...this.held };
+    const frame = unlessProblem((await link.call(request, options)).first);
+    check(frame.kind === "Chain", "Shape");
+    this.learn(frame.value, link.server);
+    if (!this.usable) throw new Behind();
+  }
+
+  /** Gives why the source failed, if it did. */
+  private async askOnce(link: Link): Promise<readonly Error[]> {
+    const limitMs = Math.min(SOURCE_LIMIT_MS, this.user.timeLimitMs);
+    const { errors } = await runErrand(({ signal }) => this.ask(link, { signal }), limitMs, never(), link);
+    if (link !== this.user.home && link.server !== this.chain?.current.server) link.disconnect();
+    return errors;
   }
 }

@@ -1,3 +1,5 @@
+import { Lie } from "../lie.js";
+import type { Failure } from "../routing/step.js";
 import type { Addressed } from "../wire/entries.js";
 import type { Problem, Refusal } from "../wire/frames.js";
 import { WIRE_VERSION } from "../wire/state.js";
@@ -11,6 +13,24 @@ export class Unreachable extends AggregateError {
       errors,
       `no server gave a true answer: ${errors.map((error) => error.message).join("; ") || "no address to call"}`,
     );
+  }
+}
+
+/** One of an `Unreachable`'s `errors`. Unless the server `wasHeard`, it may have taken no connection. */
+export class CallFailed extends Error {
+  constructor(
+    address: string,
+    cause: unknown,
+    readonly wasHeard = true,
+  ) {
+    super(`${address}: ${cause instanceof Error ? cause.message : cause}`, { cause });
+  }
+}
+
+/** A server knows less of the chain than the user's invite or their own copy. */
+export class Behind extends Error {
+  constructor() {
+    super("its chain is older than the one asked for");
   }
 }
 
@@ -139,10 +159,25 @@ export function isDeclined(cause: unknown, kind: Problem["kind"]): boolean {
   return cause instanceof Declined && cause.problem.kind === kind;
 }
 
-/** The wait that a server asked for, or null if none was busy. */
-export function askedWaitMs(errors: readonly Error[]): number | null {
+/** What the router is told of a call whose replicas all failed, or whose answer was thrown away. */
+export function failureOf(errors: readonly Error[]): Failure {
   const [cause] = causes(errors);
-  return cause instanceof Declined && cause.problem.kind === "Busy" ? cause.problem.retry_after_ms : null;
+  const isFalse = (it: unknown) =>
+    [Lie, Withheld, OtherBranch].some((kind) => it instanceof kind) ||
+    (it instanceof Refused && it.refusal === "WrongHome");
+  if (causes(errors).some(isFalse)) return "Lied";
+  if (cause instanceof Declined && cause.problem.kind === "Busy") return { Busy: cause.problem.retry_after_ms };
+  if (cause instanceof Behind || isDeclined(cause, "UnknownGroup")) return "Behind";
+  if (cause instanceof Incompatible || (cause instanceof Declined && !isDeclined(cause, "Unavailable")))
+    return "Declined";
+  return errors.some((error) => error instanceof CallFailed && error.wasHeard) ? "Unavailable" : "Unreachable";
+}
+
+/** What the application is told of a request that met `errors`. */
+export function errorFor(errors: readonly Error[]): Error {
+  if (causes(errors).some((cause) => isDeclined(cause, "Stopped"))) return new Stopped();
+  if (causes(errors).some((cause) => isDeclined(cause, "Full"))) return new Full();
+  return incompatibility(errors) ?? new Unreachable(errors);
 }
 
 /** The version error among `errors`, unless some server might yet help. */

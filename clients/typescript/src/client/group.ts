@@ -22,14 +22,18 @@ import { Directory, type User } from "./directory.js";
 import { errorForEntry, Full, Incompatible, OutcomeUnknown, Refused, Stopped, Unreachable } from "./errors.js";
 import { GroupReader } from "./reader.js";
 import { isAboutTime, Requester } from "./requester.js";
-import { Router } from "./router.js";
+import { GroupRouter } from "./router.js";
 import { readSaved, writeSaved } from "./saved.js";
 import { Follower, type GroupParts, type Session, type View } from "./session.js";
 import { never } from "./timing.js";
+import { Writes } from "./writes.js";
 
 /** One user's way into one group. The group-wide stream's id is `id`. */
 export class Group {
   private readonly parts: GroupParts;
+  private readonly writes: Writes;
+  /** The snapshot that sets the clock, which writes that are made together share. */
+  private timing: Promise<unknown> | null = null;
 
   /** Use `Client.group` or `Client.restore`. */
   constructor(
@@ -41,10 +45,14 @@ export class Group {
     const directory = new Directory(user, id, (tenure) => servedAfter(this.parts, tenure).length > 0);
     directory.expect(0, hints);
     directory.want(link);
-    const router = new Router(user, directory);
-    const requester = new Requester(user, directory, router);
+    const router = new GroupRouter(user, directory, (via, timeLeftMs) => requester.askTime(via, timeLeftMs));
+    const requester: Requester = new Requester(user, directory, router);
+    this.writes = new Writes(
+      (entries, signal, limitMs) => requester.submit(entries, { signal, limitMs }),
+      user.timeLimitMs,
+    );
     const cursors = new Map<Hash, Cursor>();
-    this.parts = { user, directory, router, requester, reader: new GroupReader(requester, cursors), cursors };
+    this.parts = { user, directory, requester, reader: new GroupReader(requester, cursors), cursors };
   }
 
   static restore(user: User, text: string): Group {
@@ -154,17 +162,22 @@ export class Group {
 
   /** Signs and commits any content. Throws `Refused`, `NotMember` or `OutcomeUnknown`. */
   async write(stream: Hash, content: Content): Promise<Receipt> {
-    const entry = await this.sign(stream, content);
-    const [result = "Misplaced"] = await this.submit([entry]);
+    const signed = this.sign(stream, content);
+    const [result = "Misplaced"] = await this.commit(signed.then((entry) => [entry]));
     if (typeof result !== "string") return result;
-    throw errorForEntry(entry, result);
+    throw errorForEntry(await signed, result);
   }
 
   /** An entry that can be submitted for two minutes, by the authority's clock. */
   async sign(stream: Hash, content: Content): Promise<Addressed> {
     if (!contentFits(content)) throw new RangeError("the content is beyond the protocol's limits");
     const { user, requester } = this.parts;
-    if (!requester.knowsTime) await this.snapshot();
+    if (!requester.knowsTime) {
+      this.timing ??= this.snapshot().finally(() => {
+        this.timing = null;
+      });
+      await this.timing;
+    }
     return signEntry(user.key, this.id, stream, content, requester.deadline());
   }
 
@@ -172,11 +185,23 @@ export class Group {
   async submit(entries: readonly Addressed[]): Promise<(Receipt | Refusal)[]> {
     if (entries.length < 1 || entries.length > LIMITS.entries)
       throw new RangeError(`submit 1 to ${LIMITS.entries} entries`);
-    for (const { stream } of entries) await this.parts.reader.makeRoomForReceipt(stream, never());
-    return this.parts.requester.submit(entries, never()).catch((error: unknown) => {
+    return this.commit(Promise.resolve(entries));
+  }
+
+  /** Takes its place in the order of the user's writes at once. */
+  private async commit(signed: Promise<readonly Addressed[]>): Promise<(Receipt | Refusal)[]> {
+    const prepared = signed.then(async (entries) => {
+      for (const { stream } of entries) await this.parts.reader.makeRoomForReceipt(stream, never());
+      return entries;
+    });
+    const results = await this.writes.submit(prepared).catch(async (error: unknown) => {
+      // What failed before it was sent is thrown as it is.
+      const entries = await prepared;
       const isUnsigned = [Unreachable, Stopped, Incompatible, Full].some((kind) => error instanceof kind);
       throw isUnsigned && error instanceof Error ? new OutcomeUnknown(entries, error) : error;
     });
+    for (const result of results) if (typeof result !== "string") this.parts.spotChecks?.noteReceipt(result);
+    return results;
   }
 
   /**

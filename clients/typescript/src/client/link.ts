@@ -1,36 +1,40 @@
 // Calls to a server, by way of whichever of its replicas works.
 
 import { concatBytes } from "@noble/hashes/utils.js";
-import { type Call, type Frames, framesOf, type Lane, type Server, type Transport } from "../net/transport.js";
+import type { Call, Lane, Server, Transport } from "../net/transport.js";
+import type { Outcome } from "../routing/step.js";
 import { LIMITS } from "../rules/limits.js";
 import { encode } from "../wire/bcs.js";
 import type { Frame } from "../wire/frames.js";
 import { Request } from "../wire/requests.js";
 import { type Key, WIRE_VERSION } from "../wire/state.js";
-import { errorOf, Unreachable } from "./errors.js";
-import { backoffMs, Pulse } from "./timing.js";
+import { CallFailed, errorOf, isDeclined, Unreachable } from "./errors.js";
+import { type Connection, type Listener, Path, ReplicaCall, SILENCE_MS } from "./replica-call.js";
+import { backoffMs, race, untilLate } from "./timing.js";
 
-/** How long a page may stand still. The trouble is likely to be the reader's own link, which a copy would share. */
-const PAGE_SILENCE_MS = 10_000;
-/** The timeout before any sample, which allows for two handshakes, and its least margin over the round trip. */
-const TIMEOUT_MS = { first: 350, margin: 100 };
+/** An upload shows no progress, so it is given 128 kbit/s. Writes go beyond a few seconds of that only on a faster link. */
+const UPLOAD = { bytesPerSecond: 16_000, mostSeconds: 4 };
 const LINKS_MAX = 256;
 
-/** One replica's reply, from its first frame that is no status. It stays open until `hangUp`. */
-export interface Connection {
-  readonly link: Link;
-  readonly address: string;
-  readonly pulse: Pulse;
-  readonly first: Frame;
-  readonly rest: Frames;
-  hangUp(): void;
+export interface CallOptions extends Listener {
+  readonly lane?: Lane;
+  /** Asks one replica, and the next only if that takes no connection. */
+  readonly isErrand?: boolean;
+  /** No replica has given a sign of life for longer than a failover takes. The call goes on. */
+  silent?(): void;
 }
+
+/** Ends a call that has not failed, because a better way is known. */
+export class Superseded extends Error {}
 
 /** One user's links, so that all of their groups share what is learned of a server. */
 export class Links {
   private readonly links = new Map<string, Link>();
 
-  constructor(readonly transport: Transport) {}
+  constructor(
+    readonly transport: Transport,
+    private readonly hasHome: boolean,
+  ) {}
 
   /** The link to `server`, at every address that any of `sources` gives for it. */
   to(server: Key, sources: readonly Server[]): Link {
@@ -38,7 +42,7 @@ export class Links {
     const addresses = [...new Set(own.flatMap((source) => this.transport.addresses(source)))];
     const name = `${server}@${addresses}`;
     if (this.links.size >= LINKS_MAX && !this.links.has(name)) this.links.clear();
-    const link = this.links.get(name) ?? new Link(this.transport, server, addresses);
+    const link = this.links.get(name) ?? new Link(this.transport, server, addresses, this.hasHome);
     this.links.set(name, link);
     return link;
   }
@@ -49,121 +53,122 @@ export class Links {
  * so one that fails or stays silent is passed over for the next. A request must therefore be safe to repeat.
  */
 export class Link {
+  readonly path = new Path();
   private preferred: number;
-  /** The estimator of RFC 6298, over the first frames of live replies. */
-  private rtt: { readonly smoothed: number; readonly variation: number } | null = null;
 
+  /** With `isCrowded`, a home's other users may be calling too, and only silence is a reason to ask a second replica. */
   constructor(
     private readonly transport: Transport,
     readonly server: Key,
     readonly addresses: readonly string[],
+    private readonly isCrowded = false,
   ) {
     this.preferred = Math.floor(Math.random() * addresses.length);
   }
 
-  /** How much later than it was promised a frame may begin. */
-  marginMs(lane: Lane = "live"): number {
-    if (lane === "history") return PAGE_SILENCE_MS;
-    return this.rtt ? this.rtt.smoothed + Math.max(this.rtt.variation * 4, TIMEOUT_MS.margin) : TIMEOUT_MS.first;
+  /** The same server, at one of its replicas. */
+  at(address: string): Link {
+    return new Link(this.transport, this.server, [address]);
   }
 
   avoid(address: string): void {
     if (this.addresses[this.preferred] === address) this.preferred = (this.preferred + 1) % this.addresses.length;
   }
 
+  /** Closes the connections that carry no call. */
+  disconnect(addresses = this.addresses): void {
+    for (const address of addresses) this.transport.disconnect?.(this.server, address);
+  }
+
   /**
-   * Any frame but `Unavailable` is an answer, and goes to `accept`. Throws `Unreachable` if that throws, or once every
-   * replica has failed. While one stays silent the others are tried again, so the caller sets the time limit.
+   * Throws `Unreachable` once every replica has failed. While one stays silent the others are tried again, so the
+   * caller sets the time limit.
    */
-  async call<T>(
-    request: Request,
-    { lane = "live", pulse = new Pulse(), signal }: { lane?: Lane; pulse?: Pulse; signal: AbortSignal },
-    accept: (connection: Connection) => T | Promise<T>,
-  ): Promise<T> {
-    const connection = await this.connect(request, lane, pulse, signal);
-    signal.addEventListener("abort", connection.hangUp);
-    try {
-      signal.throwIfAborted();
-      return await accept(connection);
-    } catch (cause) {
-      connection.hangUp();
-      throw new Unreachable([failureAt(connection.address, cause)]);
-    } finally {
-      signal.removeEventListener("abort", connection.hangUp);
-    }
-  }
-
-  private async connect(request: Request, lane: Lane, pulse: Pulse, signal: AbortSignal): Promise<Connection> {
+  async call(request: Request, options: CallOptions): Promise<Connection> {
     const body = concatBytes(Uint8Array.of(WIRE_VERSION), encode(Request, request));
-    type Outcome = Connection | { address: string; cause: unknown };
-    const running = new Map<string, { hangUp(): void; outcome: Promise<Outcome> }>();
-    const failed = new Map<string, Error>();
-    try {
-      for (let silences = 0, rounds = 0; ; ) {
-        signal.throwIfAborted();
-        const order = [...this.addresses.slice(this.preferred), ...this.addresses.slice(0, this.preferred)];
-        const address = order.find((address) => !running.has(address) && !failed.has(address));
-        const limits = { periodMs: LIMITS.statusPeriodMs, marginMs: this.marginMs(lane), firstMs: 0 };
-        if (address !== undefined) {
-          const controller = new AbortController();
-          const hangUp = () => controller.abort();
-          const outcome = this.firstFrame({ address, lane, body, signal: controller.signal }, pulse).then(
-            (frames) => ({ link: this, address, pulse, hangUp, ...frames }),
-            (cause: unknown) => ({ address, cause }),
-          );
-          running.set(address, { hangUp, outcome });
-          // Two silent replicas point to load, which more copies would add to.
-          const waitMs = ((this.rtt ? LIMITS.firstStatusMs : 0) + limits.marginMs) * 2 ** Math.min(silences, 2);
-          limits.firstMs = lane === "live" ? waitMs - limits.marginMs : limits.periodMs;
-        } else if (running.size > 0) {
-          // Those that failed may be in an election, which a silent one has missed.
-          failed.clear();
-          limits.firstMs = backoffMs(++rounds, 2 * LIMITS.statusPeriodMs);
-        } else throw new Unreachable([...failed.values()]);
-
-        const done = await pulse.watch(Promise.race([...running.values()].map((it) => it.outcome)), limits, signal);
-        if (done && "first" in done) {
-          running.delete(done.address);
-          this.preferred = this.addresses.indexOf(done.address);
-          return done;
-        }
-        if (done) {
-          running.get(done.address)?.hangUp();
-          running.delete(done.address);
-          failed.set(done.address, failureAt(done.address, done.cause));
-          this.avoid(done.address);
-          // A refusal is no sign that an answer is on its way.
-          Object.assign(pulse, new Pulse());
-        } else if (address !== undefined) {
-          silences++;
-          this.avoid(address);
-        }
+    const running = new Set<ReplicaCall>();
+    const watch = async (signal: AbortSignal): Promise<never> => {
+      for (let since = performance.now() + uploadMs(body); ; since = performance.now()) {
+        await this.untilSilent(running, () => since + SILENCE_MS, options, signal);
+        options.silent?.();
       }
+    };
+    try {
+      const tasks = (signal: AbortSignal) => [this.ask(body, running, options, signal), watch(signal)];
+      return (await race(tasks, Infinity, options.signal)) as Connection;
     } finally {
-      for (const call of running.values()) call.hangUp();
+      for (const call of running) {
+        call.own.abort();
+        if (options.isErrand && call.heardAt < 0) this.avoid(call.address);
+      }
     }
   }
 
-  private async firstFrame(call: Omit<Call, "server">, pulse: Pulse) {
-    const began = performance.now();
-    const rest = framesOf(this.transport.call({ server: this.server, ...call }), () => {
-      pulse.at = performance.now();
-    });
-    for (let isSample = call.lane === "live"; ; isSample = false) {
-      const { value: first } = await rest.next();
-      if (!first) throw new Error("the response was empty");
-      if (isSample) this.sample(performance.now() - began);
-      if (first.kind === "Problem" && first.value.kind === "Unavailable") throw errorOf(first.value);
-      if (first.kind !== "Status") return { first, rest };
+  private async ask(body: Call["body"], running: Set<ReplicaCall>, options: CallOptions, signal: AbortSignal) {
+    const [{ path, server }, { lane = "live", isErrand }] = [this, options];
+    const failed = new Map<string, CallFailed>();
+    for (let silences = 0, rounds = 0; ; ) {
+      const order = [...this.addresses.slice(this.preferred), ...this.addresses.slice(0, this.preferred)];
+      const address = order.find((it) => !failed.has(it) && ![...running].some(({ address }) => address === it));
+      let newest: Pick<ReplicaCall, "dueAt" | "isLate">;
+      if (address !== undefined) {
+        // Two silent replicas point to load, which more copies would add to.
+        const waitMs = ((path.rtt ? LIMITS.firstStatusMs : 0) + path.timeoutMs()) * 2 ** Math.min(silences, 2);
+        const firstMs = isErrand
+          ? Infinity
+          : this.isCrowded || lane === "history"
+            ? SILENCE_MS
+            : waitMs - path.timeoutMs();
+        const dueAt = performance.now() + uploadMs(body) + firstMs;
+        const call = new ReplicaCall(path, this.transport, { server, address, lane, body }, options, dueAt);
+        running.add(call);
+        newest = call;
+      } else if (running.size > 0) {
+        // Those that failed may be in an election, which a silent one has missed.
+        failed.clear();
+        newest = { dueAt: performance.now() + backoffMs(++rounds, 2 * LIMITS.statusPeriodMs), isLate: false };
+      } else throw new Unreachable([...failed.values()]);
+
+      const late = (signal: AbortSignal) => this.untilSilent(running, () => newest.dueAt, options, signal);
+      const done = await race(
+        (signal) => [...[...running].map((call) => call.outcome.then(() => call)), late(signal)],
+        Infinity,
+        signal,
+      );
+      if (done) {
+        const outcome = await done.outcome;
+        running.delete(done);
+        if (!(outcome instanceof CallFailed)) return this.win(outcome, running);
+        this.avoid(done.address);
+        failed.set(done.address, outcome);
+        if (isErrand && outcome.wasHeard) throw new Unreachable([...failed.values()]);
+      } else if (address !== undefined) {
+        [newest.isLate, silences] = [true, silences + 1];
+        this.avoid(address);
+      }
     }
   }
 
-  private sample(tookMs: number): void {
-    // An outage is not to be taken for the path.
-    const took = Math.min(tookMs, this.marginMs() * 2);
-    const { smoothed, variation } = this.rtt ?? { smoothed: took, variation: (took * 2) / 3 };
-    this.rtt = { smoothed: (smoothed * 7 + took) / 8, variation: (variation * 3 + Math.abs(smoothed - took)) / 4 };
+  private untilSilent(running: Set<ReplicaCall>, dueAt: () => number, { lane }: CallOptions, signal: AbortSignal) {
+    const promisedAt = () => Math.max(dueAt(), ...[...running].map(({ heardAt }) => heardAt + SILENCE_MS));
+    return untilLate(promisedAt, () => this.path.timeoutMs(lane), signal);
   }
+
+  /** A replica that lost in silence may be frozen, and a tail there would take half a minute to find that out. */
+  private win(winner: Connection, losers: Set<ReplicaCall>): Connection {
+    this.preferred = this.addresses.indexOf(winner.address);
+    for (const { own, address, isLate, heardAt } of losers) {
+      own.abort();
+      for (const other of this.path.open)
+        if (isLate && heardAt < 0 && other.address === address) other.own.abort(new Superseded());
+      this.disconnect([address]);
+    }
+    return winner;
+  }
+}
+
+function uploadMs({ length }: Uint8Array): number {
+  return Math.min(Math.floor(length / UPLOAD.bytesPerSecond), UPLOAD.mostSeconds) * 1000;
 }
 
 /** The frame, unless it is a problem, which is thrown. */
@@ -172,6 +177,25 @@ export function unlessProblem(frame: Frame): Frame {
   return frame;
 }
 
-export function failureAt(address: string, cause: unknown): Error {
-  return new Error(`${address}: ${cause instanceof Error ? cause.message : cause}`, { cause });
+export type Errand = (options: CallOptions) => Promise<unknown>;
+
+/** Runs calls that are never repeated, within a limit, and hangs up. `link` is named in an error. */
+export async function runErrand(errand: Errand, limitMs: number, signal: AbortSignal, link?: Link) {
+  let outcome = "Silent" as Outcome;
+  const heard = () => {
+    outcome = "Waiting";
+  };
+  try {
+    const isDone = await race(
+      (signal) => [errand({ signal, isErrand: true, heard }).then(() => true)],
+      limitMs,
+      signal,
+    );
+    if (isDone) return { outcome: "Answered", errors: [] } as const;
+    return { outcome, errors: [new CallFailed(`${link?.addresses}`, "no answer")] };
+  } catch (error) {
+    const errors = error instanceof Unreachable ? error.errors : [new CallFailed(`${link?.addresses}`, error)];
+    const mayAnswer = errors.some(({ cause }) => isDeclined(cause, "Busy") || isDeclined(cause, "Unavailable"));
+    return { outcome: mayAnswer ? "Waiting" : "Failed", errors } as const;
+  }
 }

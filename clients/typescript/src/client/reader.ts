@@ -13,9 +13,9 @@ import type { Ask, MapName, Operation, Window } from "../wire/requests.js";
 import { type Hash, ZERO } from "../wire/state.js";
 import { type Cursor, capped, smaller } from "./cursors.js";
 import { Forked, Refused } from "./errors.js";
+import type { Terms, Won } from "./exchange.js";
 import { type Held, RECEIPTS_MAX } from "./receipts.js";
 import type { Reply, Requester } from "./requester.js";
-import type { Won } from "./router.js";
 import { type History, isAboutHeads, sealWithout } from "./seals.js";
 
 /** Small enough that checking a page's signatures does not hold up a browser for long. */
@@ -63,16 +63,16 @@ export class GroupReader {
   }
 
   /** One request. Receipts are not checked. */
-  private snapshotOf({ expected, windowOf, joins, tail }: Opening, signal: AbortSignal): Promise<Won<Reply<Snapshot>>> {
+  private snapshotOf({ expected, windowOf, joins, tail }: Opening, terms: Terms): Promise<Won<Reply<Snapshot>>> {
     const streams = [...new Set([...this.heads.keys(), ...expected])];
     const wants = streams.map((stream) => this.want(stream, windowOf(stream)));
-    return this.snapshot({ kind: "Open", joins, wants, tail }, signal);
+    return this.snapshot({ kind: "Open", joins, wants, tail }, terms);
   }
 
-  async open(opening: Opening, signal: AbortSignal): Promise<Won<Reply<Snapshot>>> {
-    const won = await this.snapshotOf(opening, signal);
+  async open(opening: Opening, terms: Terms): Promise<Won<Reply<Snapshot>>> {
+    const won = await this.snapshotOf(opening, terms);
     try {
-      for (const { state } of won.value.answer.streams) await this.checkReceipts(state.head, signal);
+      for (const { state } of won.value.answer.streams) await this.checkReceipts(state.head, terms.signal);
     } catch (error) {
       won.hangUp();
       throw error;
@@ -82,7 +82,7 @@ export class GroupReader {
 
   /** The user's streams, with no pages and no tail. */
   async probe(signal: AbortSignal): Promise<Snapshot> {
-    const { value, hangUp } = await this.open(BARE, signal);
+    const { value, hangUp } = await this.open(BARE, { signal });
     hangUp();
     return value.answer;
   }
@@ -126,14 +126,14 @@ export class GroupReader {
     } catch (error) {
       if (!isNoAccess(error)) throw error;
       // A refusal settles nothing. Only a snapshot shows that the user has left, and it drops the receipts.
-      (await this.snapshotOf(BARE, signal)).hangUp();
+      (await this.snapshotOf(BARE, { signal })).hangUp();
       if (this.requester.ledger.receipts.of(stream).length > 0) await this.readPage(stream, window, signal);
     }
   }
 
   /** One request. Receipts outside the page are not checked. */
   private async readPage(stream: Hash, window: Window, signal: AbortSignal): Promise<StreamView> {
-    const { value, hangUp } = await this.snapshot({ kind: "Read", value: this.want(stream, window) }, signal);
+    const { value, hangUp } = await this.snapshot({ kind: "Read", value: this.want(stream, window) }, { signal });
     hangUp();
     // The verifier has checked that there is exactly one.
     return value.answer.streams[0] as StreamView;
@@ -168,7 +168,7 @@ export class GroupReader {
         return listing;
       };
       const { value, hangUp }: Won<Reply<Listing<Name>>> = await this.requester
-        .ask(operation, verify, signal)
+        .ask(operation, verify, { signal })
         .catch((error) => this.yieldToSeals(error, signal));
       hangUp();
       // A listing has no proof of descent, so its head is checked as a receipt is.
@@ -183,11 +183,9 @@ export class GroupReader {
   async *offers(signal: AbortSignal): AsyncGenerator<Offer, void> {
     let after: Hash | null = ZERO;
     while (after !== null) {
-      const { value, hangUp }: Won<Reply<Offers>> = await this.requester.ask(
-        { kind: "Offers", after },
-        verifyOffers,
+      const { value, hangUp }: Won<Reply<Offers>> = await this.requester.ask({ kind: "Offers", after }, verifyOffers, {
         signal,
-      );
+      });
       hangUp();
       yield* value.answer.offers;
       after = value.answer.next;
@@ -248,12 +246,12 @@ export class GroupReader {
     if (cursor) this.cursors.set(stream, capped(cursor, position));
   }
 
-  private snapshot(operation: Operation, signal: AbortSignal): Promise<Won<Reply<Snapshot>>> {
-    return this.continuation(operation, signal).catch((error) => this.yieldToSeals(error, signal));
+  private snapshot(operation: Operation, terms: Terms): Promise<Won<Reply<Snapshot>>> {
+    return this.continuation(operation, terms).catch((error) => this.yieldToSeals(error, terms.signal));
   }
 
   /** A snapshot that continues every head that is held. */
-  private async continuation(operation: Operation, signal: AbortSignal): Promise<Won<Reply<Snapshot>>> {
+  private async continuation(operation: Operation, terms: Terms): Promise<Won<Reply<Snapshot>>> {
     const { receipts } = this.requester.ledger;
     const [held, promised] = [new Map(this.heads), receipts.all()];
     const verify = (chain: Chain, ask: Ask, frame: Frame) => {
@@ -261,7 +259,7 @@ export class GroupReader {
       checkNotBefore(promised, snapshot.statement.value.heads);
       return snapshot;
     };
-    const won = await this.requester.ask(operation, verify, signal);
+    const won = await this.requester.ask(operation, verify, terms);
     const { answer, chain } = won.value;
     try {
       this.requester.ledger.record(

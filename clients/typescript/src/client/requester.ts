@@ -4,18 +4,20 @@ import { check } from "../lie.js";
 import type { Lane } from "../net/transport.js";
 import { hash } from "../rules/hashes.js";
 import { randomHex } from "../rules/keys.js";
+import { LIMITS } from "../rules/limits.js";
 import type { Chain } from "../verify/chain.js";
 import { holdsOffers } from "../verify/offers.js";
 import { type Answer, verifyReceipts, verifyVerdict } from "../verify/statement.js";
 import type { Addressed } from "../wire/entries.js";
 import type { Frame, Refusal } from "../wire/frames.js";
-import type { Ask, Operation, Request } from "../wire/requests.js";
-import type { Hash, Key } from "../wire/state.js";
+import type { Ask, Operation, Relayed } from "../wire/requests.js";
+import type { Key } from "../wire/state.js";
 import type { Directory, User } from "./directory.js";
-import { Refused } from "./errors.js";
+import { Behind, Refused } from "./errors.js";
+import type { Attempt, Terms, Won } from "./exchange.js";
 import { Ledger } from "./ledger.js";
-import { type Connection, unlessProblem } from "./link.js";
-import type { Router, Won } from "./router.js";
+import { unlessProblem } from "./link.js";
+import type { GroupRouter } from "./router.js";
 
 /** How far ahead deadlines lie: well inside the authority's 300 s, whichever way the estimate of its time errs. */
 const LIFETIME_S = 120;
@@ -28,15 +30,9 @@ export interface Reply<T> {
   readonly chain: Chain;
 }
 
-/** The tenure that was the last one known when a request was made, and the server that was sent it. */
-interface Asked {
-  readonly tenure: number;
-  readonly record: Hash | undefined;
-  readonly source: Key | undefined;
-}
-
 interface Question<T> {
-  readonly request: Request;
+  /** As a home takes it. An authority gets it without the secret. */
+  readonly request: Relayed;
   verify(chain: Chain, frame: Frame): T;
 }
 
@@ -52,7 +48,7 @@ export class Requester {
   constructor(
     private readonly user: User,
     private readonly directory: Directory,
-    private readonly router: Router,
+    private readonly router: GroupRouter,
   ) {}
 
   /** The longest chain that has verified. */
@@ -77,27 +73,14 @@ export class Requester {
   async ask<T extends Answer>(
     operation: Operation,
     verify: (chain: Chain, ask: Ask, frame: Frame) => T,
-    signal: AbortSignal,
+    terms: Terms,
   ): Promise<Won<Reply<T>>> {
-    const { key } = this.user;
     const lane = operation.kind === "Open" || operation.kind === "Heads" ? "live" : "history";
     for (let clockRetries = 0; ; ) {
-      const won = await this.exchange<Answer & ({ value: T } | { refusal: Refusal })>(lane, signal, (via) => {
-        // Only the home gets the secret, so an authority cannot send the ask there as the user.
-        const secret = randomHex(16);
-        const nonce = hash.nonce(secret).slice(0, 32);
-        const ask = { ...this.address(via), nonce, user: key.public, via, expires: this.deadline(), operation };
-        const signed = key.signed(hash.ask, ask);
+      const won = await this.exchange<Answer & ({ value: T } | { refusal: Refusal })>(lane, terms, (via) => {
+        const { ask, request } = this.sign(operation, via, this.deadline());
         return {
-          request: via
-            ? {
-                kind: "ViaHome",
-                lookup: this.directory.lookup(via),
-                request: { kind: "Ask", ask: signed, secret },
-                time_left_ms: 0xffff_ffff,
-                chain: null,
-              }
-            : { kind: "Ask", value: signed },
+          request,
           verify(chain, frame) {
             if (
               frame.kind !== "Verdicts" ||
@@ -126,19 +109,31 @@ export class Requester {
     }
   }
 
-  async submit(entries: readonly Addressed[], signal: AbortSignal) {
-    const { value, hangUp } = await this.exchange("live", signal, (via) => {
+  async submit(entries: readonly Addressed[], terms: Terms) {
+    const { value, hangUp } = await this.exchange("live", terms, (via) => {
       const submit = { ...this.address(via), nonce: randomHex(16), entries };
-      const request = { kind: "Submit", value: submit } as const;
       return {
-        request: via
-          ? { kind: "ViaHome", lookup: this.directory.lookup(via), request, time_left_ms: 0xffff_ffff, chain: null }
-          : request,
+        request: { kind: "Submit", value: submit },
         verify: (chain, frame) => verifyReceipts(chain, submit, frame),
       };
     });
     hangUp();
     return value.answer.results;
+  }
+
+  /** An ask that has already expired. Its refusal is the cheapest signed time there is. */
+  askTime(via: Key | null, timeLeftMs: number): ReturnType<Attempt<unknown>> {
+    const { ask, request } = this.sign({ kind: "Open", joins: [], wants: [], tail: null }, via, 0);
+    return this.attempt({ request, verify: (chain, frame) => verifyVerdict(chain, ask, frame) }, via, timeLeftMs);
+  }
+
+  private sign(operation: Operation, via: Key | null, expires: number): { ask: Ask; request: Relayed } {
+    const { key } = this.user;
+    // Only the home gets the secret, so an authority cannot send the ask there as the user.
+    const secret = randomHex(16);
+    const nonce = hash.nonce(secret).slice(0, 32);
+    const ask = { ...this.address(via), nonce, user: key.public, via, expires, operation };
+    return { ask, request: { kind: "Ask", ask: key.signed(hash.ask, ask), secret } };
   }
 
   /** A direct request names its tenure's record, so that the server which gets it cannot use it anywhere else. */
@@ -149,17 +144,13 @@ export class Requester {
 
   private async exchange<T extends Answer>(
     lane: Lane,
-    signal: AbortSignal,
+    terms: Terms,
     prepare: (via: Key | null) => Question<T>,
   ): Promise<Won<Reply<T>>> {
-    const won = await this.router.exchange(lane, signal, (via) => {
-      const { tenure, chain } = this.directory;
-      const [asked, question] = [
-        { tenure, record: chain?.current.record, source: via ?? chain?.current.server },
-        prepare(via),
-      ];
-      return { request: question.request, accept: (connection) => this.accept(connection, asked, question) };
-    });
+    const won = await this.router.exchange(lane, terms, (via, timeLeftMs) =>
+      this.attempt(prepare(via), via, timeLeftMs),
+    );
+    this.directory.isKnownAtHome ||= won.isViaHome;
     const { answer, chain } = won.value;
     try {
       this.ledger.record(chain, answer.statement);
@@ -171,27 +162,28 @@ export class Requester {
     return won;
   }
 
-  /** Null means that a tenure later than the one `asked` has yet to answer. */
-  private async accept<T>(
-    { first, rest }: Connection,
-    { tenure: asked, record, source }: Asked,
-    question: Question<T>,
-  ): Promise<Reply<T> | null> {
+  private attempt<T>(
+    { request, verify }: Question<T>,
+    via: Key | null,
+    timeLeftMs: number,
+  ): ReturnType<Attempt<Reply<T>>> {
     const { directory } = this;
-    let frame = unlessProblem(first);
-    while (frame.kind === "Chain" || frame.kind === "Status") {
-      if (frame.kind === "Chain") directory.learn(frame.value, source);
-      // A home sends what the user lacks of the chain before it waits for the answer.
-      const next = question.request.kind === "ViaHome" ? (await rest.next()).value : null;
-      if (!next) break;
-      frame = unlessProblem(next);
-    }
-    // Whatever an ended tenure says is dropped, so that a client never goes back to it.
-    const statement = frame.kind === "Verdicts" ? frame.value : "statement" in frame ? frame.statement : null;
-    if (directory.tenure > asked && (statement?.value.tenure ?? asked) < directory.tenure) return null;
-    if (frame.kind === "Chain" && directory.usable && directory.usable.current.record !== record) return null;
-    const chain = directory.usable;
-    if (!chain || frame.kind === "Chain") throw new Error("its chain is older than the one asked for");
-    return { answer: question.verify(chain, frame), chain };
+    const { tenure: asked, chain: known } = directory;
+    const accept = (first: Frame) => {
+      const frame = unlessProblem(first);
+      if (frame.kind === "Chain") directory.learn(frame.value, known?.current.server);
+      // Whatever an ended tenure says is dropped, so that a client never goes back to it.
+      const statement = frame.kind === "Verdicts" ? frame.value : "statement" in frame ? frame.statement : null;
+      if (directory.tenure > asked && (statement?.value.tenure ?? asked) < directory.tenure) return null;
+      const chain = directory.usable;
+      if (frame.kind === "Chain" && chain && chain.current.record !== known?.current.record) return null;
+      if (!chain || frame.kind === "Chain") throw new Behind();
+      return { answer: verify(chain, frame), chain };
+    };
+    if (!via) return { request: request.kind === "Ask" ? { kind: "Ask", value: request.ask } : request, accept };
+    const isHanded = known && !directory.isKnownAtHome && known.records.length <= LIMITS.handedRecords;
+    const time_left_ms = Math.min(Math.max(timeLeftMs, 0), 2 ** 32 - 1);
+    const chain = isHanded ? directory.known : null;
+    return { request: { kind: "ViaHome", lookup: directory.lookup(via), request, time_left_ms, chain }, accept };
   }
 }

@@ -1,6 +1,6 @@
 // Following a group: one sequence of events across reconnects, renewals and handoffs.
 
-import { Lie } from "../lie.js";
+import type { Kind } from "../routing/step.js";
 import { LIMITS } from "../rules/limits.js";
 import type { Chain } from "../verify/chain.js";
 import type { Commit } from "../verify/slots.js";
@@ -12,21 +12,12 @@ import type { TailMode, Window } from "../wire/requests.js";
 import type { Hash, Key } from "../wire/state.js";
 import { type Cursor, cursorAfter, cursorAt, isDue, raised } from "./cursors.js";
 import type { Directory, User } from "./directory.js";
-import { Declined, Forked, Full, Incompatible, Refused, Stopped, Withheld } from "./errors.js";
+import { Declined, Forked, Full, Incompatible, Refused, Stopped } from "./errors.js";
+import type { Terms, Won } from "./exchange.js";
 import { type GroupReader, NO_SLOTS, newest, PAGE_SLOTS } from "./reader.js";
 import type { Reply, Requester } from "./requester.js";
-import type { Router, Won } from "./router.js";
 import { SpotChecks } from "./spot-check.js";
 import { backoffMs, sleep, within } from "./timing.js";
-
-/** Tails that end within `briefMs` make a streak. After `free` of them it is slowed, and after `maxMs` the home is left. */
-const STREAK = { briefMs: 1000, free: 3, maxMs: 10_000 };
-/**
- * A direct tail tries the home again after this and up to as long again, or after an outage the authority would
- * carry every tail for good. Each try that fails doubles it.
- */
-const DETOUR_MS = 30_000;
-const DETOUR_MAX_MS = 16 * 60_000;
 
 export type Event =
   /** First, and after each reconnect: all of the user's streams. */
@@ -62,10 +53,11 @@ export interface View {
 export interface GroupParts {
   readonly user: User;
   readonly directory: Directory;
-  readonly router: Router;
   readonly requester: Requester;
   readonly reader: GroupReader;
   readonly cursors: Map<Hash, Cursor>;
+  /** Those of the open session. */
+  spotChecks?: SpotChecks;
 }
 
 /** A group's events, for `for await`. Leaving the loop closes it. It ends once the user is in no stream. */
@@ -97,8 +89,6 @@ export class Follower {
   private readonly followed = new Map<Hash, StreamState>();
   private opened: Opened | null = null;
   private announcedTenure: number | null = null;
-  /** If the tail goes around the user's home: for how long at least, and until when. */
-  private detour: { readonly spanMs: number; readonly until: number } | null = null;
 
   constructor(
     private readonly parts: GroupParts,
@@ -110,6 +100,7 @@ export class Follower {
     this.mode = view.mode ?? "Full";
     this.screen = newest(view.screen ?? 50);
     this.spotChecks = new SpotChecks(parts, () => this.wake());
+    parts.spotChecks = this.spotChecks;
     reader.tailing = true;
     const close = () => this.close();
     view.signal?.addEventListener("abort", close);
@@ -125,13 +116,13 @@ export class Follower {
     this.closed.abort();
   }
 
-  async open(joins: readonly Addressed[] = []): Promise<Opened> {
+  async open(joins: readonly Addressed[], terms: Omit<Terms, "signal"> = {}): Promise<Opened> {
     const { reader, directory } = this.parts;
     this.opened?.hangUp();
     const expected = [directory.group, ...joins.map(({ stream }) => stream)];
     const opened = await reader.open(
       { joins, tail: this.mode, expected, windowOf: (stream) => this.windowOf(stream) },
-      this.round.signal,
+      { ...terms, signal: this.round.signal },
     );
     this.opened = opened;
     this.announcedTenure ??= opened.value.chain.current.number;
@@ -161,31 +152,28 @@ export class Follower {
   }
 
   private async *events(first: Opened): AsyncGenerator<Event, void> {
-    const { router, user } = this.parts;
     let opened: Opened | null = first;
-    let streak = { ends: 0, since: performance.now() };
     try {
-      while (!this.closed.signal.aborted) {
-        const start = performance.now();
+      for (let failures = 0, isAsked = false; !this.closed.signal.aborted; ) {
         try {
-          opened ??= await this.open();
-          this.planDetour(opened);
+          opened ??= yield* this.reopen(isAsked ? "Plain" : "Reopen");
+          failures = 0;
           yield* this.catchUp(opened.value.answer, opened.value.chain);
           if (this.followed.size === 0) return;
           yield* this.tail(opened);
+          opened.end();
         } catch (cause) {
-          if (!this.round.signal.aborted) yield this.blame(opened, cause);
+          if (!this.round.signal.aborted) {
+            if (isFinal(cause)) throw cause;
+            opened?.end(cause);
+            yield { kind: "Reconnecting", cause };
+            // The router paces tails that end, but gives up at once on one that every server lies to.
+            if (!opened) await sleep(backoffMs(++failures), this.round.signal).catch(() => {});
+          }
         }
         opened?.hangUp();
-        // A server that ends every tail at once must not be asked in a tight loop.
-        const now = performance.now();
-        const isBrief = !this.round.signal.aborted && (!opened || now - start < STREAK.briefMs);
-        streak = isBrief ? { ...streak, ends: streak.ends + 1 } : { ends: 0, since: now };
-        if (streak.ends > STREAK.free) {
-          if (opened?.isViaHome && now - streak.since > STREAK.maxMs) router.restHome();
-          await sleep(backoffMs(streak.ends - STREAK.free, user.timeLimitMs), this.round.signal).catch(() => {});
-        }
-        opened = null;
+        // Someone is waiting for a tail that the application has asked for.
+        [opened, isAsked] = [null, this.round.signal.aborted];
         this.round.abort();
         this.round = new AbortController();
       }
@@ -194,20 +182,15 @@ export class Follower {
     }
   }
 
-  /** Steers the next tail away from what ended this one. Throws if no other tail would do better. */
-  private blame(opened: Opened | null, cause: unknown): Event {
-    if (cause instanceof Stopped || cause instanceof Incompatible || cause instanceof Full) throw cause;
-    // `NoAccess` comes from a gap in a stream that the user has just left, and the next snapshot says so.
-    if (cause instanceof Forked || (cause instanceof Refused && cause.refusal !== "NoAccess")) throw cause;
-    opened?.link.avoid(opened.address);
-    if (opened?.isViaHome && (cause instanceof Lie || cause instanceof Withheld)) this.parts.router.restHome(cause);
-    return { kind: "Reconnecting", cause };
-  }
-
-  private planDetour({ isViaHome }: Opened): void {
-    const spanMs = this.detour ? Math.min(this.detour.spanMs * 2, DETOUR_MAX_MS) : DETOUR_MS;
-    const until = Math.max(this.parts.router.homeRestsUntil, performance.now() + spanMs) + spanMs * Math.random();
-    this.detour = isViaHome || !this.parts.user.home ? null : { spanMs, until };
+  /** Opens the tail again. If that is held up, the application is told, since it believes the tail to be live. */
+  private async *reopen(kind: Kind): AsyncGenerator<Event, Opened> {
+    let troubled = () => {};
+    const trouble = new Promise<void>((resolve) => {
+      troubled = resolve;
+    });
+    const opening = this.open([], { kind, troubled });
+    if (!(await Promise.race([opening, trouble]))) yield* this.setUpstreamDown(true);
+    return opening;
   }
 
   private *setUpstreamDown(isDown: boolean): Generator<Event> {
@@ -298,27 +281,23 @@ export class Follower {
     return { kind: "StreamRemoved", stream };
   }
 
-  /** The tail's next frame, which was promised within `periodMs`. Null once it is time to resume. */
-  private async *nextFrame({ rest, pulse, link, isViaHome }: Opened, periodMs: number) {
+  /** The tail's next frame, which was promised within `periodMs`, or null at its end. Spot checks may put in a `Renew`. */
+  private async *nextFrame(opened: Opened, periodMs: number): AsyncGenerator<Event, Frame | null> {
     const { signal } = this.round;
-    // Any byte counts, because a large frame on a slow link is late and not lost.
-    const limits = { periodMs: periodMs + LIMITS.statusPeriodMs / 2, marginMs: link.marginMs() };
-    let coming: Promise<IteratorResult<Frame, void> | null> | undefined;
+    let coming: Promise<Frame | null> | undefined;
     for (;;) {
-      const checkMs = this.spotChecks.poll(this.followed, isViaHome, signal);
+      const checkMs = this.spotChecks.poll(this.followed, signal);
       yield* this.tellReachable();
+      if (checkMs === null) return { kind: "Renew" };
       const start = performance.now();
-      const detourMs = (this.detour?.until ?? Infinity) - start;
-      if (checkMs === null || detourMs <= 0) return null;
-      coming ??= pulse.watch(rest.next(), limits, signal);
-      const woken = new Promise<{ next: Awaited<typeof coming> } | null>((resolve, reject) => {
+      coming ??= opened.next(periodMs);
+      const woken = new Promise<{ frame: Frame | null } | null>((resolve, reject) => {
         this.wake = () => resolve(null);
-        coming?.then((next) => resolve({ next }), reject);
+        coming?.then((frame) => resolve({ frame }), reject);
       });
-      const came = await within(woken, Math.min(checkMs, detourMs), signal);
+      const came = await within(woken, checkMs, signal);
       this.spotChecks.waited(performance.now() - start);
-      if (came?.next) return came.next;
-      if (came) throw new Error("the tail fell silent");
+      if (came) return came.frame;
     }
   }
 
@@ -327,15 +306,13 @@ export class Follower {
     const { directory, requester, reader, user } = this.parts;
     const openedUnder = opened.value.chain;
     for (let isIdle = false; this.followed.size > 0; ) {
-      const next: IteratorResult<Frame, void> | null = yield* this.nextFrame(
+      const frame: Frame | null = yield* this.nextFrame(
         opened,
         isIdle ? LIMITS.idleStatusPeriodMs : LIMITS.statusPeriodMs,
       );
-      if (!next) return;
       const chain = directory.chain ?? openedUnder;
-      if (next.done && chain.current.number > openedUnder.current.number) return;
-      if (next.done) throw new Error("the server ended the tail");
-      const frame: Frame = next.value;
+      if (!frame && chain.current.number > openedUnder.current.number) return;
+      if (!frame) throw new Error("the server ended the tail");
       isIdle = frame.kind === "Status";
       if (frame.kind === "Renew") return;
       if (frame.kind === "Problem") throw new Declined(frame.value);
@@ -362,6 +339,13 @@ export class Follower {
       yield this.remove(stream);
     }
   }
+}
+
+/** Whether no other tail would do better. */
+function isFinal(cause: unknown): boolean {
+  // `NoAccess` comes from a gap in a stream that the user has just left, and the next snapshot says so.
+  if (cause instanceof Refused) return cause.refusal !== "NoAccess";
+  return [Stopped, Incompatible, Full, Forked].some((kind) => cause instanceof kind);
 }
 
 function removes({ entry }: Commit, user: Key): boolean {

@@ -13,6 +13,8 @@ import type { GroupParts } from "./session.js";
 
 /** How long a tail has to bring what a check showed. Only waiting for it counts, so a slow reader blames nobody. */
 const GRACE_MS = 10_000;
+/** How long a tail has to bring a commit that its reader has a receipt for, before a check asks why it has not. */
+const RECEIPT_GRACE_MS = 2000;
 /** Checks from one answer of a second source to the next question. */
 const CHECKS_PER_SECOND_SOURCE = 40;
 
@@ -34,6 +36,9 @@ export class SpotChecks {
   /** What they came to, until the tail has taken note. */
   private outcomes: Outcome[] = [];
   private owed: { readonly shown: Statement; graceMs: number } | null = null;
+  /** The receipt whose commit is being waited for, and the one whose turn is next. */
+  private receipt: { readonly head: Head; graceMs: number } | null = null;
+  private newestReceipt: Head | null = null;
   /** The streams of the open tail that ended with the reader's removal, each with its position. */
   private readonly removals = new Map<Hash, bigint>();
   /** A second source is asked at the first check, and after one more, two, four and so on until one has answered. */
@@ -67,15 +72,21 @@ export class SpotChecks {
     this.removals.set(stream, position);
   }
 
+  /** A receipt blames nobody by itself, since an outage may have begun just after it. */
+  noteReceipt(head: Head): void {
+    this.newestReceipt = head;
+    this.wake();
+  }
+
   waited(ms: number): void {
-    if (this.owed) this.owed.graceMs -= ms;
+    for (const awaited of [this.owed, this.receipt]) if (awaited) awaited.graceMs -= ms;
   }
 
   /**
    * Starts a check if one is due, and gives the time until it must be called again, unless woken. Null means that the
    * tail must be opened anew. Throws `Withheld` if the tail is too late with what a check showed.
    */
-  poll(followed: ReadonlyMap<Hash, StreamState>, isViaHome: boolean, signal: AbortSignal): number | null {
+  poll(followed: ReadonlyMap<Hash, StreamState>, signal: AbortSignal): number | null {
     for (const outcome of this.outcomes.splice(0)) {
       if ("error" in outcome) {
         if (outcome.error instanceof Forked) throw outcome.error;
@@ -85,8 +96,6 @@ export class SpotChecks {
       }
       // A new snapshot makes the most of a head that has gone back.
       if (goesBack(outcome.shown, outcome.before)) return null;
-      // A home that had to be gone around for the check is no way for the tail either.
-      if (isViaHome && this.parts.router.isHomeResting) return null;
       this.isAnswered = true;
       // What an earlier check showed stays due when it was.
       this.owed ??= { shown: outcome.shown, graceMs: GRACE_MS };
@@ -94,12 +103,23 @@ export class SpotChecks {
     if (this.owed && this.isMet(this.owed.shown, followed)) this.owed = null;
     if (this.owed && this.owed.graceMs <= 0) throw new Withheld();
     const now = performance.now();
+    if (this.isReceiptLate(followed) && !this.owed && this.underWay.length === 0) this.dueAt = now;
     if (now >= this.dueAt) {
       // Under a long time limit, a check that is held up would never fail.
       if (now - (this.underWay[0]?.began ?? now) > GRACE_MS) this.isAnswered = false;
       void this.check(signal);
     }
-    return Math.min(this.dueAt - performance.now(), this.owed?.graceMs ?? Infinity);
+    return Math.min(this.dueAt - performance.now(), this.owed?.graceMs ?? Infinity, this.receipt?.graceMs ?? Infinity);
+  }
+
+  /** Says so once for each receipt. */
+  private isReceiptLate(followed: ReadonlyMap<Hash, StreamState>): boolean {
+    const isAhead = (head: Head) => (followed.get(head.stream)?.head ?? head).position < head.position;
+    const { receipt, newestReceipt: head } = this;
+    const isAwaited = receipt !== null && isAhead(receipt.head);
+    if (isAwaited && receipt.graceMs > 0) return false;
+    [this.receipt, this.newestReceipt] = [head && isAhead(head) ? { head, graceMs: RECEIPT_GRACE_MS } : null, null];
+    return isAwaited;
   }
 
   private isMet({ heads, tenure }: Statement, followed: ReadonlyMap<Hash, StreamState>): boolean {
@@ -123,7 +143,7 @@ export class SpotChecks {
     this.dueAt = Math.max(dueAt, performance.now() + LIMITS.statusPeriodMs);
     if (--this.secondSource.checksLeft <= 0) void this.askSecondSource();
     const before = [...reader.heads.values(), ...requester.ledger.receipts.all()];
-    const outcome = await requester.ask({ kind: "Heads" }, verifyHeads, signal).then(
+    const outcome = await requester.ask({ kind: "Heads" }, verifyHeads, { signal }).then(
       ({ value, hangUp }): Outcome => {
         hangUp();
         return { shown: value.answer.statement.value, before };

@@ -1,7 +1,7 @@
+import { backoffLimit } from "../routing/step.js";
+
 /** `setTimeout` fires at once if it is given more. */
-const TIMER_MAX_MS = 2 ** 31 - 1;
-const BACKOFF_FIRST_MS = 20;
-const BACKOFF_MAX_MS = 10_000;
+export const TIMER_MAX_MS = 2 ** 31 - 1;
 
 /** Waits, or throws the signal's reason. */
 export function sleep(ms: number, signal: AbortSignal): Promise<void> {
@@ -46,33 +46,22 @@ export function never(): AbortSignal {
   return new AbortController().signal;
 }
 
-/**
- * The wait after `failures` in a row, on top of what a busy server asked for. It is drawn from the whole range, so
- * that clients who failed together come back apart, and leaves a request a few tries within its time limit.
- */
-export function backoffMs(failures: number, timeLimitMs: number, askedMs = 0): number {
-  const rangeMs = Math.min(BACKOFF_FIRST_MS * 2 ** (failures - 1), BACKOFF_MAX_MS, timeLimitMs / 2);
-  return Math.min(askedMs, BACKOFF_MAX_MS) + rangeMs * Math.random();
+/** The wait after `failures` in a row. It is drawn from the whole range, so that clients who failed together part. */
+export function backoffMs(failures: number, mostMs?: number): number {
+  return backoffLimit(failures, mostMs) * Math.random();
 }
 
-/** When a byte of some reply last came. */
-export class Pulse {
-  at = Number.NEGATIVE_INFINITY;
-
-  /**
-   * The promise's value, or null once no byte has come for `periodMs` and then `marginMs`. The margin has a timer of
-   * its own, so that bytes which came while this thread was busy are read first.
-   */
-  async watch<T>(
-    promise: Promise<T>,
-    { periodMs, marginMs, firstMs = periodMs }: { periodMs: number; marginMs: number; firstMs?: number },
-    signal: AbortSignal,
-  ): Promise<T | null> {
-    for (let waitMs = firstMs; ; waitMs = this.at + periodMs - performance.now()) {
-      const heard = this.at;
-      let value = await within(promise, waitMs, signal);
-      if (value === null && this.at <= heard) value = await within(promise, marginMs, signal);
-      if (value !== null || this.at <= heard) return value;
-    }
+/**
+ * Returns once a byte is `marginMs` later than it was promised. Timers run before sockets are read, so the margin and
+ * the verdict each have a turn of their own: time in which this thread did not run is nobody's silence.
+ */
+export async function untilLate(
+  promisedAt: () => number,
+  marginMs: () => number,
+  signal: AbortSignal,
+): Promise<undefined> {
+  for (let at = -Infinity; promisedAt() > at; ) {
+    at = promisedAt();
+    for (const ms of [at - performance.now(), marginMs(), 0]) if (promisedAt() <= at) await sleep(ms, signal);
   }
 }

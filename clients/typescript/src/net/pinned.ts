@@ -13,23 +13,31 @@ const PING_LIMIT_MS = 5000;
 const WINDOW_BYTES = 1 << 20;
 
 interface Connection {
-  readonly session: http2.ClientHttp2Session;
+  readonly ready: Promise<http2.ClientHttp2Session>;
+  /** Closes it, also while it is being made. */
+  readonly closing: AbortController;
   calls: number;
   probing: boolean;
 }
 
 /** HTTP/2 over TLS that is pinned to each server's key. An idle connection does not keep the process alive. */
 export class PinnedTransport implements Transport {
-  private readonly connections = new Map<string, Promise<Connection>>();
+  private readonly connections = new Map<string, Connection>();
 
   addresses(server: Server): readonly string[] {
     return server.addresses ?? [];
   }
 
   async *call(call: Call): AsyncIterable<Uint8Array> {
-    const connection = await this.connection(call);
     call.signal.throwIfAborted();
-    const { session } = connection;
+    const connection = this.connection(call);
+    // Tied to the call and its stream, and not to this generator, which a caller may abandon.
+    const over = new AbortController();
+    call.signal.addEventListener("abort", () => over.abort(), { signal: over.signal });
+    over.signal.addEventListener("abort", () => connection.calls--);
+    connection.calls++;
+    const session = await connection.ready;
+    call.signal.throwIfAborted();
     const stream = session.request({ ":method": "POST", ":path": CALL_PATH });
     let status: number | undefined;
     let ended = false;
@@ -37,13 +45,13 @@ export class PinnedTransport implements Transport {
       stream.close(http2.constants.NGHTTP2_CANCEL);
       stream.destroy(new Error("the call was cancelled"));
     };
-    if (connection.calls++ === 0) session.ref();
+    session.ref();
     call.signal.addEventListener("abort", abort);
-    // Tied to the stream and not to this generator, which a caller may abandon.
     stream.once("close", () => {
       call.signal.removeEventListener("abort", abort);
-      if (--connection.calls === 0) session.unref();
-      if (!ended) probe(connection);
+      over.abort();
+      if (connection.calls === 0) session.unref();
+      if (!ended) probe(connection, session);
     });
     stream.once("response", (headers) => {
       status = headers[":status"];
@@ -61,67 +69,87 @@ export class PinnedTransport implements Transport {
     if (status !== 200) throw new Error(status ? `HTTP status ${status}` : "the connection broke");
   }
 
+  disconnect(server: string, address: string): void {
+    for (const lane of ["live", "history"]) {
+      const connection = this.connections.get(`${server} ${address} ${lane}`);
+      if (connection?.calls === 0) connection.closing.abort();
+    }
+  }
+
   forgetConnections(): void {
-    for (const connection of this.connections.values()) connection.then(({ session }) => session.close(), ignore);
+    for (const { ready } of this.connections.values()) ready.then((session) => session.close(), ignore);
     this.connections.clear();
   }
 
   /** Closes every connection, which fails the calls on it. */
   close(): void {
-    for (const connection of this.connections.values()) connection.then(({ session }) => session.destroy(), ignore);
+    for (const { closing } of this.connections.values()) closing.abort();
   }
 
-  private connection(call: Call): Promise<Connection> {
+  private connection(call: Call): Connection {
     const name = `${call.server} ${call.address} ${call.lane}`;
     const held = this.connections.get(name);
     if (held) return held;
-    const connecting = connect(call);
-    const forget = () => this.connections.get(name) === connecting && this.connections.delete(name);
-    connecting.then(({ session }) => session.once("close", forget).once("goaway", forget), forget);
-    this.connections.set(name, connecting);
-    return connecting;
+    const closing = new AbortController();
+    const connection = { ready: connect(call, closing), closing, calls: 0, probing: false };
+    const forget = () => this.connections.get(name) === connection && this.connections.delete(name);
+    closing.signal.addEventListener("abort", forget);
+    connection.ready.then((session) => session.once("close", forget).once("goaway", forget), forget);
+    this.connections.set(name, connection);
+    return connection;
   }
 }
 
 function ignore(): void {}
 
-async function connect({ server, address, lane }: Call): Promise<Connection> {
+async function connect({ server, address, lane, connected }: Call, closing: AbortController) {
   const target = splitAddress(address);
   if (!target) throw new Error("the address is not host:port");
-  const servername = `${lane}.invalid`;
-  const signal = AbortSignal.timeout(CONNECT_LIMIT_MS);
-  // The pin below takes the place of a certificate authority. TLS still proves that the server has the key.
-  const socket = tls.connect({
-    socket: await dial(target, signal),
-    servername,
-    // The only group that servers take. Where Node would offer another first, that costs a round trip.
-    ecdhCurve: "X25519",
-    ALPNProtocols: ["h2"],
-    minVersion: "TLSv1.3",
-    rejectUnauthorized: false,
-  });
+  const [{ signal }, servername, began] = [closing, `${lane}.invalid`, performance.now()];
+  const limit = setTimeout(() => closing.abort(), CONNECT_LIMIT_MS);
   try {
+    const plain = await dial(target, signal);
+    connected?.(performance.now() - began);
+    // The pin below takes the place of a certificate authority. TLS still proves that the server has the key.
+    const socket = tls.connect({
+      socket: plain,
+      servername,
+      // The only group that servers take. Where Node would offer another first, that costs a round trip.
+      ecdhCurve: "X25519",
+      ALPNProtocols: ["h2"],
+      minVersion: "TLSv1.3",
+      rejectUnauthorized: false,
+    });
+    let session: http2.ClientHttp2Session | undefined;
+    signal.addEventListener("abort", () => (session ?? socket).destroy());
     await once(socket, "secureConnect", { signal });
     const key = socket.getPeerX509Certificate()?.publicKey.export({ type: "spki", format: "der" }).toString("hex");
     if (key !== ED25519_SPKI_PREFIX + server) throw new Error("another server's key answers at this address");
+    const settings = { initialWindowSize: WINDOW_BYTES };
+    const made = http2.connect(`https://${servername}`, { createConnection: () => socket, settings });
+    // Each call on a failed session gets the error itself.
+    made.on("error", ignore).once("connect", () => made.destroyed || made.setLocalWindowSize(16 * WINDOW_BYTES));
+    made.unref();
+    session = made;
+    return made;
   } catch (error) {
-    socket.destroy();
+    closing.abort();
     throw error;
+  } finally {
+    clearTimeout(limit);
   }
-  const settings = { initialWindowSize: WINDOW_BYTES };
-  const session = http2.connect(`https://${servername}`, { createConnection: () => socket, settings });
-  // Each call on a failed session gets the error itself.
-  session.on("error", ignore).once("connect", () => session.destroyed || session.setLocalWindowSize(16 * WINDOW_BYTES));
-  session.unref();
-  return { session, calls: 0, probing: false };
 }
 
 /** A call may have been given up because its peer vanished. Such a connection would otherwise be reused for minutes. */
-function probe(connection: Connection): void {
-  const { session } = connection;
+function probe(connection: Connection, session: http2.ClientHttp2Session): void {
   if (connection.probing || session.destroyed || session.closed) return;
   connection.probing = true;
-  const timer = setTimeout(() => session.destroy(), PING_LIMIT_MS).unref();
+  // The answer may be queued behind another call's reply on a slow link.
+  const read = session.socket.bytesRead;
+  const timer = setTimeout(
+    () => session.destroyed || session.socket.bytesRead > read || session.destroy(),
+    PING_LIMIT_MS,
+  ).unref();
   session.ping(() => {
     clearTimeout(timer);
     connection.probing = false;

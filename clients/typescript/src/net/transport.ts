@@ -22,6 +22,8 @@ export interface Call {
   readonly body: Uint8Array<ArrayBuffer>;
   /** Ends the call, also in the middle of the response. */
   readonly signal: AbortSignal;
+  /** A transport that had to connect may tell how long the first round trip took. */
+  connected?(roundTripMs: number): void;
 }
 
 /** Carries bytes to a server and back. */
@@ -30,6 +32,8 @@ export interface Transport {
   addresses(server: Server): readonly string[];
   /** The response's body. It throws unless the status is 200. */
   call(call: Call): AsyncIterable<Uint8Array>;
+  /** Closes the connections to that address which carry no call. */
+  disconnect?(server: Key, address: string): void;
   /** Makes later calls use new connections. */
   forgetConnections?(): void;
 }
@@ -37,12 +41,12 @@ export interface Transport {
 export type Frames = AsyncGenerator<Frame, void>;
 
 /** `flowed` is told of each chunk. */
-export async function* framesOf(body: AsyncIterable<Uint8Array>, flowed?: () => void): Frames {
+export async function* framesOf(body: AsyncIterable<Uint8Array>, flowed?: (bytes: number) => void): Frames {
   let chunks: Uint8Array[] = [];
   let buffered = 0;
   let length: number | null = null;
   for await (const chunk of body) {
-    flowed?.();
+    flowed?.(chunk.length);
     chunks.push(chunk);
     buffered += chunk.length;
     // Chunks are joined only once they hold what is awaited, so a large frame is not copied for each of them.

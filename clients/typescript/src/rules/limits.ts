@@ -20,6 +20,8 @@ export const LIMITS = {
   pagesWeight: 2 << 20,
   slots: 4096,
   records: 1024,
+  /** Of a chain that is handed to a home with a request. */
+  handedRecords: 32,
   hints: 8,
   addresses: 8,
   addressBytes: 255,

@@ -57,6 +57,7 @@ export const Ask = struct({
 export type Ask = Infer<typeof Ask>;
 
 export const Relayed = variants({ Submit: { value: Submit }, Ask: { ask: signed(Ask), secret: Salt } });
+export type Relayed = Infer<typeof Relayed>;
 
 export const Request = variants({
   Chain: { group: Hash, known: u32, last: option(Hash) },

@@ -1,0 +1,159 @@
+// One request, and then its tail. It makes the calls that the router decides on, and tells it what came of them.
+
+import type { Lane } from "../net/transport.js";
+import type { Failure, Kind, Way } from "../routing/step.js";
+import type { Frame } from "../wire/frames.js";
+import type { Request } from "../wire/requests.js";
+import type { Key } from "../wire/state.js";
+import { CallFailed, failureOf, Unreachable } from "./errors.js";
+import { type Link, Superseded } from "./link.js";
+import type { Connection } from "./replica-call.js";
+import type { GroupRouter } from "./router.js";
+
+/** One try at a request. `accept` throws for a false answer, and gives null if the group has moved on meanwhile. */
+export type Attempt<T> = (via: Key | null, timeLeftMs: number) => { request: Request; accept(first: Frame): T | null };
+
+export interface Terms {
+  readonly signal: AbortSignal;
+  readonly kind?: Kind;
+  /** In place of the client's time limit. */
+  readonly limitMs?: number;
+  /** Told when the server is silent, or the home cannot reach the authority. */
+  troubled?(): void;
+}
+
+/** An answer. Its call stays open until `hangUp` or `end`. */
+export interface Won<T> {
+  readonly value: T;
+  readonly isViaHome: boolean;
+  /** A tail's next frame, which was promised within `periodMs`. Null at its end, and `Renew` if it has a better way. */
+  next(periodMs: number): Promise<Frame | null>;
+  /** The server has ended the tail, or failed it with `cause`. */
+  end(cause?: unknown): void;
+  hangUp(): void;
+}
+
+export class Exchange<T> {
+  /** Why its last call on each way failed. */
+  readonly errors: Record<Way, readonly Error[]> = { Home: [], Direct: [] };
+  way: Way = "Home";
+  isAnswered = false;
+  private call = new AbortController();
+  private readonly abort = () => this.reject(this.terms.signal.reason);
+
+  constructor(
+    private readonly router: GroupRouter,
+    private readonly request: number,
+    private readonly terms: Terms & { readonly lane: Lane; readonly attempt: Attempt<T> },
+    private readonly caller: { resolve(won: Won<T>): void; reject(error: unknown): void },
+  ) {
+    terms.signal.addEventListener("abort", this.abort);
+  }
+
+  send(way: Way, link: Link | null): void {
+    this.recall();
+    [this.call, this.way] = [new AbortController(), way];
+    const { signal } = this.call;
+    if (link) this.ask(link, signal).catch((error) => signal.aborted || this.reject(error));
+  }
+
+  recall(): void {
+    this.call.abort();
+  }
+
+  /** Ends the tail, which is to go the other way. */
+  reopen(): void {
+    this.call.abort(this.way === "Home" ? new Error("the home has failed a request") : new Superseded());
+  }
+
+  reject(error: unknown): void {
+    if (this.isAnswered) return;
+    this.hangUp();
+    this.caller.reject(error);
+  }
+
+  private hangUp(): void {
+    this.terms.signal.removeEventListener("abort", this.abort);
+    this.call.abort();
+    this.router.end(this.request);
+  }
+
+  private async ask(link: Link, signal: AbortSignal): Promise<void> {
+    const { router, request, way, terms } = this;
+    const sent = terms.attempt(way === "Home" ? link.server : null, router.timeLeftMs(request));
+    if (this.errors[way].length === 0) this.errors[way] = [new CallFailed(link.addresses.join(), "no answer")];
+    let connection: Connection;
+    try {
+      connection = await link.call(sent.request, {
+        lane: terms.lane,
+        signal,
+        isInterim: (frame, address) => this.heed(frame, address),
+        heard: (bytes) => router.tell({ type: "Heard", request, bytes }),
+        silent: () => {
+          terms.troubled?.();
+          router.tell({ type: "Silent", request, way });
+        },
+      });
+    } catch (error) {
+      if (signal.aborted || !(error instanceof Unreachable)) throw error;
+      return this.fail(error.errors);
+    }
+    if (way === "Direct") await router.errands.homeHasSpoken;
+    signal.throwIfAborted();
+    const { first, address } = connection;
+    // Another replica may know the group already.
+    if (first.kind === "Problem" && first.value.kind === "UnknownGroup") link.avoid(address);
+    try {
+      const value = sent.accept(first);
+      if (value === null) throw new Error("its tenure has ended");
+      if (!signal.aborted) this.win(value, link, connection);
+    } catch (cause) {
+      if (!signal.aborted) this.fail([new CallFailed(address, cause)]);
+    }
+  }
+
+  private win(value: T, link: Link, { address, next }: Connection): void {
+    const { router, request, way } = this;
+    this.isAnswered = true;
+    router.tell({ type: "Answered", request, way });
+    this.caller.resolve({
+      value,
+      isViaHome: way === "Home",
+      hangUp: () => this.hangUp(),
+      next: async (periodMs) => {
+        const frame = await next(periodMs).catch((error: unknown): Frame => {
+          if (error instanceof Superseded) return { kind: "Renew" };
+          throw error;
+        });
+        if (frame?.kind === "Status") this.heed(frame, address);
+        return frame;
+      },
+      end: (cause) => {
+        if (cause && !this.call.signal.aborted) link.avoid(address);
+        this.fail([new CallFailed(address, cause)]);
+        this.hangUp();
+      },
+    });
+  }
+
+  /** Takes what the home says beside its answer. Returns whether the frame was its chain. */
+  private heed(frame: Frame, address: string): boolean {
+    const { router, request } = this;
+    if (this.way === "Direct") return false;
+    if (frame.kind === "Status") {
+      const isDown = frame.value.kind !== "Waiting" && frame.value.kind !== "Idle";
+      if (this.isAnswered) router.tell({ type: "Upstream", request, is_down: isDown });
+      else if (isDown) this.terms.troubled?.();
+      if (isDown) this.errors.Home = [new CallFailed(address, "it cannot reach the group's authority")];
+      // With no other way, the home is still the best place to wait.
+      if (frame.value.kind === "CutOff" && router.authority) this.fail(this.errors.Home, "CutOff");
+    }
+    return router.errands.heed(frame, address);
+  }
+
+  private fail(errors: readonly Error[], failure: Failure = failureOf(errors)): void {
+    this.call.abort(errors[0]);
+    this.errors[this.way] = errors;
+    this.router.tell({ type: "Failed", request: this.request, way: this.way, failure });
+  }
+}

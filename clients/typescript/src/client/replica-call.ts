@@ -1,0 +1,122 @@
+// One call to one replica, and what is known of that replica's path.
+
+import { type Call, framesOf, type Lane, type Transport } from "../net/transport.js";
+import { LIMITS } from "../rules/limits.js";
+import type { Frame } from "../wire/frames.js";
+import { CallFailed, errorOf } from "./errors.js";
+import { race, untilLate } from "./timing.js";
+
+/** The timeout before any sample, its least margin over the round trip, and that of a page, which no copy would help. */
+const TIMEOUT_MS = { first: 350, margin: 100, page: 10_000 };
+/** Any byte promises another within a status period, and this allows half of one more. */
+export const SILENCE_MS = LIMITS.statusPeriodMs * 1.5;
+
+/** One replica's reply, from its first frame that is no interim one. It stays open until the call's signal ends it. */
+export interface Connection {
+  readonly address: string;
+  readonly first: Frame;
+  /** The next frame, which was promised within `periodMs`, or null at the end. Throws if the replica falls silent. */
+  next(periodMs: number): Promise<Frame | null>;
+}
+
+export interface Listener {
+  readonly signal: AbortSignal;
+  /** Whether a frame is no answer yet. A status never is. */
+  isInterim?(frame: Frame, address: string): boolean;
+  heard?(bytes: number): void;
+}
+
+/** What all calls to one server share. */
+export class Path {
+  /** The estimator of RFC 6298, over connects and the first bytes of live replies. */
+  rtt: { readonly smoothed: number; readonly variation: number } | null = null;
+  /** Each replica's last byte, of any reply. On a slow link one reply may be queued behind another. */
+  readonly lastBytes = new Map<string, { readonly at: number }>();
+  readonly open = new Set<ReplicaCall>();
+
+  /** How much later than it was promised a frame may begin. */
+  timeoutMs(lane: Lane = "live"): number {
+    if (lane === "history") return TIMEOUT_MS.page - SILENCE_MS;
+    return this.rtt ? this.rtt.smoothed + Math.max(this.rtt.variation * 4, TIMEOUT_MS.margin) : TIMEOUT_MS.first;
+  }
+
+  sample(tookMs: number): void {
+    // An outage is not to be taken for the path.
+    const took = Math.min(tookMs, this.timeoutMs() * 2);
+    const { smoothed, variation } = this.rtt ?? { smoothed: took, variation: (took * 2) / 3 };
+    this.rtt = { smoothed: (smoothed * 7 + took) / 8, variation: (variation * 3 + Math.abs(smoothed - took)) / 4 };
+  }
+}
+
+export class ReplicaCall {
+  readonly own = new AbortController();
+  readonly address: string;
+  /** Any frame but `Unavailable` is an answer. */
+  readonly outcome: Promise<Connection | CallFailed>;
+  isLate = false;
+  private readonly byteBefore: object | undefined;
+
+  /** Its first byte is promised by `dueAt`. */
+  constructor(
+    private readonly path: Path,
+    transport: Transport,
+    call: Omit<Call, "signal">,
+    listener: Listener,
+    public dueAt: number,
+  ) {
+    const { own } = this;
+    this.address = call.address;
+    this.byteBefore = path.lastBytes.get(call.address);
+    path.open.add(this);
+    own.signal.addEventListener("abort", () => path.open.delete(this));
+    listener.signal.addEventListener("abort", () => own.abort(listener.signal.reason), { signal: own.signal });
+    this.outcome = this.run(transport, { ...call, signal: own.signal }, listener);
+  }
+
+  /** When the replica last sent a byte, since this call began. */
+  get heardAt(): number {
+    const last = this.path.lastBytes.get(this.address);
+    return last && last !== this.byteBefore ? last.at : -Infinity;
+  }
+
+  private async run(
+    transport: Transport,
+    call: Call,
+    { heard, isInterim }: Listener,
+  ): Promise<Connection | CallFailed> {
+    const [{ path, address }, began] = [this, performance.now()];
+    const connected = (roundTripMs: number) => {
+      path.sample(roundTripMs);
+      // The handshake and the request are still to come.
+      this.dueAt = Math.max(this.dueAt, performance.now() + 2 * roundTripMs + LIMITS.firstStatusMs);
+    };
+    let [wasHeard, isAnswered] = [false, false];
+    try {
+      const frames = framesOf(transport.call({ ...call, connected }), (bytes) => {
+        if (!wasHeard && call.lane === "live") path.sample(performance.now() - began);
+        wasHeard = true;
+        path.lastBytes.set(address, { at: performance.now() });
+        if (!isAnswered) heard?.(bytes);
+      });
+      const next = async (periodMs: number) => {
+        const dueAt = performance.now() + periodMs + SILENCE_MS - LIMITS.statusPeriodMs;
+        const promisedAt = () => Math.max(dueAt, this.heardAt + SILENCE_MS);
+        const late = (signal: AbortSignal) => untilLate(promisedAt, () => path.timeoutMs(), signal);
+        const came = await race((signal) => [frames.next(), late(signal)], Infinity, call.signal);
+        if (!came) throw new Error("the tail fell silent");
+        return came.value ?? null;
+      };
+      for (;;) {
+        const { value: first } = await frames.next();
+        call.signal.throwIfAborted();
+        if (!first) throw new Error("the response had no answer");
+        if (first.kind === "Problem" && first.value.kind === "Unavailable") throw errorOf(first.value);
+        isAnswered = !isInterim?.(first, address) && first.kind !== "Status";
+        if (isAnswered) return { address, first, next };
+      }
+    } catch (cause) {
+      this.own.abort();
+      return new CallFailed(address, cause, wasHeard);
+    }
+  }
+}

@@ -1,0 +1,144 @@
+// One user's writes to a group, which commit in the order of their calls.
+//
+// No write waits for the one before. Its request repeats the unanswered entries first, and those commit only once, so
+// whichever request the authority takes first puts them in order.
+
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { LIMITS } from "../rules/limits.js";
+import type { Receipt } from "../verify/statement.js";
+import { encode } from "../wire/bcs.js";
+import { Addressed } from "../wire/entries.js";
+import type { Refusal } from "../wire/frames.js";
+import { Full } from "./errors.js";
+
+/** Requests under way, which is also how often the authority may have to check one entry. */
+const REQUESTS_MAX = 4;
+/** The bytes under way are what the link last carried in `ms`. The most leaves room in a request for the chain. */
+const WINDOW = { ms: 1000, leastBytes: 64 << 10, mostBytes: 960 << 10 };
+
+export type Result = Receipt | Refusal;
+export type Send = (entries: readonly Addressed[], signal: AbortSignal, limitMs: number) => Promise<Result[]>;
+
+interface Write {
+  readonly name: string;
+  readonly entry: Addressed;
+  readonly bytes: number;
+  readonly callers: { resolve(result: Result): void; reject(error: unknown): void }[];
+  /** Its time limit runs from here: its latest call, or the last answer to a write ahead of it. */
+  since: number;
+}
+
+interface Request {
+  readonly writes: readonly Write[];
+  readonly bytes: number;
+  readonly cancel: AbortController;
+}
+
+export class Writes {
+  /** Calls in their order, until they and all before them have their entries. */
+  private readonly calls: { enter: ((now: number) => void) | null }[] = [];
+  /** By the hash of their bytes, so an entry that is submitted again keeps its place. */
+  private readonly unanswered = new Map<string, Write>();
+  private readonly requests = new Set<Request>();
+  private windowBytes = WINDOW.leastBytes;
+
+  constructor(
+    private readonly send: Send,
+    private readonly timeLimitMs: number,
+  ) {}
+
+  /** Takes its place in the order now, although the entries may have yet to be signed. */
+  submit(prepared: Promise<readonly Addressed[]>): Promise<Result[]> {
+    const call: Writes["calls"][number] = { enter: null };
+    this.calls.push(call);
+    return new Promise((resolve, reject) => {
+      const ready = (enter: (now: number) => void) => {
+        call.enter = enter;
+        // Calls that were made together get here together, and share a request.
+        queueMicrotask(() => this.flush());
+      };
+      prepared.then(
+        (entries) => ready((now) => resolve(Promise.all(entries.map((entry) => this.add(entry, now))))),
+        (error) => ready(() => reject(error)),
+      );
+    });
+  }
+
+  private add(entry: Addressed, now: number): Promise<Result> {
+    return new Promise((resolve, reject) => {
+      const encoded = encode(Addressed, entry);
+      const name = bytesToHex(sha256(encoded));
+      const write = this.unanswered.get(name) ?? { name, entry, bytes: encoded.length, callers: [], since: now };
+      this.unanswered.set(name, write);
+      write.callers.push({ resolve, reject });
+      write.since = now;
+    });
+  }
+
+  /** Sends the oldest unanswered writes that fit the window, if one of them is not under way. */
+  private flush(): void {
+    const now = performance.now();
+    while (this.calls[0]?.enter) this.calls.shift()?.enter?.(now);
+    if (this.requests.size >= REQUESTS_MAX) return;
+    const roomBytes = [...this.requests].reduce((room, { bytes }) => room - bytes, this.windowBytes);
+    const writes: Write[] = [];
+    let bytes = 0;
+    for (const write of this.unanswered.values()) {
+      const isAlone = writes.length === 0 && this.requests.size === 0;
+      if (writes.length === LIMITS.entries || (bytes + write.bytes > roomBytes && !isAlone)) break;
+      writes.push(write);
+      bytes += write.bytes;
+    }
+    const underWay = new Set([...this.requests].flatMap((request) => request.writes));
+    const since = Math.min(...writes.filter((write) => !underWay.has(write)).map((write) => write.since));
+    if (since < Infinity) void this.run({ writes, bytes, cancel: new AbortController() }, since + this.timeLimitMs);
+  }
+
+  private async run(request: Request, deadline: number): Promise<void> {
+    const { writes, bytes, cancel } = request;
+    const began = performance.now();
+    this.requests.add(request);
+    try {
+      // The router's clock is rounded down, and its limit must not pass before this one.
+      const results = await this.send(
+        writes.map(({ entry }) => entry),
+        cancel.signal,
+        deadline - began + 1,
+      );
+      const now = performance.now();
+      for (const [index, write] of writes.entries())
+        for (const { resolve } of this.take(write)) resolve(results[index] as Result);
+      for (const write of this.unanswered.values()) write.since = now;
+      const carriedBytes = (bytes * WINDOW.ms) / Math.max(now - began, 1);
+      this.windowBytes = Math.min(Math.max(carriedBytes, WINDOW.leastBytes), WINDOW.mostBytes);
+    } catch (error) {
+      if (cancel.signal.aborted) return;
+      for (const write of this.failedWith(request, error, deadline))
+        for (const { reject } of this.take(write)) reject(error);
+      this.windowBytes = WINDOW.leastBytes;
+    }
+    this.requests.delete(request);
+    for (const other of this.requests) {
+      if (other.writes.some(({ callers }) => callers.length > 0)) continue;
+      other.cancel.abort();
+      this.requests.delete(other);
+    }
+    this.flush();
+  }
+
+  /** The writes that share a request's failure. The rest go in another. */
+  private failedWith({ writes }: Request, error: unknown, deadline: number): readonly Write[] {
+    // A full server still takes removals, but not behind a message.
+    if (error instanceof Full) return writes.slice(0, 1);
+    const now = performance.now();
+    if (now < deadline) return writes;
+    return [...this.unanswered.values()].filter(({ since }) => since + this.timeLimitMs <= now);
+  }
+
+  /** Ends a write, and gives those who still wait for it. */
+  private take(write: Write): Write["callers"] {
+    if (write.callers.length > 0) this.unanswered.delete(write.name);
+    return write.callers.splice(0);
+  }
+}

@@ -1,0 +1,40 @@
+// A home that is cut off from a healthy authority, on real processes.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Client, parseHint, SecretKey } from "../src/index.js";
+import { PinnedTransport } from "../src/net/pinned.js";
+import { startPartitionable } from "./partition.js";
+
+test("users whose home is cut off write and read again within 5 s", { timeout: 120_000 }, async (context) => {
+  const servers = await startPartitionable();
+  context.after(() => servers.stop());
+  const link = await servers.found("Cut");
+  const join = async () => {
+    const [key, transport] = [new SecretKey(), new PinnedTransport()];
+    context.after(() => transport.close());
+    const client = new Client({ key, transport, home: parseHint(servers.home) });
+    await client.register(key.public.slice(0, 16));
+    return client.join(link, { signal: context.signal });
+  };
+  const members = await Promise.all([join(), join(), join(), join(), join()]);
+  const [{ group }] = members;
+  await group.sendText(group.id, "before");
+
+  servers.setCut(true);
+  const began = performance.now();
+  const written = group
+    .sendText(group.id, "during")
+    .then(({ position }) => ({ position, ms: performance.now() - began }));
+  // All but one only read, so nothing but the home's word can move them.
+  const read = members.map(async ({ session }) => {
+    for await (const event of session) {
+      const body = event.kind === "Commits" && event.commits.at(-1)?.entry?.content;
+      if (body && body.kind === "Message" && Buffer.from(body.body).toString() === "during") break;
+    }
+    return performance.now() - began;
+  });
+  const times = [(await written).ms, ...(await Promise.all(read))].map(Math.round);
+  context.diagnostic(`the write and each tail, in ms: ${times}`);
+  assert.ok(Math.max(...times) < 5000, `${times}`);
+});

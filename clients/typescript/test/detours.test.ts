@@ -1,0 +1,103 @@
+// Frozen servers and former authorities, on real processes: where requests and tails go, and in what order writes land.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { OutcomeUnknown, type Receipt, Withheld } from "../src/index.js";
+import { type Cluster, frozen, startCluster } from "./cluster.js";
+import { IDLE, pinned, resident } from "./resident.js";
+
+const limit = { timeout: 120_000 };
+const FIFTY = [...Array(50).keys()].map(String);
+let cluster: Cluster;
+
+before(async () => {
+  cluster = await startCluster();
+});
+
+after(async () => {
+  pinned.close();
+  await cluster.stop();
+});
+
+test("a quiet tail leaves a frozen home with the user's write", limit, async (context) => {
+  const user = await resident(cluster, "Quiet", context.signal);
+  // By then the tail has been told that its next frame is 30 s away.
+  await setTimeout(1500);
+  await frozen([cluster.hearthProcess], async () => {
+    const began = performance.now();
+    await user.group.sendText(user.group.id, "past the home");
+    const writtenMs = performance.now() - began;
+    await user.until(() => user.texts.includes("past the home"), 10_000);
+    context.diagnostic(`written after ${writtenMs} ms, and read after ${performance.now() - began}`);
+  });
+  const causes = user.only("Reconnecting").map(({ cause }) => String(cause));
+  assert.deepEqual([user.count("direct Submit"), causes], [1, ["Error: the home has failed a request"]]);
+});
+
+test("a home that passes a write on and holds back its commit is caught by the receipt", limit, async ({ signal }) => {
+  const user = await resident(cluster, "Muting", signal, { spotCheckAfterMs: Infinity }, async function* (frames) {
+    for await (const frame of frames) yield frame.kind === "Tail" ? IDLE : frame;
+  });
+  await user.group.sendText(user.group.id, "saved");
+  await user.until(() => user.texts.includes("saved"), 20_000);
+  assert.deepEqual(user.only("Reconnecting"), [{ kind: "Reconnecting", cause: new Withheld() }]);
+});
+
+test("fifty messages at once land in order, by one request", limit, async ({ signal }) => {
+  const user = await resident(cluster, "Burst", signal);
+  await Promise.all(FIFTY.map((text) => user.group.sendText(user.group.id, text)));
+  await user.until(() => user.texts.length >= 50);
+  assert.deepEqual([user.texts, user.count("home Submit")], [FIFTY, 1]);
+});
+
+for (const [name, processes] of [
+  ["Authority", () => cluster.emberProcesses],
+  ["Home", () => [cluster.hearthProcess]],
+] as const) {
+  test(
+    `fifty messages land in order and once across an outage of the ${name.toLowerCase()}`,
+    limit,
+    async ({ signal }) => {
+      const user = await resident(cluster, name, signal, { timeLimitMs: 60_000 });
+      const sent: Promise<Receipt>[] = [];
+      const send = async (texts: string[]) => {
+        for (const text of texts) sent.push(user.group.sendText(user.group.id, await setTimeout(60, text)));
+      };
+      await send(FIFTY.slice(0, 5));
+      await frozen(processes(), () => send(FIFTY.slice(5, 45)));
+      await send(FIFTY.slice(45));
+      await Promise.all(sent);
+      await user.until(() => user.texts.length >= 50);
+      assert.deepEqual(user.texts, FIFTY);
+    },
+  );
+}
+
+test("more large messages than a request holds land in order", limit, async ({ signal }) => {
+  const { group } = await resident(cluster, "Large", signal, { timeLimitMs: 60_000 });
+  const content = { kind: "Message", content_type: "", body: new Uint8Array(32 << 10) } as const;
+  const entries = await Promise.all([...Array(96)].map(() => group.sign(group.id, content)));
+  const positions = (await group.submit(entries)).map((result) =>
+    typeof result === "string" ? result : Number(result.position),
+  );
+  assert.deepEqual(
+    positions,
+    entries.map((_, index) => Number(positions[0]) + index),
+  );
+});
+
+test("a write that has run out of time fails alone, and those after it land", limit, async ({ signal }) => {
+  const user = await resident(cluster, "Late", signal, { timeLimitMs: 6000 });
+  const { group } = user;
+  let later: Promise<unknown> | undefined;
+  await frozen(cluster.emberProcesses, async () => {
+    const first = assert.rejects(group.sendText(group.id, "first"), OutcomeUnknown);
+    await setTimeout(5500);
+    later = group.sendText(group.id, "second");
+    await first;
+  });
+  await later;
+  await user.until(() => user.texts.includes("second"));
+  assert.equal(user.texts.at(-1), "second");
+});
