@@ -1,16 +1,19 @@
 // The way in: from the URL's fragment, or the form, to an open group.
 
-import { Client, Forked, type InviteLink, parseLink, type SecretKey, WebTransport } from "guildhall";
+import { Client, Forked, type InviteLink, parseLink, type SecretKey, Unreachable, WebTransport } from "guildhall";
 import { Checks } from "./checks.js";
 import { byId, element, ignoreRepeatedClicks, quoted, short } from "./dom.js";
 import { Hall } from "./hall.js";
-import { clearProblem, showProblem } from "./problems.js";
+import { clearProblem, lieIn, showProblem } from "./problems.js";
 import { loadGroups, loadKey, loadName, saveGroup, saveName } from "./storage.js";
 
 interface Home {
   readonly server: string;
   readonly name: string;
 }
+
+/** Tries to open a group begin at least this far apart. */
+const REOPEN_MS = 2000;
 
 const checks = new Checks();
 
@@ -25,6 +28,22 @@ function showMe(key: SecretKey, home: Home): void {
   byId("me").replaceChildren(name, element("small", "", short(key.public), " at home on ", quoted(home.name)));
 }
 
+/** Runs `open` until some server answers it. One that lies ends that, since the user should know. */
+async function outlast<T>(open: () => Promise<T>): Promise<T> {
+  for (;;) {
+    const pause = new Promise((resolve) => setTimeout(resolve, REOPEN_MS * (1 + Math.random())));
+    try {
+      const opened = await open();
+      clearProblem();
+      return opened;
+    } catch (error) {
+      if (!(error instanceof Unreachable) || lieIn(error)) throw error;
+      showProblem("this group cannot be reached. The page keeps trying");
+      await pause;
+    }
+  }
+}
+
 /** Joins by the link, or returns to a group that this browser knows. */
 async function enter(key: SecretKey, home: Home, name: string, id: string, link: InviteLink | null): Promise<void> {
   const web = new URL(".", location.href).href;
@@ -37,12 +56,15 @@ async function enter(key: SecretKey, home: Home, name: string, id: string, link:
   group.clearCursors();
   checks.set("invite", "passed", short(id), link ? " from your invite" : " from your last visit");
 
-  checks.set("chain", "running", "Asking your home");
-  await client.register(`web-${key.public.slice(0, 16)}`);
-  checks.showChain(await group.locate(link ?? undefined), group);
-  checks.set("snapshot", "running", link ? "Joining" : "Resuming");
+  const open = async () => {
+    checks.set("chain", "running", "Asking your home");
+    await client.register(`web-${key.public.slice(0, 16)}`);
+    checks.showChain(await group.locate(link ?? undefined), group);
+    checks.set("snapshot", "running", link ? "Joining" : "Resuming");
+    return link ? group.join(link) : group.resume();
+  };
   try {
-    const session = await (link ? group.join(link) : group.resume());
+    const session = await outlast(open);
 
     // The invite has done its work, and should not stay in the address bar.
     history.replaceState(null, "", `#${id}`);

@@ -19,7 +19,9 @@ interface Message {
   readonly text: string;
   readonly row: HTMLElement;
   /** Set while it may be saved. Sending it again submits the same entry, which lands once. */
-  entry: Addressed | null;
+  entry: Promise<Addressed> | null;
+  /** How often it has been sent. Only the last failure shows. */
+  sends: number;
   /** The signature of every entry that has carried it, since one that has expired may have landed before. */
   readonly signatures: Set<string>;
   /** Where its receipt puts it. */
@@ -37,8 +39,6 @@ export interface Screen {
 
 export class Outbox {
   private readonly messages = new Set<Message>();
-  /** Each stream's last send. The next one waits for it, so that messages land in the order typed. */
-  private readonly lastSends = new Map<Hash, Promise<void>>();
 
   constructor(
     private readonly group: Group,
@@ -51,7 +51,16 @@ export class Outbox {
 
   add(stream: Hash, streamName: string, text: string): void {
     const row = element("li", "");
-    const message = { stream, streamName, text, row, entry: null, signatures: new Set<string>(), position: null };
+    const message = {
+      stream,
+      streamName,
+      text,
+      row,
+      entry: null,
+      sends: 0,
+      signatures: new Set<string>(),
+      position: null,
+    };
     this.messages.add(message);
     byId("outbox").append(row);
     this.enqueue(message);
@@ -86,25 +95,41 @@ export class Outbox {
     this.screen.setBehind(isBehind);
   }
 
-  private enqueue(message: Message): void {
-    this.draw(message, "waiting", "Sending to ", quoted(message.streamName));
-    const turn = this.lastSends.get(message.stream) ?? Promise.resolve();
-    const sent = turn.then(() => this.send(message)).catch((error) => this.fail(message, error));
-    this.lastSends.set(message.stream, sent);
+  /**
+   * The client keeps the order only of writes that it is still trying. So each earlier message of the stream whose fate
+   * is open goes again first, or one that ran out of time would be overtaken.
+   */
+  private enqueue(last: Message): void {
+    for (const message of this.messages) {
+      const isOpen = message.stream === last.stream && message.entry !== null && message.position === null;
+      if (isOpen || message === last) void this.send(message);
+      if (message === last) return;
+    }
   }
 
   private async send(message: Message): Promise<void> {
-    const { stream, text } = message;
-    const body = new TextEncoder().encode(text);
-    const entry =
-      message.entry ?? (await this.group.sign(stream, { kind: "Message", content_type: "text/plain", body }));
-    message.entry = entry;
-    message.signatures.add(entry.entry.signature);
-    const [result = "Misplaced"] = await this.group.submit([entry]);
-    message.entry = null;
-    if (typeof result === "string") throw errorForEntry(entry, result);
-    message.position = result.position;
-    this.settle();
+    const turn = ++message.sends;
+    const content = {
+      kind: "Message",
+      content_type: "text/plain",
+      body: new TextEncoder().encode(message.text),
+    } as const;
+    this.draw(message, "waiting", "Sending to ", quoted(message.streamName));
+    try {
+      message.entry ??= this.group.sign(message.stream, content);
+      // A session has set the clock, so this takes the same time for each, and leaves them in order.
+      const entry = await message.entry;
+      message.signatures.add(entry.entry.signature);
+      const [result = "Misplaced"] = await this.group.submit([entry]);
+      if (typeof result === "string") {
+        message.entry = null;
+        throw errorForEntry(entry, result);
+      }
+      message.position = result.position;
+      this.settle();
+    } catch (error) {
+      if (turn === message.sends) this.fail(message, error);
+    }
   }
 
   private fail(message: Message, error: unknown): void {

@@ -8,6 +8,11 @@ const REFUSALS: Partial<Record<Refusal, string>> = {
   NoAccess: "You are not a member here. To come in, you need an invite.",
 };
 
+export function lieIn(error: unknown): Lie | undefined {
+  const causes = error instanceof Unreachable ? error.errors.map(({ cause }) => cause) : [error];
+  return causes.find((cause) => cause instanceof Lie);
+}
+
 export function explain(error: unknown): string {
   if (error instanceof Refused) return REFUSALS[error.refusal] ?? `The group's authority refused: ${error.refusal}.`;
   const isFull = error instanceof Declined && error.problem.kind === "Full";
@@ -18,8 +23,8 @@ export function explain(error: unknown): string {
   if (error instanceof Declined && error.problem.kind === "NotAllowed") {
     return `This server does not let you register. Ask its operator to allow your key: ${loadKey().public}`;
   }
-  const lie = error instanceof Unreachable ? error.errors.find(({ cause }) => cause instanceof Lie)?.cause : error;
-  if (lie instanceof Lie) return `A server's answer failed the check “${lie.failure}”, and was thrown away.`;
+  const lie = lieIn(error);
+  if (lie) return `A server's answer failed the check “${lie.failure}”, and was thrown away.`;
   if (error instanceof Unreachable) return "No server could answer for this group. Try again in a moment.";
   const text = error instanceof Error ? error.message : String(error);
   return `${text.charAt(0).toUpperCase()}${text.slice(1)}.`;

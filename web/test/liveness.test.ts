@@ -2,7 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { cluster, frozen, holdTails, member, messages, say, sees } from "./stage.js";
+import { frozen } from "../../clients/typescript/test/cluster.js";
+import { cluster, holdTails, member, messages, say, sees } from "./stage.js";
 
 test("a saved message stays until the tail shows it, and the tail is not green meanwhile", async (context) => {
   const page = await member(context, "Behind", holdTails);

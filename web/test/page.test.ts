@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { parseLink } from "guildhall";
 import { decode } from "../../clients/typescript/src/wire/bcs.js";
 import { Request } from "../../clients/typescript/src/wire/requests.js";
 import { cluster, interceptWrites, join, messages, newcomer, say, sees } from "./stage.js";
@@ -37,8 +38,8 @@ test("the demo's address joins, verifies, and pages back to the floor", async (c
   );
 
   const digits = cluster.web.split("guildhall:")[1] ?? "";
-  const lastSeed = Buffer.from(digits, "base64url").subarray(-36, -4).toString("hex");
-  assert.ok(sent.length > 0 && !sent.some((request) => request.includes(digits) || request.includes(lastSeed)));
+  const secrets = [digits, ...parseLink(cluster.web).invites.map(([, seed]) => seed)];
+  assert.ok(sent.length > 0 && !sent.some((request) => secrets.some((secret) => request.includes(secret))));
   assert.ok(!page.url().includes(digits));
   assert.ok(!(await page.evaluate(() => JSON.stringify(localStorage))).includes(digits));
 });

@@ -67,16 +67,6 @@ export function interceptWrites(page: Page, handle: (route: Route) => Promise<vo
   });
 }
 
-/** Runs `meanwhile` with the processes stopped. */
-export async function frozen(processes: readonly number[], meanwhile: () => Promise<unknown>): Promise<void> {
-  for (const id of processes) process.kill(id, "SIGSTOP");
-  try {
-    await meanwhile();
-  } finally {
-    for (const id of processes) process.kill(id, "SIGCONT");
-  }
-}
-
 /** A page that has joined a new group, and caught up. */
 export async function member(
   context: TestContext,
