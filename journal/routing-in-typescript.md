@@ -2,26 +2,76 @@
 
 ## The problem
 
-The TypeScript client raced a flat list of addresses, the home's and then the authority's, with its own hedge times, demotions
-and an inquiry about crowding. The Rust client did the same job by other rules. Once servers sent status frames, silence had
-one meaning, and both could follow [one rule](../docs/protocol.md#routing).
+In 0.2.0 each request found its own way: it raced the home against the authority, and asked every source of the chain at once. Tails
+learned nothing from it, and had timers of their own. Nothing ever closed a connection. The Rust client had the same faults in other
+code, so one rule in the manual described neither exactly.
 
 ## What was built
 
-A `Link` chooses among one server's replicas, and a `Router` between the home and going direct. The flat list was not kept: a home that
-says "wait" must hold back the authority's addresses and its own other replicas alike, but for different times.
+`src/routing` is the Rust client's state machine, line for line, with no I/O and no clock. Both run `vectors/routes.json`, and the
+port passed all 21 cases on its first run. Around it:
 
-- **One judge of silence.** `Pulse.watch` serves the link, the router and the tail. It waits for the promised period and then,
-  on a second timer, for the margin. JavaScript runs timers before it reads sockets, so with one timer a thread that had been
-  verifying a large snapshot would call a live server silent. That is from reasoning, not from a failure that was seen.
-- **A spot check's grace counts only time spent waiting for a frame.** A browser verifies about 700 commits a second, and
-  must not blame its home for its own backlog.
-- **"Wait" is distrusted on both ways.** A deposed authority could say it for ever, so a direct request also asks the
-  chain's sources after most of its time limit.
+| File in `src/client` | Job |
+|---|---|
+| `dispatcher.ts` | One timer and the random numbers, for all of a client's groups |
+| `router.ts`, `exchange.ts`, `errands.ts` | Carry out one group's decisions, and report what came of them |
+| `link.ts`, `replica-call.ts` | Choose among one server's replicas, and judge silence |
+| `writes.ts` | The order of one user's writes |
+
+On real processes of a debug build, on a busy machine. The tests are in `clients/typescript/test`.
+
+| | 0.2.0 | Now |
+|---|---|---|
+| The home is cut off: a write | 13.2 s, one run | 1.4 to 1.6 s, three runs |
+| The same: five tails | 89 to 135 s | 1.4 to 3.2 s |
+| The home freezes in a quiet group: a write; its commit on the tail | 2.2 s; 7.2 s | 2.2 s; 13 ms later |
+| 50 messages at once, 80 ms from the home, ten runs and five | 196 to 290 ms; 1 to 22 land before the one called before | 151 to 202 ms; none |
+| 50 messages 10 ms apart, the same | 672 to 714 ms; up to 2 | 707 to 736 ms; none |
+
+The last row is the price of having four requests under way at most. With sixteen it was 695 to 785 ms, so what is saved in waiting is spent on
+checking repeats, and the authority would check each entry up to sixteen times.
+
+## Choices
+
+- **Silence belongs to a replica, not to a call.** Any byte of any reply from that address counts, because on a slow link a small
+  answer waits behind a large one. Judged by call, the second of two requests was copied to two more replicas and then went direct.
+- **Three timers for one verdict.** JavaScript runs timers before it reads sockets. The wait, the margin and the verdict each take a
+  turn of the event loop, so a thread that was verifying a snapshot reads what came meanwhile. Repeating the margin whenever its timer was
+  late was rejected: a hidden tab's timers are always late. This is from reasoning, not from a failure that was seen.
+- **A direct answer waits for the home's first frame**, if a check is under way, and at most 150 ms and a timeout. Without that the
+  check and the request race, and a former authority that is nearer than the home wins. The price is one slow request in every
+  few seconds while the home is frozen. Waiting only for a home that was heard lately costs nothing, but loses the first write after it recovers.
+- **The outage limit is the time limit.** `fetch` does not say why it failed, and a phone in a tunnel must not be given up on in 2 s.
+- **A receipt brings a spot check forward, and blames nobody.** Counting it as a head that the tail owes would send everyone who wrote in
+  the last tick before an outage away from an honest home for ten minutes.
+- **One queue of writes for a group, of entries.** A queue of calls could not split a `submit` of 3 MiB, nor let an entry that is submitted
+  again keep its place. Sending each write after the answer to the last, as the page did, costs a round trip a message.
+  Repeating all that is unanswered with no bound is quadratic in an outage, hence four requests and a window of bytes.
+
+## Connections
+
+On real packets, 1,500 bytes, from a new transport to the first byte of an answer. Three runs each.
+
+| | Before | After | Cause |
+|---|---|---|---|
+| Node 20, 80 ms | 328 to 344 ms | 247 to 260 ms | Its first key share was for a group that servers refuse. |
+| Node 20, 300 ms, a name whose second address is dead | Fails after 252 ms | 906 ms | Node drops one attempt when it starts the next. |
+| Chromium, 80 ms, the page's first call | 246 ms | 86 ms | `credentials: "omit"` has a pool of its own. |
+
+Raising Node's `autoSelectFamilyAttemptTimeout` would have made every dead first address cost that long. `dial.ts` keeps the attempts open.
+
+## The page
+
+- **A double click.** Disabling a button while its write runs was already there for offers, and did not help: the write ends between
+  the clicks, and the next offer slides under the pointer. No button can guard against that, so the page drops every click whose `detail` is over 1.
+  A button that writes also stays inert after it has succeeded. Retract had committed four times in the test.
+- **A sent message** left the outbox at its receipt. It now leaves when the timeline has passed its position, which also
+  covers one that was purged first. The tail's light had five writers, and now follows from three facts in one place.
 
 ## Wrong guesses
 
-- That the port would be smaller. `src/client` went from 1,700 lines to 2,065. `caller.ts` and `outage.ts`, 267 lines, gave way to
-  415, and spot checks added 105.
-- That the check from outside could still get `Busy` from a crowd of 1,600 joins. They now wait. A join by a member at the limit on
-  unread snapshots was tried next, but that commits first and rightly answers `Unavailable`. The case now comes from a flood of messages.
+- That the client would end with less routing code. It has more: some 1,450 lines where there were 600. The machine alone is as long as what it replaced, and it does
+  much that the old code did not: probes, checks, signatures for the home, closing connections, and time earned by bytes.
+- That an empty `Submit` is the cheapest signed time. A home refuses it. An ask that has expired is answered.
+- That a home which says only `Unavailable` was covered by silence. The machine first held its users for 14.5 s, where 0.2.0 took 1.85.
+  An old test caught it, and both libraries got the rule.
