@@ -8,7 +8,8 @@ import { cluster, interceptWrites, join, member, messages, newcomer, say, sees }
 
 /** Lets the page's clock run ten times as fast until it `sees` that. */
 async function hurryUntil(page: Page, selector: string, text: string): Promise<void> {
-  while (!(await page.locator(selector, { hasText: text }).count())) {
+  for (let passedMs = 0; !(await page.locator(selector, { hasText: text }).count()); passedMs += 500) {
+    assert.ok(passedMs < 60_000, `the page never said "${text}"`);
     await page.clock.runFor(500);
     await page.waitForTimeout(50);
   }
