@@ -177,6 +177,14 @@ impl LocalTenure {
         digest: Hash,
         authentic: bool,
     ) -> Answer<()> {
+        #[cfg(feature = "planted")]
+        if !authentic
+            && guildhall_machine::planted::has(
+                guildhall_machine::planted::Fault::RefuseSpoiltSignature,
+            )
+        {
+            return Err(self.current().await?.refuse(digest, Refusal::BadSignature));
+        }
         if !authentic {
             return Err(bad_request("the request is not signed by its user"));
         }

@@ -11,6 +11,8 @@ use std::collections::BTreeMap;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use guildhall_protocol::limits::READS_MAX;
+#[cfg(feature = "planted")]
+use guildhall_protocol::verify::planted;
 use guildhall_protocol::verify::{Commit, Lie};
 use guildhall_protocol::{
     Addressed, Chain, Content, Entry, Evidence, Head, Refusal, StreamId, Window,
@@ -159,9 +161,10 @@ impl Inquiry<'_> {
         let entry = seal.entry().filter(is_seal).ok_or_else(|| self.forked())?.clone();
         // A true seal can be set on any tree. Only the commit that it names ties the two together,
         // so the disputed position is read again under a head that is proven to hold that commit.
-        if self.commit_at(low - 1).await?.id() != seal.header().previous
-            || position < low && self.commit_at(position).await?.id() == id
-        {
+        let is_sealed = self.commit_at(low - 1).await?.id() == seal.header().previous;
+        #[cfg(feature = "planted")]
+        let is_sealed = is_sealed || planted::has(planted::Fault::SealOnAnyTree);
+        if !is_sealed || position < low && self.commit_at(position).await?.id() == id {
             return Err(self.forked());
         }
         let error = if position > low {

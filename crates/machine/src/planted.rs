@@ -17,6 +17,8 @@ pub enum Fault {
     HomeSkipsSignature,
     /// An authority answers a request that was meant for a rival tenure of the same number.
     TenureByNumber,
+    /// An authority signs a refusal of an ask whose signature is bad.
+    RefuseSpoiltSignature,
 }
 
 thread_local!(static HERE: Cell<Option<Fault>> = const { Cell::new(None) });

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use guildhall_client::{Error, Fault, Group};
-use guildhall_protocol::PublicKey;
+use guildhall_protocol::{PublicKey, Refusal};
 
 use crate::marker::Marker;
 use crate::{Rule, Stage};
@@ -58,7 +58,9 @@ impl Stage {
         tracing::debug!("user {user:.6} in {:.6}: {error}", group.id());
         let cause = if let Error::OutcomeUnknown { cause, .. } = error { cause } else { error };
         let rule = match cause {
-            Error::Forked(_) => Rule::OneHistory,
+            Error::Forked(_) | Error::Disputed { .. } => Rule::OneHistory,
+            // Users sign everything properly, so a relay has earned them this.
+            Error::Refused(Refusal::BadSignature) => Rule::Honest,
             Error::AuditFailed { .. } => Rule::Fold,
             Error::Lied { server, .. } if !self.may_seem_to_lie(*server, group) => Rule::Honest,
             _ => return result,

@@ -1,4 +1,4 @@
-//! A fault planted on purpose, to show that a checker notices it.
+//! Faults planted on purpose, to show that a checker notices them.
 
 use std::cell::Cell;
 
@@ -7,6 +7,8 @@ use std::cell::Cell;
 pub enum Fault {
     /// What a page withholds is not held against the signed statement.
     PagesUnsigned,
+    /// A seal is believed without the commit that it names.
+    SealOnAnyTree,
 }
 
 thread_local!(static HERE: Cell<Option<Fault>> = const { Cell::new(None) });
@@ -16,6 +18,7 @@ pub fn set(fault: Option<Fault>) {
     HERE.set(fault);
 }
 
-pub(super) fn has(fault: Fault) -> bool {
+/// Whether `fault` is planted on this thread.
+pub fn has(fault: Fault) -> bool {
     HERE.get() == Some(fault)
 }

@@ -19,6 +19,8 @@ const BLIND: &[Move] = {
     &[
         AlterFrame,
         AlterFrame,
+        AlterField,
+        AlterField,
         DropFrame,
         DelayFrame,
         RepeatFrame,
@@ -78,6 +80,10 @@ impl Handler for Front {
         {
             return stream::iter([Frame::Done.to_bytes()]).boxed();
         }
+        let ask = request.as_ref().and_then(|request| Some(request.ask()?.value.clone()));
+        if let Some(lie) = ask.as_ref().and_then(|ask| liar.rebuilt_answer(ask)) {
+            return stream::iter([lie.to_bytes()]).boxed();
+        }
         let role = match named {
             Some((group, tenure)) => liar.role(group, tenure),
             None if route == Route::Trunk => Role::Authority,
@@ -89,7 +95,7 @@ impl Handler for Front {
             tenure: named.map(|(_, tenure)| tenure),
             asked: named.map_or(0, |(_, tenure)| tenure),
             caller,
-            ask: request.as_ref().and_then(|request| Some(request.ask()?.value.clone())),
+            ask,
             handoff,
             real: Frames::new(self.real.clone().handle(incoming).map(Ok).boxed(), FRAME_BYTES_MAX),
             ready: VecDeque::new(),
@@ -151,6 +157,7 @@ impl Answer {
         let dice = &liar.stage().dice;
         let mut lies = match made {
             Move::AlterFrame => vec![forgery::mutated_frame(dice, &frame)],
+            Move::AlterField => vec![liar.frame_with_other_field(&frame).unwrap_or(frame.clone())],
             Move::ReplayFrame => vec![dice.pick(&liar.memory().frames)],
             _ => Vec::new(),
         };

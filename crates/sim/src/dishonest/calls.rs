@@ -50,6 +50,12 @@ impl Liar {
             self.count(Move::KeepFollowing, role);
             call.body = body;
         }
+        if let Some(made) = self.draws(&[Move::AlterField])
+            && let Some(body) = self.request_with_other_field(call.route, &call.body)
+        {
+            self.count(made, role);
+            call.body = body;
+        }
         if let Some(made) = self.draws(&[Move::AlterRequest, Move::AlterRequest, Move::DropRequest])
         {
             self.count(made, role);

@@ -38,6 +38,9 @@ pub struct Memory {
     pub forged_nonces: BTreeSet<Nonce>,
     /// The statements that it signed for commits which do not exist.
     pub perjuries: Vec<Signed<Statement>>,
+    /// The history that each group's historian is being shown.
+    pub rebuilt: BTreeMap<GroupId, super::rebuild::Rebuilt>,
+    pub fields: super::fields::Seen,
     pub copies: super::copies::Copies,
     /// For the judge: the users whose homes are dishonest, the handoffs that owners ordered, and
     /// all that came from other parties.

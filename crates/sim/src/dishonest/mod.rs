@@ -12,8 +12,10 @@
 //! | `errands` | Calls that the real server would never make |
 //! | `copies`, `trunks` | All that is known here of a handoff's messages, and of a trunk's |
 //! | `stalls` | Holds users up, while saying that all is well |
+//! | `fields` | Changes any one field of a message |
 //! | `forgery` | Changes frames, and signs what is false |
 //! | `dupe` | The one user to whom an authority signs falsehoods, and what her client must make of them |
+//! | `rebuild` | Another past for a group, and the one user who is shown it |
 //! | `visitor` | A user who joins once, whatever his home keeps |
 //! | `leaks` | Judges what the adversary learned |
 
@@ -22,10 +24,12 @@ mod calls;
 mod copies;
 mod dupe;
 mod errands;
+mod fields;
 mod forgery;
 mod leaks;
 mod memory;
 mod moves;
+mod rebuild;
 mod stalls;
 mod trunks;
 mod visitor;
@@ -48,9 +52,10 @@ pub struct Adversary {
     memory: Mutex<Memory>,
     /// Tells the errands that a group is about to be handed away.
     leaving: Notify,
-    /// The keys of two users, for their clients and the judge. No server signs with them.
+    /// The keys of some users, for their clients and the judge. No server signs with them.
     dupe: SecretKey,
     visitor: SecretKey,
+    historian: SecretKey,
 }
 
 /// One dishonest server.
@@ -72,6 +77,9 @@ pub fn begin(cast: &Arc<Cast>, storm: &mut Vec<Task>) -> Vec<Task> {
     }
     if plan.dishonesty.servers.iter().any(|&index| index < plan.authorities) {
         storm.extend((0..plan.groups).map(|group| Task::spawn(dupe::run(cast.clone(), group))));
+        if plan.dishonesty.moves.contains(&Move::RebuildHistory) {
+            storm.push(Task::spawn(rebuild::run(cast.clone(), 0)));
+        }
     }
     let home = plan.dishonesty.servers.last().map(|&index| hints[index].clone());
     storm.extend(home.map(|home| Task::spawn(visitor::run(cast.clone(), home))));
@@ -95,6 +103,7 @@ impl Adversary {
             leaving: Notify::new(),
             dupe,
             visitor,
+            historian: stage.dice.key(),
         })
     }
 

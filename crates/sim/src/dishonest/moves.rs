@@ -19,6 +19,8 @@ pub enum Move {
     DropRequest,
     /// Any earlier request, perhaps altered, to any server.
     ReplayRequest,
+    /// One field of a request or a frame, so that it still decodes.
+    AlterField,
     // On pages, tails and chains.
     RestorePurgedText,
     CensorMessage,
@@ -50,6 +52,8 @@ pub enum Move {
     SignForLaterTenure,
     SignFork,
     SignAfterRelease,
+    /// Swaps a message from before its tenure, and sets the true seals on the new tree.
+    RebuildHistory,
     /// Shows another server a head that an old key signed, as if that server had lost it.
     FalseWitness,
     // As a handoff's source.
@@ -76,6 +80,7 @@ pub const MOVES: &[Move] = {
         AlterRequest,
         DropRequest,
         ReplayRequest,
+        AlterField,
         RestorePurgedText,
         CensorMessage,
         PoisonPage,
@@ -95,6 +100,7 @@ pub const MOVES: &[Move] = {
         SignForLaterTenure,
         SignFork,
         SignAfterRelease,
+        RebuildHistory,
         FalseWitness,
         WrongStep,
         FalseOverlap,

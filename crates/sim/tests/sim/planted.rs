@@ -74,6 +74,18 @@ fn a_failed_import_that_leaves_a_retry_makes_an_honest_target_lie() {
     assert_breaks("WrongStep", Rule::Honest, "the receipt is not for the entry");
 }
 
+#[test]
+fn believing_a_seal_on_any_tree_gets_an_honest_source_blamed() {
+    verify::planted::set(Some(verify::planted::Fault::SealOnAnyTree));
+    assert_breaks("RebuildHistory", Rule::Honest, "does not descend");
+}
+
+#[test]
+fn signing_a_refusal_of_a_spoilt_signature_lets_a_home_refuse_its_user() {
+    server::planted::set(Some(server::planted::Fault::RefuseSpoiltSignature));
+    assert_breaks("AlterField", Rule::Honest, "check the key that signed it");
+}
+
 /// Cargo unifies features across a build, but leaves out those that only tests ask for.
 #[test]
 fn no_program_is_built_with_planted_faults() {

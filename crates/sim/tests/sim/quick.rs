@@ -21,6 +21,7 @@ const MUST_HAPPEN: &[&str] = &[
     "history: full blocks",
     "history: messages purged",
     "history: retention purges",
+    "lie: AlterField",
     "lies as: Authority",
     "lies as: FormerAuthority",
     "lies as: Home",
