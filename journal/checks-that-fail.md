@@ -1,0 +1,95 @@
+# Checks that fail, and whom a seal accuses
+
+Each fault here was first made a failing test: `failed_checks`, `sealed_history`, `rejoins` and `guards` in
+`crates/server/tests/server`, and `failed-checks` and `seals` in TypeScript. Options that were not built were judged by reasoning.
+
+## A spot check had two outcomes, and needed four
+
+**Problem.** A check gave `Option<heads>`, and `None` meant "carry on". A home that got each check refused kept a tail
+mute for an hour, through 40 checks. Searching both clients for every dropped error, and asking of each pass "what was
+really compared?", found seven more of the kind:
+
+| Taken for a pass | Now |
+|---|---|
+| No answer in the time limit, or none ever under a long limit | `Reachable(false)` until a check or a snapshot is answered |
+| A head in a stream that the tail had once ended | Excused only if it lies before the removal |
+| A tail that reached the *position* of the true head, with a former authority's commits | It must reach the signer's tenure too |
+| A head behind one of the user's receipts | Receipts are among the heads that it must not go back on |
+| `NoAccess` to the read that checks a receipt | The receipt stays, unless a snapshot lacks its stream |
+| A second source that failed: the next try was an hour later | It is tried again after 1, 2, 4 and at most 20 checks |
+| A failed read while finding whom to blame: the present authority was blamed | That read's error is returned |
+
+What to do with an unanswered check was the real choice.
+
+| Option | Why not |
+|---|---|
+| End the tail and resume | In a true outage, or under overload, every client of every home reconnects. |
+| Return the error from the session | Programs would exit in an outage that they now sit out. |
+| Report unreachable, until the home says that all is well | A home that alternates "down" and "idle" keeps a green light. In a browser, which may have no other way, that mutes its user for good. |
+| Report unreachable until a check is answered | Chosen. A refusal or a lie, which no outage explains, does resume. |
+
+That alone would leave "unreachable" up for two minutes after a true outage. So the home's "I am back" brings the next check
+forward to a random time within 10 s. The price is one request from each client whose check failed: at most 10,000 a second for
+100,000 clients, by arithmetic. In Rust a check now runs as its own task. It used to be polled only while the application read, and once a
+timeout counts, a slow reader must not cause one.
+
+Comparing ids in place of tenures was the first idea for the former authority's commits. A light tail may skip the
+position, so there is no id to compare. The tenure is in every tip, and a former key cannot sign past its own seal.
+
+The second source used to fall back on the authority. That is the one server whose answer says nothing, and it cost the authority a
+connection from every session.
+
+## A seal signs an id, not a tree
+
+**Problem.** A seal's entry names its position and the id before it. Blame found a true seal in the authority's history, saw
+another commit at the disputed position, and accused the seal's signer. But a page opens with whatever `previous` and peaks the
+server gives. So an authority could swap a message, rebuild every id up to the seal, and set the true seal on top.
+
+| Option | Why not |
+|---|---|
+| Sign the tree's root in the seal | Seals are stored and hashed, and those already made would stay open to it. |
+| Read from the disputed position up to the seal | It may be millions of commits. |
+| A new request, for a proof under an earlier tree | A change of the wire and of both verifiers, for what two reads give. |
+| Read the commit that the seal names, then the disputed position again | Chosen. That commit's id covers the root over all before it, and its page proves the head's tree to begin with that one. |
+
+The order matters. Descent is not checked for a head below the floor, and the floor is the authority's word. Had the disputed position
+been read only first, the authority could answer it from a short false history, and then raise the floor and show the true one.
+
+The fast path, which yielded to any seal that came with a snapshot, is gone: all yielding now goes through this one proof. Then only the guilty
+tenure's heads are dropped. Dropping all of them had let a false receipt of tenure 0 hide the loss of a true one of tenure 1.
+The head of the last read is kept in their place, or the authority could show the sealed history once and another afterwards.
+
+Two cases cannot be decided from what a client stores, and Rust says `Disputed` and names nobody.
+
+- A tail's head at the seal's own position may *be* that seal, which the successor has put in a slot with another time. Nothing before it
+  differs, so the client goes on. Storing the commit before each seal as a receipt would decide it, at one more read in every
+  resume after a handoff.
+- If the tenure is said to have ended below the floor, and no snapshot brings its seal, nothing is given up. Going on would let an authority
+  void any older head by forging one header.
+
+## A rejoin between a cursor's two positions
+
+A cursor has a position for all commits and a later one for messages. A session tested only the one that it starts from, so a light one missed the
+hole. The next full one saw it, dropped the whole cursor, and delivered two messages again. The test is now on the first position, and the cursor is
+raised to the floor instead of dropped. TypeScript repeated nothing, but never told of the hole at all.
+
+## Invites of format 1
+
+Their rows name no maker until the stream's first write, and all were listed as live. Having the server say so would be its unproven word, and a
+listing should not write. So the command replays the readable history through the upgrade's own `Makers`, and gives `null` for what lies below the floor.
+
+## Why the simulation had missed these
+
+It changed bytes blindly, often near the start of a message, and no rule objected to a refusal that was properly signed. `AlterField` turns a message into JSON
+through serde, and draws a field by its *name*, so a signature is as likely as a page of slots, and new fields need no new code. `RebuildHistory` needs a
+user with an older head, and a whole false tree to answer her reads from.
+
+| Mend taken out | Named at seed, of a run focused on that lie |
+|---|---|
+| No signed refusal of a bad signature | 0 |
+| The commit that a seal names is read | 1 |
+
+In 2,100 new seeds, 656 changed a field (11,927 times) and 149 rebuilt a history. None failed.
+
+The test of the guard against a former tenure's batches first proved nothing. It held the tail back right after its snapshot, and the
+tail then got the true commits and never met the false ones. It now lets one commit through first.
