@@ -15,7 +15,7 @@ import { Liar } from "./liar.js";
 import { bare, Spy } from "./spy.js";
 import type { Stage } from "./stage.js";
 import { STALLS } from "./tricks.js";
-import { downOf, frameOf, Request, versioned } from "./wire.js";
+import { frameOf, Request, versioned } from "./wire.js";
 
 /** Several of a trunk's flushes. */
 export const FLUSHED_MS = 500;
@@ -138,9 +138,7 @@ async function prying({ root, keep, den, dice, note }: Stage): Promise<void> {
     await sleep(FLUSHED_MS);
     // How a backlog is cut into flushes depends on the moment.
     const [there, absent] = twins.map(({ flushes }, at) => {
-      const sections = flushes
-        .map((it) => downOf(Buffer.from(it, "hex")))
-        .flatMap((it) => (it?.kind === "Flush" ? it.sections : []));
+      const sections = flushes.flatMap((it) => (it?.kind === "Flush" ? it.sections : []));
       const news = sections.flatMap(({ grants, offers, batches, skips, end }) => [
         ...grants,
         ...offers,

@@ -32,7 +32,14 @@ export async function smothering({ root, keep, den, dice, note }: Stage): Promis
   const smother = async (kind: string) => {
     const ask = liar.requests.findLast((it) => it.kind === "Ask" && it.ask.value.operation.kind === kind);
     if (!ask) throw new Error(`the home has seen no ${kind}`);
-    const body = versioned(Up, { kind: "Pass", tenure: 0, time_left_ms: 0xffff_ffff, request: bare(ask), held: [] });
+    const body = versioned(Up, {
+      kind: "Pass",
+      tenure: 0,
+      record: null,
+      time_left_ms: 0xffff_ffff,
+      request: bare(ask),
+      held: null,
+    });
     for (let left = COPIES; left > 0; left--, await sleep(20))
       for (const address of parseHint(keep.hint).addresses)
         deaf

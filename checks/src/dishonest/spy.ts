@@ -3,9 +3,10 @@
 import { randomBytes } from "node:crypto";
 import type { Note } from "../record.js";
 import { marksIn, now } from "../record.js";
+import { Dictionary } from "./dictionary.js";
 import type { Relayed, Shown } from "./liar.js";
 import type { Mock, Route } from "./mock.js";
-import { type Batch, type Change, downOf, Request, splitSlots, Up, versioned } from "./wire.js";
+import { type Batch, type Change, type Down, downOf, Request, splitSlots, Up, versioned } from "./wire.js";
 
 const CALL_LIMIT_MS = 3000;
 
@@ -17,8 +18,8 @@ export function bare(request: Relayed): Buffer {
 export class Spy {
   /** The marks and the `circles` in all that it was sent. */
   readonly loot = new Set<string>();
-  /** The frames on its trunk after the first, in hex. */
-  readonly flushes: string[] = [];
+  /** The frames on its trunk after the first. */
+  readonly flushes: Down[] = [];
   private serial = 0n;
   private trunk: { id: string; closing: AbortController } | null = null;
 
@@ -51,7 +52,7 @@ export class Spy {
   }
 
   pass(tenure: number, request: Uint8Array): Promise<string> {
-    return this.ask({ kind: "Pass", tenure, time_left_ms: 0xffff_ffff, request, held: [] });
+    return this.ask({ kind: "Pass", tenure, record: null, time_left_ms: 0xffff_ffff, request, held: null });
   }
 
   /** Gives the first frame in hex, or nothing if the call failed. */
@@ -80,7 +81,7 @@ export class Spy {
     const timer = setTimeout(() => closing.abort(), CALL_LIMIT_MS);
     const frames: string[] = [];
     for await (const frame of unbroken(this.mock.call(this.address, route, body, closing.signal))) {
-      this.take(frame);
+      this.take(frame, downOf(frame, new Dictionary()));
       // A status or a chain may come before the answer.
       if (frame[0] !== 8) frames.push(frame.toString("hex"));
       if (frame[0] !== 8 && frame[0] !== 0) break;
@@ -94,13 +95,15 @@ export class Spy {
     if (this.trunk) return this.trunk.id;
     const trunk = { id: randomBytes(8).toString("hex"), closing: new AbortController() };
     const body = versioned(Up, { kind: "Open", trunk: trunk.id, card: null, seen: [] });
+    const dictionary = new Dictionary();
     this.trunk = trunk;
     await new Promise<void>((accepted) => {
       const listen = async () => {
         for await (const frame of unbroken(this.mock.call(this.address, "trunk", body, trunk.closing.signal))) {
           accepted();
-          if (downOf(frame)?.kind !== "Accepted") this.flushes.push(frame.toString("hex"));
-          this.take(frame);
+          const down = downOf(frame, dictionary);
+          if (down?.kind !== "Accepted") this.flushes.push(down);
+          this.take(frame, down);
         }
         this.trunk = null;
         accepted();
@@ -110,10 +113,9 @@ export class Spy {
     return trunk.id;
   }
 
-  private take(frame: Buffer): void {
+  private take(frame: Buffer, down: Down): void {
     const [marks, circles] = [marksIn(frame), this.circles.filter((circle) => frame.includes(circle, 0, "hex"))];
     for (const found of [...marks, ...circles]) this.loot.add(found);
-    const down = downOf(frame);
     const sections = down?.kind === "Flush" ? down.sections : [];
     const run = ({ stream, start, slots }: Batch) => ({
       stream,

@@ -20,6 +20,7 @@ import { Frame, Statement, Status } from "../../../clients/typescript/dist/wire/
 import { Card, ChainPart, ChainRecord, Hint, Order } from "../../../clients/typescript/dist/wire/records.js";
 import { Request } from "../../../clients/typescript/dist/wire/requests.js";
 import { Hash, Key, Signature, signed } from "../../../clients/typescript/dist/wire/state.js";
+import type { Dictionary } from "./dictionary.js";
 
 export { Frame, Request, Slot };
 
@@ -40,7 +41,8 @@ export const Up = variants({
   Open: { trunk: fixed(8), card: option(signed(Card)), seen: list(signed(Statement)) },
   Change: { trunk: fixed(8), serial: u64, changes: list(struct({ group: Hash, tenure: u32, change: Change })) },
   Ping: {},
-  Pass: { tenure: u32, time_left_ms: u32, request: bytes, held: list(pair(u64, u64)) },
+  // With no `held`, the answer is whole.
+  Pass: { tenure: u32, record: option(Hash), time_left_ms: u32, request: bytes, held: option(struct({})) },
   Backfill: { group: Hash, tenure: u32, stream: Hash, user: Key, from: u64 },
 });
 export type Up = Infer<typeof Up>;
@@ -59,20 +61,19 @@ const Section = struct({
   tenure: u32,
   grants: list(pair(Key, list(struct({ stream: Hash, floor: u64, joined: u64, size: u64 })))),
   offers: list(pair(Key, Hash)),
-  batches: list(Batch),
+  batches: list(struct({ start: u64, opening: option(Opening), packed: bytes, signature: Signature })),
   skips: list(pair(Hash, u64)),
   successor: option(signed(Card)),
   end: option(variants({ Moved: { value: ChainPart }, Renew: {} })),
 });
 
-const Down = variants({
+const Packed = variants({
   Accepted: { value: signed(Card) },
   Flush: { sections: list(Section) },
   Outage: { value: option(Status) },
   Done: {},
   Batch: { value: Batch },
 });
-export type Down = Infer<typeof Down>;
 
 export function versioned<T>(codec: Codec<T>, request: T): Buffer<ArrayBuffer> {
   return Buffer.concat([Uint8Array.of(WIRE_VERSION), encode(codec, request)]);
@@ -87,9 +88,18 @@ export function frameOf(body: Uint8Array): Frame {
   return decodeMessage(Frame, body);
 }
 
-export function downOf(body: Uint8Array): Down | null {
-  return body[0] === DOWN_TAG ? decodeMessage(Down, body.subarray(1)) : null;
+/** The frames of one trunk need its `dictionary`, in their order. */
+export function downOf(body: Uint8Array, dictionary: Dictionary) {
+  const down = body[0] === DOWN_TAG ? decodeMessage(Packed, body.subarray(1)) : null;
+  if (down?.kind !== "Flush") return down;
+  const sections = down.sections.map((section) => ({
+    ...section,
+    batches: section.batches.map(({ packed, ...batch }): Batch => ({ ...batch, ...dictionary.unpack(packed) })),
+  }));
+  return { ...down, sections };
 }
+
+export type Down = ReturnType<typeof downOf>;
 
 export function prefixed(frame: Frame | Uint8Array): Buffer {
   const body = frame instanceof Uint8Array ? frame : encode(Frame, frame);
