@@ -3,12 +3,12 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use guildhall_host::{Call, Lane, Net, NetError, Reply};
+use guildhall_host::{Call, Lane, Net, NetError, Reply, ServerKey};
 use guildhall_net::{ByteStream, Dial, HttpNet, NetOptions, connect_tcp};
 use parking_lot::Mutex;
 use tokio_util::io::{InspectReader, InspectWriter};
@@ -46,6 +46,7 @@ impl Meter {
     }
 }
 
+#[deny(clippy::missing_trait_methods)]
 impl Net for Meter {
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
         let (readings, began) = (self.readings.clone(), Instant::now());
@@ -58,6 +59,26 @@ impl Net for Meter {
             call.answered = Instant::now();
         };
         self.net.call(call).map(|reply| Ok(reply?.inspect_ok(note).boxed())).boxed()
+    }
+
+    fn forget_connections(&self) {
+        self.net.forget_connections();
+    }
+
+    fn close(&self, address: &str) {
+        self.net.close(address);
+    }
+
+    fn progress(&self, address: &str) -> u64 {
+        self.net.progress(address)
+    }
+
+    fn round_trip(&self, address: &str) -> Option<Duration> {
+        self.net.round_trip(address)
+    }
+
+    fn warm(&self, server: ServerKey, address: &str, like: &str) {
+        self.net.warm(server, address, like);
     }
 }
 

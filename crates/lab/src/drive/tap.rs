@@ -1,11 +1,12 @@
 //! Watches one client's calls, beneath the client library.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use guildhall_host::{Call, Lane, Net, NetError, Reply};
+use guildhall_host::{Call, Lane, Net, NetError, Reply, ServerKey};
 use guildhall_net::HttpNet;
 use guildhall_protocol::{Hash, Operation, Problem, Request, Tagged};
 use parking_lot::Mutex;
@@ -37,6 +38,8 @@ pub struct Tap {
     pub seen: Arc<Seen>,
 }
 
+// A method left to its default would give the client another network than a user's.
+#[deny(clippy::missing_trait_methods)]
 impl Net for Tap {
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
         if call.lane == Lane::Live
@@ -62,5 +65,25 @@ impl Net for Tap {
             }
         };
         self.net.call(call).map(|reply| Ok(reply?.inspect_ok(watch).boxed())).boxed()
+    }
+
+    fn forget_connections(&self) {
+        self.net.forget_connections();
+    }
+
+    fn close(&self, address: &str) {
+        self.net.close(address);
+    }
+
+    fn progress(&self, address: &str) -> u64 {
+        self.net.progress(address)
+    }
+
+    fn round_trip(&self, address: &str) -> Option<Duration> {
+        self.net.round_trip(address)
+    }
+
+    fn warm(&self, server: ServerKey, address: &str, like: &str) {
+        self.net.warm(server, address, like);
     }
 }
