@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { Directory, type User } from "../src/client/directory.js";
 import { writeSaved } from "../src/client/saved.js";
 import {
   Client,
@@ -9,6 +10,7 @@ import {
   formatLink,
   type Group,
   hash,
+  Lie,
   NotMember,
   type Options,
   OtherBranch,
@@ -114,6 +116,9 @@ test("a member who was shown a dead release is set right by its target", async (
 
 test("a server that shows another branch moves nobody, and is not called a liar", async () => {
   const rival = branchTo(source);
+  const directory = new Directory({} as User, id);
+  directory.learn(rival.part);
+  assert.throws(() => directory.learn(truth.part, target.public), OtherBranch);
   const { misled } = scene(rival);
   for (const group of [misled(false), misled(true)]) {
     await group.locate();
@@ -145,4 +150,14 @@ test("a newcomer whose home is on a rival branch follows the link's", async () =
   const [first, last] = [sent[0], sent.findLast(({ kind }) => kind === "Ask")];
   assert.equal(first?.kind === "ViaHome" && first.lookup.value.last, truth.chain.last);
   assert.equal(last?.kind === "Ask" && last.value.value.record, truth.chain.last);
+});
+
+test("an answer to what was asked on a branch that is left is no lie", () => {
+  const user = { key: new SecretKey() } as User;
+  const directory = new Directory(user, id);
+  const late = () => directory.learn({ skipped: 3, records: [], card: null });
+  directory.learn(branchTo(target).part);
+  assert.throws(late, Lie);
+  directory.learn(truth.part, target.public);
+  assert.throws(late, (error) => !(error instanceof Lie));
 });

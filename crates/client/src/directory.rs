@@ -3,8 +3,11 @@
 use std::sync::Arc;
 
 use guildhall_protocol::verify::Lie;
-use guildhall_protocol::{Card, Chain, ChainPart, GroupId, Hash, Hint, Request, Signed};
+use guildhall_protocol::{
+    Card, Chain, ChainError, ChainPart, GroupId, Hash, Hint, Request, Signed,
+};
 
+use crate::error::Fault;
 use crate::{Client, Link};
 
 /// Hints kept for one group. The oldest make way.
@@ -17,6 +20,8 @@ pub(crate) struct Directory {
     pub least_tenure: u32,
     /// A record that an invite names, for as long as the chain lacks it.
     pub wanted: Option<Hash>,
+    /// Once it has, an answer that is under way may continue the branch that was left.
+    has_changed_branch: bool,
     /// Always the last tenure's server's.
     pub card: Option<Signed<Card>>,
     /// The newest first.
@@ -40,6 +45,7 @@ impl Directory {
             chain: chain.map(Arc::new),
             least_tenure,
             wanted: None,
+            has_changed_branch: false,
             card,
             hints,
             authority: None,
@@ -119,11 +125,17 @@ impl Directory {
         group: GroupId,
         part: &ChainPart,
         source: Option<&Arc<Link>>,
-    ) -> Result<bool, Lie> {
+    ) -> Result<bool, Fault> {
         let longer = match &self.chain {
-            Some(chain) => chain.merged(part.skipped, &part.records)?,
-            None => Some(Chain::verify(group, &part.records)?),
+            Some(chain) => chain.merged(part.skipped, &part.records),
+            None => Chain::verify(group, &part.records).map(Some),
         };
+        let longer = longer.map_err(|error| match error {
+            ChainError::Link(_) | ChainError::Conflict(_) if self.has_changed_branch => {
+                Fault::Behind
+            }
+            error => Lie::from(error).into(),
+        })?;
         Ok(self.take(longer, part.card.as_ref(), source))
     }
 
@@ -136,6 +148,8 @@ impl Directory {
         source: Option<&Arc<Link>>,
     ) -> bool {
         let mut changed = chain.is_some();
+        let both = self.chain.as_ref().zip(chain.as_ref());
+        self.has_changed_branch |= both.is_some_and(|(old, new)| !new.has(old.last()));
         self.chain = chain.map(Arc::new).or(self.chain.take());
         let Some(chain) = &self.chain else { return false };
         self.wanted.take_if(|wanted| chain.has(*wanted));

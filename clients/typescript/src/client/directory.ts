@@ -1,6 +1,6 @@
 // Who governs a group, and where they are.
 
-import { check } from "../lie.js";
+import { check, Lie } from "../lie.js";
 import type { Server } from "../net/transport.js";
 import { hash } from "../rules/hashes.js";
 import type { SecretKey } from "../rules/keys.js";
@@ -38,6 +38,8 @@ export class Directory {
   private leastTenure = 0;
   /** Nor is it of use while it lacks this record, which a link names. */
   private wanted: Hash | null = null;
+  /** Once it has, an answer that is under way may continue the branch that was left. */
+  private hasChangedBranch = false;
   /** The proof from the last rival branch that was met. */
   evidence: Uint8Array | null = null;
   /** Until then, a request through the home carries the chain, which spares the home a far call. */
@@ -97,7 +99,7 @@ export class Directory {
    */
   learn(part: ChainPart, source?: Key): Chain {
     const rival = this.chain?.rival(part);
-    if (!rival) return this.take(Chain.merge(this.group, this.chain, part), part.card);
+    if (!rival) return this.take(this.merged(part), part.card);
     this.evidence = rival.evidence;
     const isDue = (this.wanted && rival.chain.has(this.wanted)) || source === this.chain?.current.server;
     if (isDue && !this.isServedAfter(rival.signer.number)) return this.take(rival.chain, part.card);
@@ -106,8 +108,18 @@ export class Directory {
     throw new OtherBranch(rival.evidence);
   }
 
+  private merged(part: ChainPart): Chain {
+    try {
+      return Chain.merge(this.group, this.chain, part);
+    } catch (error) {
+      const isAstray = error instanceof Lie && ["Chain.Link", "Chain.Conflict"].includes(error.failure);
+      throw isAstray && this.hasChangedBranch ? new Error("its chain continues a branch that has been left") : error;
+    }
+  }
+
   /** Takes `chain` in place of the one known, and `card` if it is newer. */
   take(chain: Chain, card: ChainPart["card"]): Chain {
+    this.hasChangedBranch ||= this.chain !== null && !chain.has(this.chain.last);
     this.chain = chain;
     if (this.wanted && chain.has(this.wanted)) this.wanted = null;
     const { server } = chain.current;

@@ -97,6 +97,10 @@ pub async fn offer(
     let chain =
         authority.replica.host.threads.bulk(move || Chain::verify(id.group, &records)).await;
     let chain = chain.map_err(unverified)?;
+    // The order is the owner's word on the branch. Any other chain stays unfiled until it is served.
+    if authority.replica.known(id.group).is_some_and(|ours| ours.chain.fork(&chain).is_some()) {
+        authority.replica.hear(chain.owner(), id.group, &chain.part(0, None)).await?;
+    }
     let key = SecretKey::from_seed(authority.replica.host.random.bytes());
     let succession = config.key.sign(Succession { order, key: key.public() });
     let known = Known { chain: Arc::new(chain), card: None };

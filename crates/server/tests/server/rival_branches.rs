@@ -198,6 +198,13 @@ fn a_new_link_brings_a_member_off_a_rival_that_served_them_and_says_so_once() {
         let events = reach(&mut join(&member, &link).await.unwrap(), scene.stream, last).await;
         assert_eq!(texts(&delivered(&events, scene.stream)), ["true"]);
 
+        // An answer to what was asked on the branch that is left need not fit the new one.
+        scene.first.alter(|_, _| {
+            only(Frame::Chain(ChainPart { skipped: 3, records: vec![], card: None }))
+        });
+        member.group.clone().ask_second_source().await;
+        blames_only_the_source(&scene, &member.group);
+
         // Whichever process saves last, the change stays.
         for (mut own, other) in
             [(member.group.state(), base.clone()), (base.clone(), member.group.state())]
@@ -253,6 +260,23 @@ fn the_owner_brings_a_home_off_a_rival_that_would_serve_it() {
         home.start_all().await;
         assert!(resident.group.resume(&View::default()).await.unwrap().is_via_home());
         assert_eq!(resident.group.chain(), scene.owner.chain());
+    });
+}
+
+#[test]
+fn a_server_that_was_shown_a_rival_can_still_be_handed_the_group() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let third = scene.site("third").await;
+        let resident = scene.resident(&third).await;
+        scene.join(&resident).await;
+        let mislead = async |rival| {
+            show(&scene, &third, rival).await;
+            third.each(|node| scene.world.cut("owner:0", node.address()));
+        };
+        let (_second, rival) = serve_a_rival(&scene, mislead).await;
+        assert_eq!(chain_at(&scene, &third).await, rival.chain().unwrap().records());
+        scene.owner.hand_off(&third.hint()).await.unwrap();
     });
 }
 
