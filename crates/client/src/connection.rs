@@ -53,7 +53,9 @@ impl Connection {
     pub fn end(self, group: &Group, fault: Option<&Fault>) {
         if let Some(fault) = fault {
             group.note_incident(self.link.server(), fault);
-            self.link.avoid(self.reply.replica);
+            if *fault != Fault::CutOff {
+                self.link.avoid(self.reply.replica);
+            }
         }
         // Whether a problem is more than one replica's shows when the tail is opened again.
         let failure = fault.map(Fault::failure);

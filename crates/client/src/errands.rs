@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use guildhall_flow::WAIT_LIMIT;
 use guildhall_host::{Lane, Route, Task};
 use guildhall_link::{Hedge, Link};
 use guildhall_protocol::verify::Lie;
@@ -17,6 +16,9 @@ use crate::error::{Fault, Incident};
 use crate::group::Group;
 use crate::question::Setback;
 use crate::router::{Decision, Event, Ms, Outcome, Way};
+
+/// The home soon asks another user, and until then each holds a connection to a silent authority.
+const VOUCH_LIMIT: Duration = Duration::from_secs(2);
 
 /// A link that is needed for one call, however that ends.
 struct Borrowed<'a>(&'a Group, &'a Arc<Link>);
@@ -63,7 +65,7 @@ impl Group {
                 Event::Checked { outcome: self.try_way(Way::Home, after(limit)).await }
             }
             Decision::Search { source, limit } => self.search(source as usize, after(limit)).await,
-            Decision::Vouch => return drop(timeout(WAIT_LIMIT, self.vouch()).await),
+            Decision::Vouch => return drop(timeout(VOUCH_LIMIT, self.vouch()).await),
             _ => return,
         };
         self.tell_router(event);
@@ -84,6 +86,7 @@ impl Group {
                 (Outcome::Silent, Some(Fault::Silent))
             }
         };
+        link.close(Some(link.replica()));
         if let (Way::Direct, Some(fault)) = (way, &fault) {
             self.direct_call_failed(&link, fault, true);
         }

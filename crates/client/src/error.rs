@@ -119,6 +119,16 @@ impl From<Refusal> for Error {
     }
 }
 
+/// The error for one entry's refusal.
+pub(crate) fn refused(entry: &Addressed, refusal: Refusal) -> Error {
+    match refusal {
+        Refusal::DeadlinePassed | Refusal::Unsettled => {
+            Error::OutcomeUnknown { entries: vec![entry.clone()], cause: Box::new(refusal.into()) }
+        }
+        _ => refusal.into(),
+    }
+}
+
 fn after_refusal(refusal: Refusal) -> &'static str {
     use Refusal::*;
     match refusal {

@@ -1,6 +1,6 @@
 //! One user's knowledge of one group.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout};
 use crate::cursor::{Cursor, Cursors};
 use crate::directory::Directory;
 use crate::heads::Heads;
+use crate::outbox::Outbox;
 use crate::router::{Event, Id, Way};
 use crate::{Client, Fault, GroupState, Incident, Link};
 
@@ -71,6 +72,8 @@ pub(crate) struct Knowledge {
     /// See [`Group::rewinds`].
     pub rewinds: Vec<(StreamId, u64)>,
     pub counts: Counts,
+    /// The user's own writes, by stream.
+    pub outboxes: BTreeMap<StreamId, Arc<Mutex<Outbox>>>,
     /// What the router's errands have met since a request was last answered.
     pub reports: Reports,
     /// Each source of the last round that had a chain, with its number of records.
@@ -109,6 +112,7 @@ impl Group {
             cursors,
             rewinds: Vec::new(),
             counts: Counts::default(),
+            outboxes: BTreeMap::new(),
             reports: Reports::default(),
             shown: Vec::new(),
             challenge: None,

@@ -8,9 +8,9 @@ use guildhall_protocol::{
     Content, Hint, InviteLink, InviteTerms, Operation, SecretKey, StreamId, Time,
 };
 
+use crate::error::refused;
 use crate::query::Query;
 use crate::question::Routing;
-use crate::write::refused;
 use crate::{Error, Group};
 
 impl Group {

@@ -1,76 +1,15 @@
 //! Signing entries and getting their receipts.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
-use guildhall_protocol::limits::ENTRIES_MAX;
-use guildhall_protocol::verify::{Receipt, VerifiedVerdicts, Verifier};
+use guildhall_protocol::verify::Receipt;
 use guildhall_protocol::{
-    Addressed, Content, Entry, Frame, Policy, Positions, Profile, PublicKey, Refusal, Relayed,
-    Request, Role, Setting, StreamId, Submit, Time, Window,
+    Addressed, Content, Entry, Policy, Positions, Profile, PublicKey, Refusal, Role, Setting,
+    StreamId, Time, Window,
 };
 
-use crate::ask::{LIFETIME_S, unexpected};
-use crate::exchange::Exchange;
-use crate::question::{Question, Routing, Setback};
+use crate::ask::LIFETIME_S;
 use crate::router::Event;
-use crate::{Error, Group};
-
-/// Every copy that is sent holds the same entries. Only the tenure changes.
-struct Submission(Submit);
-
-impl Question for Submission {
-    type Sent = Submit;
-    type Answer = VerifiedVerdicts;
-
-    fn routing(&self) -> Routing {
-        Routing::Live
-    }
-
-    fn request(
-        &mut self,
-        group: &Group,
-        tenure: u32,
-        via: Option<PublicKey>,
-    ) -> Result<(Request, Submit), Error> {
-        let record = group.knowledge().directory.record_of(tenure).filter(|_| via.is_none());
-        let submit = Submit { tenure, record, ..self.0.clone() };
-        let request = match via {
-            Some(home) => group.via_home(home, Relayed::Submit(submit.clone())),
-            None => Request::Submit(submit.clone()),
-        };
-        Ok((request, submit))
-    }
-
-    fn check(
-        &mut self,
-        group: &Group,
-        verifier: Verifier<'_>,
-        submit: Submit,
-        frame: Frame,
-    ) -> Result<VerifiedVerdicts, Setback> {
-        let Frame::Verdicts(signed) = frame else { return Err(Setback::Fault(unexpected(&frame))) };
-        let verdicts = verifier.verdicts(&submit, &signed)?;
-        let (statement, knowledge) = (Arc::new(signed), &mut *group.knowledge());
-        knowledge.set_time(verdicts.time());
-        for (Addressed { entry, .. }, result) in self.0.entries.iter().zip(verdicts.results()) {
-            if let (Ok(receipt), true) = (result, entry.author == group.client().user()) {
-                knowledge.heads.receive(verifier.chain, receipt.header(), statement.clone())?;
-            }
-        }
-        Ok(verdicts)
-    }
-}
-
-/// The error for one entry's refusal.
-pub(crate) fn refused(entry: &Addressed, refusal: Refusal) -> Error {
-    match refusal {
-        Refusal::DeadlinePassed | Refusal::Unsettled => {
-            Error::OutcomeUnknown { entries: vec![entry.clone()], cause: Box::new(refusal.into()) }
-        }
-        _ => refusal.into(),
-    }
-}
+use crate::{Error, Group, Writer};
 
 impl Group {
     /// Signs `content` with a deadline by the authority's time, for [`Group::submit`].
@@ -90,46 +29,18 @@ impl Group {
         Addressed { stream, entry: Entry::sign(key, self.id(), stream, salt, deadline, content) }
     }
 
-    /// Submits up to 256 signed entries of any authors, and returns the verdict on each.
-    /// Submitting an entry again gives its first receipt, until its deadline.
-    pub async fn submit(&self, entries: Vec<Addressed>) -> Result<VerifiedVerdicts, Error> {
-        self.submit_keeping(entries).await.map(|(verdicts, _)| verdicts)
-    }
-
-    /// As [`Group::submit`], and hands the entries back.
-    pub(crate) async fn submit_keeping(
-        &self,
-        entries: Vec<Addressed>,
-    ) -> Result<(VerifiedVerdicts, Vec<Addressed>), Error> {
-        if entries.len() > ENTRIES_MAX {
-            return Err(Refusal::TooLarge.into());
-        }
-        for own in entries.iter().filter(|sent| sent.entry.author == self.client().user()) {
-            self.make_room_for_receipt(own.stream).await?;
-        }
-        let nonce = self.client().random().bytes();
-        let mut submission =
-            Submission(Submit { group: self.id(), tenure: 0, record: None, nonce, entries });
-        let mut exchange = Exchange::new(self);
-        let (result, delivered) = (exchange.run(&mut submission).await, exchange.may_have_arrived);
-        let entries = submission.0.entries;
-        match result {
-            Ok((verdicts, _)) => Ok((verdicts, entries)),
-            Err(error @ Error::Forked(_)) => Err(error),
-            Err(error) if delivered => Err(Error::OutcomeUnknown { entries, cause: error.into() }),
-            Err(error) => Err(error),
-        }
-    }
-
-    /// Submits one signed entry.
+    /// Submits one signed entry. The user's own take their place in the order of [`Group::write`].
     pub async fn commit(&self, entry: Addressed) -> Result<Receipt, Error> {
-        let (verdicts, entries) = self.submit_keeping(vec![entry]).await?;
-        verdicts.results()[0].map_err(|refusal| refused(&entries[0], refusal))
+        match entry.entry.author == self.client().user() {
+            true => Writer::ordered(self, entry.stream).commit(entry).await,
+            false => Writer::new(self.clone()).commit(entry).await,
+        }
     }
 
-    /// Signs and submits any content.
+    /// Signs and submits any content. The writes to one stream that get a receipt are committed in
+    /// the order in which they were first polled, although none waits for the one before.
     pub async fn write(&self, stream: StreamId, content: Content) -> Result<Receipt, Error> {
-        self.commit(self.sign(stream, content).await?).await
+        Writer::ordered(self, stream).commit_once_signed(self.sign(stream, content)).await
     }
 
     /// Posts a message.

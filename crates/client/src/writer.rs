@@ -2,113 +2,114 @@
 
 use std::sync::Arc;
 
-use guildhall_host::Route;
-use guildhall_protocol::limits::ENTRIES_MAX;
 use guildhall_protocol::verify::Receipt;
-use guildhall_protocol::{Addressed, Content, encode};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use guildhall_protocol::{Addressed, StreamId};
+use parking_lot::Mutex;
+use tokio::time::sleep;
 
-use crate::write::refused;
+use crate::outbox::Outbox;
 use crate::{Error, Group};
-
-/// Requests under way. Entries wait, and so form batches, only once all are taken. When all
-/// are full they hold what a server admits for one stream, so a writer alone is never told to wait.
-const REQUESTS_MAX: usize = 16;
-/// Entries that may wait before callers do.
-const WAITING_MAX: usize = 16 << 10;
-/// More than a message's entry takes beside its body, and than a request beside its entries.
-const OVERHEAD_BYTES: usize = 256;
-
-type Reply = oneshot::Sender<Result<Receipt, Error>>;
 
 /// Submits signed entries of any authors to one group, batching those that wait. Clones share
 /// the batches. Entries that are under way at the same time may be committed in any order.
 #[derive(Clone)]
-pub struct Writer(mpsc::Sender<(Addressed, Reply)>);
+pub struct Writer {
+    group: Group,
+    outbox: Arc<Mutex<Outbox>>,
+}
+
+/// A place in the outbox, which is given up with the call.
+struct Place<'a>(&'a Writer, u64);
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        self.0.change(|outbox| outbox.withdraw(self.1));
+    }
+}
 
 impl Writer {
     /// A writer that goes the way `group` does. Through a home, every author must be registered
-    /// there. Its task ends once all clones are dropped.
+    /// there.
     pub fn new(group: Group) -> Self {
-        let (sender, waiting) = mpsc::channel(WAITING_MAX);
-        tokio::spawn(dispatch(group, waiting));
-        Self(sender)
+        Self { group, outbox: Arc::new(Mutex::new(Outbox::new(false))) }
+    }
+
+    /// The one that keeps the user's own writes to `stream` in order.
+    pub(crate) fn ordered(group: &Group, stream: StreamId) -> Self {
+        let outboxes = &mut group.knowledge().outboxes;
+        outboxes.retain(|id, outbox| *id == stream || Arc::strong_count(outbox) > 1);
+        let outbox = outboxes.entry(stream).or_insert_with(|| Mutex::new(Outbox::new(true)).into());
+        Self { group: group.clone(), outbox: outbox.clone() }
     }
 
     /// As [`Group::commit`]. If this is cancelled, the entry may or may not be committed.
     pub async fn commit(&self, entry: Addressed) -> Result<Receipt, Error> {
         entry.entry.content.check_size()?;
-        let (reply, result) = oneshot::channel();
-        // The other ends go only when the runtime does.
-        let _ = self.0.send((entry, reply)).await;
-        result.await.unwrap_or(Err(Error::Unreachable { tried: Vec::new() }))
+        self.commit_once_signed(async { Ok(entry) }).await
     }
-}
 
-fn size_bytes(entry: &Addressed) -> usize {
-    match &entry.entry.content {
-        Content::Message { body, .. } => body.len() + OVERHEAD_BYTES,
-        _ => encode(entry).len(),
-    }
-}
-
-async fn dispatch(group: Group, mut waiting: mpsc::Receiver<(Addressed, Reply)>) {
-    let requests = Arc::new(Semaphore::new(REQUESTS_MAX));
-    let mut left_over = None;
-    while let Ok(permit) = requests.clone().acquire_owned().await {
-        let mut next = match left_over.take() {
-            None => waiting.recv().await,
-            some => some,
+    /// Takes its place at once, however long the signing takes.
+    pub(crate) async fn commit_once_signed(
+        &self,
+        signing: impl Future<Output = Result<Addressed, Error>>,
+    ) -> Result<Receipt, Error> {
+        let (place, mut verdict) = self.outbox.lock().reserve();
+        let place = Place(self, place);
+        let entry = signing.await?;
+        self.change(|outbox| outbox.fill(place.1, entry));
+        // Waiting for the link is no failure, but waiting behind requests that fail is.
+        let overdue = async {
+            sleep(self.group.client().options().time_limit).await;
+            let mut failures = self.outbox.lock().failure.subscribe();
+            failures.wait_for(Option::is_some).await.ok().and_then(|failure| failure.clone())
         };
-        if next.is_none() {
-            return;
-        }
-        let (mut entries, mut replies) = (Vec::new(), Vec::new());
-        let mut bytes = OVERHEAD_BYTES;
-        while let Some((entry, reply)) = next {
-            bytes += size_bytes(&entry);
-            if entries.len() == ENTRIES_MAX || bytes > Route::Client.request_bytes_max() {
-                left_over = Some((entry, reply));
-                break;
+        let verdict = tokio::select! {
+            biased;
+            verdict = &mut verdict => verdict,
+            Some(cause) = overdue => {
+                self.change(|outbox| outbox.give_up(place.1, cause));
+                verdict.await
             }
-            entries.push(entry);
-            replies.push(reply);
-            next = waiting.try_recv().ok();
-        }
-        let group = group.clone();
-        tokio::spawn(async move {
-            carry(&group, entries, replies).await;
-            drop(permit);
-        });
+        };
+        verdict.expect("a place is left only with a verdict, or by its owner")
     }
-}
 
-/// Gives up once all the callers have, as each one's own request would.
-async fn carry(group: &Group, entries: Vec<Addressed>, mut replies: Vec<Reply>) {
-    let abandoned = async {
-        for reply in &mut replies {
-            reply.closed().await;
+    /// The next request leaves from a task of its own, so that calls made at once share it.
+    fn change(&self, change: impl FnOnce(&mut Outbox)) {
+        let is_due = {
+            let outbox = &mut *self.outbox.lock();
+            change(outbox);
+            outbox.may_send() && !std::mem::replace(&mut outbox.is_scheduled, true)
+        };
+        if let (true, Ok(runtime)) = (is_due, tokio::runtime::Handle::try_current()) {
+            runtime.spawn(self.clone().carry());
         }
-    };
-    let result = tokio::select! {
-        biased;
-        () = abandoned => return,
-        result = group.submit_keeping(entries) => result,
-    };
-    match result {
-        Ok((verdicts, entries)) => {
-            for ((reply, entry), result) in
-                replies.into_iter().zip(&entries).zip(verdicts.results())
-            {
-                let _ = reply.send(result.map_err(|refusal| refused(entry, refusal)));
+    }
+
+    async fn carry(self) {
+        let taken = {
+            let outbox = &mut *self.outbox.lock();
+            outbox.is_scheduled = false;
+            outbox.take()
+        };
+        let Some((mut batch, entries)) = taken else { return };
+        self.change(|_| {});
+        let result = tokio::select! {
+            biased;
+            _ = &mut batch.abandoned => None,
+            result = self.group.submit_keeping(entries) => Some(result),
+        };
+        self.change(|outbox| {
+            match result {
+                Some(Ok((verdicts, entries))) => {
+                    let results = verdicts.results().iter().zip(&entries);
+                    let verdicts = results.map(|(result, entry)| (*result, entry));
+                    outbox.answered(&batch, verdicts);
+                }
+                Some(Err(error)) => outbox.failed(&batch, error),
+                None => {}
             }
-        }
-        Err(Error::OutcomeUnknown { entries, cause }) => {
-            for (reply, entry) in replies.into_iter().zip(entries) {
-                let (entries, cause) = (vec![entry], cause.clone());
-                let _ = reply.send(Err(Error::OutcomeUnknown { entries, cause }));
-            }
-        }
-        Err(error) => replies.into_iter().for_each(|reply| drop(reply.send(Err(error.clone())))),
+            outbox.end(batch);
+        });
     }
 }

@@ -8,7 +8,7 @@ use guildhall_client::{Client, Cursor, Environment, Fault, Group, GroupState, Op
 use guildhall_host::{SystemClock, SystemRandom};
 use guildhall_net::{HttpNet, NetOptions};
 use guildhall_protocol::verify::VerifiedSnapshot;
-use guildhall_protocol::{GroupId, Hint, SecretKey, StreamId, encode};
+use guildhall_protocol::{GroupId, Hint, Problem, SecretKey, StreamId, encode};
 
 use crate::failure::{Failure, Outcome};
 use crate::files;
@@ -154,15 +154,23 @@ impl Account {
         }
     }
 
-    /// Saves what has been verified, and warns of each lie that was worked around.
+    /// Saves what has been verified, and warns of what was worked around and will not mend itself.
     pub fn save(&mut self) -> Outcome {
         for opened in &mut self.opened {
             if opened.basis.is_some() || opened.name.is_some() {
                 self.store.update_group(opened.group.id(), |saved| opened.merge(saved))?;
             }
-            let incidents = opened.group.take_incidents().into_iter();
-            let lies = incidents.filter(|incident| matches!(incident.fault, Fault::Lied(_)));
-            lies.for_each(|lie| self.output.warn(lie));
+            for incident in opened.group.take_incidents() {
+                match incident.fault {
+                    Fault::Lied(_) => self.output.warn(incident),
+                    Fault::Problem(Problem::NotRegistered) => self.output.warn(format_args!(
+                        "your home {:.12} has no account for you; register again: \
+                         guildhall register SERVER HANDLE",
+                        incident.server
+                    )),
+                    _ => {}
+                }
+            }
         }
         Ok(())
     }

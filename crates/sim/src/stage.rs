@@ -13,6 +13,7 @@ use crate::blame::Suspects;
 use crate::dice::{Dice, ms};
 use crate::plan::Plan;
 use crate::record::Record;
+use crate::sockets::Sockets;
 
 type Hold = Box<dyn Fn(&Call) -> bool + Send + Sync>;
 
@@ -24,6 +25,7 @@ pub struct Stage {
     pub suspects: Mutex<Suspects>,
     /// How many requests each server has been sent, by anyone but its own replicas.
     pub requests: Mutex<BTreeMap<ServerKey, u64>>,
+    pub sockets: Mutex<Sockets>,
     stormy: AtomicBool,
     lying: watch::Sender<bool>,
     hold: watch::Sender<Hold>,
@@ -42,6 +44,7 @@ impl Stage {
             record: Record::new(),
             suspects: Mutex::default(),
             requests: Mutex::default(),
+            sockets: Mutex::default(),
             stormy: false.into(),
             lying: watch::Sender::new(false),
             hold,

@@ -177,7 +177,7 @@ impl Load {
 }
 
 /// Reads a tail, as an app that tries again a second after each error.
-async fn follow(mut session: Session) {
+pub async fn follow(mut session: Session) {
     loop {
         match session.next().await {
             Ok(Some(_)) => {}

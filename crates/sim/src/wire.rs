@@ -44,6 +44,7 @@ impl Net for Wire {
     }
 
     fn close(&self, address: &str) {
+        self.stage.sockets.lock().close(&self.address, address);
         self.host.net.close(address);
     }
 
@@ -95,7 +96,14 @@ impl Wire {
             record.count("fault: request delivered again");
             tokio::spawn(self.clone().echo(call.clone()));
         }
-        let mut reply = self.host.net.call(call).await?;
+        let to = call.address.clone();
+        self.stage.sockets.lock().open(&self.address, &call);
+        let refused = |error: &NetError| {
+            if matches!(error, NetError::Unreachable(_)) {
+                self.stage.sockets.lock().close(&self.address, &to);
+            }
+        };
+        let mut reply = self.host.net.call(call).await.inspect_err(refused)?;
         if route != Route::Replica {
             let wire = self.clone();
             reply = reply.inspect_ok(move |chunk| wire.hear(chunk)).boxed();

@@ -97,6 +97,18 @@ fn drip(frame: Bytes) -> Reply {
 }
 
 impl Net for Tamper {
+    fn close(&self, address: &str) {
+        self.net.close(address);
+    }
+
+    fn progress(&self, address: &str) -> u64 {
+        self.net.progress(address)
+    }
+
+    fn round_trip(&self, address: &str) -> Option<Duration> {
+        self.net.round_trip(address)
+    }
+
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
         let (server, request) = (PublicKey(call.server), Request::from_bytes(&call.body).unwrap());
         let is_retry =

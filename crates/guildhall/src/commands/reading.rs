@@ -53,10 +53,14 @@ impl Screen {
                     .extend(streams.map(|stream| (stream.id(), stream.settings().name.clone())));
                 Ok(())
             }
+            Event::Reachable(is_reachable) if output.json => {
+                output.emit(json!({ "event": "reachable", "reachable": is_reachable }), "")
+            }
+            Event::Offers if output.json => output.emit(json!({ "event": "offers" }), ""),
             Event::Reachable(is_reachable) => {
                 output.note(match is_reachable {
                     true => "the authority is in reach again",
-                    false => "your home cannot reach the authority; waiting",
+                    false => "the authority is out of reach; waiting",
                 });
                 Ok(())
             }

@@ -7,5 +7,6 @@ mod members;
 mod offline;
 mod open_files;
 mod operating;
+mod outages;
 mod released;
 mod serving;

@@ -1,0 +1,128 @@
+//! One user's writes land in the order of their calls, at the pace of their link.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use guildhall_client::{Error, Group, Writer};
+use guildhall_protocol::{Content, Frame, Policy, Problem, Request};
+use guildhall_testhost::{Node, Uplink, run};
+use tokio::time::{Instant, sleep};
+
+use crate::federation::*;
+
+const ONE_WAY: Duration = Duration::from_millis(40);
+
+/// Sends 50 messages `gap` apart, and checks that they land once and in order.
+async fn send_fifty(group: &Group, gap: Duration) {
+    let sends = (0..50).map(async |index: u32| {
+        sleep(gap * index).await;
+        group.send_text(group.id().stream(), &index.to_string()).await.unwrap().position()
+    });
+    let positions = join_all(sends).await;
+    assert_eq!(positions, span(positions[0]..=positions[0] + 49));
+}
+
+#[test]
+fn fifty_messages_at_once_land_in_order_in_the_time_of_one() {
+    for via_home in [true, false] {
+        run(async {
+            let world = Federation::new(Policy::Full).await;
+            let (user, session) = world.member(via_home).await;
+            world.world.set_delay(Duration::ZERO, Duration::from_millis(10));
+            world
+                .world
+                .set_uplink(&[user.node.address()], Uplink { delay: ONE_WAY, ..<_>::default() });
+            // After the second wait, each write must first learn the time.
+            for (wait_s, gap_ms, round_trips) in [(0, 0, 1), (0, 10, 1), (100, 0, 2)] {
+                sleep(Duration::from_secs(wait_s)).await;
+                let (began, gap) = (Instant::now(), Duration::from_millis(gap_ms));
+                send_fifty(session.group(), gap).await;
+                let took = began.elapsed() - gap * 49;
+                assert!(took < Duration::from_millis(160) * round_trips, "{gap_ms}: {took:?}");
+            }
+        });
+    }
+}
+
+#[test]
+fn fifty_messages_across_an_outage_land_in_order() {
+    for (via_home, is_home_hit) in [(true, true), (true, false), (false, false)] {
+        run(async {
+            let world = Federation::new(Policy::Full).await;
+            let (_user, session) = world.member(via_home).await;
+            world.world.set_delay(Duration::ZERO, Duration::from_millis(10));
+            let victim = if is_home_hit { &world.home } else { &world.first };
+            let outage = async {
+                sleep(Duration::from_secs(1)).await;
+                world.each_replica(victim, Node::pause);
+                sleep(Duration::from_secs(8)).await;
+                world.each_replica(victim, Node::resume);
+            };
+            let began = Instant::now();
+            tokio::join!(send_fifty(session.group(), Duration::from_millis(150)), outage);
+            assert!(began.elapsed() < Duration::from_secs(11), "{:?}", began.elapsed());
+        });
+    }
+}
+
+#[test]
+fn writes_behind_an_outage_keep_to_their_time_limit() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (_user, session) = world.member(true).await;
+        world.each_replica(&world.first, Node::pause);
+        let sends = (0..50).map(async |index: u32| {
+            sleep(Duration::from_millis(100) * index).await;
+            let began = Instant::now();
+            let error = session.group().send_text(world.stream, "lost").await.unwrap_err();
+            assert!(error.is_passing() && error.to_string().contains("cannot reach"), "{error}");
+            assert!(index > 0 || matches!(error, Error::OutcomeUnknown { .. }));
+            assert_eq!(began.elapsed().as_secs(), 20);
+        });
+        join_all(sends).await;
+    });
+}
+
+#[test]
+fn a_message_that_a_full_server_turns_away_does_not_take_the_next_write_with_it() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (user, session) = world.member(false).await;
+        let is_message = |it: &guildhall_protocol::Addressed| it.entry.content != Content::Leave;
+        user.net.rewrite(&world.first, move |request, frame| match request {
+            Request::Submit(submit) if submit.entries.iter().any(is_message) => {
+                vec![Frame::Problem(Problem::Full)]
+            }
+            _ => vec![frame],
+        });
+        let group = session.group();
+        let (sent, left) =
+            tokio::join!(group.send_text(world.stream, "no room"), group.leave(world.stream));
+        assert!(sent.is_err() && left.is_ok(), "{sent:?}, {left:?}");
+    });
+}
+
+#[test]
+fn a_writer_keeps_to_the_pace_of_a_slow_uplink() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (user, session) = world.member(true).await;
+        let uplink = Uplink { bits_per_s: Some(1_000_000), delay: ONE_WAY, ..<_>::default() };
+        world.world.set_uplink(&[user.node.address()], uplink);
+        let group = session.group().clone();
+        let (writer, mut entries) = (Writer::new(group.clone()), Vec::new());
+        drop(session);
+        for _ in 0..256 {
+            let body = vec![b'x'; 32 << 10].into();
+            let content = Content::Message { content_type: "text/plain".into(), body };
+            entries.push(group.sign(world.stream, content).await.unwrap());
+        }
+        let began = Instant::now();
+        let results = join_all(entries.into_iter().map(|entry| writer.commit(entry))).await;
+        let failed = results.iter().filter(|result| result.is_err()).count();
+        let [sent, _] = world.world.uplink_bytes(user.node.address());
+        println!("{failed} failed, {sent} bytes in {:?}", began.elapsed());
+        // The messages alone are 8.4 MB, and 67 s of the link.
+        assert!(failed == 0 && sent < 9_500_000 && began.elapsed().as_secs() < 75);
+    });
+}

@@ -1,0 +1,34 @@
+//! What the command line says when a home or the authority behind it fails.
+
+use rustix::process::Signal;
+
+use crate::fixture::*;
+
+#[test]
+fn a_tail_in_json_says_when_the_authority_goes_and_comes_back() {
+    let world = World::new();
+    let (mut authority, home) = (world.server("first", 3), world.server("home", 1));
+    let ((_, link), bo) = (world.guild(&authority), world.user("bo"));
+    bo.ok(&format!("register {} bo", home.hint));
+    bo.ok(&format!("join {link} --as bo"));
+    let tail = bo.spawn("tail Guild");
+    tail.until(|line| line["event"] == "caught_up");
+    stop_all(&mut authority, Signal::KILL);
+    tail.until(|line| line["event"] == "reachable" && line["reachable"] == false);
+    start(&mut authority);
+    tail.until(|line| line["event"] == "reachable" && line["reachable"] == true);
+}
+
+#[test]
+fn a_user_whose_home_has_lost_their_account_is_told_to_register_again() {
+    let world = World::new();
+    let (authority, mut home) = (world.server("first", 3), world.server("home", 1));
+    let ((_, link), bo) = (world.guild(&authority), world.user("bo"));
+    bo.ok(&format!("register {} bo", home.hint));
+    bo.ok(&format!("join {link} --as bo"));
+    stop_all(&mut home, Signal::TERM);
+    std::fs::remove_dir_all(home.config_file().with_file_name("data")).unwrap();
+    start(&mut home);
+    let (code, _, errors) = bo.run("send Guild hello", b"");
+    assert!(code == 0 && errors.contains("register again"), "{code}: {errors}");
+}
