@@ -3,7 +3,7 @@
 const SNAPSHOT = 2;
 const PROBLEM = 7;
 const STATUS = 8;
-const STATUSES = ["Waiting", "Idle", "UpstreamDown"];
+const STATUSES = ["Waiting", "Idle", "UpstreamDown", "Check", "CutOff"];
 const PROBLEMS = "Busy Unavailable UnknownGroup NotRegistered HandleTaken NotAllowed BadRequest Stopped Full".split(
   " ",
 );

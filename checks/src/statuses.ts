@@ -31,9 +31,11 @@ export async function statuses(root: string, note: Note): Promise<void> {
         for await (const chunk of inner.call(call)) {
           if (now() - last > SILENCE_MS_MAX) frames.push("silence");
           last = now();
-          // A status is two bytes, so it has no room for a count.
-          for (const { status, problem, bytes } of heads.take(chunk))
-            frames.push((bytes === 2 && status) || problem || `${bytes} bytes`);
+          // A status has no room for a count: it is two bytes, or a `Check` with a key and a nonce, which means "down".
+          for (const { status, problem, bytes } of heads.take(chunk)) {
+            const isCheck = status === "Check" && bytes === 2 + 32 + 16;
+            frames.push(isCheck ? "UpstreamDown" : (bytes === 2 && status) || problem || `${bytes} bytes`);
+          }
           yield chunk;
         }
       },
@@ -117,16 +119,18 @@ export async function statuses(root: string, note: Note): Promise<void> {
     trial(setting, [frames]);
   }
   /** Whatever has come when `ms` are up. */
-  const awaited = (id: string, ms: number) =>
-    listen(insider, () => {
-      const asked = id === group.id ? group : insider.client.group(id);
-      return asked.resume({ signal: AbortSignal.timeout(ms) }).catch(() => {});
-    });
-  trial("an unknown group", (await awaited(randomBytes(32).toString("hex"), 2000)).slice(0, 1));
+  const awaited = (user: Lodger, asked: typeof group, ms: number) =>
+    listen(user, () => asked.resume({ signal: AbortSignal.timeout(ms) }).catch(() => {}));
+  // A user of its own, whose client goes on asking the home about that group for a while.
+  const lost = await lodger("lost");
+  trial(
+    "an unknown group",
+    (await awaited(lost, lost.client.group(randomBytes(32).toString("hex")), 2000)).slice(0, 1),
+  );
   trial("a paused authority", await listen(insider, () => Promise.all([pause(), group.snapshot()])));
   trial("a quick authority", await listen(insider, () => group.snapshot()));
 
   await Promise.all(keep.replicas.map((replica) => replica.stop()));
-  trial("a dead authority", await awaited(group.id, PAUSE_MS));
+  trial("a dead authority", await awaited(insider, group, PAUSE_MS));
   await lodge.replicas[0]?.stop();
 }
