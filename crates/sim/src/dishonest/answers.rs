@@ -12,7 +12,7 @@ use guildhall_server::peers::PeerRequest;
 
 use super::leaks::Arrival;
 use super::memory::users_request;
-use super::{Liar, Move, Role, copies, forgery};
+use super::{Liar, Move, Role, copies, forgery, trunks};
 
 const BLIND: &[Move] = {
     use Move::*;
@@ -58,7 +58,7 @@ struct Answer {
 }
 
 impl Handler for Front {
-    fn handle(self: Arc<Self>, incoming: Incoming) -> Response {
+    fn handle(self: Arc<Self>, mut incoming: Incoming) -> Response {
         let (liar, Incoming { caller, route, body }) = (self.liar.clone(), incoming.clone());
         if route == Route::Replica {
             return self.real.clone().handle(incoming);
@@ -83,6 +83,11 @@ impl Handler for Front {
         let ask = request.as_ref().and_then(|request| Some(request.ask()?.value.clone()));
         if let Some(lie) = ask.as_ref().and_then(|ask| liar.rebuilt_answer(ask)) {
             return stream::iter([lie.to_bytes()]).boxed();
+        }
+        // Some answers stay thin, for the lies that need not understand them.
+        let whole = trunks::with_nothing_held(route, &body);
+        if let Some(body) = whole.filter(|_| !liar.stage().dice.one_in(3)) {
+            incoming.body = body;
         }
         let role = match named {
             Some((group, tenure)) => liar.role(group, tenure),

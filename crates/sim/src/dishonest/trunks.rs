@@ -21,6 +21,14 @@ pub fn passed(route: Route, body: &Bytes) -> Option<(Request, u32)> {
     }
 }
 
+/// As an authority: `body` without what the home says it holds. The answer is then a client's
+/// frame, which the liar knows how to alter.
+pub fn with_nothing_held(route: Route, body: &Bytes) -> Option<Bytes> {
+    let mut up = up(route, body)?;
+    let Up::Pass { held, .. } = &mut up else { return None };
+    held.take().map(|_| encode_versioned(&up))
+}
+
 /// As a home: the calls that open a trunk and ask on it for what is not this home's to have. They
 /// mix its own users with strangers, and their streams with others', from any position.
 pub fn prying(dice: &Dice, memory: &Memory, (group, tenure): (GroupId, u32)) -> Vec<Bytes> {

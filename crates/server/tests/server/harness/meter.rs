@@ -79,22 +79,30 @@ impl Site {
 
     pub fn meter(&self) -> Meter {
         let meter = Meter::default();
-        let Meter { calls, frames } = meter.clone();
-        self.alter(move |called, response| {
-            calls.lock().push(called.clone());
-            let frames = frames.clone();
-            let keep = move |frame: &Bytes| {
-                frames.lock().push((called.clone(), Instant::now(), frame.clone()));
-            };
-            response.inspect(keep).boxed()
-        });
+        let counter = meter.clone();
+        self.alter(move |called, response| counter.count(called, response));
         meter
     }
 }
 
 impl Meter {
+    /// Notes a call, and each frame of its response as it passes.
+    pub fn count(&self, called: Called, response: Response) -> Response {
+        self.calls.lock().push(called.clone());
+        let frames = self.frames.clone();
+        let keep = move |frame: &Bytes| {
+            frames.lock().push((called.clone(), Instant::now(), frame.clone()))
+        };
+        response.inspect(keep).boxed()
+    }
+
     pub fn calls(&self, is_counted: impl Fn(&Called) -> bool) -> Vec<Called> {
         self.calls.lock().iter().filter(|called| is_counted(called)).cloned().collect()
+    }
+
+    /// Each frame to `server`, with its call and when it went.
+    pub fn frames_to(&self, server: PublicKey) -> Vec<(Called, Instant, Bytes)> {
+        self.frames.lock().iter().filter(|it| it.0.caller == Some(server)).cloned().collect()
     }
 
     /// How many frames to `server` held `marker`.

@@ -10,6 +10,7 @@ use futures::StreamExt;
 use guildhall_host::{Handler, Incoming, Response, Route};
 use guildhall_protocol::{Frame, Policy, Request, Status, decode};
 use guildhall_server::Server;
+use guildhall_trunk::{Down, Thin};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -83,6 +84,12 @@ fn a_group_with_250_busy_hidden_circles_looks_like_one_with_none() {
         };
         assert!(with.iter().any(has_commits), "{tail}");
     }
+    let shows_the_cursor = |(label, bytes): &(String, Vec<u8>)| {
+        let is_past_held = |thin: &Thin| thin.gaps().any(|(_, gaps)| gaps.len() > 2);
+        label.starts_with("the home: an open")
+            && matches!(Down::from_prefixed(bytes), Some(Down::Thin(thin)) if is_past_held(&thin))
+    };
+    assert!(with.iter().any(shows_the_cursor));
     let idle = Frame::Status(Status::Idle).to_bytes();
     for tail in ["outsider, from", "a tail via the home, from", "the neighbour, from"] {
         let (_, bytes) = with.iter().rfind(|(label, _)| label.starts_with(tail)).unwrap();

@@ -131,6 +131,7 @@ impl Twin {
         let beside_insider = self.wire_as(None, Some(&self.mixed_home));
         self.probe_streams("neighbour", (&self.mixed_home, 0), &beside_insider).await;
         self.probe_as_home(at).await;
+        self.probe_the_cursor().await;
         let mut stale = self.scene.wire(None);
         stale.tenure = 0;
         let request = stale.ask(&key_of("outsider"), open(Vec::new(), None));
@@ -203,6 +204,17 @@ impl Twin {
         for (index, request) in requests.iter().enumerate() {
             self.record(&format!("{name}: errand {index}"), at, wire, request).await;
         }
+    }
+
+    /// The outsider's home passes an open to the replica that has its trunk, and claims the start
+    /// of every stream. So the answer shows how far that trunk has got, and starts more on it.
+    async fn probe_the_cursor(&self) {
+        let streams = [self.scene.stream, self.creation(SHARED).stream];
+        let wants = self.unseen().into_iter().chain(streams).map(whole).collect();
+        let wire = self.wire_as(Some(&self.home), Some(&self.home));
+        let body = wire.pass(&wire.ask(&key_of("outsider"), open(wants, Some(TailMode::Full))));
+        let (label, at) = ("the home: an open", (self.authority(), 1));
+        self.record_raw(label, at, &wire, Route::Trunk, body).await;
     }
 
     /// The outsider's home asks for its own member, and for people who never chose it.
