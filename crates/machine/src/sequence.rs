@@ -308,6 +308,8 @@ impl Sequencer<'_> {
             self.group.index(id, change);
         }
         let offered = change.filter(|_| offer(self.group) != former_offer).map(|it| it.user);
+        let is_made = |_: &_| offer(self.group).is_some();
+        self.changes.offered.extend(offered.filter(is_made).map(|user| (tenure, user)));
         if let Some(user) = admitted.or(offered) {
             self.changes.readers.push((tenure, user));
         }

@@ -37,6 +37,8 @@ pub struct Changes {
     pub streams: BTreeSet<(TenureId, StreamId)>,
     /// Members who have entered a stream, may have named another home, or have other offers.
     pub readers: Vec<(TenureId, PublicKey)>,
+    /// Those of them who have been made an offer.
+    pub offered: Vec<(TenureId, PublicKey)>,
     /// Tenures that changed phase or went away.
     pub phases: BTreeSet<TenureId>,
     /// Tenures that have begun, or have taken a home's card.

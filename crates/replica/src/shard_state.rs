@@ -166,6 +166,9 @@ fn wake_tails(hubs: &Hubs<TenureId>, fanout: &Fanout, view: &View, changes: &Cha
         hubs.end_all();
     }
     let mut wakes = Wakes::default();
+    for (id, user) in &changes.offered {
+        hubs.get(id).inspect(|hub| hub.count_offer(*user));
+    }
     for (id, user) in &changes.readers {
         hubs.get(id).inspect(|hub| hub.grant(*user, None, &mut wakes));
     }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 
 use futures::future::BoxFuture;
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
-use guildhall_protocol::{Attestation, PublicKey, Status, StreamId};
+use guildhall_protocol::{Attestation, PublicKey, Status, StreamId, Tag, hash};
 use guildhall_trunk::{Change, Ending};
 use parking_lot::Mutex;
 
@@ -34,6 +34,8 @@ struct State {
     guards: BTreeMap<StreamId, usize>,
     listeners: BTreeMap<u64, Arc<Listener>>,
     readers: BTreeMap<(PublicKey, u64), Arc<Listener>>,
+    /// How many offers each reader has been made while reading, if any.
+    offers_made: BTreeMap<PublicKey, u64>,
 }
 
 impl State {
@@ -129,6 +131,25 @@ impl Hub {
         }
     }
 
+    /// Notes an offer to `user`. It is news even if its terms are those of one just declined.
+    pub fn count_offer(&self, user: PublicKey) {
+        let mut state = self.state.lock();
+        if state.listeners_of(user).next().is_some() {
+            *state.offers_made.entry(user).or_default() += 1;
+        }
+    }
+
+    /// At an authority: see [`Publisher::access`].
+    pub(crate) fn access(&self, user: PublicKey, home: Option<PublicKey>) -> Option<Access> {
+        let mut access = self.source.publisher()?.access(user, home)?;
+        if let Some(digest) = &mut access.offers
+            && let Some(made) = self.state.lock().offers_made.get(&user)
+        {
+            *digest = hash(Tag::Server, &(*digest, made));
+        }
+        Some(access)
+    }
+
     /// Tells the readers of `user` what they may read, or with `None` to ask the source again.
     pub fn grant(&self, user: PublicKey, access: Option<Access>, wakes: &mut Wakes) {
         for listener in self.state.lock().listeners_of(user) {
@@ -213,6 +234,7 @@ impl Hub {
         if state.readers.remove(&(user, listener.number)).is_some()
             && state.listeners_of(user).next().is_none()
         {
+            state.offers_made.remove(&user);
             self.tell_relay(Change::RemoveReader(user));
         }
     }

@@ -5,8 +5,6 @@
 //! the tables of an earlier trunk. Nothing is shared between trunks, so one home's bytes say
 //! nothing of another's traffic.
 
-use std::collections::HashMap;
-
 use bytes::Bytes;
 use guildhall_protocol::{Opening, Signature, Slots, StreamId};
 use serde::{Deserialize, Serialize};
@@ -39,10 +37,12 @@ impl PackedBatch {
     }
 }
 
-/// See the module. It holds at most 128 KiB of keys and 32 KiB of shorter values.
+/// See the module. It holds at most 144 KiB for keys and 32 KiB of shorter values.
 #[derive(Default)]
 pub struct Dictionary {
-    keys: HashMap<u16, [u8; KEY_BYTES]>,
+    /// For each place, the index of its key, so that a quiet trunk holds only what it has used.
+    places: Vec<Option<u16>>,
+    keys: Vec<[u8; KEY_BYTES]>,
     words: Vec<Vec<u8>>,
 }
 
@@ -205,14 +205,14 @@ impl<'a> Coder<'a> {
 fn place_of(value: &[u8]) -> u16 {
     match value.len() {
         KEY_BYTES => u16::from_be_bytes([value[0], value[1]]) % KEYS,
-        _ => value.iter().fold(0, |sum, byte| (sum * 31 + u16::from(*byte)) % WORDS),
+        _ => value.iter().fold(0, |sum: u16, byte| sum.wrapping_mul(31) ^ u16::from(*byte)) % WORDS,
     }
 }
 
 impl Dictionary {
     fn get(&self, place: u16, count: usize) -> Option<&[u8]> {
         let value = match count {
-            KEY_BYTES => &self.keys.get(&place)?[..],
+            KEY_BYTES => &self.keys[usize::from((*self.places.get(usize::from(place))?)?)][..],
             _ => self.words.get(usize::from(place))?,
         };
         (value.len() == count).then_some(value)
@@ -221,7 +221,12 @@ impl Dictionary {
     fn set(&mut self, value: &[u8]) {
         let place = place_of(value);
         if let Ok(key) = value.try_into() {
-            self.keys.insert(place, key);
+            self.places.resize(KEYS.into(), None);
+            let index = *self.places[usize::from(place)].get_or_insert_with(|| {
+                self.keys.push(key);
+                self.keys.len() as u16 - 1
+            });
+            self.keys[usize::from(index)] = key;
         } else {
             self.words.resize(WORDS.into(), Vec::new());
             value.clone_into(&mut self.words[usize::from(place)]);

@@ -354,6 +354,19 @@ fn a_tail_announces_its_readers_offers_and_nothing_else_of_the_circle() {
             assert_eq!(announced(&mut session).await, 0);
             scene.owner.revoke(circle, user.id).await.unwrap();
             assert_eq!(announced(&mut session).await, 1);
+
+            // An offer that is declined and made again, with the same terms and in one step.
+            let (wire, owner) = (scene.wire(None), key_of("owner"));
+            let offer = || wire.entry(&owner, circle, Content::Offer { user: user.id });
+            let again = vec![wire.entry(&user.key, circle, Content::Decline), offer()];
+            let second = wire.now();
+            within(seconds(2), "the next second", || wire.now() > second).await;
+            sleep(ms(200)).await;
+            for entries in [vec![offer()], again] {
+                wire.call((&scene.first, 0), &wire.submit(entries)).await;
+                let event = timeout(ms(200), session.next()).await;
+                assert!(matches!(event, Ok(Ok(Some(Event::Offers)))), "{event:?}");
+            }
         });
     }
 }
