@@ -10,7 +10,6 @@ use guildhall_protocol::{Ask, Hash, PublicKey, Signed, Submit};
 use guildhall_replica::{Answer, Replica};
 use parking_lot::Mutex;
 
-use crate::cache::Cache;
 use crate::upstreams::Upstreams;
 
 /// The authority in the home's own process, to which it needs no trunk.
@@ -32,7 +31,6 @@ pub struct Home {
     pub(crate) asking: Mutex<BTreeMap<Hash, Asking>>,
     /// How many groups each user has been the first to look up here, since the start.
     pub(crate) introduced: Mutex<BTreeMap<PublicKey, u32>>,
-    pub(crate) cache: Cache,
     pub(crate) upstreams: Arc<Upstreams>,
 }
 
@@ -40,16 +38,9 @@ impl Home {
     /// Opens no trunk yet. Its tasks end with the replica.
     pub fn start(replica: Arc<Replica>, local: impl LocalAuthority) -> Arc<Self> {
         let (upstreams, local) = (Upstreams::new(replica.clone()), Box::new(local));
-        let (asking, introduced, cache) = Default::default();
-        let home = Arc::new(Self { replica, local, asking, introduced, cache, upstreams });
-        let sweeper = home.clone();
-        home.replica.spawn(async move {
-            loop {
-                tokio::time::sleep(guildhall_flow::SWEEP_PERIOD).await;
-                sweeper.cache.sweep();
-                sweeper.upstreams.screens.sweep();
-            }
-        });
+        let (asking, introduced) = Default::default();
+        let home = Arc::new(Self { replica, local, asking, introduced, upstreams });
+        home.replica.spawn(home.upstreams.clone().sweep());
         home
     }
 

@@ -6,15 +6,14 @@
 //! | `home` | What it keeps in memory |
 //! | `accounts`, `caller` | Who its users are, and which of them is calling |
 //! | `lookup`, `inquiry` | Finds a group's chain |
-//! | `proxy`, `cache` | Carries a request to the authority, and keeps the pages that come back |
-//! | `upstreams` | The authorities that this replica has a trunk to, and which groups cross each |
+//! | `proxy` | Carries a request to the authority |
+//! | `upstreams` | The authorities that this replica has a trunk to, which groups cross each, and what it keeps of them |
 //! | `upstream` | One authority: the window of requests, and a handle on the trunk's task |
 //! | `outage` | Finds out why an authority is out of reach |
 //! | `way` | The candidates for a trunk, and a call to one of them |
 //! | `siblings` | Shares the trunks with the server's other replicas |
 
 mod accounts;
-mod cache;
 mod caller;
 mod home;
 mod inquiry;

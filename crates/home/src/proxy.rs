@@ -8,11 +8,11 @@ use guildhall_host::Response;
 use guildhall_link::decode_frame;
 use guildhall_machine::Known;
 use guildhall_protocol::{
-    Ask, Frame, Lookup, Operation, Problem, PublicKey, Relayed, Request, Signed, Submit, Want,
+    Frame, Lookup, Operation, Problem, PublicKey, Relayed, Request, Signed, Submit,
 };
 use guildhall_replica::{Answer, Load, Reader, Reply, one};
 use guildhall_tail::Tail;
-use guildhall_trunk::{Class, Down, Held, Kept, Up};
+use guildhall_trunk::{Class, Up};
 use tokio::time::Instant;
 
 use crate::Home;
@@ -121,11 +121,11 @@ impl Home {
         (user, deadline): (PublicKey, Instant),
         request: &Carried,
     ) -> Answer {
-        let pass = async |class, request: Request, held: Option<Held>| {
+        let pass = async |class, request: Request| {
             let time_left_ms = deadline.duration_since(Instant::now()).as_millis() as u32;
             let (tenure, request) = (known.tenure().number, request.to_bytes());
             let record = Some(known.chain.current().record);
-            let up = Up::Pass { tenure, record, time_left_ms, request, held };
+            let up = Up::Pass { tenure, record, time_left_ms, request, held: None };
             let answer = self.upstreams.call(upstream, class, up).await?;
             let version = self.replica.versions.check_answer(known.chain.current().server, &answer);
             if version.is_err() || is_elsewhere(&answer) { Err(Reply(answer)) } else { Ok(answer) }
@@ -133,9 +133,7 @@ impl Home {
         let signed = match request {
             Carried::Ask(ask) => ask.as_ask(),
             Carried::Submit(submit) => {
-                return pass(Class::Live(user), Request::Submit(submit.clone()), None)
-                    .await
-                    .map(one);
+                return pass(Class::Live(user), Request::Submit(submit.clone())).await.map(one);
             }
         };
         let (ask, request) = (&signed.value, Request::Ask(signed.clone()));
@@ -144,7 +142,7 @@ impl Home {
                 if open.tail.is_some() {
                     self.replica.admission.check(&[Load::Tails(user)])?;
                 }
-                let answer = pass(Class::Join(user), request, None).await?;
+                let answer = pass(Class::Join(user), request).await?;
                 // Not `Busy`, which would say that nothing was done.
                 let answer = self
                     .replica
@@ -165,20 +163,10 @@ impl Home {
                 let tail = self.clone().unless_branch_is_left(known.clone(), tail);
                 Ok(one(answer).chain(ticket.keep_with(tail)).boxed())
             }
-            Operation::Heads | Operation::Homes => {
-                pass(Class::Live(user), request, None).await.map(one)
-            }
-            Operation::HandOff { .. } => pass(Class::Control, request, None).await.map(one),
-            Operation::List { .. } | Operation::Offers { .. } => {
-                pass(Class::History(user), request, None).await.map(one)
-            }
-            Operation::Read(want) => {
-                let kept = self.cache.kept_for(&known.chain, want);
-                let held = Held { trunk: None, streams: [(want.stream, kept.held(false))].into() };
-                let answer = pass(Class::History(user), request, Some(held)).await?;
-                let keep =
-                    self.clone().keep_page(known.clone(), (ask.clone(), *want), answer, kept);
-                self.replica.host.threads.history(keep).await.map(one)
+            Operation::Heads | Operation::Homes => pass(Class::Live(user), request).await.map(one),
+            Operation::HandOff { .. } => pass(Class::Control, request).await.map(one),
+            Operation::Read(_) | Operation::List { .. } | Operation::Offers { .. } => {
+                pass(Class::History(user), request).await.map(one)
             }
         }
     }
@@ -194,24 +182,6 @@ impl Home {
             false => one(Frame::Renew.to_bytes()),
         };
         tail.into_future().map(checked).flatten_stream().boxed()
-    }
-
-    /// Fills in what the authority left out of a page because the cache has it, and keeps the rest.
-    async fn keep_page(
-        self: Arc<Self>,
-        known: Arc<Known>,
-        (ask, want): (Ask, Want),
-        answer: Bytes,
-        kept: Kept,
-    ) -> Answer<Bytes> {
-        let Some(Down::Thin(thin)) = Down::from_prefixed(&answer) else { return Ok(answer) };
-        let gaps = thin.gaps().flat_map(|(_, gaps)| gaps);
-        let hits = gaps.fold(0, |sum: u64, gap| sum.wrapping_add(gap.end.wrapping_sub(gap.start)));
-        let filled = thin.fill([(want.stream, kept)].into());
-        let (statement, streams) = filled.ok_or(Problem::Unavailable)?;
-        metrics::counter!("guildhall_cached_slots_served_total").increment(hits);
-        self.cache.keep(&known.chain, (&ask, want.stream), &statement, &streams);
-        Ok(Frame::Snapshot { statement, streams }.to_bytes())
     }
 }
 

@@ -5,7 +5,7 @@
 //! - What is sent: [`Request`] and [`Frame`]. A frame is only a claim.
 //! - What a reader may believe: the types in [`verify`], which only its checks can make.
 
-mod bounded;
+pub mod bounded;
 mod branches;
 mod chain;
 mod codec;

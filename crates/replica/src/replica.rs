@@ -78,7 +78,7 @@ impl Replica {
             "trunk_openings",
             "trunk_open_answers",
             "trunk_open_answer_bytes",
-            "trunk_opens_repeated",
+            "trunk_asks_repeated",
         ] {
             metrics::counter!(format!("guildhall_{name}_total")).increment(0);
         }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use guildhall_protocol::limits::{FRAME_BYTES_MAX, SNAPSHOT_STREAMS_MAX};
 use guildhall_protocol::{
     Hash, Opening, Positions, Settings, Signed, Slot, Slots, Span, Statement, StreamId,
-    StreamSnapshot, Tag, Tagged, hash,
+    StreamSnapshot, Tag, Tagged, bounded, hash,
 };
 use serde::{Deserialize, Serialize};
 
@@ -81,6 +81,7 @@ impl Held {
 pub struct Thin {
     statement: Signed<Statement>,
     /// One for each head. Their pages' slots are packed with one new [`Dictionary`].
+    #[serde(deserialize_with = "bounded::list::<SNAPSHOT_STREAMS_MAX, _, _>")]
     parts: Vec<(StreamSnapshot, Gaps)>,
     /// Of all that is left out. What a home kept may have come from an earlier tenure that lied.
     digest: Hash,
@@ -141,7 +142,7 @@ impl Thin {
         mut kept: BTreeMap<StreamId, Kept>,
     ) -> Option<(Signed<Statement>, Vec<StreamSnapshot>)> {
         let heads = &self.statement.value.heads;
-        (heads.len() == self.parts.len() && heads.len() <= SNAPSHOT_STREAMS_MAX).then_some(())?;
+        (heads.len() == self.parts.len()).then_some(())?;
         let (mut dictionary, mut room) = (Dictionary::default(), FRAME_BYTES_MAX);
         let fill = |((mut part, gaps), stream): ((StreamSnapshot, Gaps), &StreamId)| {
             let (kept, mut omitted) = (kept.remove(stream).unwrap_or_default(), Omitted::default());

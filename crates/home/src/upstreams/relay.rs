@@ -137,8 +137,8 @@ impl Upstreams {
         if let Some(tip) = tip.as_mut().filter(|tip| tip.size() == sent.start) {
             let batch = Batch::linked(tip, route.tenure, sent)?;
             route.seen.lock().note(batch.statement());
-            self.screens.take_batch(group, feed.stream, &batch);
-            feed.push(batch, wakes);
+            feed.push(batch.clone(), wakes);
+            self.screens.take_batch(group, &feed, &batch, &self.cache);
         }
         Some(())
     }

@@ -7,8 +7,9 @@
 
 use std::sync::Arc;
 
+use guildhall_machine::history::BLOCK_SLOTS;
 use guildhall_protocol::{
-    GroupId, Head, Opening, Slot, Slots, StreamId, StreamSnapshot, Tagged, decode,
+    GroupId, Head, Positions, Slot, Slots, StreamId, StreamSnapshot, Tagged, decode, encode,
 };
 use guildhall_tail::{Batch, Feed};
 use guildhall_trunk::Kept;
@@ -16,12 +17,15 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache as Lru;
 use tokio::time::Instant;
 
-use crate::cache::VOUCHED_AGE_MAX;
+use super::cache::{Cache, Lease, VOUCHED_AGE_MAX};
 
 /// All screens, and the slots of one.
 const SCREENS_BYTES: u64 = 32 << 20;
 const SCREEN_SLOTS: u64 = 128;
 const SCREEN_BYTES: usize = 128 << 10;
+/// More than any that are within the protocol's limits.
+const SETTINGS_BYTES_MAX: usize = 10 << 10;
+const SEAL_BYTES_MAX: usize = 3 << 10;
 
 /// Consecutive slots, none of which a commit up to the last has purged.
 #[derive(Clone)]
@@ -43,11 +47,7 @@ impl Run {
             return old;
         }
         let added = new.slots.slice(old.end.saturating_sub(new.start), u64::MAX);
-        let purged_end = |slot: &[u8]| {
-            let slot = Slot::plain_time(slot).is_none().then(|| decode::<Slot>(slot).ok())??;
-            Some(slot.entry()?.content.purged().last()?.end)
-        };
-        let first = added.encoded().filter_map(purged_end).max().unwrap_or(0).min(new.end);
+        let first = purged_end(&added).min(new.end);
         // What lies between two runs may have purged the older.
         let first = first.max(if new.start > old.end { new.start } else { old.start });
         let first = first.max(new.end.saturating_sub(SCREEN_SLOTS));
@@ -58,11 +58,22 @@ impl Run {
     }
 }
 
+/// The position after the last that any of `slots` purges, or 0.
+fn purged_end(slots: &Slots) -> u64 {
+    let end = |slot: &[u8]| {
+        let slot = Slot::plain_time(slot).is_none().then(|| decode::<Slot>(slot).ok())??;
+        Some(slot.entry()?.content.purged().last()?.end)
+    };
+    slots.encoded().filter_map(end).max().unwrap_or(0)
+}
+
 #[derive(Clone)]
 struct Screen {
     run: Run,
     /// With no runs.
     state: Arc<Kept>,
+    /// What has come in batches with no gap, and none of it purged. The cache keeps that.
+    followed: Option<(Positions, Lease)>,
     /// When the authority last showed that none of it is purged.
     vouched: Instant,
 }
@@ -72,9 +83,7 @@ struct BySize;
 
 impl<K> Weighter<K, Screen> for BySize {
     fn weight(&self, _: &K, screen: &Screen) -> u64 {
-        /// The most that settings and a seal come to.
-        const STATE_BYTES: u64 = 12 << 10;
-        screen.run.slots.0.len() as u64 + STATE_BYTES
+        screen.run.slots.0.len() as u64 + (SETTINGS_BYTES_MAX + SEAL_BYTES_MAX) as u64
     }
 }
 
@@ -108,27 +117,40 @@ impl Screens {
             let Some(since) = feed.slots(run.end..feed.end()) else { return };
             run = run.clone().merged(Run::new(run.end, since));
         }
-        let is_small = |(opening, slots): &(Opening, Slots)| {
-            opening.peaks.len() <= u64::BITS as usize && slots.0.len() <= 512
-        };
         let seal = part.seal.as_ref().map(|it| (it.opening.clone(), it.slots.clone()));
-        let seal = seal.filter(is_small).or_else(|| old?.state.seal.clone());
-        let settings = Some((part.settings.digest(), part.settings.clone()));
-        self.put(key, run, Arc::new(Kept { runs: Vec::new(), settings, seal }));
-    }
-
-    /// Adds `batch` to its stream's screen, if that has one.
-    pub fn take_batch(&self, group: GroupId, stream: StreamId, batch: &Batch) {
-        let key = (group, stream);
-        if let Some(Screen { run, state, .. }) = self.0.peek(&key) {
-            let new = Run { start: batch.start, end: batch.end, slots: batch.slots().clone() };
-            self.put(key, run.merged(new), state);
+        let seal = seal
+            .filter(|it| encode(it).len() <= SEAL_BYTES_MAX)
+            .or_else(|| old.as_ref()?.state.seal.clone());
+        if encode(&part.settings).len() <= SETTINGS_BYTES_MAX {
+            let settings = Some((part.settings.digest(), part.settings.clone()));
+            let state = Arc::new(Kept { runs: Vec::new(), settings, seal });
+            let (followed, vouched) = (old.and_then(|old| old.followed), Instant::now());
+            self.put(key, Screen { run, state, followed, vouched });
         }
     }
 
-    fn put(&self, key: (GroupId, StreamId), run: Run, state: Arc<Kept>) {
-        match run.slots.0.len() <= SCREEN_BYTES {
-            true => self.0.insert(key, Screen { run, state, vouched: Instant::now() }),
+    /// Adds `batch`, which `feed` has just taken, to its screen and to `cache`, if it has a screen.
+    pub fn take_batch(&self, group: GroupId, feed: &Feed, batch: &Batch, cache: &Cache) {
+        let key = (group, feed.stream);
+        let Some(Screen { run, state, followed, .. }) = self.0.peek(&key) else { return };
+        let followed = followed.filter(|(positions, _)| batch.start <= positions.end);
+        let (old, lease) = followed.unwrap_or_else(|| (batch.start..batch.start, Lease::new()));
+        let end = old.end.max(batch.end);
+        // A lease that is not renewed runs out, and takes any purged text with it.
+        let followed = (purged_end(batch.slots()) <= old.start).then(|| {
+            lease.renew();
+            let unkept = old.start.max(old.end - old.end % BLOCK_SLOTS);
+            cache.keep_followed(group, feed, unkept..end, &lease);
+            (old.start..end, lease)
+        });
+        let run =
+            run.merged(Run { start: batch.start, end: batch.end, slots: batch.slots().clone() });
+        self.put(key, Screen { run, state, followed, vouched: Instant::now() });
+    }
+
+    fn put(&self, key: (GroupId, StreamId), screen: Screen) {
+        match screen.run.slots.0.len() <= SCREEN_BYTES {
+            true => self.0.insert(key, screen),
             false => drop(self.0.remove(&key)),
         }
     }
@@ -145,7 +167,7 @@ impl Screens {
 
 #[cfg(test)]
 mod tests {
-    use guildhall_protocol::{Content, Entry, Positions, SecretKey};
+    use guildhall_protocol::{Content, Entry, SecretKey};
 
     use super::*;
 

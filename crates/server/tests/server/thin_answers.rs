@@ -99,7 +99,8 @@ async fn lagging(
     });
     let (mut session, _) = newcomer(scene, &home).await;
     sleep(seconds(2)).await;
-    (newcomer(scene, &home).await, reach(&mut session, scene.stream, scene.say("OLD").await).await);
+    newcomer(scene, &home).await;
+    reach(&mut session, scene.stream, scene.say("OLD").await).await;
     sleep(seconds(2)).await;
     (home, session, meter)
 }
@@ -221,4 +222,43 @@ fn a_stream_that_an_open_started_stops_before_its_readers_removal() {
         direct.call(at, &direct.submit(entries.into())).await;
         assert!(!contains(&drain(&mut trunk, seconds(2)).await.0, b"SECRET"));
     });
+}
+
+#[test]
+fn a_member_who_comes_back_is_sent_what_the_home_followed_meanwhile_unless_a_purge_ended_that() {
+    for is_purged in [false, true] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (home, second) = (scene.site("home").await, scene.site("second").await);
+            let (_online, _) = newcomer(&scene, &home).await;
+            let mut absent = Vec::new();
+            for _ in 0..4 {
+                absent.push(scene.resident(&home).await);
+                scene.join(&absent[absent.len() - 1]).await;
+            }
+            scene.chatter(64).await;
+            let position = scene.say("MISSED").await;
+            scene.chatter(300).await;
+            if is_purged {
+                scene
+                    .owner
+                    .purge(scene.stream, vec![0..1, position + 1..position + 2])
+                    .await
+                    .unwrap();
+            }
+            // Far longer than a page is kept for, and then over a handoff.
+            for _ in 0..10 {
+                sleep(seconds(10)).await;
+                scene.chatter(1).await;
+            }
+            let meter = second.meter();
+            scene.owner.hand_off(&second.hint()).await.unwrap();
+            for user in absent {
+                assert!(
+                    texts(&history(&user.group, scene.stream).await).contains(&"MISSED".into())
+                );
+            }
+            assert_eq!(meter.times_sent(home.key(), "MISSED"), usize::from(is_purged));
+        });
+    }
 }

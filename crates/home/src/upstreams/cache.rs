@@ -1,9 +1,10 @@
-//! History that a home has passed on, kept so that the authority need not send it again.
+//! History that has crossed a home's trunk, in pages or in batches, kept so that the authority
+//! need not send it again. Members who come back ask for what the home followed meanwhile.
 //!
 //! The authority still decides every answer, after a quorum round. The home says which positions
 //! it holds, and the authority leaves out those that this reader may see and no purge has touched.
-//! So a cached page obeys floors, removals and purges by the authority's own check.
-//! It holds only slots that link to a head of the tenure in their key.
+//! So a cached page obeys floors, removals and purges by the authority's own check. The answer has
+//! a digest of what it leaves out, so pieces outlast a handoff and no tenure need trust another's.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,9 +13,11 @@ use guildhall_machine::history::BLOCK_SLOTS;
 use guildhall_protocol::tree::SIZE_MAX;
 use guildhall_protocol::verify::{AuthorCheck, Verifier};
 use guildhall_protocol::{
-    Ask, Chain, Claim, Hash, Signed, Slots, Span, Statement, StreamId, StreamSnapshot, Want,
+    Ask, Chain, Claim, GroupId, Positions, Signed, Slots, Span, Statement, StreamId,
+    StreamSnapshot, Want,
 };
-use guildhall_trunk::Kept;
+use guildhall_tail::Feed;
+use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache as Lru;
 use tokio::time::Instant;
@@ -28,6 +31,22 @@ pub const VOUCHED_AGE_MAX: Duration = Duration::from_secs(40);
 struct Piece {
     slots: Slots,
     vouched: Instant,
+    /// If it came in batches.
+    lease: Option<Lease>,
+}
+
+/// When a stream was last followed on, with no gap and no purge since some pieces came.
+#[derive(Clone)]
+pub struct Lease(Arc<Mutex<Instant>>);
+
+impl Lease {
+    pub fn new() -> Self {
+        Self(Arc::new(Mutex::new(Instant::now())))
+    }
+
+    pub fn renew(&self) {
+        *self.0.lock() = Instant::now();
+    }
 }
 
 #[derive(Clone)]
@@ -60,8 +79,13 @@ fn whole_blocks(span: &Span) -> impl Iterator<Item = (u64, Slots)> {
     })
 }
 
-/// By the record that began the tenure, the stream and the block.
-pub struct Cache(Lru<(Hash, StreamId, u64), Arc<Piece>, BySize>);
+fn blocks_of(want: &Want) -> Positions {
+    let positions = want.window.within(0..SIZE_MAX);
+    positions.start / BLOCK_SLOTS..positions.end.div_ceil(BLOCK_SLOTS)
+}
+
+/// By the stream and the block.
+pub struct Cache(Lru<(GroupId, StreamId, u64), Arc<Piece>, BySize>);
 
 impl Default for Cache {
     fn default() -> Self {
@@ -70,16 +94,33 @@ impl Default for Cache {
 }
 
 impl Cache {
-    /// The pieces that the answer to `want` may need.
-    pub fn kept_for(&self, chain: &Chain, want: &Want) -> Kept {
-        let tenure = chain.current().record;
-        let positions = want.window.within(0..SIZE_MAX);
-        let blocks = positions.start / BLOCK_SLOTS..positions.end.div_ceil(BLOCK_SLOTS);
+    /// The slots before `end` that the answer to `want` may need, ascending.
+    pub fn runs_for(&self, group: GroupId, want: &Want, end: u64) -> Vec<(Positions, Slots)> {
         let run = |index: u64| {
-            let slots = self.0.get(&(tenure, want.stream, index))?.slots.clone();
-            Some((index * BLOCK_SLOTS..(index + 1) * BLOCK_SLOTS, slots))
+            let positions = index * BLOCK_SLOTS..end.min((index + 1) * BLOCK_SLOTS);
+            let count = positions.end.checked_sub(positions.start).filter(|count| *count > 0)?;
+            let slots = &self.0.get(&(group, want.stream, index))?.slots;
+            Some((
+                positions,
+                if count < BLOCK_SLOTS { slots.slice(0, count) } else { slots.clone() },
+            ))
         };
-        Kept { runs: blocks.filter_map(run).collect(), ..Kept::default() }
+        blocks_of(want).filter_map(run).collect()
+    }
+
+    /// Drops what [`Self::runs_for`] would give.
+    pub fn forget(&self, group: GroupId, want: &Want) {
+        blocks_of(want).for_each(|index| drop(self.0.remove(&(group, want.stream, index))));
+    }
+
+    /// Keeps the blocks that lie within `positions` of `feed`, for as long as `lease` is renewed.
+    pub fn keep_followed(&self, group: GroupId, feed: &Feed, positions: Positions, lease: &Lease) {
+        for index in positions.start.div_ceil(BLOCK_SLOTS)..positions.end / BLOCK_SLOTS {
+            if let Some(slots) = feed.slots(index * BLOCK_SLOTS..(index + 1) * BLOCK_SLOTS) {
+                let piece = Piece { slots, vouched: Instant::now(), lease: Some(lease.clone()) };
+                self.0.insert((group, feed.stream, index), Arc::new(piece));
+            }
+        }
     }
 
     /// Keeps the whole blocks of the page that answers `ask`, a read of `stream`. The answer is
@@ -92,8 +133,7 @@ impl Cache {
         parts: &[StreamSnapshot],
     ) {
         let Some(page) = parts.first().and_then(|part| part.page.as_ref()) else { return };
-        let tenure = chain.current().record;
-        let key = |start: u64| (tenure, stream, start / BLOCK_SLOTS);
+        let key = |start: u64| (chain.group(), stream, start / BLOCK_SLOTS);
         let with_held = |(start, block): (u64, Slots)| {
             (start, self.0.peek(&key(start)).filter(|held| held.slots == block), block)
         };
@@ -105,14 +145,18 @@ impl Cache {
             return;
         }
         for (start, held, block) in blocks {
+            let lease = held.as_ref().and_then(|held| held.lease.clone());
             // A copy, so that the rest of the answer is not kept alive with it.
             let slots = held.map_or_else(|| Slots(block.0.to_vec().into()), |it| it.slots.clone());
-            self.0.insert(key(start), Arc::new(Piece { slots, vouched: Instant::now() }));
+            self.0.insert(key(start), Arc::new(Piece { slots, vouched: Instant::now(), lease }));
         }
     }
 
     pub fn sweep(&self) {
-        self.0.retain(|_, piece| piece.vouched.elapsed() < VOUCHED_AGE_MAX);
+        self.0.retain(|_, piece| {
+            let renewed = piece.lease.as_ref().map_or(piece.vouched, |lease| *lease.0.lock());
+            piece.vouched.max(renewed).elapsed() < VOUCHED_AGE_MAX
+        });
     }
 }
 
@@ -157,6 +201,6 @@ mod tests {
             page: Some(Page { span, purges: Vec::new() }),
         };
         cache.keep(&chain, (&ask, stream), &key(TENURE).sign(statement), &[part]);
-        assert!(cache.kept_for(&chain, &want).runs.is_empty());
+        assert!(cache.runs_for(group, &want, u64::MAX).is_empty());
     }
 }

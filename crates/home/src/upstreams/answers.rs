@@ -1,0 +1,200 @@
+//! Passes an open or a read up its trunk, and fills in what the authority leaves out of the answer.
+//!
+//! The replica that has the trunk does this, also for its siblings' users: it follows every stream
+//! that any of them does, and it has each batch first.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use guildhall_protocol::{
+    Ask, Frame, Open, Operation, Problem, Request, Signed, Statement, StreamId, StreamSnapshot,
+    Want, Window,
+};
+use guildhall_tail::{FeedGuard, Hub};
+use guildhall_trunk::{Class, Down, Held, Kept, Thin, Up};
+use metrics::counter;
+use tokio::time::Instant;
+
+use super::Upstreams;
+use crate::upstream::Upstream;
+
+/// How long the batches that follow an answer are taken in for a tail that has not begun.
+const TAIL_EXPECTED_FOR: Duration = Duration::from_secs(1);
+
+type Snapshot = (Signed<Statement>, Vec<StreamSnapshot>);
+type Guards = BTreeMap<StreamId, FeedGuard>;
+
+/// One ask on its way up.
+struct Passing<'a> {
+    upstream: &'a Upstream,
+    class: Class,
+    up: Up,
+    ask: Ask,
+    began: Instant,
+    /// What the home held did not fit the first answer.
+    is_repeated: bool,
+}
+
+impl Passing<'_> {
+    async fn send(&self, held: Held) -> Result<Bytes, Problem> {
+        let mut up = self.up.after(self.began.elapsed());
+        if let Up::Pass { held: named, .. } = &mut up {
+            *named = Some(held);
+        }
+        let answer = self.upstream.call(self.class, &up).await;
+        match answer.as_ref().map(|frame| Frame::problem(frame)) {
+            // `Busy` would say that nothing was done.
+            Ok(Some(Problem::Busy { .. })) | Err(_) if self.is_repeated => {
+                Err(Problem::Unavailable)
+            }
+            _ => answer,
+        }
+    }
+}
+
+impl Upstreams {
+    /// As [`Upstream::call`]. If `up` passes on an open or a read, the authority is told what this
+    /// home holds, and the answer is whole again when it is returned.
+    pub async fn call(
+        self: &Arc<Self>,
+        upstream: &Upstream,
+        class: Class,
+        up: Up,
+    ) -> Result<Bytes, Problem> {
+        let Some((tenure, ask)) = ask_in(class, &up) else {
+            return upstream.call(class, &up).await;
+        };
+        let began = Instant::now();
+        let mut passing = Passing { upstream, class, up, ask, began, is_repeated: false };
+        loop {
+            let whole = match &passing.ask.operation {
+                Operation::Open(open) => self.open(&passing, tenure, open).await?,
+                Operation::Read(want) => self.read(&passing, *want).await?,
+                _ => return upstream.call(class, &passing.up).await,
+            };
+            match whole {
+                Some(whole) => return Ok(whole),
+                None if passing.is_repeated => return Err(Problem::Unavailable),
+                None => passing.is_repeated = true,
+            }
+            counter!("guildhall_trunk_asks_repeated_total").increment(1);
+        }
+    }
+
+    /// What the home has for `want`. The last run is the stream's screen, if it has `settings`.
+    fn kept_for(&self, passing: &Passing, want: &Want) -> Kept {
+        let group = passing.ask.group;
+        if passing.is_repeated {
+            self.screens.forget(group, want.stream);
+            self.cache.forget(group, want);
+            return Kept::default();
+        }
+        let mut kept = self.screens.get(group, want.stream).unwrap_or_default();
+        let end = kept.runs.first().map_or(u64::MAX, |(screen, _)| screen.start);
+        kept.runs.splice(..0, self.cache.runs_for(group, want, end));
+        kept
+    }
+
+    /// `None` if the answer could not be made whole.
+    async fn read(
+        self: &Arc<Self>,
+        passing: &Passing<'_>,
+        want: Want,
+    ) -> Result<Option<Bytes>, Problem> {
+        let kept = self.kept_for(passing, &want);
+        let streams = [(want.stream, kept.held(false))].into();
+        let answer = passing.send(Held { trunk: None, streams }).await?;
+        let (this, ask) = (self.clone(), passing.ask.clone());
+        let fill = async move {
+            let Some(Down::Thin(thin)) = Down::from_prefixed(&answer) else { return Some(answer) };
+            let gaps = thin.gaps().flat_map(|(_, gaps)| gaps);
+            let hits = gaps.fold(0, |sum: u64, it| sum.wrapping_add(it.end.wrapping_sub(it.start)));
+            let (statement, streams) = thin.fill([(want.stream, kept)].into())?;
+            counter!("guildhall_cached_slots_served_total").increment(hits);
+            if let Some(known) = this.replica.known(ask.group) {
+                this.cache.keep(&known.chain, (&ask, want.stream), &statement, &streams);
+            }
+            Some(Frame::Snapshot { statement, streams }.to_bytes())
+        };
+        Ok(self.replica.host.threads.history(fill).await)
+    }
+
+    /// `None` if the answer could not be made whole.
+    async fn open(
+        self: &Arc<Self>,
+        passing: &Passing<'_>,
+        tenure: u32,
+        open: &Open,
+    ) -> Result<Option<Bytes>, Problem> {
+        let group = passing.ask.group;
+        let is_current = self.replica.known(group).is_some_and(|it| it.tenure().number == tenure);
+        let hub = match open.tail {
+            Some(_) if is_current => Some(self.hub(group)),
+            _ => self.hubs.get(&group).filter(|_| is_current),
+        };
+        let guard = |stream| {
+            let is_fed = |hub: &&Arc<Hub>| open.tail.is_some() || hub.feed(stream).is_some();
+            Some(hub.as_ref().filter(is_fed)?.guard(stream))
+        };
+        let group_wide = Want { stream: group.stream(), known: None, window: Window::NONE };
+        let wants = [&group_wide].into_iter().chain(&open.wants);
+        let wants = BTreeMap::from_iter(wants.map(|want| (want.stream, want)));
+        // Guarded first, so that no batch which the authority counts on can be dropped.
+        let mut guards = Guards::from_iter(wants.keys().filter_map(|it| Some((*it, guard(*it)?))));
+        let kept = wants.iter().map(|(stream, want)| (*stream, self.kept_for(passing, want)));
+        let kept = BTreeMap::from_iter(kept.filter(|(_, kept)| !kept.runs.is_empty()));
+        let held = |(stream, kept): (&StreamId, &Kept)| {
+            let is_flowing = guards.get(stream).is_some_and(|guard| guard.feed.is_flowing());
+            (*stream, kept.held(is_flowing && kept.settings.is_some()))
+        };
+        let held =
+            Held { trunk: passing.upstream.trunk(), streams: kept.iter().map(held).collect() };
+        let answer = passing.send(held).await?;
+        let Some(Down::Thin(thin)) = Down::from_prefixed(&answer) else { return Ok(Some(answer)) };
+        counter!("guildhall_trunk_open_answers_total").increment(u64::from(!passing.is_repeated));
+        counter!("guildhall_trunk_open_answer_bytes_total").increment(answer.len() as u64);
+        let Some((statement, streams)) = fill(*thin, kept, &guards).await else { return Ok(None) };
+
+        let mut unfollowed = Vec::new();
+        for (head, part) in statement.value.heads.iter().zip(&streams) {
+            if let Some(guard) = guards.remove(&head.stream).or_else(|| guard(head.stream)) {
+                self.screens.take_part(group, &guard.feed, head, part);
+                unfollowed.extend((!guard.feed.is_followed()).then_some(guard));
+            }
+        }
+        if open.tail.is_some() && !unfollowed.is_empty() {
+            self.replica.spawn(async move {
+                tokio::time::sleep(TAIL_EXPECTED_FOR).await;
+                drop(unfollowed);
+            });
+        }
+        Ok(Some(Frame::Snapshot { statement, streams }.to_bytes()))
+    }
+}
+
+/// The tenure that is asked, and the ask, if `up` may pass on an open or a read.
+fn ask_in(class: Class, up: &Up) -> Option<(u32, Ask)> {
+    let (Class::Join(_) | Class::History(_), Up::Pass { tenure, request, .. }) = (class, up) else {
+        return None;
+    };
+    let Request::Ask(ask) = Request::from_bytes(request).ok()? else { return None };
+    Some((*tenure, ask.value))
+}
+
+/// Waits for the batches that were sent before the answer. `None` if they will not come, or if
+/// what was kept is not what the authority has.
+async fn fill(thin: Thin, mut kept: BTreeMap<StreamId, Kept>, guards: &Guards) -> Option<Snapshot> {
+    let ends = Vec::from_iter(thin.gaps().map(|(stream, gaps)| (stream, gaps[gaps.len() - 1].end)));
+    for (stream, end) in ends {
+        let runs = &mut kept.get_mut(&stream)?.runs;
+        let awaited = runs.last()?.0.end..end;
+        if !awaited.is_empty() {
+            let feed = &guards.get(&stream)?.feed;
+            feed.until_reached(end).await;
+            runs.push((awaited.clone(), feed.slots(awaited)?));
+        }
+    }
+    thin.fill(kept)
+}
