@@ -12,10 +12,7 @@ use guildhall_trunk::Event;
 use tokio::time::sleep;
 
 use crate::Home;
-use crate::upstream::Upstream;
-
-/// About so many tails, and so many requests, are asked to check at each reminder.
-pub(crate) const CHECKERS: u64 = 3;
+use crate::upstream::{CHECKERS, Upstream};
 
 impl Home {
     /// What to tell all who wait for `authority`, if it is out of reach.

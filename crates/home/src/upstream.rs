@@ -16,6 +16,8 @@ use tokio::time::Instant;
 
 use crate::way::Way;
 
+/// About so many tails, and so many requests, are asked to check at each reminder.
+pub(crate) const CHECKERS: u64 = 3;
 /// Requests under way on one trunk: 6,000 a second over a path of 80 ms.
 const LIVE_WINDOW: usize = 512;
 const HISTORY_WINDOW: usize = 128;

@@ -14,7 +14,7 @@ use guildhall_trunk::{Class, Links, REPLICA_TAG, Up, ViaReplica};
 
 /// The peers of one trunk, best first.
 ///
-/// A home's replicas are ranked for each authority. Each goes through those ranked before it if it
+/// A home's replicas are ranked. Each goes through those ranked before it if it
 /// can, so that one of them has the trunk and none goes in a circle.
 pub(crate) struct Ways {
     net: Arc<dyn Net>,
@@ -121,12 +121,12 @@ impl Way {
 }
 
 /// Which replica of this home has the trunk to `authority` while all is well, and to which of its
-/// replicas. Both follow from the two keys, so trunks spread evenly and nobody need agree on them.
+/// replicas. Both follow from keys, so nobody need agree on them. The first is the same for every
+/// authority, so what that replica keeps of a group is still in the right place after a handoff.
 pub(crate) fn ends_of_trunk(own: &Config, authority: &Hint) -> (usize, usize) {
-    let pick = |ours: usize, theirs: usize, count: usize| {
-        usize::from(own.key.public().0[ours] ^ authority.server.0[theirs]) % count.max(1)
-    };
-    (pick(0, 1, own.replicas.len()), pick(2, 3, authority.addresses.len()))
+    let (ours, theirs) = (own.key.public().0, authority.server.0);
+    let pick = |byte: u8, count: usize| usize::from(byte) % count.max(1);
+    (pick(ours[0], own.replicas.len()), pick(ours[2] ^ theirs[3], authority.addresses.len()))
 }
 
 /// Each item with its index, in turn from the one at `first`.

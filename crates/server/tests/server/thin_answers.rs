@@ -11,6 +11,9 @@ use guildhall_trunk::Up;
 
 use crate::harness::*;
 
+/// Several keys, since which replicas a trunk joins follows from keys.
+const SUCCESSORS: [&str; 4] = ["second", "third", "fourth", "fifth"];
+
 /// A new resident of `home`, who stays, and the messages of their first screen.
 async fn newcomer(scene: &Scene, home: &Site) -> (Session, Vec<String>) {
     let user = scene.resident(home).await;
@@ -26,38 +29,41 @@ fn is_trunk(called: &Called) -> bool {
 
 #[test]
 fn a_first_screen_and_the_settings_cross_once_for_all_of_a_homes_replicas_and_over_a_handoff() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let (home, second) = (scene.site("home").await, scene.site("second").await);
-        scene
-            .owner
-            .write(scene.stream, Content::Set(Setting::Topic("TOPIC".into())))
-            .await
-            .unwrap();
-        scene.say("SCREEN").await;
-        let (before, after, mut sessions) = (scene.first.meter(), second.meter(), Vec::new());
-        let mut join_at_each_replica = async || {
-            let had = home.statuses();
-            while home
-                .statuses()
-                .iter()
-                .zip(&had)
-                .any(|(now, had)| now.open_tails == had.open_tails)
-            {
-                let (session, screen) = newcomer(&scene, &home).await;
-                assert_eq!(screen, ["SCREEN"]);
-                assert_eq!(session.snapshot().streams()[0].settings().topic, "TOPIC");
-                sessions.push(session);
-                sleep(ms(20)).await;
-            }
-        };
-        join_at_each_replica().await;
-        scene.owner.hand_off(&second.hint()).await.unwrap();
-        join_at_each_replica().await;
-        let sent = |meter: &Meter| ["SCREEN", "TOPIC"].map(|it| meter.times_sent(home.key(), it));
-        // The seal is part of the settings, so those change.
-        assert_eq!((sent(&before), sent(&after)), ([1, 1], [0, 1]));
-    });
+    for successor in SUCCESSORS {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (home, second) = (scene.site("home").await, scene.site(successor).await);
+            scene
+                .owner
+                .write(scene.stream, Content::Set(Setting::Topic("TOPIC".into())))
+                .await
+                .unwrap();
+            scene.say("SCREEN").await;
+            let (before, after, mut sessions) = (scene.first.meter(), second.meter(), Vec::new());
+            let mut join_at_each_replica = async || {
+                let had = home.statuses();
+                while home
+                    .statuses()
+                    .iter()
+                    .zip(&had)
+                    .any(|(now, had)| now.open_tails == had.open_tails)
+                {
+                    let (session, screen) = newcomer(&scene, &home).await;
+                    assert_eq!(screen, ["SCREEN"]);
+                    assert_eq!(session.snapshot().streams()[0].settings().topic, "TOPIC");
+                    sessions.push(session);
+                    sleep(ms(20)).await;
+                }
+            };
+            join_at_each_replica().await;
+            scene.owner.hand_off(&second.hint()).await.unwrap();
+            join_at_each_replica().await;
+            let sent =
+                |meter: &Meter| ["SCREEN", "TOPIC"].map(|it| meter.times_sent(home.key(), it));
+            // The seal is part of the settings, so those change.
+            assert_eq!((sent(&before), sent(&after)), ([1, 1], [0, 1]));
+        });
+    }
 }
 
 #[test]
@@ -226,10 +232,10 @@ fn a_stream_that_an_open_started_stops_before_its_readers_removal() {
 
 #[test]
 fn a_member_who_comes_back_is_sent_what_the_home_followed_meanwhile_unless_a_purge_ended_that() {
-    for is_purged in [false, true] {
+    for (successor, is_purged) in SUCCESSORS.into_iter().zip([true, false, false, false]) {
         run(async {
             let scene = Scene::new(Policy::Full).await;
-            let (home, second) = (scene.site("home").await, scene.site("second").await);
+            let (home, second) = (scene.site("home").await, scene.site(successor).await);
             let (_online, _) = newcomer(&scene, &home).await;
             let mut absent = Vec::new();
             for _ in 0..4 {
