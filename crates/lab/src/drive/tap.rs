@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use guildhall_host::{Call, Lane, Net, NetError, Reply, ServerKey};
 use guildhall_net::HttpNet;
-use guildhall_protocol::{Hash, Operation, Problem, Request, Tagged};
+use guildhall_protocol::{Hash, Open, Operation, Problem, Request, Tagged};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -20,15 +20,45 @@ use crate::plan::{Micros, StreamNumber};
 /// What has passed a [`Tap`].
 #[derive(Default)]
 pub struct Seen {
-    /// The digest and the time of each request for a snapshot since the last was taken.
+    /// The digest and the time of each request for a tail since the last snapshot was taken. A
+    /// client's checks ask for snapshots too, but beside a tail that goes on.
     pub opens: Mutex<Vec<(Hash, Micros)>>,
+    /// How many such calls are under way, and the first time since then that none was.
+    tails: Mutex<(usize, Option<Micros>)>,
     /// The circles that responses named in any way.
     pub circles: Mutex<Vec<StreamNumber>>,
-    /// Told when a snapshot is asked for.
+    /// Told when a tail is asked for.
     pub opened: Notify,
     /// Told when a server says that it is busy.
     pub turned_away: Notify,
     pub settled: Settled,
+}
+
+impl Seen {
+    /// Since when the client has been without its tail, or asking for another.
+    pub fn reopening_since(&self) -> Option<Micros> {
+        let asked = self.opens.lock().first().map(|open| open.1);
+        asked.into_iter().chain(self.tails.lock().1).min()
+    }
+
+    /// Starts afresh at a snapshot, and returns the requests that may have brought it.
+    pub fn take_opens(&self) -> Vec<(Hash, Micros)> {
+        self.tails.lock().1 = None;
+        std::mem::take(&mut self.opens.lock())
+    }
+}
+
+/// A call for a tail, until the client lets go of it.
+struct TailCall(Arc<World>, Arc<Seen>);
+
+impl Drop for TailCall {
+    fn drop(&mut self) {
+        let (count, none_since) = &mut *self.1.tails.lock();
+        *count -= 1;
+        if *count == 0 {
+            none_since.get_or_insert(self.0.clock.now());
+        }
+    }
 }
 
 /// A client's own connections.
@@ -42,19 +72,23 @@ pub struct Tap {
 #[deny(clippy::missing_trait_methods)]
 impl Net for Tap {
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
+        let mut tail = None;
         if call.lane == Lane::Live
             && let Ok(request) = Request::from_bytes(&call.body)
             && let Some(ask) = request.ask()
-            && matches!(ask.value.operation, Operation::Open(_))
+            && matches!(ask.value.operation, Operation::Open(Open { tail: Some(_), .. }))
         {
             self.seen.opens.lock().push((ask.value.digest(), self.world.clock.now()));
             self.seen.opened.notify_one();
+            self.seen.tails.lock().0 += 1;
+            tail = Some(TailCall(self.world.clone(), self.seen.clone()));
         }
         // Mocks repeat what they like, so only real servers' answers are searched.
         let is_mock = self.world.mocks.get().is_some_and(|mocks| mocks.has_key(&call.server));
         let marks = Some(self.world.marks.clone()).filter(|_| !is_mock);
         let (seen, mut scanner, mut is_first) = (self.seen.clone(), Scanner::default(), true);
         let watch = move |chunk: &Bytes| {
+            let _lasts_as_long_as_the_reply = &tail;
             if std::mem::take(&mut is_first)
                 && matches!(guildhall_protocol::Frame::problem(chunk), Some(Problem::Busy { .. }))
             {

@@ -113,7 +113,7 @@ impl Watcher {
         self.close_runs();
         self.cursors.retain(|stream, _| !unread.contains(stream));
         let world = &self.member.world;
-        let reopening = self.member.seen.opens.lock().first().map(|open| open.1);
+        let reopening = self.member.seen.reopening_since();
         if let Some(since) =
             self.resuming_since.or(reopening.filter(|_| !self.session.is_connected()))
         {
@@ -186,9 +186,10 @@ impl Watcher {
 
     fn take_snapshot(&mut self, snapshot: &VerifiedSnapshot) {
         self.close_runs();
-        let opens = std::mem::take(&mut *self.member.seen.opens.lock());
+        let (reopening, opens) =
+            (self.member.seen.reopening_since(), self.member.seen.take_opens());
         if std::mem::replace(&mut self.has_snapshot, true) {
-            self.resuming_since = self.resuming_since.or(opens.first().map(|open| open.1));
+            self.resuming_since = self.resuming_since.or(reopening);
         }
         let (world, reader) = (self.member.world.clone(), self.member.user);
         let statement = &snapshot.statement().value;
