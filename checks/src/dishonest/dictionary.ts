@@ -33,7 +33,8 @@ export class Dictionary {
         return emit(value);
       }
       const value = read(1 + count).subarray(1);
-      const place = width === 2 ? value.readUInt16BE() % 4096 : value.reduce((sum, byte) => (sum * 31 + byte) % 255, 0);
+      const wordPlace = () => value.reduce((sum, byte) => ((sum * 31) & 0xffff) ^ byte, 0) % 255;
+      const place = width === 2 ? value.readUInt16BE() % 4096 : wordPlace();
       this.values.set(`${width} ${place}`, value);
       return emit(value);
     };

@@ -41,6 +41,7 @@ export const Operation = variants({
   HandOff: { order: signed(Order), target: Hint, attempt: option(u64) },
   Heads: {},
   Offers: { after: Hash },
+  Homes: {},
 });
 export type Operation = Infer<typeof Operation>;
 
