@@ -50,6 +50,10 @@ impl Chain {
 
     /// The branch that `part` is the end of, if it verifies and is a rival of this one.
     pub fn rival(&self, part: &ChainPart) -> Option<Self> {
+        #[cfg(feature = "planted")]
+        if crate::verify::planted::has(crate::verify::planted::Fault::OneBranch) {
+            return None;
+        }
         let shared = self.records().get(part.skipped as usize..)?;
         let same = shared.iter().zip(&part.records).position(|(ours, theirs)| ours != theirs)?;
         self.up_to(part.skipped as usize + same).ok()?.appended(&part.records[same..]).ok()

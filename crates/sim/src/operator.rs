@@ -49,7 +49,7 @@ impl Operator {
             stage: stage.clone(),
             name: name.into(),
             harm: Mutex::default(),
-            liar: adversary.map(|adversary| adversary.recruit(key.public())),
+            liar: adversary.map(|adversary| adversary.recruit(&key)),
             key,
             logs: stage.plan.logs,
             sealed_apart: stage.dice.one_in(2),

@@ -105,7 +105,8 @@ async fn play(cast: &Arc<Cast>) -> Result<(), (Rule, String)> {
     let live = async {
         settle::servers(cast).await?;
         settle::homes(cast).await;
-        settle::users(cast, &progress).await
+        settle::users(cast, &progress).await?;
+        dishonest::settle(cast).await
     };
     let live = live.await;
     drop(apps);

@@ -9,6 +9,8 @@ pub enum Fault {
     PagesUnsigned,
     /// A seal is believed without the commit that it names.
     SealOnAnyTree,
+    /// A rival branch of the chain is taken for a lie of whoever shows it.
+    OneBranch,
 }
 
 thread_local!(static HERE: Cell<Option<Fault>> = const { Cell::new(None) });

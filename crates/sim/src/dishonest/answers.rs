@@ -80,6 +80,9 @@ impl Handler for Front {
         {
             return stream::iter([Frame::Done.to_bytes()]).boxed();
         }
+        if let Some(lie) = request.as_ref().and_then(|request| liar.answer_with_rival(request)) {
+            return stream::iter([lie.to_bytes()]).boxed();
+        }
         let ask = request.as_ref().and_then(|request| Some(request.ask()?.value.clone()));
         if let Some(lie) = ask.as_ref().and_then(|ask| liar.rebuilt_answer(ask)) {
             return stream::iter([lie.to_bytes()]).boxed();

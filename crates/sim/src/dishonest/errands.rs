@@ -51,6 +51,7 @@ pub async fn run(liar: Liar, name: String, hints: Vec<Hint>) {
             () = errands.liar.adversary.leaving.notified() => [Move::ReplayOpen, Move::ForgeOpen].repeat(4),
             chosen = routine => chosen,
         };
+        errands.pass_on_stolen();
         chosen.retain(|chosen| stage.is_lying() && stage.plan.dishonesty.moves.contains(chosen));
         chosen.into_iter().for_each(|chosen| _ = errands.make(chosen));
     }
@@ -88,6 +89,12 @@ impl Errands {
             let chain = Chain::verify(group, &part.records).ok()?;
             self.liar.memory().chains.insert(group, Arc::new(chain));
         }
+        Some(())
+    }
+
+    fn pass_on_stolen(&mut self) -> Option<()> {
+        let (server, body) = self.liar.stolen_request()?;
+        self.send(false, vec![self.call_to(server, Route::Client, body)?]);
         Some(())
     }
 

@@ -15,7 +15,7 @@ use super::{forgery, trunks};
 
 #[derive(Default)]
 pub struct Memory {
-    /// Every draw of a key's size, and so every tenure key, by its public half.
+    /// The servers' keys, and every draw of a key's size, so every tenure key, by its public half.
     pub keys: BTreeMap<PublicKey, SecretKey>,
     /// The public chain of each group that a request has named, as of the last errand.
     pub chains: BTreeMap<GroupId, Arc<Chain>>,
@@ -41,6 +41,7 @@ pub struct Memory {
     /// The history that each group's historian is being shown.
     pub rebuilt: BTreeMap<GroupId, super::rebuild::Rebuilt>,
     pub fields: super::fields::Seen,
+    pub rivals: super::rivals::Rivals,
     pub copies: super::copies::Copies,
     /// For the judge: the users whose homes are dishonest, the handoffs that owners ordered, and
     /// all that came from other parties.

@@ -16,6 +16,7 @@
 //! | `forgery` | Changes frames, and signs what is false |
 //! | `dupe` | The one user to whom an authority signs falsehoods, and what her client must make of them |
 //! | `rebuild` | Another past for a group, and the one user who is shown it |
+//! | `rivals` | Second branches of a chain, and the one member who is shown them |
 //! | `visitor` | A user who joins once, whatever his home keeps |
 //! | `leaks` | Judges what the adversary learned |
 
@@ -30,6 +31,7 @@ mod leaks;
 mod memory;
 mod moves;
 mod rebuild;
+mod rivals;
 mod stalls;
 mod trunks;
 mod visitor;
@@ -46,6 +48,7 @@ use crate::{Cast, Stage};
 use memory::Memory;
 pub use moves::{Dishonesty, MOVES};
 use moves::{Move, Role};
+pub use rivals::settle;
 
 pub struct Adversary {
     stage: Arc<Stage>,
@@ -55,6 +58,7 @@ pub struct Adversary {
     /// The keys of some users, for their clients and the judge. No server signs with them.
     dupe: SecretKey,
     visitor: SecretKey,
+    stray: SecretKey,
     historian: SecretKey,
 }
 
@@ -77,6 +81,11 @@ pub fn begin(cast: &Arc<Cast>, storm: &mut Vec<Task>) -> Vec<Task> {
     }
     if plan.dishonesty.servers.iter().any(|&index| index < plan.authorities) {
         storm.extend((0..plan.groups).map(|group| Task::spawn(dupe::run(cast.clone(), group))));
+        if [Move::KeepOrder, Move::OfferTwice].iter().any(|it| plan.dishonesty.moves.contains(it)) {
+            storm.extend(
+                (0..plan.groups).map(|group| Task::spawn(rivals::run(cast.clone(), group))),
+            );
+        }
         if plan.dishonesty.moves.contains(&Move::RebuildHistory) {
             storm.push(Task::spawn(rebuild::run(cast.clone(), 0)));
         }
@@ -103,12 +112,15 @@ impl Adversary {
             leaving: Notify::new(),
             dupe,
             visitor,
+            stray: stage.dice.key(),
             historian: stage.dice.key(),
         })
     }
 
-    /// Makes `server` dishonest.
-    pub fn recruit(self: &Arc<Self>, server: PublicKey) -> Liar {
+    /// Makes the server with this `key` dishonest.
+    pub fn recruit(self: &Arc<Self>, key: &SecretKey) -> Liar {
+        let server = key.public();
+        self.memory.lock().keys.insert(server, key.clone());
         self.stage.suspects.lock().dishonest.insert(server);
         Liar { adversary: self.clone(), server }
     }

@@ -56,7 +56,12 @@ pub enum Move {
     RebuildHistory,
     /// Shows another server a head that an old key signed, as if that server had lost it.
     FalseWitness,
+    /// Says that a renewal has stalled. Later it makes a rival tenure of the order, and takes the
+    /// requests that this is sent to the true one.
+    KeepOrder,
     // As a handoff's source.
+    /// Has one order accepted twice, and later releases to the key that was never used.
+    OfferTwice,
     /// Before the seals, a member's waiting entry with a step that the target must refuse.
     WrongStep,
     /// A false slot where the target has the true one, and a purge that only the false one allows.
@@ -102,6 +107,8 @@ pub const MOVES: &[Move] = {
         SignAfterRelease,
         RebuildHistory,
         FalseWitness,
+        KeepOrder,
+        OfferTwice,
         WrongStep,
         FalseOverlap,
         ForgeEntry,

@@ -14,7 +14,7 @@ use crate::model::Histories;
 use crate::{Cast, Rule};
 
 /// How far ahead of its own clock a client sets a deadline.
-const LIFETIME_S: u32 = 120;
+pub const LIFETIME_S: u32 = 120;
 
 pub async fn run(cast: Arc<Cast>, home: Hint) {
     let (stage, link) = (&cast.stage, &cast.groups[0].link);

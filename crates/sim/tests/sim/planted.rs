@@ -57,6 +57,18 @@ fn a_home_that_takes_a_forged_open_lets_a_former_authority_read_on() {
 }
 
 #[test]
+fn a_tenure_that_goes_by_its_number_answers_what_was_sent_to_a_rival() {
+    server::planted::set(Some(server::planted::Fault::TenureByNumber));
+    assert_breaks("KeepOrder", Rule::Private, "a dishonest server learned");
+}
+
+#[test]
+fn a_client_that_knows_only_one_branch_is_locked_out_by_a_second_release() {
+    verify::planted::set(Some(verify::planted::Fault::OneBranch));
+    assert_breaks("OfferTwice", Rule::Live, "a new link leaves a member on a rival");
+}
+
+#[test]
 fn a_page_that_is_not_signed_for_brings_purged_text_back() {
     verify::planted::set(Some(verify::planted::Fault::PagesUnsigned));
     assert_breaks("RestorePurgedText", Rule::Withheld, "");

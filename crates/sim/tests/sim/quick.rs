@@ -22,6 +22,7 @@ const MUST_HAPPEN: &[&str] = &[
     "history: messages purged",
     "history: retention purges",
     "lie: AlterField",
+    "lie: OfferTwice",
     "lies as: Authority",
     "lies as: FormerAuthority",
     "lies as: Home",
