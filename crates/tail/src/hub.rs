@@ -115,6 +115,12 @@ impl Hub {
         FeedGuard { hub: self.clone(), feed: feed.clone() }
     }
 
+    /// Guards every feed that there is.
+    pub fn guard_all(self: &Arc<Self>) -> Vec<FeedGuard> {
+        let streams = Vec::from_iter(self.state.lock().feeds.keys().copied());
+        streams.into_iter().map(|stream| self.guard(stream)).collect()
+    }
+
     /// Notes that `stream` has new commits.
     pub fn committed(self: &Arc<Self>, stream: StreamId) {
         self.feed(stream).inspect(|feed| self.fanout.queue(self.clone(), Some(feed)));

@@ -83,6 +83,16 @@ impl Upstreams {
         }
     }
 
+    /// Keeps feeds, and their screens, for readers who will follow them within `spell`.
+    pub(super) fn hold(&self, guards: Vec<FeedGuard>, spell: Duration) {
+        if !guards.is_empty() {
+            self.replica.spawn(async move {
+                tokio::time::sleep(spell).await;
+                drop(guards);
+            });
+        }
+    }
+
     /// What the home has for `want`. The last run is the stream's screen, if it has `settings`.
     fn kept_for(&self, passing: &Passing, want: &Want) -> Kept {
         let group = passing.ask.group;
@@ -164,11 +174,8 @@ impl Upstreams {
                 unfollowed.extend((!guard.feed.is_followed()).then_some(guard));
             }
         }
-        if open.tail.is_some() && !unfollowed.is_empty() {
-            self.replica.spawn(async move {
-                tokio::time::sleep(TAIL_EXPECTED_FOR).await;
-                drop(unfollowed);
-            });
+        if open.tail.is_some() {
+            self.hold(unfollowed, TAIL_EXPECTED_FOR);
         }
         Ok(Some(Frame::Snapshot { statement, streams }.to_bytes()))
     }

@@ -268,3 +268,24 @@ fn a_member_who_comes_back_is_sent_what_the_home_followed_meanwhile_unless_a_pur
         });
     }
 }
+
+#[test]
+fn a_screen_outlasts_a_handoff_whichever_replica_has_the_only_tail() {
+    for replica in 0..3 {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (home, second) = (scene.site("home").await, scene.site("second").await);
+            let (user, mut wire) = (scene.resident(&home).await, scene.wire(None));
+            user.group.join(&scene.link, &View { tail: None, ..View::default() }).await.unwrap();
+            scene.say("SCREEN").await;
+            wire.via = Some(home.key());
+            let ask = wire.ask(&user.key, open(vec![whole(scene.stream)], View::default().tail));
+            let mut tail = wire.begin((&home, replica), &ask).await;
+            drain(&mut tail, seconds(2)).await;
+            let meter = second.meter();
+            scene.owner.hand_off(&second.hint()).await.unwrap();
+            assert_eq!(newcomer(&scene, &home).await.1, ["SCREEN"]);
+            assert_eq!(meter.times_sent(home.key(), "SCREEN"), 0, "replica {replica}");
+        });
+    }
+}
