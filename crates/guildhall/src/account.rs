@@ -163,6 +163,12 @@ impl Account {
             for incident in opened.group.take_incidents() {
                 match incident.fault {
                     Fault::Lied(_) => self.output.warn(incident),
+                    Fault::Forked(evidence) => self.output.warn(format_args!(
+                        "server {:.12} signed two branches of the group's chain; show the owner: \
+                         guildhall evidence check {}",
+                        evidence.chain().current().server,
+                        self.store.save_evidence(&evidence)?.display()
+                    )),
                     Fault::Problem(Problem::NotRegistered) => self.output.warn(format_args!(
                         "your home {:.12} has no account for you; register again: \
                          guildhall register SERVER HANDLE",
