@@ -5,10 +5,11 @@
 
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt};
-use guildhall_client::View;
+use guildhall_client::{Direction, View};
 use guildhall_host::Response;
 use guildhall_protocol::{
-    Addressed, Content, Frame, InviteLink, Policy, Profile, PublicKey, SecretKey, Setting, StreamId,
+    Addressed, Content, Frame, InviteLink, Operation, Policy, Profile, PublicKey, SecretKey,
+    Setting, StreamId,
 };
 use guildhall_trunk::{Dictionary, Down};
 
@@ -222,7 +223,12 @@ fn bytes_on_a_trunk() {
         // Members who are online throughout.
         let online = (0..98).map(|_| &homes[0]).chain(&homes[1..]);
         join_all(online.map(|home| rush.visit(home, HOUR))).await;
-        let since = Instant::now() + TAIL_HOLD;
+        let absent = join_all(homes.iter().map(async |home| {
+            let user = scene.resident(home).await;
+            let last = scene.join(&user).await.snapshot().streams()[0].head().position;
+            (user, last)
+        }));
+        let (absent, since) = (absent.await, Instant::now() + TAIL_HOLD);
         let steps = (0..(TAIL_HOLD + MEASURED).div_duration_f64(STEP) as u32).map(async |step| {
             sleep(STEP * step).await;
             rush.step(&homes).await
@@ -230,5 +236,18 @@ fn bytes_on_a_trunk() {
         join_all(steps).await;
         report("the largest home", &homes[..1], &meter, (scene.stream, since));
         report("a median home", &homes[1..], &meter, (scene.stream, since));
+
+        let (began, mut missed) = (Instant::now(), 0);
+        for (user, last) in &absent {
+            let mut pages =
+                user.group.pages(scene.stream, *last..u64::MAX, Direction::Forwards, 4096);
+            while let Some(page) = pages.next().await.unwrap() {
+                missed += page.len();
+            }
+        }
+        let is_read = |called: &Called| matches!(called.operation(), Some(Operation::Read(_)));
+        let (slots, bytes) =
+            (missed / homes.len(), meter.bytes_since(began, is_read) / homes.len());
+        println!("a member who comes back: {slots} slots, in {bytes} bytes");
     });
 }
