@@ -11,7 +11,7 @@ multiplication with no real socket.
 | Question | Options | Choice, and why |
 |---|---|---|
 | How do requests travel? | Frames inside one two-way stream, with our own ids and flow control. Or one HTTP/2 call each, on the trunk's connection. | Calls. HTTP/2 already gives ids, cancellation and windows, an answer never waits behind a batch, and pages keep their own connection. Only batches go down the long-lived reply. Not measured against the other. |
-| Who holds the trunk? | Each of a home's replicas. An elected one. A ranking by the two keys. | The ranking. Each replica goes through those ranked before it, so there is no circle and nothing to agree on. It costs two thirds of requests one more local hop. |
+| Who holds the trunk? | Each of a home's replicas. An elected one. A ranking by the two keys. | The ranking, [later by the home's key alone](thin-answers.md#what-went-wrong). Each replica goes through those ranked before it, so there is no circle and nothing to agree on. It costs two thirds of requests one more local hop. |
 | Who retries? | The user, the home, or both. | The home, at most twice for a request. `Failover` has no I/O: silence leads to one ping, then one opening at each other replica, however many users wait. |
 | How does a user tell slow from dead? | Time limits, or status frames. | Status frames on shared timers, with no counts. A home that only says "wait" is gone around at 60 to 85% of the time limit, so an outage shorter than that costs the authority no connection. |
 | How is a tail known to be whole? | Signed heartbeats for each stream, or spot checks. | Spot checks. An idle client in 51 streams fell from 307 MB a day to 4.9, extrapolated from 224 s of socket counters. |

@@ -1,0 +1,69 @@
+# Thin answers, and fewer bytes on a trunk
+
+**Problem.** With packets of 1,500 bytes and some loss, one connection carries about 0.7 MB/s and one machine about 500 Mbit/s. In
+`avalanche.toml` each join brought its home 27 kB, nearly all of it slots that the same trunk carried anyway, and each of the
+authority's replicas sent 500 to 700 Mbit/s.
+
+## What each change gains
+
+`cargo test -p guildhall-server --test server bytes_on_a_trunk -- --ignored --nocapture` plays a model of that rush on simulated
+time: real servers and clients, 625 joins and 2,000 messages a second, the largest of 400 homes and twelve median ones, 80 ms away. It has
+no loss and no returning members, and 64 application keys in every stream. Each row is one run, with the later parts switched off by a patch that was not kept.
+
+| Mean bytes of a join's answer | Largest home, 527 joins | Median home, 90 joins |
+|---|---|---|
+| Whole | 32,953 | 31,309 |
+| Without the slots that the home had received when it asked | 24,102 | 29,253 |
+| Also without those that were on their way | 13,377 | 19,253 |
+| Also without the settings and the seal | 10,598 | 17,542 |
+| Also with short numbers | **9,633** | **15,736** |
+| Short numbers alone | 29,045 | 27,585 |
+
+Two runs with other draws gave 9.6 kB again, and 16.9 and 18.1 at a median home. About half of a median home's answers fit TCP's first window of 14 kB,
+where none did. The others carry the first screen of a circle that nobody at that home follows, about 10 kB of signatures, salts and text.
+
+| Flushes, kB a second | Largest home | Median home |
+|---|---|---|
+| Slots of the group-wide stream, nearly all joins | 197 | 197 |
+| Slots of circles | 608 | 92 |
+| Ids, signatures, openings and grants | 144 | 14 |
+| In all | 950 | 304 |
+| With short numbers | **758** | **233** |
+
+That is 20 and 23%, for about 120 ns a slot on each trunk (a busy machine). Of a join's 300 bytes, 208 are a key, a salt, two signatures and a root, so little more can go.
+
+A member who came back after 15 s of the rush read 9,858 slots, about 2.3 MB. With the cache fed by batches, 13 kB crossed the trunk.
+
+## What was chosen
+
+| Question | Options | Choice, and why |
+|---|---|---|
+| What may be left out? | What the home names. Also what the trunk's replica has sent since. Everything, by flushing the stream for each join. | The second. The first fails for the group-wide stream, which gains more than a screen in one round trip. The third was not built: it would spare the unsent rest of a tick, 4 to 5 kB by arithmetic, but wake the largest home's tails 70 times a second where it is 20. |
+| And if the trunk has a backlog? | Wait anyway. Measure its lag with a clock. Count slots. | Count. If more than 128 slots of any wanted stream are on their way, the answer waits for none. It needs no clock, and it covers the burst after a switch, when the batches are in slow start. Not measured against the others. |
+| Who fills in? | The user's replica, or the trunk's. | The trunk's. It follows all that its siblings do and has each batch first, and the home has one cache where it had three. |
+| Can the home trust what an earlier tenure sent? | Drop it at the seal. Link it to the new tenure's heads. A digest of what is left out. | The digest. It costs one hash at each end, and covers a former authority, a rival branch and our own bugs alike. If it differs, the home asks again with nothing held. |
+| How does an open subscribe its home? | For good, and the home undoes what it does not want. For a short way, and the home follows as before. | The second: at most 64 KiB of each stream, each batch checked against the roster. The first needs an order between an answer and a flush, which travel apart. The price is that about one round trip of a stream crosses twice, which did not show in the model's flushes. |
+| Short numbers | For each batch, built once for all homes. For each trunk. | For each trunk: most batches of a circle have one or two slots. A value's place in the table follows from its bytes, so there is nothing to agree on and nothing to reset. |
+| How long is a screen kept after its stream is left? | Not at all, or for 40 s like a page. | Not at all. Keeping it gained 4% at both homes. |
+| How long is a followed stream kept? | 40 s, or while it is followed. | While it is followed with no gap and no purge of it. Those pieces share a lease, which each batch renews. A purge ends the lease, so nothing has to be searched for. |
+
+The authority's end became one state machine, `TrunkEnd`, because an answer must read its cursors and add streams to it. Before, the trunk's
+response owned that state, and was not run while the link was full.
+
+## What went wrong
+
+- **The bytes were somewhere else.** With thin answers and short numbers, a run on 90 machines still peaked at 68 to 103 MB/s for each
+  replica, and had 15.0 kB for each open. The arithmetic had left out returning members, who had had no stored heads until the lab was mended. Each reads the whole
+  group-wide stream since the run began: 23 a second at about 5.5 MB by the time of the switch, by the scenario's figures as much as all flushes together. Their homes had
+  been sent all of it, and dropped it after 8 s.
+- **Nothing outlasted a handoff, although the test said so.** Which replica had a trunk followed from both servers' keys, so two homes in three
+  changed it at the switch and left their cache behind. The test's two keys happened to agree. It now tries four successors, and the replica follows from the
+  home's key alone. The price is that one replica has all of a home's trunks.
+- **And then only if that replica had tails of its own.** Its siblings leave their streams at the switch before they follow them again. It now holds every feed from the notice on.
+
+## Left
+
+- The joins that waited through a switch are committed together, so their screens of the group-wide stream are all new and are sent whole, to each.
+- A join that goes to another of the authority's replicas is thinned only by what the home had received, and starts no stream.
+- Pages do not give way to live traffic on a full link.
+- A home is sent every join even if all its tails are light.
