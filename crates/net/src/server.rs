@@ -127,10 +127,12 @@ impl Server {
             Some(key) => {
                 let fits = self.make_room(&seat, limits.kept_for_replicas()).await;
                 fits.then_some(()).ok_or_else(full)?;
-                tcp::hold_backlog(&socket)?;
                 Standing::Server(key)
             }
         });
+        if !gate.is_replica(caller) {
+            tcp::hold_backlog(&socket)?;
+        }
         let peer = gate.peer(caller, seat);
         if !is_history {
             return Ok(Box::pin(converse(gate, peer, attach(session, socket))));

@@ -85,7 +85,8 @@ mod linux {
         }
     }
 
-    /// Keeps a backlog out of the kernel, so that it can still go by another connection.
+    /// Keeps a backlog out of the kernel, so that it can still be cancelled, be passed by another
+    /// reply, or go by another connection.
     pub(crate) fn hold_backlog(socket: &TcpStream) -> std::io::Result<()> {
         SockRef::from(socket).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)
     }
