@@ -1,0 +1,73 @@
+// What the checks make of answers that only a tenure's key could sign. A script stands in for the verified answers.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
+import { Ledger } from "../src/client/ledger.js";
+import { GroupReader } from "../src/client/reader.js";
+import type { Held } from "../src/client/receipts.js";
+import type { Requester } from "../src/client/requester.js";
+import type { GroupParts } from "../src/client/session.js";
+import { SpotChecks } from "../src/client/spot-check.js";
+import { Refused, Withheld } from "../src/index.js";
+import type { StreamState } from "../src/verify/snapshot.js";
+import type { Operation } from "../src/wire/requests.js";
+
+const stream = "1".repeat(64);
+const { signal } = new AbortController();
+
+function at(position: bigint, tenure = 0): Held {
+  return { stream, position, id: String(position).padStart(64, "0"), tenure };
+}
+
+/** An authority whose one stream ends at `head`, and which refuses every read. */
+function authority(head: Held, isSourceUp = () => true) {
+  const statement = { value: { heads: [head], tenure: head.tenure, verdicts: [] } };
+  const streams = [{ state: { head }, member: { floor: 0n }, page: [] }];
+  const ask = async ({ kind }: Operation) => {
+    if (kind === "Read") throw new Refused("NoAccess");
+    return { value: { answer: { statement, streams }, chain: { current: { number: head.tenure } } }, hangUp() {} };
+  };
+  const requester = { ask, ledger: new Ledger() } as unknown as Requester;
+  const reader = new GroupReader(requester);
+  const directory = { askSecondSource: async () => isSourceUp() };
+  const parts = { requester, reader, directory, user: { spotCheckAfterMs: 60_000 } } as unknown as GroupParts;
+  const checks = new SpotChecks(parts, () => {});
+  /** Makes a check of a tail that stands at `tip`, and lets its grace run out. */
+  const check = async (tip: Held) => {
+    const followed = new Map([[stream, { head: tip, tip } as unknown as StreamState]]);
+    checks.hasten();
+    checks.poll(followed, signal);
+    await setImmediate();
+    const next = checks.poll(followed, signal);
+    checks.waited(10_000);
+    return next && checks.poll(followed, signal);
+  };
+  return { reader, receipts: requester.ledger.receipts, check };
+}
+
+test("a former authority's commits do not meet a check of its successor", async () => {
+  assert.ok(await authority(at(5n, 1)).check(at(5n, 1)));
+  await assert.rejects(authority(at(5n, 1)).check(at(5n, 0)), Withheld);
+});
+
+test("a check that is behind a receipt ends the tail", async () => {
+  const { receipts, check } = authority(at(5n));
+  receipts.add(at(6n));
+  assert.equal(await check(at(5n)), null);
+});
+
+test("a receipt is not given up because its check is refused", async () => {
+  const { reader, receipts } = authority(at(5n));
+  receipts.add(at(3n));
+  await assert.rejects(reader.probe(signal), new Refused("NoAccess"));
+  assert.deepEqual(receipts.all(), [at(3n)]);
+});
+
+test("a second source is asked until it answers", async () => {
+  let number = 0;
+  const asked: number[] = [];
+  const { check } = authority(at(5n), () => asked.push(number) > 3);
+  for (number = 1; number <= 50; number++) await check(at(5n));
+  assert.deepEqual(asked, [1, 2, 4, 8, 48]);
+});
