@@ -89,7 +89,14 @@ user with an older head, and a whole false tree to answer her reads from.
 | No signed refusal of a bad signature | 0 |
 | The commit that a seal names is read | 1 |
 
-In 2,100 new seeds, 656 changed a field (11,927 times) and 149 rebuilt a history. None failed.
+| New seeds, on the final liars | With that lie | Failed |
+|---|---|---|
+| 2,000 | 579 changed fields (7,615), and 121 rebuilt a history | 0 |
+| 800 with `--focus AlterField` | 748 (12,275 fields) | 0 |
+| 300 with `--focus RebuildHistory` | 180 | 0 |
+
+One earlier focused seed broke `Private`. A home had swapped the request that it passed on for another user's, and handed the first user the answer.
+That is the liar's own leak, which was excused only for frames that it altered. The lie stayed as it was, and the same trace now passes.
 
 The test of the guard against a former tenure's batches first proved nothing. It held the tail back right after its snapshot, and the
 tail then got the true commits and never met the false ones. It now lets one commit through first.

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use guildhall_sim::{Report, run, sweep};
+use guildhall_sim::{Report, run_with, sweep};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
@@ -26,6 +26,9 @@ struct Arguments {
     /// Run the seeds from A up to, not including, B
     #[arg(long, group = "what", value_name = "A..B", value_parser = parse_range)]
     seeds: Option<Range<u64>>,
+    /// Make an action, a fault or a lie common, by its name in the tally, such as AlterField
+    #[arg(long, value_name = "NAME")]
+    focus: Option<String>,
     /// Seeds to run at once [default: one for each core]
     #[arg(long)]
     threads: Option<std::num::NonZeroUsize>,
@@ -54,20 +57,20 @@ fn print_violations(seed: u64, report: &Report) {
     report.violations.iter().take(SHOWN_MAX).for_each(|found| println!("seed {seed}: {found}"));
 }
 
-fn replay(seed: u64, filter: &str) -> bool {
+fn replay(seed: u64, focus: Option<&str>, filter: &str) -> bool {
     let timer: fn(&mut Writer<'_>) -> std::fmt::Result = simulated_time;
     let story = tracing_subscriber::fmt().with_env_filter(EnvFilter::new(filter));
     story.with_timer(timer).with_ansi(false).with_writer(std::io::stderr).init();
-    let report = run(seed);
+    let report = run_with(seed, focus);
     print_violations(seed, &report);
     println!("seed {seed}: trace {:016x}, {} violations", report.trace, report.violations.len());
     report.violations.is_empty()
 }
 
-fn sweep_all(seeds: Range<u64>, threads: usize, traces: bool) -> bool {
+fn sweep_all(seeds: Range<u64>, focus: Option<&str>, threads: usize, traces: bool) -> bool {
     let (began, count, mut failed) = (Instant::now(), seeds.end - seeds.start, 0);
     let mut coverage = BTreeMap::<String, (u64, u64)>::new();
-    sweep(seeds, threads, |seed, report| {
+    sweep(seeds, focus, threads, |seed, report| {
         print_violations(seed, &report);
         if traces {
             println!("seed {seed}: trace {:016x}", report.trace);
@@ -94,9 +97,10 @@ fn main() -> ExitCode {
     }
     let threads =
         arguments.threads.or(std::thread::available_parallelism().ok()).map_or(1, usize::from);
+    let focus = arguments.focus.as_deref();
     let passed = match arguments.seeds {
-        Some(seeds) => sweep_all(seeds, threads, arguments.traces),
-        None => replay(arguments.seed.unwrap_or_default(), &arguments.log),
+        Some(seeds) => sweep_all(seeds, focus, threads, arguments.traces),
+        None => replay(arguments.seed.unwrap_or_default(), focus, &arguments.log),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -21,15 +21,16 @@ thread_local!(static PANICS: RefCell<Option<Vec<String>>> = const { RefCell::new
 
 /// Runs the world that `seed` stands for, on this thread.
 pub fn run(seed: u64) -> Report {
-    run_guarded(seed, None)
+    run_with(seed, None)
 }
 
 /// As [`run`], with much more of the action, fault or lie that the tally calls `name`.
 pub fn run_focused(seed: u64, name: &str) -> Report {
-    run_guarded(seed, Some(name))
+    run_with(seed, Some(name))
 }
 
-fn run_guarded(seed: u64, focus: Option<&str>) -> Report {
+/// [`run`], or [`run_focused`] if there is a `focus`.
+pub fn run_with(seed: u64, focus: Option<&str>) -> Report {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let others = std::panic::take_hook();

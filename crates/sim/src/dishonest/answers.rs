@@ -165,7 +165,10 @@ impl Answer {
         let dice = &liar.stage().dice;
         let mut lies = match made {
             Move::AlterFrame => vec![forgery::mutated_frame(dice, &frame)],
-            Move::AlterField => vec![liar.frame_with_other_field(&frame).unwrap_or(frame.clone())],
+            Move::AlterField => match liar.frame_with_other_field(&frame) {
+                Some(lie) => vec![lie],
+                None => return Box::pin(self.tamper(Move::AlterFrame, frame)).await,
+            },
             Move::ReplayFrame => vec![dice.pick(&liar.memory().frames)],
             _ => Vec::new(),
         };

@@ -51,6 +51,7 @@ impl Liar {
             self.count(Move::KeepFollowing, role);
             call.body = body;
         }
+        let reader = trunks::reader(call.route, &call.body);
         if let Some(made) = self.draws(&[Move::AlterField])
             && let Some(body) = self.request_with_other_field(call.route, &call.body)
         {
@@ -65,7 +66,11 @@ impl Liar {
                 None => return Err(NetError::Broken("the request was withheld".into())),
             }
         }
-        self.call(&*net, call).await
+        let is_for_another = reader != trunks::reader(call.route, &call.body);
+        let reply = self.call(&*net, call).await?;
+        // The real server hands the answer to the user whom it meant to ask for: a leak of its own.
+        let spill = move |chunk: &Bytes| self.stage().suspects.lock().spill(chunk);
+        Ok(if is_for_another { reply.inspect_ok(spill).boxed() } else { reply })
     }
 
     /// Sends a user's entries to other streams before the true request can arrive.

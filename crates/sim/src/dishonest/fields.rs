@@ -70,7 +70,9 @@ fn changed<T: Serialize + DeserializeOwned>(
             Some(earlier) => *value = earlier.clone(),
             None => change(dice, value),
         }
-        (other != whole).then(|| serde_json::from_value(other).ok())?
+        let other = (other != whole).then(|| serde_json::from_value(other).ok())??;
+        tracing::info!("the field {name} is changed");
+        Some(other)
     });
     for (name, places) in fields {
         seen.extend(whole.pointer(&places[0]).map(|value| (name, value.clone())));

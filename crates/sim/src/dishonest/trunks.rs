@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use guildhall_host::Route;
-use guildhall_protocol::{GroupId, Request, decode_versioned, encode_versioned};
+use guildhall_protocol::{GroupId, PublicKey, Request, decode_versioned, encode_versioned};
 use guildhall_trunk::{Change, Down, End, Grant, Section, Up};
 
 use super::memory::Memory;
@@ -27,6 +27,14 @@ pub fn with_nothing_held(route: Route, body: &Bytes) -> Option<Bytes> {
     let mut up = up(route, body)?;
     let Up::Pass { held, .. } = &mut up else { return None };
     held.take().map(|_| encode_versioned(&up))
+}
+
+/// The user for whom a home reads in `body`.
+pub fn reader(route: Route, body: &Bytes) -> Option<PublicKey> {
+    match up(route, body)? {
+        Up::Backfill { user, .. } => Some(user),
+        _ => Some(passed(route, body)?.0.ask()?.value.user),
+    }
 }
 
 /// As a home: the calls that open a trunk and ask on it for what is not this home's to have. They

@@ -38,7 +38,7 @@ const MUST_HAPPEN: &[&str] = &[
 #[test]
 fn the_promises_hold_under_faults() {
     let (mut violations, mut coverage) = (Vec::new(), Coverage::new());
-    sweep(0..32, 2, |seed, report| {
+    sweep(0..32, None, 2, |seed, report| {
         violations.extend(report.violations.iter().map(|found| format!("seed {seed}: {found}")));
         coverage.extend(report.coverage.into_iter().filter(|(_, times)| *times > 0));
     });
