@@ -9,4 +9,5 @@ mod open_files;
 mod operating;
 mod outages;
 mod released;
+mod route_times;
 mod serving;
