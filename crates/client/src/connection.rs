@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{OptionFuture, RemoteHandle};
 use guildhall_host::NetError;
 use guildhall_link::{Link, Reply};
 use guildhall_protocol::Status;
@@ -19,20 +21,53 @@ pub(crate) struct Connection {
     pub reply: Reply,
     pub link: Arc<Link>,
     pub way: Way,
-    pub ticket: Ticket,
+    ticket: Ticket,
+    /// While the reply is silent: how many bytes it had brought, and the request that tests the link.
+    doubt: Option<(u64, RemoteHandle<()>)>,
 }
 
 impl Connection {
+    pub fn new(reply: Reply, link: Arc<Link>, way: Way, ticket: Ticket) -> Self {
+        Self { reply, link, way, ticket, doubt: None }
+    }
+
     /// The next frame. If the router wants the tail elsewhere, it has ended. Safe to cancel.
-    pub async fn next(&mut self) -> Result<Received, Fault> {
-        // What was decided before the answer came is void, unless it ended the request.
-        let moved = async {
-            while let Decision::Send { .. } | Decision::Recall { .. } = self.ticket.next().await {}
-        };
-        tokio::select! {
-            biased;
-            () = moved => Ok(Ok(None)),
-            received = self.reply.next(&self.link) => received.ok_or(Fault::Silent),
+    ///
+    /// Silence may be the user's own link, which a new snapshot would only load. So it ends the
+    /// tail only once a small request, made of another replica if there is one, has ended first.
+    pub async fn next(&mut self, group: &Group) -> Result<Received, Fault> {
+        loop {
+            // What was decided before the answer came is void, unless it ended the request.
+            let moved = async {
+                while let Decision::Send { .. } | Decision::Recall { .. } = self.ticket.next().await
+                {
+                }
+            };
+            let tested = OptionFuture::from(self.doubt.as_mut().map(|(_, test)| test));
+            let (received, is_tested) = tokio::select! {
+                biased;
+                () = moved => return Ok(Ok(None)),
+                received = self.reply.next(&self.link) => (received, false),
+                Some(()) = tested => (None, true),
+            };
+            let bytes = self.reply.bytes();
+            let has_moved = self.doubt.take_if(|(before, _)| *before != bytes).is_some();
+            if has_moved {
+                self.link.prefer(self.reply.replica);
+            }
+            match received {
+                Some(received) => return Ok(received),
+                None if has_moved => {}
+                None if is_tested => return Err(Fault::Silent),
+                None if self.doubt.is_some() => {}
+                None => {
+                    self.link.avoid(self.reply.replica);
+                    let group = group.clone();
+                    let (test, ended) = async move { drop(group.probe().await) }.remote_handle();
+                    tokio::spawn(test);
+                    self.doubt = Some((bytes, ended));
+                }
+            }
         }
     }
 

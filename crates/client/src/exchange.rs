@@ -82,7 +82,7 @@ impl<'a> Exchange<'a> {
                 (Ok(Ok((answer, link, reply))), _) => {
                     group.knowledge().reports = Reports::default();
                     ticket.tell(Event::Answered { request, way });
-                    return Ok((answer, Connection { reply, link, way, ticket }));
+                    return Ok((answer, Connection::new(reply, link, way, ticket)));
                 }
                 (Ok(Err(Setback::Final(error))), _) => return Err(error),
                 (Ok(Err(setback)), Some(link)) => self.set_back(way, &link, setback).await,

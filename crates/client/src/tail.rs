@@ -114,7 +114,7 @@ impl Tail {
                 Some(_) => return Err(Lie::Shape.into()),
                 None => {}
             }
-            let first = self.connection.next().await.map_err(End::Fault)?;
+            let first = self.connection.next(group).await.map_err(End::Fault)?;
             self.take_in(group, first)?;
         }
     }

@@ -141,6 +141,12 @@ impl Link {
         }
     }
 
+    /// Goes back to `replica`, which was only slow, and closes the connections to the others.
+    pub fn prefer(&self, replica: usize) {
+        self.health.lock().preferred = replica;
+        self.close(Some(replica));
+    }
+
     /// Closes the connections to every replica but `kept`, each once its calls have ended.
     pub fn close(&self, kept: Option<usize>) {
         let kept = kept.map_or(0, |replica| 1 << replica);

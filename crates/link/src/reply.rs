@@ -15,6 +15,7 @@ pub struct Reply {
     pub frames: Frames,
     /// The replica's index.
     pub replica: usize,
+    meter: Meter,
     silence: Silence,
     deserted: watch::Receiver<()>,
 }
@@ -23,12 +24,18 @@ impl Reply {
     pub(crate) fn new(link: &Link, replica: usize, frames: Frames, meter: &Meter) -> Self {
         let first = SILENT_AFTER;
         let silence = Silence::new(meter, link.progress(replica), first, SILENT_AFTER);
-        Self { frames, replica, silence, deserted: link.deserted[replica].subscribe() }
+        let deserted = link.deserted[replica].subscribe();
+        Self { frames, replica, meter: meter.clone(), silence, deserted }
     }
 
     /// Notes that the last frame promised another within `period`.
     pub fn expect_within(&mut self, period: Duration) {
         self.silence.expect_within(period + (SILENT_AFTER - STATUS_PERIOD));
+    }
+
+    /// How many bytes have been read of it.
+    pub fn bytes(&self) -> u64 {
+        self.meter.read().bytes
     }
 
     /// What [`Frames::next_prefixed`] gives. `None` if the replica has broken its promise, or has

@@ -142,6 +142,28 @@ fn an_answer_on_a_slow_link_that_stalls_crosses_it_once() {
 }
 
 #[test]
+fn a_busy_tail_outlasts_a_stall_of_its_users_own_link() {
+    run(async {
+        let world = Federation::new(Policy::SinceJoin).await;
+        for (user, mut session) in
+            [member_at(&world, &world.second).await, world.member(false).await]
+        {
+            reach(&mut session, world.stream, world.post(1).await).await;
+            world.world.set_handshake_price(8);
+            world.world.isolate(user.node.address());
+            let last = world.post(1).await;
+            let stall = async {
+                sleep(seconds(5)).await;
+                world.world.heal();
+            };
+            let (events, ()) = tokio::join!(reach(&mut session, world.stream, last), stall);
+            assert!(matches!(events[..], [Event::Commits { .. }]), "{events:?}");
+            assert!(timeout(seconds(5), session.next()).await.is_err());
+        }
+    });
+}
+
+#[test]
 fn a_first_call_to_a_far_server_goes_to_one_replica() {
     for one_way_ms in [80, 150] {
         run(async {
