@@ -51,7 +51,7 @@ test("a busy replica is asked again when it said, and nobody else is", async (co
   assert.deepEqual(new Set(addresses()), new Set(["a1"]));
   assert.deepEqual(times("a1").slice(0, 4), [0, 3010, 6030, 9070]);
   // A former authority could say `Busy` for ever.
-  assert.equal(located[0]?.atMs, 14_510);
+  assert.equal(located[0]?.atMs, 13_010);
 });
 
 test("a client stays with the busy replica that it found after a failed and a silent one", async (context) => {
@@ -67,20 +67,20 @@ test("a client stays with the busy replica that it found after a failed and a si
 
 for (const value of ["Waiting", "UpstreamDown"] as const) {
   // Each status earns its request a millisecond.
-  for (const [timeLimitMs, probeAtMs] of [
-    [20_000, 14_520],
-    [4000, 2910],
-    [50_000, 36_290],
-    [100_000, 43_550],
+  for (const [timeLimitMs, probeAtMs, directAtMs] of [
+    [20_000, 13_020, 17_230],
+    [4000, 2610, 3450],
+    [50_000, 32_540, 37_550],
+    [100_000, 39_040, 44_050],
   ] as const) {
-    test(`a home that only says ${value} holds a request of ${timeLimitMs} ms for ${probeAtMs}`, async (context) => {
+    test(`a home that only says ${value} holds a request of ${timeLimitMs} ms for ${directAtMs}`, async (context) => {
       const { write, settled, times, addresses, located } = await scene(
         context,
         atHome(() => status(value)),
         { home, timeLimitMs },
       );
       assert.ok(Array.isArray(await settled(write(1))));
-      assert.deepEqual([addresses(), times("a1"), located], [["h1", "a1", "a1"], [probeAtMs, probeAtMs], []]);
+      assert.deepEqual([addresses(), times("a1"), located], [["h1", "a1", "a1"], [probeAtMs, directAtMs], []]);
     });
   }
 }
@@ -102,7 +102,7 @@ for (const [name, reply, directAtMs] of [
   ["is unavailable", UNAVAILABLE, 1780],
   ["takes no connection", new Error("refused"), 250],
   ["is cut off", status("CutOff"), 250],
-  ["stays busy", busy(3000), 14_510],
+  ["stays busy", busy(3000), 17_220],
   ["does not know the user", { kind: "Problem", value: { kind: "NotRegistered" } }, 0],
   ["lies", { kind: "Done" }, 0],
 ] satisfies [string, Reply, number][]) {

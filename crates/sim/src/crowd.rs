@@ -19,11 +19,12 @@ const USERS: usize = 100;
 /// One of them writes this often.
 const WRITE_GAP: Duration = ms(500);
 const FAULT: Duration = seconds(60);
+const BLINK: Duration = seconds(15);
 /// Within this long of the fault's end, everyone is back at their home.
 const AFTER: Duration = seconds(70);
 const SAMPLE_GAP: Duration = ms(100);
 
-/// What goes wrong for a minute.
+/// What goes wrong, for a minute unless it says otherwise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trouble {
     /// Nothing does.
@@ -38,6 +39,9 @@ pub enum Trouble {
     AuthorityDown,
     /// They are paused.
     AuthorityPaused,
+    /// They are paused for 15 s only, just after every user has begun a write. So they come back
+    /// while those are about to run out of time.
+    AuthorityBlinks,
 }
 
 /// What a [`Trouble`] led to. Each figure is for one user, on average.
@@ -55,6 +59,8 @@ pub struct Crowd {
     pub handshakes: f64,
     /// Requests that came to it by them.
     pub requests: f64,
+    /// Those to the authority 10 s after it.
+    pub left_at_authority: f64,
     /// The share of the writes that failed.
     pub failed: f64,
 }
@@ -105,15 +111,20 @@ async fn play(cast: &Cast, homes: &[Arc<Operator>], trouble: Trouble) -> Crowd {
         [all().count(), all().filter(|it| **it == key).count()].map(|it| it as f64 / USERS as f64)
     };
     let (before, began, mut figures) = (totals(), Instant::now(), Crowd::default());
-    let writes = tokio::spawn(write(stage.clone(), groups));
+    let is_brief = trouble == Trouble::AuthorityBlinks;
+    let fault = if is_brief { BLINK } else { FAULT };
+    let writes = tokio::spawn(write(stage.clone(), groups, is_brief));
     trouble.strike(stage, &homes[0], authority);
     let mut is_mended = false;
-    while began.elapsed() < FAULT + AFTER {
+    while began.elapsed() < fault + AFTER {
         sleep(SAMPLE_GAP).await;
         let [all, at_authority] = held();
         figures.held = figures.held.max(all);
         figures.held_at_authority = figures.held_at_authority.max(at_authority);
-        if began.elapsed() >= FAULT && !std::mem::replace(&mut is_mended, true) {
+        if began.elapsed() <= fault + seconds(10) {
+            figures.left_at_authority = at_authority;
+        }
+        if began.elapsed() >= fault && !std::mem::replace(&mut is_mended, true) {
             figures.held_lastingly = all;
             stage.world.heal();
             for operator in [&homes[0], authority] {
@@ -127,12 +138,12 @@ async fn play(cast: &Cast, homes: &[Arc<Operator>], trouble: Trouble) -> Crowd {
     Crowd { held_after: held()[0], handshakes, requests, failed, ..figures }
 }
 
-/// Writes for as long as the fault lasts, and returns the share that failed.
-async fn write(stage: Arc<Stage>, groups: Vec<Group>) -> f64 {
-    let mut writes = Vec::new();
-    for _ in 0..FAULT.as_millis() / WRITE_GAP.as_millis() {
-        sleep(WRITE_GAP).await;
-        let group = stage.dice.pick(&groups);
+/// Writes for as long as the fault lasts, or everyone within 4 s. Returns the share that failed.
+async fn write(stage: Arc<Stage>, groups: Vec<Group>, is_rush: bool) -> f64 {
+    let (mut writes, steady) = (Vec::new(), (FAULT.as_millis() / WRITE_GAP.as_millis()) as usize);
+    for index in 0..if is_rush { USERS } else { steady } {
+        sleep(if is_rush { ms(40) } else { WRITE_GAP }).await;
+        let group = if is_rush { groups[index].clone() } else { stage.dice.pick(&groups) };
         writes.push(tokio::spawn(async move { group.send_text(group.id().stream(), "hi").await }));
     }
     let writes = futures::future::join_all(writes).await;
@@ -142,7 +153,7 @@ async fn write(stage: Arc<Stage>, groups: Vec<Group>) -> f64 {
 impl Trouble {
     fn strike(self, stage: &Stage, home: &Operator, authority: &Operator) {
         let victim = match self {
-            Self::AuthorityDown | Self::AuthorityPaused => authority,
+            Self::AuthorityDown | Self::AuthorityPaused | Self::AuthorityBlinks => authority,
             _ => home,
         };
         for replica in victim.replicas() {
@@ -150,7 +161,7 @@ impl Trouble {
             match self {
                 Self::None => {}
                 Self::HomeDown | Self::AuthorityDown => victim.kill(replica),
-                Self::HomePaused | Self::AuthorityPaused => node.pause(),
+                Self::HomePaused | Self::AuthorityPaused | Self::AuthorityBlinks => node.pause(),
                 Self::HomeCutOff => {
                     let far = authority.hint().addresses;
                     far.iter().for_each(|address| stage.world.cut(node.address(), address));

@@ -79,7 +79,7 @@ async fn ambush(cast: &Cast, group: GroupId, target: &Hint, step: &str) -> bool 
         loop {
             match witness() {
                 Some(found) => return found,
-                None => sleep(ms(1) + began.elapsed() / 50).await,
+                None => sleep(ms(1) + began.elapsed() / 400).await,
             }
         }
     };

@@ -1,6 +1,6 @@
 // One request or tail, as the router sees it. A moment that never comes is `Infinity`.
 
-import { type Kind, PAUSE_MAX, type Step, type Way } from "./step.js";
+import { FAILOVER, GRACE_MAX, type Kind, PAUSE_MAX, type Step, type Way } from "./step.js";
 
 /** A longer time limit does not make a user wait for one server any longer. */
 const HOLD_MAX = 60_000;
@@ -13,6 +13,10 @@ export class Request {
   at = 0;
   /** From then on its way is doubted, whatever signs of life it gives, since a liar can give any. */
   heldAt = Infinity;
+  /** The authority is up, and the home is left if it has not answered by then. */
+  leaveAt = Infinity;
+  /** The home has said that it cannot answer, so the authority is not what it waits for. */
+  isHomeUnwell = false;
   /** The server is silent, and from then on that is acted on. */
   silentAt = Infinity;
   /** The authority was not found where it was sought. */
@@ -46,17 +50,27 @@ export class Request {
     return Math.min(PAUSE_MAX, Math.floor(this.limit / 2));
   }
 
-  /** Starts afresh on `way`, which gets 60 to 85% of the time that is left. */
+  /** Starts afresh on `way`, which gets 60 to 70% of the time that is left. With no limit, a home only stands in. */
   turn(step: Step, way: Way, due = step.now): void {
     [this.way, this.state, this.at, this.hope, this.silentAt, this.isLost] = [way, "Due", due, due, Infinity, false];
     const part = (percent: number) =>
       Math.floor((Math.min(Math.max(this.deadline - step.now, 0), HOLD_MAX) * percent) / 100);
-    this.heldAt = this.limit === Infinity ? Infinity : step.after([part(60), part(85)]);
+    if (this.limit < Infinity) this.heldAt = step.after([part(60), part(70)]);
+    else this.heldAt = way === "Home" ? step.after(FAILOVER) : Infinity;
+    [this.leaveAt, this.isHomeUnwell] = [Infinity, false];
+  }
+
+  /** The authority may have come back this moment, so an honest home gets the time to find that out too. */
+  giveGrace(step: Step): void {
+    const left = Math.floor((Math.max(this.deadline - step.now, 0) * 3) / 5);
+    this.heldAt = Infinity;
+    if (this.leaveAt === Infinity) this.leaveAt = step.now + (this.isHomeUnwell ? 0 : Math.min(left, GRACE_MAX));
   }
 
   /** Bytes at most double the limit, so that a liar cannot buy time without end. */
   hear(bytes: number): void {
-    const time = Math.min(Math.floor(bytes / BYTES_PER_MS), this.limit - this.earned);
+    const time = this.limit < Infinity ? Math.min(Math.floor(bytes / BYTES_PER_MS), this.limit - this.earned) : 0;
+    this.leaveAt += time;
     [this.earned, this.heldAt, this.silentAt] = [this.earned + time, this.heldAt + time, Infinity];
     this.isLost &&= this.state !== "Sent";
   }

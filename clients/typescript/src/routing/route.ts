@@ -3,7 +3,9 @@
 import type { Request } from "./request.js";
 import {
   errandLimit,
+  FAILOVER,
   type Failure,
+  GRACE_MAX,
   type Outcome,
   PAUSE_MAX,
   PROBE_GAP,
@@ -16,8 +18,6 @@ import {
 
 /** How long a home is left alone after a fault that waiting is unlikely to mend. */
 const LONG_REST: Span = [600_000, 660_000];
-/** How long a home that cannot answer is given to elect a leader. */
-const FAILOVER: Span = [1500, 2000];
 /** Tails that end within `brief` make a streak. After `free` of them it is slowed, and after `most` the home is left. */
 export const STREAK = { brief: 1000, free: 3, most: 10_000 };
 
@@ -71,8 +71,10 @@ export class Route {
     if (typeof failure === "object" || failure === "Unavailable") request.hope = due;
     else if (way === "Direct") request.isLost = true;
     // A home holds requests through the authority's outages, so this one is its own.
-    if (way === "Home" && failure === "Unavailable" && request.heldAt < Infinity)
-      request.heldAt = Math.min(request.heldAt, step.after(FAILOVER));
+    if (way === "Home" && failure === "Unavailable") {
+      if (request.heldAt < Infinity) request.heldAt = Math.min(request.heldAt, step.after(FAILOVER));
+      request.isHomeUnwell = true;
+    }
     let rest = failure === "Behind" || failure === "CutOff" || failure === "Declined" ? REST : null;
     if (failure === "Lied") rest = LONG_REST;
     if (state === "Open") {
@@ -106,6 +108,12 @@ export class Route {
     this.search = { source: 0, rounds: 0, due: 0, hasHope: false };
   }
 
+  /** The authority has answered a probe for a home that holds requests. */
+  probeAnswered(step: Step): void {
+    [this.probes.failed, this.probes.heldDue] = [0, step.now + GRACE_MAX];
+    for (const request of this.all) if (request.way === "Home" && step.hasCome(request.heldAt)) request.giveGrace(step);
+  }
+
   /** The authority cannot be reached from here either, so it may be somewhere else by now. */
   probeFailed(step: Step): void {
     const failed = this.probes.failed + 1;
@@ -135,8 +143,10 @@ export class Route {
 
   /** Sends each request that is due the way that it should go now. `away` is the whole client's. */
   send(step: Step, hasHome: boolean, away: Detour | null): void {
-    const detour = this.detour ?? away;
-    const usual = hasHome && !detour ? "Home" : "Direct";
+    const first = this.all.reduce((first, { leaveAt }) => Math.min(first, leaveAt), Infinity);
+    if (step.hasCome(first)) this.detour ??= detour(step, REST, false);
+    const left = this.detour ?? away;
+    const usual = hasHome && !left ? "Home" : "Direct";
     this.isStuck = false;
     for (const [id, request] of this.requests) {
       if (step.hasCome(request.deadline)) this.end(step, id, "Fail");
@@ -148,7 +158,7 @@ export class Route {
       if (way !== request.way) request.turn(step, way);
       if (request.state === "Due") {
         const spread = request.kind === "Reopen" ? SPREAD.tail : SPREAD.request;
-        const turn = detour?.crowd ? detour.crowd.now + share(spread, detour.crowd.random) : 0;
+        const turn = left?.crowd ? left.crowd.now + share(spread, left.crowd.random) : 0;
         const isBlocked = way === "Direct" && (!this.isLocated || request.barred.has(way));
         const isItsTurn = step.hasCome(turn);
         request.hope = Math.max(request.hope, turn);

@@ -72,6 +72,7 @@ export class Router {
     if (event.type === "End") route.requests.delete(event.request);
     else if (event.type === "Heard") request.hear(event.bytes);
     else if (event.type === "Upstream") {
+      if (!event.is_down) request.leaveAt = Infinity;
       if (!event.is_down || request.heldAt === Infinity)
         request.heldAt = event.is_down ? step.after(PROBE_GAP) : Infinity;
     } else if (event.type === "Silent" && isCurrent && request.silentAt === Infinity) {
@@ -81,6 +82,7 @@ export class Router {
       if (event.way === "Home" && event.failure === "Unreachable") this.leave(step, true);
     } else if (event.type === "Answered") {
       [request.way, request.state, request.at] = [event.way, "Open", step.now];
+      request.leaveAt = Infinity;
       [request.heldAt, request.silentAt, request.isLost, route.failures] = [Infinity, Infinity, false, 0];
       if (event.way === "Home") [route.probes, route.vouched.count] = [{ failed: 0, silentDue: 0, heldDue: 0 }, 0];
       // The connection is there, so the others need not wait their turn.
@@ -101,7 +103,7 @@ export class Router {
       route.errand = null;
       if (event.outcome !== "Answered") route.probeFailed(step);
       else if (route.doubts(step).isSilent) this.leave(step, false);
-      else route.detour = detour(step, REST, false);
+      else route.probeAnswered(step);
     } else if (event.type === "Searched" && route.errand === "Search") {
       route.errand = null;
       route.searched(step, event.outcome, event.is_last);

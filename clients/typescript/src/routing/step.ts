@@ -42,6 +42,10 @@ export const REST: Span = [30_000, 60_000];
 export const PROBE_GAP: Span = [60_000, 120_000];
 /** The longest pause between two tries, and the most that a busy server may add to it. */
 export const PAUSE_MAX = 5000;
+/** How long a home that cannot answer is given to elect a leader. */
+export const FAILOVER: Span = [1500, 2000];
+/** The most that a home is given to answer once the authority is known to be up. */
+export const GRACE_MAX = 5000;
 
 /** It grows, or a server that is slow for everyone would only ever see calls that are given up. */
 export function errandLimit(failures: number): number {

@@ -90,7 +90,7 @@ impl Router {
                 let Some(request) = route.requests.get_mut(&request) else { return };
                 (request.way, request.state) = (way, State::Open(step.now));
                 (request.held_at, request.silent_at, request.is_lost) = (None, None, false);
-                route.failures = 0;
+                (request.leave_at, route.failures) = (None, 0);
                 if way == Way::Home {
                     (route.probes, route.probe_due, route.vouched.0) = (0, (0, 0), 0);
                 } else {
@@ -104,6 +104,7 @@ impl Router {
             Event::Upstream { request, is_down } => {
                 let Some(request) = route.requests.get_mut(&request) else { return };
                 request.held_at = is_down.then(|| request.held_at.unwrap_or(step.after(PROBE_GAP)));
+                request.leave_at = request.leave_at.filter(|_| is_down);
             }
             Event::End { request } => _ = route.requests.remove(&request),
             Event::Challenged if route.is_located && step.now >= route.vouched.1 => {
@@ -116,7 +117,7 @@ impl Router {
                 route.errand = None;
                 match (outcome, route.doubts(step)) {
                     (Outcome::Answered, (true, _)) => self.leave(step, false),
-                    (Outcome::Answered, _) => route.detour = Some(Detour::new(step, REST, false)),
+                    (Outcome::Answered, _) => route.probe_answered(step),
                     _ => route.probe_failed(step),
                 }
             }

@@ -1,7 +1,7 @@
 //! One request or tail, as the router sees it.
 
 use super::events::{Kind, Ms, Way};
-use super::step::{HOLD_MAX, PAUSE_MAX, Step};
+use super::step::{FAILOVER, GRACE_MAX, HOLD_MAX, PAUSE_MAX, Step};
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum State {
@@ -22,6 +22,10 @@ pub(super) struct Request {
     earned: Ms,
     /// From then on its way is doubted, whatever signs of life it gives, since a liar can give any.
     pub held_at: Option<Ms>,
+    /// The authority is up, and the home is left if it has not answered by then.
+    pub leave_at: Option<Ms>,
+    /// The home has said that it cannot answer, so the authority is not what it waits for.
+    pub is_home_unwell: bool,
     /// The server is silent, and from then on that is acted on.
     pub silent_at: Option<Ms>,
     /// The authority was not found where it was sought.
@@ -44,6 +48,8 @@ impl Request {
             began: step.now,
             earned: 0,
             held_at: None,
+            leave_at: None,
+            is_home_unwell: false,
             silent_at: None,
             is_lost: false,
             barred: Vec::new(),
@@ -67,19 +73,32 @@ impl Request {
         self.limit.map_or(PAUSE_MAX, |limit| PAUSE_MAX.min(limit / 2))
     }
 
-    /// Starts afresh on `way`, which gets 60 to 85% of the time that is left.
+    /// Starts afresh on `way`, which gets 60 to 70% of the time that is left. With no limit, a home
+    /// only stands in for an authority that has failed.
     pub fn turn(&mut self, step: &Step, way: Way, due: Ms) {
         (self.way, self.state, self.hope) = (way, State::Due(due), due);
         (self.silent_at, self.is_lost) = (None, false);
+        (self.leave_at, self.is_home_unwell) = (None, false);
         let left = self.deadline().map(|deadline| deadline.saturating_sub(step.now).min(HOLD_MAX));
-        self.held_at = left.map(|left| step.after((left * 60 / 100, left * 85 / 100)));
+        self.held_at = left.map(|left| step.after((left * 60 / 100, left * 70 / 100)));
+        if way == Way::Home && left.is_none() {
+            self.held_at = Some(step.after(FAILOVER));
+        }
+    }
+
+    /// A probe shows only that the authority is up now. It may have come back this moment, for all
+    /// of the home's users, so an honest home gets the time to find that out too.
+    pub fn give_grace(&mut self, step: &Step) {
+        let left = self.deadline().map(|deadline| deadline.saturating_sub(step.now) * 3 / 5);
+        let grace = if self.is_home_unwell { 0 } else { left.unwrap_or(GRACE_MAX).min(GRACE_MAX) };
+        (self.held_at, self.leave_at) = (None, self.leave_at.or(Some(step.now + grace)));
     }
 
     /// At most doubles the limit, so that a liar cannot buy time without end.
     pub fn earn(&mut self, time: Ms) {
         let time = time.min(self.limit.unwrap_or(0) - self.earned);
         self.earned += time;
-        self.held_at = self.held_at.map(|at| at + time);
+        self.held_at.iter_mut().chain(&mut self.leave_at).for_each(|at| *at += time);
     }
 
     pub fn is_silent(&self, step: &mut Step) -> bool {

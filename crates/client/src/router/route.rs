@@ -97,6 +97,7 @@ impl Route {
         // A home holds requests through the authority's outages, so this one is its own.
         if (way, failure) == (Way::Home, Failure::Unavailable) {
             request.held_at = request.held_at.map(|at| at.min(step.after(FAILOVER)));
+            request.is_home_unwell = true;
         }
         let mut rest = match failure {
             Failure::Behind | Failure::CutOff | Failure::Declined => Some(REST),
@@ -145,6 +146,16 @@ impl Route {
         self.search = Search::default();
     }
 
+    /// The authority has answered a probe for a home that holds requests.
+    pub fn probe_answered(&mut self, step: &mut Step) {
+        (self.probes, self.probe_due.1) = (0, step.now + GRACE_MAX);
+        for request in self.requests.values_mut().filter(|it| it.way == Way::Home) {
+            if request.is_held(step) {
+                request.give_grace(step);
+            }
+        }
+    }
+
     /// The authority cannot be reached from here either, so it may be somewhere else by now.
     pub fn probe_failed(&mut self, step: &mut Step) {
         self.probes += 1;
@@ -184,6 +195,10 @@ impl Route {
 
     /// Sends each request that is due the way that it should go now. `away` is the whole client's.
     pub fn send(&mut self, step: &mut Step, has_home: bool, away: Option<Detour>) {
+        let first = self.requests.values().filter_map(|request| request.leave_at).min();
+        if first.is_some_and(|at| step.has_come(at)) {
+            self.detour = self.detour.or(Some(Detour::new(step, REST, false)));
+        }
         let detour = self.detour.or(away);
         let usual = if has_home && detour.is_none() { Way::Home } else { Way::Direct };
         self.is_stuck = false;

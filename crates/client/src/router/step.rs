@@ -23,6 +23,8 @@ pub(super) const LONG_REST: Span = (600_000, 660_000);
 pub(super) const CHECK_GAP: Ms = 1000;
 /// Between probes on behalf of a home that only says to wait.
 pub(super) const PROBE_GAP: Span = (60_000, 120_000);
+/// The most that a home is given to answer once the authority is known to be up.
+pub(super) const GRACE_MAX: Ms = 5000;
 /// A longer time limit does not make a user wait for one server any longer.
 pub(super) const HOLD_MAX: Ms = 60_000;
 /// The longest pause between two tries, and the most that a busy server may add to it.

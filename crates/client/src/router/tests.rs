@@ -234,8 +234,29 @@ fn a_home_that_only_says_to_wait(it: &mut Model) {
     (it.home, it.is_located) = (Does::Wait, false);
     it.write(1);
     it.run(20_000);
-    assert!((12_000..17_500).contains(&it.sends(Way::Direct)[0]));
+    assert!((16_500..18_000).contains(&it.sends(Way::Direct)[0]));
     assert_eq!(times!(it, Decision::Fail { .. }), [0; 0]);
+}
+
+fn an_outage_that_ends_as_a_request_probes(it: &mut Model) {
+    it.home = Does::Wait;
+    let request = it.write(1);
+    while times!(it, Decision::Close { .. }).is_empty() {
+        it.run(100);
+    }
+    it.run(3000);
+    it.tell(1, Event::Answered { request, way: Way::Home });
+    it.run(20_000);
+    assert_eq!((it.sends(Way::Direct).len(), times!(it, Decision::Probe { .. }).len()), (0, 1));
+}
+
+fn a_home_that_holds_an_order(it: &mut Model) {
+    (it.home, it.authority) = (Does::Wait, Does::Nothing);
+    it.begin(1, Kind::Direct, None, false);
+    it.run(3000);
+    it.authority = Does::Answer;
+    it.run(7000);
+    assert_eq!((it.sends(Way::Home).len(), it.sends(Way::Direct).len()), (1, 2));
 }
 
 fn a_home_with_no_quorum(it: &mut Model) {
@@ -331,6 +352,8 @@ fn each_story_holds_for_any_chances_and_the_vectors_are_up_to_date() {
         a_stalled_link,
         an_outage_of_the_authority,
         a_home_that_only_says_to_wait,
+        an_outage_that_ends_as_a_request_probes,
+        a_home_that_holds_an_order,
         a_home_with_no_quorum,
         a_home_that_is_cut_off,
         a_home_that_lies,

@@ -42,3 +42,15 @@ fn an_outage_of_the_authority_is_waited_out_at_the_home() {
     assert_within(Trouble::AuthorityDown, [1.2, 1.1, 0.2, 19.2, 19.2]);
     assert_within(Trouble::AuthorityPaused, [1.6, 1.6, 0.5, 6.4, 6.4]);
 }
+
+#[test]
+fn an_authority_that_comes_back_while_users_probe_it_is_not_left_with_them() {
+    for trouble in [Trouble::AuthorityBlinks, Trouble::AuthorityPaused] {
+        let it = crowd(0, trouble);
+        println!("{trouble:?}: {it:.2?}");
+        assert!(
+            it.left_at_authority == 0.0
+                && (it.failed == 0.0 || trouble != Trouble::AuthorityBlinks)
+        );
+    }
+}
