@@ -62,6 +62,34 @@ A slow handoff could also switch after the rush and score well, as three runs of
 Comparing the rate of joins at the order and at the switch would void `lanternfall.toml`, whose rush thins by design. So the
 rule asks only that each block of joins is still under way.
 
+## Two mistakes that the routers brought out
+
+The lab watches a client from beneath, by wrapping its `Net`. Both mistakes were there, and both spoiled a run on 90 machines.
+
+- The wrapper passed on only `call`. The new `close` and `progress` have defaults that do nothing, so a client in the lab kept
+  sockets that a user would close, and took a slow answer for silence. A lint now refuses a wrapper that leaves a method out.
+- A resume was timed from the first `Open` since the last snapshot. The router checks its home with an `Open` that has no
+  tail, so a tail that went home a minute later was charged that minute: 4,637 false violations in `long-tail.toml`. The sign was
+  that those tails had delivered in the meantime. Leaving out such checks alone would hide a client that waits before it asks
+  again, so the clock also starts when a client lets go of its tail.
+
+## Slow phones
+
+`slow-phones.toml` missed 31 deadlines before the router, and 25 to 31 with it. A log of each slow client's calls showed why.
+A stall of 5 s ends a busy tail. The request for a new one then gets no byte for up to 19 s, behind what the server's kernel still
+holds of the old tail. Meanwhile it is sent to the other replicas too, and each answer has 80 to 100 kB of gap, on a link that
+carries 12 kB a second.
+
+These are one run each of only the slow fifth of its users, on a busy machine.
+
+| Change | Missed deadlines |
+|---|---|
+| None | 11 |
+| Users' sockets keep their backlog out of the kernel | 6 |
+| That, and 16 slots of each gap with the snapshot in place of 128 | 0 |
+
+Closing the silent tail's connection as well gained nothing: 12 with it and 12 without, before the second mistake above was mended.
+
 ## Real packets
 
 `run` delays bytes above TCP, so a lost packet cost one round trip and never shrank a window. That hid the worst fault of the
