@@ -41,6 +41,8 @@ checking repeats, and the authority would check each entry up to sixteen times.
 - **A direct answer waits for the home's first frame**, if a check is under way, and at most 150 ms and a timeout. Without that the
   check and the request race, and a former authority that is nearer than the home wins. The price is one slow request in every
   few seconds while the home is frozen. Waiting only for a home that was heard lately costs nothing, but loses the first write after it recovers.
+- **A silent tail is kept until a small request has ended**, as in Rust, and the session says meanwhile that it is not reachable. Without
+  that event the page would have stayed green for a whole time limit longer.
 - **The outage limit is the time limit.** `fetch` does not say why it failed, and a phone in a tunnel must not be given up on in 2 s.
 - **A receipt brings a spot check forward, and blames nobody.** Counting it as a head that the tail owes would send everyone who wrote in
   the last tick before an outage away from an honest home for ten minutes.

@@ -1,6 +1,7 @@
 // Frozen servers and former authorities, on real processes: where requests and tails go, and in what order writes land.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { after, before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { OutcomeUnknown, type Receipt, Withheld } from "../src/index.js";
@@ -42,6 +43,45 @@ test("a home that passes a write on and holds back its commit is caught by the r
   await user.group.sendText(user.group.id, "saved");
   await user.until(() => user.texts.includes("saved"), 20_000);
   assert.deepEqual(user.only("Reconnecting"), [{ kind: "Reconnecting", cause: new Withheld() }]);
+});
+
+/** A user whose tail has fallen silent. Each frame after its first commit waits for `hold`. */
+async function stalled(name: string, signal: AbortSignal, hold: (isTail: boolean) => Promise<unknown> | null) {
+  let hasBegun = false;
+  const user = await resident(cluster, name, signal, { isConfined: true }, async function* (frames) {
+    let isTail = false;
+    for await (const frame of frames) {
+      if (hasBegun) await hold(isTail);
+      yield frame;
+      isTail ||= frame.kind === "Tail";
+      hasBegun ||= isTail;
+    }
+  });
+  await user.owner("send", name, "before");
+  await user.until(() => user.only("Reachable").length > 0, 20_000);
+  return user;
+}
+
+test(
+  "a tail outlasts a stall of the user's own link, and is not shown as live meanwhile",
+  limit,
+  async ({ signal }) => {
+    const stall = new AbortController();
+    const over = once(stall.signal, "abort");
+    // On one connection, what was sent later comes later.
+    const user = await stalled("Stalled", signal, (isTail) => over.then(() => (isTail ? null : setTimeout(50, null))));
+    stall.abort();
+    await user.until(() => user.only("Reachable").length > 1);
+    await user.group.sendText(user.group.id, "after");
+    await user.until(() => user.texts.includes("after"));
+    assert.deepEqual([user.only("Reconnecting"), user.count("home Open"), user.only("Snapshot").length], [[], 2, 1]);
+  },
+);
+
+test("a silent tail is given up once a small request has been answered", limit, async ({ signal }) => {
+  const user = await stalled("Dead", signal, (isTail) => (isTail ? once(signal, "abort") : null));
+  await user.until(() => user.only("Snapshot").length > 1, 20_000);
+  assert.match(String(user.only("Reconnecting")[0]?.cause), /fell silent/);
 });
 
 test("fifty messages at once land in order, by one request", limit, async ({ signal }) => {

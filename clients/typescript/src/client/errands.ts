@@ -4,7 +4,6 @@ import { type Decision, errandLimit } from "../routing/step.js";
 import { LIMITS } from "../rules/limits.js";
 import type { Attestation, Frame } from "../wire/frames.js";
 import { failureOf, incompatibility } from "./errors.js";
-import type { Attempt } from "./exchange.js";
 import { type CallOptions, type Errand, type Link, runErrand } from "./link.js";
 import type { GroupRouter } from "./router.js";
 import { never, sleep } from "./timing.js";
@@ -21,10 +20,7 @@ export class Errands {
   private errand = new AbortController();
   private challenge: { readonly asked: Attestation; readonly address: string } | null = null;
 
-  constructor(
-    private readonly router: GroupRouter,
-    private readonly askTime: Attempt<unknown>,
-  ) {}
+  constructor(private readonly router: GroupRouter) {}
 
   act(decision: Decision): undefined {
     const { router } = this;
@@ -79,7 +75,7 @@ export class Errands {
   private async time(home: Link | null, options: CallOptions, limitMs: number): Promise<void> {
     const link = home ?? this.router.authority;
     if (!link) throw new Error("no address to call");
-    const { request, accept } = this.askTime(home?.server ?? null, limitMs);
+    const { request, accept } = this.router.askTime(home?.server ?? null, limitMs);
     const { first } = await link.call(request, options);
     if (accept(first) !== null) return;
     // A redirect has named the next authority.

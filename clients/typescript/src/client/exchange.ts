@@ -27,7 +27,7 @@ export interface Won<T> {
   readonly value: T;
   readonly isViaHome: boolean;
   /** A tail's next frame, which was promised within `periodMs`. Null at its end, and `Renew` if it has a better way. */
-  next(periodMs: number): Promise<Frame | null>;
+  next(periodMs: number, fellSilent: () => void): Promise<Frame | null>;
   /** The server has ended the tail, or failed it with `cause`. */
   end(cause?: unknown): void;
   hangUp(): void;
@@ -120,8 +120,17 @@ export class Exchange<T> {
       value,
       isViaHome: way === "Home",
       hangUp: () => this.hangUp(),
-      next: async (periodMs) => {
-        const frame = await next(periodMs).catch((error: unknown): Frame => {
+      next: async (periodMs, fellSilent) => {
+        // Silence may be the user's own link, which a new snapshot would only load. A small request finds out.
+        const test = (signal: AbortSignal) => {
+          fellSilent();
+          link.avoid(address);
+          return router.exchange("live", { signal }, router.askTime).then(
+            ({ hangUp }) => hangUp(),
+            () => {},
+          );
+        };
+        const frame = await next(periodMs, test).catch((error: unknown): Frame => {
           if (error instanceof Superseded) return { kind: "Renew" };
           throw error;
         });

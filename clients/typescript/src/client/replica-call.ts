@@ -15,8 +15,11 @@ export const SILENCE_MS = LIMITS.statusPeriodMs * 1.5;
 export interface Connection {
   readonly address: string;
   readonly first: Frame;
-  /** The next frame, which was promised within `periodMs`, or null at the end. Throws if the replica falls silent. */
-  next(periodMs: number): Promise<Frame | null>;
+  /**
+   * The next frame, which was promised within `periodMs`, or null at the end. If the replica falls silent, this runs
+   * `test`, and throws if that ends before another byte has come.
+   */
+  next(periodMs: number, test: (signal: AbortSignal) => Promise<unknown>): Promise<Frame | null>;
 }
 
 export interface Listener {
@@ -90,18 +93,22 @@ export class ReplicaCall {
       // The handshake and the request are still to come.
       this.dueAt = Math.max(this.dueAt, performance.now() + 2 * roundTripMs + LIMITS.firstStatusMs);
     };
-    let [wasHeard, isAnswered] = [false, false];
+    let [chunks, isAnswered] = [0, false];
     try {
       const frames = framesOf(transport.call({ ...call, connected }), (bytes) => {
-        if (!wasHeard && call.lane === "live") path.sample(performance.now() - began);
-        wasHeard = true;
+        if (chunks++ === 0 && call.lane === "live") path.sample(performance.now() - began);
         path.lastBytes.set(address, { at: performance.now() });
         if (!isAnswered) heard?.(bytes);
       });
-      const next = async (periodMs: number) => {
+      const next: Connection["next"] = async (periodMs, test) => {
         const dueAt = performance.now() + periodMs + SILENCE_MS - LIMITS.statusPeriodMs;
         const promisedAt = () => Math.max(dueAt, this.heardAt + SILENCE_MS);
-        const late = (signal: AbortSignal) => untilLate(promisedAt, () => path.timeoutMs(), signal);
+        const late = async (signal: AbortSignal): Promise<undefined> => {
+          for (let before = -1; before !== chunks; await test(signal)) {
+            await untilLate(promisedAt, () => path.timeoutMs(), signal);
+            before = chunks;
+          }
+        };
         const came = await race((signal) => [frames.next(), late(signal)], Infinity, call.signal);
         if (!came) throw new Error("the tail fell silent");
         return came.value ?? null;
@@ -116,7 +123,7 @@ export class ReplicaCall {
       }
     } catch (cause) {
       this.own.abort();
-      return new CallFailed(address, cause, wasHeard);
+      return new CallFailed(address, cause, chunks > 0);
     }
   }
 }

@@ -21,10 +21,10 @@ export class GroupRouter {
   constructor(
     readonly user: User,
     readonly directory: Directory,
-    askTime: Attempt<unknown>,
+    readonly askTime: Attempt<unknown>,
   ) {
     this.id = user.dispatcher.add(this);
-    this.errands = new Errands(this, askTime);
+    this.errands = new Errands(this);
     directory.changed = () => this.noteChange();
   }
 

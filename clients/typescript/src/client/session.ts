@@ -82,6 +82,8 @@ export class Follower {
   private wake = () => {};
   /** Whether the tail's server last said that it cannot reach the authority. */
   private isUpstreamDown = false;
+  /** Whether the tail is late with a frame, and has yet to be given up. */
+  private isSilent = false;
   /** What the application was last told. */
   private isReachable = true;
   private readonly mode: TailMode;
@@ -200,7 +202,7 @@ export class Follower {
   }
 
   private *tellReachable(): Generator<Event> {
-    const isReachable = !this.isUpstreamDown && this.spotChecks.isAnswered;
+    const isReachable = !this.isUpstreamDown && !this.isSilent && this.spotChecks.isAnswered;
     if (this.isReachable === isReachable) return;
     this.isReachable = isReachable;
     yield { kind: "Reachable", isReachable };
@@ -214,6 +216,7 @@ export class Follower {
 
   private async *catchUp(snapshot: Snapshot, chain: Chain): AsyncGenerator<Event> {
     this.spotChecks.settle();
+    this.isSilent = false;
     yield* this.setUpstreamDown(false);
     // The group may have moved on since the snapshot, which must not look like going back.
     yield* this.announce(chain);
@@ -290,14 +293,19 @@ export class Follower {
       yield* this.tellReachable();
       if (checkMs === null) return { kind: "Renew" };
       const start = performance.now();
-      coming ??= opened.next(periodMs);
+      coming ??= opened.next(periodMs, () => {
+        this.isSilent = true;
+        this.wake();
+      });
       const woken = new Promise<{ frame: Frame | null } | null>((resolve, reject) => {
         this.wake = () => resolve(null);
         coming?.then((frame) => resolve({ frame }), reject);
       });
       const came = await within(woken, checkMs, signal);
       this.spotChecks.waited(performance.now() - start);
-      if (came) return came.frame;
+      if (!came) continue;
+      this.isSilent = false;
+      return came.frame;
     }
   }
 
