@@ -57,7 +57,7 @@ impl Group {
 
     /// The current state of all the user's streams, with no commits.
     pub async fn snapshot(&self) -> Result<VerifiedSnapshot, Error> {
-        let snapshot = self.exchange(&mut Opener::resuming(&BTreeMap::new(), None)).await?;
+        let snapshot = self.exchange(&mut Opener::resuming(&BTreeMap::new(), None, None)).await?;
         for stream in snapshot.streams() {
             self.check_receipts(stream.head()).await?;
         }
@@ -66,7 +66,7 @@ impl Group {
 
     /// Takes a snapshot, which drops the heads and receipts of each stream that it lacks.
     pub(crate) async fn forget_streams_left(&self) -> Result<(), Error> {
-        self.exchange(&mut Opener::resuming(&BTreeMap::new(), None)).await.map(drop)
+        self.exchange(&mut Opener::resuming(&BTreeMap::new(), None, None)).await.map(drop)
     }
 
     async fn start(
@@ -78,7 +78,7 @@ impl Group {
             return Err(Refusal::TooLarge.into());
         }
         let cursors = self.knowledge().cursors.starts(view.tail.unwrap_or(TailMode::Full));
-        let mut opener = Opener::resuming(&cursors, view.tail);
+        let mut opener = Opener::resuming(&cursors, view.tail, self.knowledge().pace);
         let joined = invites.iter().map(|(stream, _)| *stream);
         let usual = || joined.chain([self.id().stream()]).collect();
         for stream in view.streams.clone().unwrap_or_else(usual) {

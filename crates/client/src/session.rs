@@ -387,7 +387,8 @@ impl Session {
             self.cursors.entry(stream).and_modify(|next| *next = position.min(*next));
             self.rewinds += 1;
         }
-        let (group, mut opener) = (self.group.clone(), Opener::resuming(&self.cursors, self.mode));
+        let (group, pace) = (self.group.clone(), self.group.knowledge().pace);
+        let mut opener = Opener::resuming(&self.cursors, self.mode, pace);
         opener.routing = Routing::Reopen;
         self.work = Some(Box::pin(async move { opener.run(group).await.map(Done::Opened) }));
     }

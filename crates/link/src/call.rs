@@ -16,11 +16,8 @@ use guildhall_protocol::{Frame, Problem};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::silence::{Meter, Silence};
+use crate::silence::{ANSWER_BYTES_MIN, Meter, Silence};
 use crate::{CallError, Link, Reply, SILENT_AFTER};
-
-/// More than ten minutes of statuses, so a reply this long comes from a replica that works.
-const ANSWER_BYTES_MIN: usize = 4096;
 
 /// When another replica gets a copy of a request that one has taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -134,10 +134,19 @@ fn an_answer_on_a_slow_link_that_stalls_crosses_it_once() {
         };
         let view = View::default();
         let (session, ()) = tokio::join!(client.join(&world.link, &view), stall);
-        assert!(session.unwrap().is_via_home());
+        let mut session = session.unwrap();
+        assert!(session.is_via_home());
         let [_, received] = world.world.uplink_bytes(phone);
-        println!("{received}");
         assert!(received < 560_000, "{received}");
+
+        // The next snapshot brings only as much of its gap as that link carries in a moment.
+        catch_up(&mut session).await;
+        session.reconnect();
+        world.post_sized(world.stream, 200, 100).await;
+        let before = session.group().counts().received_bytes;
+        until(&mut session, |event| matches!(event, Event::Snapshot(_))).await;
+        let bytes = session.group().counts().received_bytes - before;
+        assert!(bytes < 20_000, "{bytes}");
     });
 }
 
