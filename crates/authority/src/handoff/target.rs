@@ -163,15 +163,17 @@ async fn await_turn(
     local: &LocalTenure,
     source: PublicKey,
     attempt: u64,
-    runs: &[Hashed],
+    (runs, then): (&[Hashed], &NextStep),
 ) -> Answer<Option<Arc<Group>>> {
     let mut views = local.shard().state.views();
     let is_turn = |view: &View, group: &Group| {
         let reaches = |run: &Run| {
             run.start <= group.streams.get(&run.stream).map_or(0, |stream| stream.size())
         };
+        // The last requests add little, and writers wait for them.
+        let is_bulk = matches!(then, NextStep::Wait) && group.is_unfinished_copy();
         runs.iter().map(Hashed::run).all(reaches)
-            && !local.shard().state.copies_await_checkpoint(view)
+            && !(is_bulk && local.shard().state.copies_await_checkpoint(view))
     };
     let copy =
         |view: &View| incoming(view, local.id, attempt, source).map(|(group, _)| group.clone());
@@ -246,7 +248,7 @@ pub async fn copy(
         }
     };
     let (mut outcome, checked) = (Outcome::NotNow, came.elapsed());
-    if let Some(group) = await_turn(local, caller, attempt, &runs).await? {
+    if let Some(group) = await_turn(local, caller, attempt, (&runs, &then)).await? {
         let _booking = book(local, &group, caller, bytes).await?;
         // A ready copy takes nothing but a seal for each stream, and must never refuse those.
         let growth = runs.iter().map(Hashed::growth).sum();
