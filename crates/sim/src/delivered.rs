@@ -26,6 +26,13 @@ impl Delivered {
         delivered
     }
 
+    /// The user has come back, and is owed nothing below `floor`.
+    pub fn raise_to(&mut self, floor: u64) {
+        self.first_missing = self.first_missing.max(floor);
+        self.messages_end = self.messages_end.max(floor);
+        self.early = self.early.split_off(&floor);
+    }
+
     /// Where a new session must start.
     pub fn start(&self, mode: TailMode) -> u64 {
         if mode == TailMode::Full { self.first_missing } else { self.messages_end }

@@ -130,8 +130,15 @@ impl App {
             }
             Event::StreamRemoved(stream) => {
                 record.count("session: removed from a stream");
-                self.cursors.remove(&stream);
-                self.delivered.remove(&stream);
+                // After a rejoin the cursor stays, and nothing from the new floor on may come again.
+                let back = self.handle.cursor(stream).and(session.snapshot().stream(stream));
+                match back.map(|stream| stream.member().floor) {
+                    Some(floor) => {
+                        self.cursors.entry(stream).and_modify(|next| *next = floor.max(*next));
+                        self.delivered.entry(stream).and_modify(|got| got.raise_to(floor));
+                    }
+                    None => drop((self.cursors.remove(&stream), self.delivered.remove(&stream))),
+                }
             }
             Event::StreamAdded(_) => record.count("session: added to a stream"),
             Event::Offers => record.count("session: told of offers"),
