@@ -78,6 +78,15 @@ impl Authority {
             self.replica.file(&better).await?;
             self.replica.announce_chain(group);
         }
+        // A true record follows a ready copy. So this server can tell that a branch is dead which
+        // names it for a tenure that it does not hold, and its own word moves it.
+        let own = self.replica.config.key.public();
+        if ours.chain.current().server == own && ours.chain.rival(&part).is_some() {
+            let is_held = shard.confirmed_view().await?.groups.contains_key(&ours.tenure());
+            if !is_held {
+                self.replica.hear(own, group, &part).await?;
+            }
+        }
         if let Some(statement) =
             statement.as_ref().and_then(|signed| check_statement(&ours.chain, signed).ok())
         {

@@ -340,3 +340,30 @@ fn a_source_gains_nothing_by_keeping_the_homes_cards_from_the_target() {
         });
     }
 }
+
+#[test]
+fn a_home_leaves_a_branch_that_names_it_for_a_tenure_which_it_never_held() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, second) = (scene.home("home").await, scene.site("second").await);
+        let user = scene.resident(&home).await;
+        scene.join(&user).await;
+        // As from a handoff to the home that was abandoned.
+        let chain = scene.owner.chain().unwrap();
+        let (order, key) = (key_of("owner").sign(chain.order(home.key())), key_of("dead").public());
+        let succession = home.config.key.sign(Succession { order, key });
+        let dead = released(&chain, succession, &scene.tenure_key(&scene.first, 0));
+        let servers = [&scene.first, &second].into_iter().flat_map(|site| &site.config.replicas);
+        servers.map(String::as_str).chain(["owner:0"]).for_each(|it| scene.world.cut(it, "home:0"));
+        scene.owner.hand_off(&second.hint()).await.unwrap();
+        show(&scene, &home, dead.part(0, None)).await;
+        assert!(user.group.snapshot().await.is_err());
+        assert_eq!(user.group.chain().as_deref(), Some(&dead));
+
+        scene.world.heal();
+        sleep(seconds(600)).await;
+        assert_eq!(user.group.snapshot().await.unwrap().statement().value.tenure, 1);
+        assert_eq!(user.group.chain(), scene.owner.chain());
+        blames_only_the_source(&scene, &user.group);
+    });
+}
