@@ -81,6 +81,10 @@ export class Replica {
     return (await this.unsettled()).length > 0;
   }
 
+  async counter(name: string): Promise<number> {
+    return Number(new RegExp(`^${name} (\\d+)`, "m").exec((await this.operator("metrics")) ?? "")?.[1] ?? 0);
+  }
+
   private async operator(path: string): Promise<string | null> {
     const read = async () => {
       const answer = await fetch(`http://127.0.0.1:${this.operatorPort}/${path}`, {

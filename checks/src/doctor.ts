@@ -46,6 +46,15 @@ export const DOCTORS: Record<RuleName, Doctor> = {
   aHomeReadsOnlyAsItsMembers(facts) {
     mistrial(facts, "past a kick", "read");
   },
+  whatAHomeKeepsObeysTheAuthority(facts) {
+    mistrial(facts, "after a purge", "shown");
+  },
+  rivalBranchesMoveNobody(facts) {
+    some(only(facts, "trial").find(({ story }) => story === "rival")).outcome = "a false one";
+  },
+  aRebuiltPastIsRefused(facts) {
+    mistrial(facts, "a rebuilt past, for a member who holds an earlier head", "taken");
+  },
   aHomeUsesUpNoUsersShare(facts) {
     mistrial(facts, "a page, direct", "Unreachable");
   },

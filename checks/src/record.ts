@@ -87,6 +87,9 @@ interface EdgeKinds {
   hoard: { bytes: number; answers: string[] };
   trial: {
     story:
+      | "kept"
+      | "rebuilt"
+      | "rival"
       | "restore"
       | "door"
       | "entry"

@@ -54,7 +54,12 @@ export async function upgrade(root: string, note: Note, dice: Dice, older: strin
   const users = ["lodger", "direct", "outsider", "banned"];
   await by("lodger", "register", hearth.hint, "lodger");
   for (const user of users) await by(user, "join", link, "--as", user);
-  for (const user of ["lodger", "direct", "banned"]) await by("owner", "add", study, keyOf(user));
+  // Release 0.1.0 puts a member in a circle. Later ones offer them a place.
+  const needsAccepting = (await run("accept", "--help")).code === 0;
+  for (const user of ["lodger", "direct", "banned"]) {
+    await by("owner", "add", study, keyOf(user));
+    if (needsAccepting) await by(user, "accept", study);
+  }
   await by("owner", "role", group, keyOf("banned"), "moderator");
   const [{ link: deadLink = "" } = {}] = await by("banned", "invite", "create", group);
   const chatter = (count: number) =>

@@ -8,21 +8,31 @@ import { Saboteur } from "../faults.js";
 import { start, startLoad } from "../processes.js";
 import { must } from "../program.js";
 import { now, recorder } from "../record.js";
+import { FIELDS } from "./fields.js";
 import { formerAuthority } from "./former.js";
 import { greed } from "./greed.js";
+import { keptHistory } from "./kept-history.js";
 import { LYING_HOME } from "./lying-home.js";
 import { NOSY_HOME } from "./nosy-home.js";
 import { powerCuts } from "./power-cuts.js";
+import { rebuiltPast } from "./rebuilt-past.js";
+import { RIVALS } from "./rivals.js";
 import { smothering } from "./smothering.js";
 import { staleHome } from "./stale-home.js";
 import type { Orders } from "./story.js";
 import { sulking } from "./sulking.js";
+import { thinPrying } from "./thin-prying.js";
 
 export const STORIES = {
   ...LYING_HOME,
+  ...FIELDS,
   ...NOSY_HOME,
+  thinPrying,
+  keptHistory,
   smothering,
   formerAuthority,
+  ...RIVALS,
+  rebuiltPast,
   staleHome,
   sulking,
   powerCuts,

@@ -5,8 +5,9 @@ import { Dice } from "../dice.js";
 import type { Habits } from "../habits.js";
 import { message, type User, type World } from "../user.js";
 import { Liar } from "./liar.js";
-import { bare, Spy } from "./spy.js";
+import { Spy } from "./spy.js";
 import { FALSE_ANSWERS, FALSE_TAILS, STALLED_TAILS, STALLS, type Trick } from "./tricks.js";
+import { bare } from "./wire.js";
 
 export interface Dishonest {
   directory: string;

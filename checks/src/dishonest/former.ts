@@ -11,14 +11,14 @@ import { backUp, rollBack } from "../faults.js";
 import { Founder } from "../founder.js";
 import { must } from "../program.js";
 import { newMark } from "../user.js";
-import { Liar, type Relayed } from "./liar.js";
+import { Liar } from "./liar.js";
 import { type Lodger, libraryLodger, shellLodger } from "./lodgers.js";
 import { privateKeyOf } from "./mock.js";
 import { FLUSHED_MS, lodge, say } from "./nosy-home.js";
-import { bare, Spy } from "./spy.js";
+import { Spy } from "./spy.js";
 import { type Stage, shownIn } from "./stage.js";
 import { FALSE_ANSWERS } from "./tricks.js";
-import { Peer, Request, requestOf, versioned } from "./wire.js";
+import { bare, Peer, type Relayed, Request, requestOf, versioned } from "./wire.js";
 
 /** The seed in a replica's files whose public key is `wanted`. */
 export function seedOnDisk(replica: Replica, wanted: string): SecretKey {
@@ -37,7 +37,7 @@ export function seedOnDisk(replica: Replica, wanted: string): SecretKey {
 }
 
 /** Notes each request as an authority would see it. */
-class Overheard extends PinnedTransport {
+export class Overheard extends PinnedTransport {
   readonly requests: Relayed[] = [];
 
   override call(call: Call) {

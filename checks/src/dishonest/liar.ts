@@ -5,9 +5,18 @@ import type { Server } from "../cluster.js";
 import type { Dice } from "../dice.js";
 import { keyOf, Mock } from "./mock.js";
 import { entryHash, type Scene, type Trick, withSlots } from "./tricks.js";
-import { type Frame, frameOf, prefixed, Request, requestOf, type Slot, versioned } from "./wire.js";
-
-export type Relayed = (Request & { kind: "ViaHome" })["request"];
+import {
+  bare,
+  type Frame,
+  frameOf,
+  prefixed,
+  type Relayed,
+  Request,
+  requestOf,
+  type Slot,
+  Up,
+  versioned,
+} from "./wire.js";
 
 export type Shown = (Frame & { kind: "Tail" })["statement"];
 
@@ -41,6 +50,8 @@ export class Liar {
   /** Whether it hides later tenures from the server behind it, so that one with old disks goes on serving its own. */
   isStale = false;
   signer: Scene["signer"];
+  /** Whom it passes spoilt requests to. */
+  authority: Hint;
   private readonly behind: Hint;
   private readonly kept = new Map<string, Slot>();
   private readonly answers = new Map<string, Map<string, Frame[]>>();
@@ -51,6 +62,7 @@ export class Liar {
   ) {
     this.mock = new Mock(keyOf(server));
     this.behind = parseHint(server.hint);
+    this.authority = this.behind;
     this.signer = { key: this.mock.key, tenure: null };
   }
 
@@ -93,8 +105,15 @@ export class Liar {
     }
     const count = () => this.played.set(user, (this.played.get(user) ?? 0) + 1);
     const trick = this.trickFor(user, asked);
-    const { kept, signer, dice } = this;
-    for await (const part of trick?.({ truth, asked, group, earlier, kept, signer, dice, signal }) ?? truth()) {
+    const { kept, signer, dice, mock, authority } = this;
+    const { request: relayed, lookup, time_left_ms } = request;
+    async function* spoilt(spoil: (request: Relayed) => Relayed) {
+      const pass = { tenure: lookup.value.tenure, record: null, time_left_ms, request: bare(spoil(relayed)) };
+      const up = versioned(Up, { kind: "Pass", ...pass, held: null });
+      for await (const frame of mock.call(authority.addresses[0] ?? "", "trunk", up, signal)) yield frameOf(frame);
+    }
+    const scene = { truth, spoilt, asked, group, authority: authority.server, earlier, kept, signer, dice, signal };
+    for await (const part of trick?.(scene) ?? truth()) {
       const bytes = part instanceof Uint8Array ? part : prefixed(part);
       if (!unsent.shift()?.equals(bytes)) count();
       yield bytes;

@@ -3,6 +3,7 @@
 import { setMaxListeners } from "node:events";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { parseHint } from "guildhall";
 import { Founder } from "../founder.js";
 import { must } from "../program.js";
 import { type Fact, now } from "../record.js";
@@ -13,9 +14,9 @@ import { inTurns, type Stage, shownIn } from "./stage.js";
 import { FALSE_ANSWERS, FALSE_TAILS, STALLED_TAILS, STALLS, type Trick } from "./tricks.js";
 
 /** A spot check's interval, a home's "wait" for it, the 10 s that a tail then has, and a busy machine. */
-const TAIL_LIMIT_S = { TypeScript: 2 + TIME_LIMIT_S + 10 + 6, "the command line": 120 + TIME_LIMIT_S + 10 + 10 };
+export const TAIL_LIMIT_S = { TypeScript: 2 + TIME_LIMIT_S + 10 + 6, "the command line": 120 + TIME_LIMIT_S + 10 + 10 };
 
-type Lodge = (root: string, home: string) => Promise<Lodger>;
+export type Lodge = (root: string, home: string) => Promise<Lodger>;
 
 interface Victim {
   trick: string;
@@ -23,8 +24,9 @@ interface Victim {
 }
 
 /** A group with a circle whose history is open, and users of `liar` in both: one for each trick. */
-async function settle(stage: Stage, liar: Liar, lodge: Lodge, tricks: Record<string, Trick>) {
+export async function settle(stage: Stage, liar: Liar, lodge: Lodge, tricks: Record<string, Trick>) {
   const founder = await Founder.found(join(stage.root, `owner-${stage.story}`), stage.keep.hint);
+  liar.authority = parseHint(stage.keep.hint);
   const command = async (...words: string[]) =>
     JSON.parse(await must("--json", "--profile", founder.profile, ...words));
   await command("circle", "create", founder.id, "shelf", "--history", "full");
@@ -44,7 +46,7 @@ async function settle(stage: Stage, liar: Liar, lodge: Lodge, tricks: Record<str
   return { founder, circle, victims, beginLying, noteOrdeal };
 }
 
-async function attempt(act: Promise<string[]>): Promise<{ got: string[]; error: string | null }> {
+export async function attempt(act: Promise<string[]>): Promise<{ got: string[]; error: string | null }> {
   try {
     return { got: await act, error: null };
   } catch (error) {

@@ -12,10 +12,10 @@ import { must, run } from "../program.js";
 import { marksIn } from "../record.js";
 import { message } from "../user.js";
 import { Liar } from "./liar.js";
-import { bare, Spy } from "./spy.js";
+import { Spy, signAsk } from "./spy.js";
 import type { Stage } from "./stage.js";
 import { STALLS } from "./tricks.js";
-import { frameOf, Request, versioned } from "./wire.js";
+import { bare, frameOf, Request, versioned } from "./wire.js";
 
 /** Several of a trunk's flushes. */
 export const FLUSHED_MS = 500;
@@ -252,18 +252,7 @@ async function orders({ root, den, dice, note }: Stage): Promise<void> {
       server: parseHint(target.hint).server,
     });
     const operation = { kind: "HandOff", order, target: parseHint(target.hint), attempt } as const;
-    const [nonce, expires] = [randomBytes(16).toString("hex"), Math.floor(Date.now() / 1000) + 120];
-    const ask = key.signed(hash.ask, {
-      record: null,
-      group,
-      tenure: 0,
-      user: key.public,
-      via: liar.mock.key.public,
-      nonce,
-      expires,
-      operation,
-    });
-    return versioned(Request, { kind: "Ask", value: ask });
+    return signAsk(key, { group, via: liar.mock.key.public }, operation);
   };
   // The command line turns to its home while the authority is silent.
   liar.trickFor = (_, asked) => (asked === "HandOff" ? STALLS.saysWaitForEver : undefined);

@@ -10,9 +10,8 @@ import { message } from "../user.js";
 import { Liar } from "./liar.js";
 import { Mock } from "./mock.js";
 import { lodge } from "./nosy-home.js";
-import { bare } from "./spy.js";
 import type { Stage } from "./stage.js";
-import { Up, versioned } from "./wire.js";
+import { bare, Up, versioned } from "./wire.js";
 
 /** More than a reader may have of pages, or of snapshots of 1 MiB. */
 const COPIES = 32;

@@ -1,18 +1,27 @@
 // A server that asks an authority, on a trunk of its own, for everything in everybody's name.
 
 import { randomBytes } from "node:crypto";
+import { hash, type SecretKey } from "guildhall";
 import type { Note } from "../record.js";
 import { marksIn, now } from "../record.js";
 import { Dictionary } from "./dictionary.js";
-import type { Relayed, Shown } from "./liar.js";
+import type { Shown } from "./liar.js";
 import type { Mock, Route } from "./mock.js";
-import { type Batch, type Change, type Down, downOf, Request, splitSlots, Up, versioned } from "./wire.js";
+import { type Batch, type Change, type Down, downOf, type Held, Request, splitSlots, Up, versioned } from "./wire.js";
 
 const CALL_LIMIT_MS = 3000;
 
-/** A relayed request as the authority sees it. */
-export function bare(request: Relayed): Buffer {
-  return versioned(Request, request.kind === "Ask" ? { kind: "Ask", value: request.ask } : request);
+export type Ask = (Request & { kind: "Ask" })["value"]["value"];
+
+/** An ask by way of the home `via`, or else direct. Unless it names another, it is for the first tenure. */
+export function signAsk(
+  user: SecretKey,
+  to: Pick<Ask, "group" | "via"> & Partial<Ask>,
+  operation: Ask["operation"],
+): Buffer {
+  const [nonce, expires] = [randomBytes(16).toString("hex"), Math.floor(Date.now() / 1000) + 120];
+  const ask = { tenure: 0, record: to.via ? null : to.group, ...to, user: user.public, nonce, expires, operation };
+  return versioned(Request, { kind: "Ask", value: user.signed(hash.ask, ask) });
 }
 
 export class Spy {
@@ -53,6 +62,12 @@ export class Spy {
 
   pass(tenure: number, request: Uint8Array): Promise<string> {
     return this.ask({ kind: "Pass", tenure, record: null, time_left_ms: 0xffff_ffff, request, held: null });
+  }
+
+  /** Passes on an open as a home that holds `streams` would. The snapshot's streams then start unasked. */
+  async passThin(tenure: number, request: Uint8Array, streams: Held["streams"]): Promise<string> {
+    const held = { trunk: await this.open(), streams };
+    return this.ask({ kind: "Pass", tenure, record: null, time_left_ms: 0xffff_ffff, request, held });
   }
 
   /** Gives the first frame in hex, or nothing if the call failed. */

@@ -48,7 +48,18 @@ export async function sulking({ root, keep, dice, note }: Stage): Promise<void> 
       { own: undefined, others: undefined },
       { key: mock.key, tenure: null },
     ];
-    const scene = { async *truth() {}, asked: "", group: founder.id, earlier, kept: new Map(), signer, dice, signal };
+    const mute = { async *truth() {}, async *spoilt() {} };
+    const scene = {
+      ...mute,
+      asked: "",
+      group: founder.id,
+      authority: mock.key.public,
+      earlier,
+      kept: new Map(),
+      signer,
+      dice,
+      signal,
+    };
     for await (const part of (TRICKS[victim?.trick ?? ""] ?? STALLS.staysSilent)(scene))
       yield part instanceof Uint8Array ? part : prefixed(part);
   }

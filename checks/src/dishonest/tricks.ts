@@ -3,14 +3,19 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { hash, type Problem, type SecretKey } from "guildhall";
 import type { Dice } from "../dice.js";
-import { type Frame, packSlots, prefixed, type Slot, splitSlots } from "./wire.js";
+import { mutants } from "./mutants.js";
+import { Frame, packSlots, prefixed, type Relayed, type Slot, splitSlots } from "./wire.js";
 
 export interface Scene {
   /** Passes the request on, once, and gives the true frames. */
   truth(): AsyncGenerator<Frame>;
   /** `Submit`, an `Ask`'s operation, or `Tail` for an `Open` that has one. */
   asked: string;
+  /** What the authority answers if the home passes on the request with this change, on a trunk of its own. */
+  spoilt(spoil: (request: Relayed) => Relayed): AsyncIterable<Frame>;
   group: string;
+  /** The key of the group's authority. */
+  authority: string;
   /** The answers that this user, and that others, got to such a request before. */
   earlier: { own: Frame[] | undefined; others: Frame[] | undefined };
   /** Every message that has passed through the home, by its entry hash. */
@@ -47,7 +52,7 @@ export function withSlots(frame: Frame, rewrite: (slots: Slot[], stream: string)
   return { ...frame, streams };
 }
 
-function altering(alter: (frame: Frame, scene: Scene) => Frame | Uint8Array): Trick {
+export function altering(alter: (frame: Frame, scene: Scene) => Frame | Uint8Array): Trick {
   return async function* (scene) {
     for await (const frame of scene.truth()) yield frame.kind === "Status" ? frame : alter(frame, scene);
   };
@@ -82,11 +87,35 @@ async function* drip(scene: Scene) {
   yield* forEver(Uint8Array.of(0), scene);
 }
 
-const status = (kind: "Waiting" | "Idle" | "UpstreamDown"): Frame => ({ kind: "Status", value: { kind } });
+const status = (kind: "Waiting" | "Idle" | "UpstreamDown" | "CutOff"): Frame => ({ kind: "Status", value: { kind } });
 const isMessage = (slot: Slot): slot is Slot & { kind: "Full" } =>
   slot.kind === "Full" && slot.entry.content.kind === "Message";
 
+/** The user gets the answer to a spoilt copy of the request, and the true one is carried out afterwards. */
+export function spoiling(spoil: (request: Relayed) => Relayed): Trick {
+  return async function* (scene) {
+    const frames: Frame[] = [];
+    for await (const frame of scene.spoilt(spoil)) frames.push(frame);
+    yield* instead(() => frames)(scene);
+  };
+}
+
+function unsigned<T extends { signature: string }>(signed: T): T {
+  return { ...signed, signature: "00".repeat(32) + signed.signature.slice(64) };
+}
+
+const check = ({ authority }: Scene): Frame => ({
+  kind: "Status",
+  value: { kind: "Check", value: { server: authority, nonce: "00".repeat(16) } },
+});
+
 export const FALSE_ANSWERS = {
+  spoilsSignatures: spoiling((request) => {
+    if (request.kind === "Ask") return { ...request, ask: unsigned(request.ask) };
+    const entries = request.value.entries.map((it) => ({ ...it, entry: unsigned(it.entry) }));
+    return { ...request, value: { ...request.value, entries } };
+  }),
+  altersAField: altering((frame, { dice }) => (frame.kind === "Renew" ? frame : dice.pick(mutants(Frame, frame)))),
   flipsABit: altering((frame, { dice }) => {
     const bytes = prefixed(frame);
     const at = 4 + dice.below(bytes.length - 4);
@@ -161,6 +190,8 @@ export const STALLS = {
   saysBusyForADay: saying({ kind: "Busy", retry_after_ms: 86_400_000 }),
   saysWaitForEver: (scene) => forEver(status("Waiting"), scene),
   saysUpstreamDownForEver: (scene) => forEver(status("UpstreamDown"), scene),
+  saysCutOffForEver: (scene) => forEver(status("CutOff"), scene),
+  asksForChecksForEver: (scene) => forEver(check(scene), scene),
   saysIdleForEver: (scene) => forEver(status("Idle"), scene),
   sendsChainsForEver: (scene) => forEver({ kind: "Chain", value: { skipped: 0, records: [], card: null } }, scene),
   staysSilent: (scene) => forEver(new Uint8Array(), scene),
@@ -209,6 +240,8 @@ const onTails = (trick: Trick) => tailing((frames, scene) => trick({ ...scene, t
 
 export const FALSE_TAILS = {
   tailFlipsABit: onTails(FALSE_ANSWERS.flipsABit),
+  tailAltersAField: onTails(FALSE_ANSWERS.altersAField),
+  tailSaysCutOff: tailing((_, scene) => forEver(status("CutOff"), scene)),
   tailChangesText: onTails(FALSE_ANSWERS.changesText),
   tailDropsASlot: onTails(FALSE_ANSWERS.dropsASlot),
   tailPassesTextOffAsPurged: onTails(FALSE_ANSWERS.passesTextOffAsPurged),
@@ -248,6 +281,8 @@ export const STALLED_TAILS = {
       else yield frame;
     yield* idling(frames, scene);
   }),
+  tailAsksForChecks: tailing((_, scene) => forEver(check(scene), scene), STALLS.asksForChecksForEver),
+  tailIdlesAndChecksAreSpoilt: tailing(idling, FALSE_ANSWERS.spoilsSignatures),
   tailStaysBehind: eachFrame((_, last) => [last[3] ?? status("Idle")]),
   tailDrips: tailing((_, scene) => drip(scene)),
   tailIdlesAndChecksWait: tailing(idling, STALLS.saysWaitForEver),

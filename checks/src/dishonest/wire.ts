@@ -1,6 +1,7 @@
 // The formats that a dishonest server speaks. A client's are the TypeScript client's own, which it does not export.
 
 import {
+  bool,
   bytes,
   type Codec,
   decodeMessage,
@@ -10,6 +11,7 @@ import {
   list,
   option,
   pair,
+  Reader,
   struct,
   u32,
   u64,
@@ -17,15 +19,24 @@ import {
 } from "../../../clients/typescript/dist/wire/bcs.js";
 import { Opening, Slot } from "../../../clients/typescript/dist/wire/entries.js";
 import { Frame, Statement, Status } from "../../../clients/typescript/dist/wire/frames.js";
-import { Card, ChainPart, ChainRecord, Hint, Order } from "../../../clients/typescript/dist/wire/records.js";
-import { Request } from "../../../clients/typescript/dist/wire/requests.js";
+import {
+  Card,
+  ChainPart,
+  ChainRecord,
+  Hint,
+  Order,
+  Succession,
+} from "../../../clients/typescript/dist/wire/records.js";
+import { Relayed, Request } from "../../../clients/typescript/dist/wire/requests.js";
 import { Hash, Key, Signature, signed } from "../../../clients/typescript/dist/wire/state.js";
 import type { Dictionary } from "./dictionary.js";
 
-export { Frame, Request, Slot };
+export { Frame, Relayed, Request, Slot };
 
 const WIRE_VERSION = 3;
 const DOWN_TAG = 0x7e;
+/** It is only searched for text, and weighed. */
+const THIN = 5;
 
 const Change = variants({
   AddReader: { user: Key },
@@ -36,13 +47,22 @@ const Change = variants({
 });
 export type Change = Infer<typeof Change>;
 
+/** What a home says that it has, so that the answer is thin. */
+const Held = struct({
+  trunk: option(fixed(8)),
+  streams: list(
+    pair(Hash, struct({ runs: list(pair(u64, u64)), is_flowing: bool, settings: option(Hash), seal: option(u64) })),
+  ),
+});
+export type Held = Infer<typeof Held>;
+
 /** From a home, on its trunk. */
 export const Up = variants({
   Open: { trunk: fixed(8), card: option(signed(Card)), seen: list(signed(Statement)) },
   Change: { trunk: fixed(8), serial: u64, changes: list(struct({ group: Hash, tenure: u32, change: Change })) },
   Ping: {},
   // With no `held`, the answer is whole.
-  Pass: { tenure: u32, record: option(Hash), time_left_ms: u32, request: bytes, held: option(struct({})) },
+  Pass: { tenure: u32, record: option(Hash), time_left_ms: u32, request: bytes, held: option(Held) },
   Backfill: { group: Hash, tenure: u32, stream: Hash, user: Key, from: u64 },
 });
 export type Up = Infer<typeof Up>;
@@ -52,6 +72,11 @@ export const Peer = variants({
   Offer: { attempt: u64, records: list(ChainRecord), order: signed(Order), source: Hint },
   Copy: { group: Hash, tenure: u32, attempt: u64, nothing: fixed(2) },
 });
+
+/** The start of a target's answer to an `Offer` that it takes. */
+export function successionOf(body: Uint8Array) {
+  return struct({ tags: fixed(2), succession: signed(Succession) }).read(new Reader(body)).succession;
+}
 
 const Batch = struct({ stream: Hash, start: u64, opening: option(Opening), slots: bytes, signature: Signature });
 export type Batch = Infer<typeof Batch>;
@@ -79,6 +104,11 @@ export function versioned<T>(codec: Codec<T>, request: T): Buffer<ArrayBuffer> {
   return Buffer.concat([Uint8Array.of(WIRE_VERSION), encode(codec, request)]);
 }
 
+/** A relayed request as the authority sees it. */
+export function bare(request: Relayed): Buffer {
+  return versioned(Request, request.kind === "Ask" ? { kind: "Ask", value: request.ask } : request);
+}
+
 export function requestOf(body: Uint8Array): Request {
   return decodeMessage(Request, body.subarray(1));
 }
@@ -90,7 +120,7 @@ export function frameOf(body: Uint8Array): Frame {
 
 /** The frames of one trunk need its `dictionary`, in their order. */
 export function downOf(body: Uint8Array, dictionary: Dictionary) {
-  const down = body[0] === DOWN_TAG ? decodeMessage(Packed, body.subarray(1)) : null;
+  const down = body[0] === DOWN_TAG && body[1] !== THIN ? decodeMessage(Packed, body.subarray(1)) : null;
   if (down?.kind !== "Flush") return down;
   const sections = down.sections.map((section) => ({
     ...section,

@@ -1,0 +1,162 @@
+// The present authority swaps a message from before its tenure, computes every later id anew, and keeps the true seal.
+
+import { join } from "node:path";
+import { inspect } from "node:util";
+import { type Header, hash, parseHint, type SecretKey } from "guildhall";
+import { append, headOf, openTip, type Tip } from "../../../clients/typescript/dist/rules/tip.js";
+import { cover, Tree } from "../../../clients/typescript/dist/rules/tree.js";
+import { windowRange } from "../../../clients/typescript/dist/verify/snapshot.js";
+import { type Replica, startServer } from "../cluster.js";
+import { Founder } from "../founder.js";
+import { must } from "../program.js";
+import { message } from "../user.js";
+import { seedOnDisk } from "./former.js";
+import { type Lodger, libraryLodger, shellLodger } from "./lodgers.js";
+import { keyOf, Mock } from "./mock.js";
+import { say } from "./nosy-home.js";
+import { type Ask, Spy, signAsk } from "./spy.js";
+import { type Stage, shownIn } from "./stage.js";
+import { type Frame, frameOf, packSlots, prefixed, requestOf, type Slot, splitSlots } from "./wire.js";
+
+type Snapshot = Frame & { kind: "Snapshot" };
+type Part = Snapshot["streams"][number];
+type Span = NonNullable<Part["seal"]>;
+
+/** A group-wide stream that is made of `slots`, whatever its seal says of the commit before it. */
+class Past {
+  private readonly commits: { opening: Span["opening"]; slot: Slot; header: Header; tip: Tip }[] = [];
+
+  constructor(group: string, first: Span["opening"], slots: readonly Slot[]) {
+    let tip = openTip(group, group, first);
+    for (const slot of slots) {
+      const content = slot.kind === "Full" ? slot.entry.content : null;
+      if (content?.kind === "Seal") tip = { ...tip, previous: content.previous };
+      const opening = { ...tip, position: tip.tree.size, peaks: tip.tree.peaks.map((peak) => peak.hash) };
+      const next = append(tip, slot);
+      this.commits.push({ opening, slot, ...next });
+      tip = next.tip;
+    }
+  }
+
+  /** `truth` is what the user was last told. Each page has one slot, so that none crosses the seal. */
+  answer(ask: Ask, truth: Snapshot, key: SecretKey): Frame {
+    const { operation } = ask;
+    const [want] = operation.kind === "Open" ? operation.wants : operation.kind === "Read" ? [operation.value] : [];
+    const [part, size] = [truth.streams[0] as Part, BigInt(this.commits.length)];
+    const { header, opening, tip } = this.at(size - 1n);
+    const floor = part.membership.flatMap((it) => (it.kind === "Leaf" && it.key === ask.user ? it.value.floor : []))[0];
+    const { start, end } = want ? windowRange(want.window, floor ?? 0n, size) : { start: 0n, end: 0n };
+    const near = start === end ? null : want?.window.kind === "From" ? start : end - 1n;
+    const [known, seal] = [want?.known ?? null, operation.kind === "Open" ? part.settings.seal : null];
+    const stream = {
+      ...part,
+      head: { header, peaks: opening.peaks, roots: tip.roots },
+      seal: seal === null ? null : this.span(seal),
+      known: known === null ? null : { peaks: this.at(known).opening.peaks, closing: this.span(known).closing },
+      page: near === null ? null : { span: this.span(near), purges: [] },
+    };
+    const verdicts =
+      near === null ? [] : [{ kind: "Pages", value: hash.pages([{ start: near, count: 1n, withheld: [] }]) } as const];
+    const told = { ...truth.statement.value, request: hash.ask(ask), heads: [headOf(tip)], verdicts };
+    const statement = key.signed(hash.statement, { ...told, time: Math.floor(Date.now() / 1000) });
+    return operation.kind === "Open" || want
+      ? { kind: "Snapshot", statement, streams: [stream] }
+      : { kind: "Verdicts", value: statement };
+  }
+
+  private at(position: bigint) {
+    const commit = this.commits[Number(position)];
+    if (!commit) throw new RangeError(`no commit is at ${position}`);
+    return commit;
+  }
+
+  private span(position: bigint): Span {
+    const endOf = ({ start, level }: { start: bigint; level: number }) => start + (1n << BigInt(level));
+    const end =
+      cover(0n, BigInt(this.commits.length))
+        .map(endOf)
+        .find((it) => it > position) ?? 0n;
+    const closing = cover(position + 1n, end).map((subtree) => {
+      const leaves = this.commits.slice(Number(subtree.start), Number(endOf(subtree)));
+      return leaves.reduce((tree, { tip }) => tree.push(tip.previous), Tree.EMPTY).peaks[0]?.hash ?? "";
+    });
+    const { opening, slot } = this.at(position);
+    return { opening, slots: packSlots([slot]), closing };
+  }
+}
+
+export async function rebuiltPast({ root, keep, note }: Stage): Promise<void> {
+  const forger = await startServer(root, "forger", 3, note);
+  const founder = await Founder.found(join(root, "owner-rebuilt"), keep.hint);
+  const [group, mock, { addresses }] = [founder.id, new Mock(keyOf(forger)), parseHint(forger.hint)];
+  const trial = (setting: string, outcome: string) => note({ kind: "trial", story: "rebuilt", setting, outcome });
+  const pair = async () => [await libraryLodger(root, null), await shellLodger(root, null)];
+  const [controls, victims] = [await pair(), await pair()];
+  const everyone = [...controls, ...victims];
+  for (const lodger of everyone) await lodger.join(founder.link);
+  const [swapped] = await founder.commit([message(), message()].map((it) => founder.sign(it)));
+  for (const lodger of everyone) await lodger.history(group, group);
+  await must("--profile", founder.profile, "handoff", group, forger.hint);
+  await say(founder, group);
+
+  // The forger has all of this on its disks. Its members' asks are the short way there.
+  const [owner, truth] = [founder.seenBy(founder.key), await shownIn(founder, group)];
+  const { records, current } = await owner.locate();
+  const [tenureKey, spy] = [
+    seedOnDisk(forger.replicas[0] as Replica, current.key),
+    new Spy(mock, addresses[0] ?? "", group, []),
+  ];
+  const snapshotFor = async (user: SecretKey) => {
+    const wants = [{ stream: group, known: null, window: { kind: "From", start: 0n, count: 4096 } as const }];
+    const ask = signAsk(
+      user,
+      { group, via: null, tenure: 1, record: current.record },
+      { kind: "Open", joins: [], wants, tail: null },
+    );
+    return frameOf(Buffer.from(await spy.send(ask), "hex")) as Snapshot;
+  };
+  const snapshots = new Map(
+    await Promise.all(everyone.map(async ({ id, key }) => [id, await snapshotFor(key)] as const)),
+  );
+  const whole = (await snapshotFor(founder.key)).streams[0]?.page;
+  if (!whole) throw new Error("the owner got no page");
+  const { opening, slots } = whole.span;
+  const swap = (slot: Slot, at: number): Slot =>
+    slot.kind === "Full" && BigInt(at) === swapped?.position ? { ...slot, entry: founder.sign(message()).entry } : slot;
+  const [real, rebuilt] = [splitSlots(slots), splitSlots(slots).map(swap)].map(
+    (it) => new Past(group, opening, it),
+  ) as [Past, Past];
+
+  // It takes its own replicas' addresses, so there is no way around it.
+  let isLying = true;
+  await Promise.all(forger.replicas.map((replica) => replica.stop()));
+  async function* answer(body: Buffer): AsyncGenerator<Buffer> {
+    const request = requestOf(body);
+    const ask = request.kind === "Ask" ? request.value.value : null;
+    const told = snapshots.get(ask?.user ?? "");
+    if (!ask || !told || ask.tenure === 0)
+      return yield prefixed({ kind: "Chain", value: { skipped: 0, records, card: owner.card } });
+    const past = isLying && victims.some(({ id }) => id === ask.user) ? rebuilt : real;
+    yield prefixed(past.answer(ask, told, tenureKey));
+  }
+  for (const address of addresses) await mock.listen(answer, Number(address.split(":")[1]));
+
+  const source = parseHint(keep.hint).server.slice(0, 12);
+  const outcome = (lodger: Lodger) =>
+    lodger.history(group, group).then(
+      (got) =>
+        got.length > 0 && got.every((it) => truth.includes(it)) ? "taken" : `${lodger.client} takes a false past`,
+      (error) => {
+        const words = inspect(error, { depth: null });
+        const isCaught = /"Fork"|exit 5/.test(words) && !words.includes(`server ${source}`) && error.name !== "Forked";
+        return isCaught ? "refused, and the source is not blamed" : `${lodger.client}: ${error}`;
+      },
+    );
+  for (const lodger of controls) trial("the true past, from the mock", await outcome(lodger));
+  // A client that blames the source gives its head up, and takes the false past the next time.
+  for (let left = 3; left > 0; left--)
+    for (const refusal of await Promise.all(victims.map(outcome)))
+      trial("a rebuilt past, for a member who holds an earlier head", refusal);
+  isLying = false;
+  for (const lodger of victims) trial("the same member, once the true past is back", await outcome(lodger));
+}
