@@ -56,8 +56,9 @@ pub struct Feed {
     pub(crate) is_queued: AtomicBool,
     /// The position after the last batch. An idle reader looks at nothing else.
     end: AtomicU64,
-    /// Batches have come since the source was last told what to send, so each later one will too.
-    is_flowing: AtomicBool,
+    /// The tenure whose batches have come since the source was last told what to send, so that
+    /// each later one will too.
+    flowing_from: Mutex<Option<u32>>,
     /// One of those two has changed.
     moved: Notify,
     state: RwLock<State>,
@@ -84,8 +85,8 @@ impl State {
 
 impl Feed {
     pub(crate) fn new(stream: StreamId, end: u64) -> Self {
-        let (tip, is_queued, is_flowing, moved, state, joined) = Default::default();
-        Self { stream, tip, is_queued, end: end.into(), is_flowing, moved, state, joined }
+        let (tip, is_queued, flowing_from, moved, state, joined) = Default::default();
+        Self { stream, tip, is_queued, end: end.into(), flowing_from, moved, state, joined }
     }
 
     /// The position after the last batch.
@@ -99,22 +100,23 @@ impl Feed {
         let _ = self.end.compare_exchange(0, end, Ordering::AcqRel, Ordering::Acquire);
     }
 
-    /// Whether all that the source sends of the stream from now on will get here.
-    pub fn is_flowing(&self) -> bool {
-        self.is_flowing.load(Ordering::Acquire)
+    /// Whether all that `tenure` sends of the stream from now on will get here.
+    pub fn is_flowing(&self, tenure: u32) -> bool {
+        *self.flowing_from.lock() == Some(tenure)
     }
 
     /// Notes that batches which were on their way may be lost.
     pub(crate) fn interrupt(&self) {
-        self.is_flowing.store(false, Ordering::Release);
+        *self.flowing_from.lock() = None;
         self.moved.notify_waiters();
     }
 
-    /// Returns once the feed has reached `end`, or has stopped flowing.
-    pub async fn until_reached(&self, end: u64) {
+    /// Returns once the feed has reached `end`, or has stopped flowing from `tenure`. A wait for a
+    /// later one's commits would tell a former authority when they come.
+    pub async fn until_reached(&self, end: u64, tenure: u32) {
         loop {
             let moved = self.moved.notified();
-            if self.end() >= end || !self.is_flowing() {
+            if self.end() >= end || !self.is_flowing(tenure) {
                 return;
             }
             moved.await;
@@ -137,7 +139,7 @@ impl Feed {
     /// Adds what is new of `batch`. If that leaves a gap, the older batches are dropped.
     pub fn push(self: &Arc<Self>, batch: Arc<Batch>, wakes: &mut Wakes) {
         let (mut state, end) = (self.state.write(), self.end());
-        self.is_flowing.store(true, Ordering::Release);
+        *self.flowing_from.lock() = Some(batch.tenure());
         if batch.end <= end {
             return;
         }

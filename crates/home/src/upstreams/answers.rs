@@ -32,6 +32,8 @@ struct Passing<'a> {
     class: Class,
     up: Up,
     ask: Ask,
+    /// The one that is asked.
+    tenure: u32,
     began: Instant,
     /// What the home held did not fit the first answer.
     is_repeated: bool,
@@ -67,10 +69,10 @@ impl Upstreams {
             return upstream.call(class, &up).await;
         };
         let began = Instant::now();
-        let mut passing = Passing { upstream, class, up, ask, began, is_repeated: false };
+        let mut passing = Passing { upstream, class, up, ask, tenure, began, is_repeated: false };
         loop {
             let whole = match &passing.ask.operation {
-                Operation::Open(open) => self.open(&passing, tenure, open).await?,
+                Operation::Open(open) => self.open(&passing, open).await?,
                 Operation::Read(want) => self.read(&passing, *want).await?,
                 _ => return upstream.call(class, &passing.up).await,
             };
@@ -93,9 +95,18 @@ impl Upstreams {
         }
     }
 
+    /// Whether the tenure that is asked is known to be over. What the home holds may then be from
+    /// a later one, so it is neither shown to that server nor changed on its word.
+    fn is_past(&self, passing: &Passing) -> bool {
+        self.replica.known(passing.ask.group).is_some_and(|it| it.tenure().number > passing.tenure)
+    }
+
     /// What the home has for `want`. The last run is the stream's screen, if it has `settings`.
     fn kept_for(&self, passing: &Passing, want: &Want) -> Kept {
         let group = passing.ask.group;
+        if self.is_past(passing) {
+            return Kept::default();
+        }
         if passing.is_repeated {
             self.screens.forget(group, want.stream);
             self.cache.forget(group, want);
@@ -135,10 +146,9 @@ impl Upstreams {
     async fn open(
         self: &Arc<Self>,
         passing: &Passing<'_>,
-        tenure: u32,
         open: &Open,
     ) -> Result<Option<Bytes>, Problem> {
-        let group = passing.ask.group;
+        let (group, tenure) = (passing.ask.group, passing.tenure);
         let is_current = self.replica.known(group).is_some_and(|it| it.tenure().number == tenure);
         let hub = match open.tail {
             Some(_) if is_current => Some(self.hub(group)),
@@ -156,7 +166,7 @@ impl Upstreams {
         let kept = wants.iter().map(|(stream, want)| (*stream, self.kept_for(passing, want)));
         let kept = BTreeMap::from_iter(kept.filter(|(_, kept)| !kept.runs.is_empty()));
         let held = |(stream, kept): (&StreamId, &Kept)| {
-            let is_flowing = guards.get(stream).is_some_and(|guard| guard.feed.is_flowing());
+            let is_flowing = guards.get(stream).is_some_and(|guard| guard.feed.is_flowing(tenure));
             (*stream, kept.held(is_flowing && kept.settings.is_some()))
         };
         let held =
@@ -165,12 +175,16 @@ impl Upstreams {
         let Some(Down::Thin(thin)) = Down::from_prefixed(&answer) else { return Ok(Some(answer)) };
         counter!("guildhall_trunk_open_answers_total").increment(u64::from(!passing.is_repeated));
         counter!("guildhall_trunk_open_answer_bytes_total").increment(answer.len() as u64);
-        let Some((statement, streams)) = fill(*thin, kept, &guards).await else { return Ok(None) };
+        let Some((statement, streams)) = fill(*thin, tenure, kept, &guards).await else {
+            return Ok(None);
+        };
 
-        let mut unfollowed = Vec::new();
+        let (mut unfollowed, is_past) = (Vec::new(), self.is_past(passing));
         for (head, part) in statement.value.heads.iter().zip(&streams) {
             if let Some(guard) = guards.remove(&head.stream).or_else(|| guard(head.stream)) {
-                self.screens.take_part(group, &guard.feed, head, part);
+                if !is_past {
+                    self.screens.take_part(group, &guard.feed, head, part);
+                }
                 unfollowed.extend((!guard.feed.is_followed()).then_some(guard));
             }
         }
@@ -190,16 +204,21 @@ fn ask_in(class: Class, up: &Up) -> Option<(u32, Ask)> {
     Some((*tenure, ask.value))
 }
 
-/// Waits for the batches that were sent before the answer. `None` if they will not come, or if
+/// Waits for the batches that `tenure` sent before the answer. `None` if they will not come, or if
 /// what was kept is not what the authority has.
-async fn fill(thin: Thin, mut kept: BTreeMap<StreamId, Kept>, guards: &Guards) -> Option<Snapshot> {
+async fn fill(
+    thin: Thin,
+    tenure: u32,
+    mut kept: BTreeMap<StreamId, Kept>,
+    guards: &Guards,
+) -> Option<Snapshot> {
     let ends = Vec::from_iter(thin.gaps().map(|(stream, gaps)| (stream, gaps[gaps.len() - 1].end)));
     for (stream, end) in ends {
         let runs = &mut kept.get_mut(&stream)?.runs;
         let awaited = runs.last()?.0.end..end;
         if !awaited.is_empty() {
             let feed = &guards.get(&stream)?.feed;
-            feed.until_reached(end).await;
+            feed.until_reached(end, tenure).await;
             runs.push((awaited.clone(), feed.slots(awaited)?));
         }
     }

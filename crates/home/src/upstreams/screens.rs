@@ -40,6 +40,11 @@ impl Run {
         Self { start, end: start.saturating_add(slots.count()), slots }
     }
 
+    /// A batch may hold a message and its purge.
+    fn of_batch(start: u64, slots: &Slots) -> Self {
+        Self::new(start, Slots::default()).merged(Self::new(start, slots.clone()))
+    }
+
     /// The newest slots of both.
     fn merged(self, other: Self) -> Self {
         let (old, new) = if self.start <= other.start { (self, other) } else { (other, self) };
@@ -143,8 +148,7 @@ impl Screens {
             cache.keep_followed(group, feed, unkept..end, &lease);
             (old.start..end, lease)
         });
-        let run =
-            run.merged(Run { start: batch.start, end: batch.end, slots: batch.slots().clone() });
+        let run = run.merged(Run::of_batch(batch.start, batch.slots()));
         self.put(key, Screen { run, state, followed, vouched: Instant::now() });
     }
 
@@ -207,5 +211,14 @@ mod tests {
                 assert_eq!(merged.slots, expected.slots);
             }
         }
+    }
+
+    #[test]
+    fn a_batch_that_comes_again_does_not_bring_back_what_it_purges() {
+        let batch = Run::of_batch(20, &run(20..26, Some((25, 22..24))).slots);
+        let screen = run(10..20, None).merged(batch.clone());
+        assert_eq!(screen.start, 24);
+        let again = screen.merged(batch);
+        assert_eq!((again.start, again.end), (24, 26));
     }
 }

@@ -19,6 +19,7 @@ mod handoffs;
 mod harness;
 mod homes;
 mod joining;
+mod late_answers;
 mod late_tails;
 mod leaps;
 mod loopback;
