@@ -104,7 +104,7 @@ export const DOCTORS: Record<RuleName, Doctor> = {
     receipted(facts).refusal = "Misplaced";
   },
   commitsAreAllowed(facts) {
-    const { slots } = some(only(facts, "history")[0]);
+    const slots = only(facts, "history").flatMap((history) => history.slots);
     some(slots.find(({ entry }) => entry?.deed.kind === "Kick")?.entry).author = stranger;
   },
   valuesAreTheFold(facts) {
