@@ -10,7 +10,7 @@ use guildhall_protocol::{
 use crate::error::Fault;
 use crate::{Client, Link};
 
-/// Hints kept for one group. The oldest make way.
+/// Hints kept for one group. The oldest make way, but not the authority's.
 const HINTS_KEPT_MAX: usize = 16;
 
 pub(crate) struct Directory {
@@ -99,7 +99,12 @@ impl Directory {
     pub fn add_hint(&mut self, hint: Hint) -> bool {
         let new = hint.within_limits() && !self.hints.contains(&hint);
         if new {
-            self.hints.truncate(HINTS_KEPT_MAX - 1);
+            if self.hints.len() >= HINTS_KEPT_MAX {
+                let authority = self.chain.as_ref().map(|chain| chain.current().server);
+                // Anyone can name the authority's key, so among its addresses the older ones stay.
+                let oldest = self.hints.iter().rposition(|it| Some(it.server) != authority);
+                self.hints.remove(oldest.unwrap_or(0));
+            }
             self.hints.insert(0, hint);
         }
         new

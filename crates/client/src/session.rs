@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::FutureExt;
+use futures::future::RemoteHandle;
 use guildhall_host::Task;
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::verify::{Commit, Follower, VerifiedSnapshot, VerifiedStream};
@@ -58,8 +59,9 @@ pub struct Session {
     /// Heads of the snapshot that their cursors have not reached.
     gaps: Vec<Head>,
     tail: Option<Tail>,
-    /// Kept here, so that cancelling [`Session::next`] loses no progress.
-    work: Option<BoxFuture<'static, Result<Done, Error>>>,
+    /// Runs by itself, so that cancelling [`Session::next`] loses no progress, and no server is
+    /// blamed for the time in which the application did not read.
+    work: Option<RemoteHandle<Result<Done, Error>>>,
     /// Fetches the authority's card, which may be why a direct tail ended.
     relocating: Option<Task>,
     /// The last tenure announced.
@@ -300,7 +302,7 @@ impl Session {
     fn read_gap(&mut self, gap: Head) {
         let (group, start) = (self.group.clone(), self.cursors[&gap.stream]);
         let count = (gap.position + 1 - start).min(PAGE_SLOTS_MAX.into()) as u32;
-        self.work = Some(Box::pin(async move {
+        self.work = Some(spawn(async move {
             Ok(Done::Read(group.read(gap.stream, Window::From { start, count }).await?.page))
         }));
     }
@@ -390,8 +392,14 @@ impl Session {
         let (group, pace) = (self.group.clone(), self.group.knowledge().pace);
         let mut opener = Opener::resuming(&self.cursors, self.mode, pace);
         opener.routing = Routing::Reopen;
-        self.work = Some(Box::pin(async move { opener.run(group).await.map(Done::Opened) }));
+        self.work = Some(spawn(async move { opener.run(group).await.map(Done::Opened) }));
     }
+}
+
+fn spawn<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> RemoteHandle<T> {
+    let (work, outcome) = work.remote_handle();
+    tokio::spawn(work);
+    outcome
 }
 
 async fn until(moment: Option<Instant>) {

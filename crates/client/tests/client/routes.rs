@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use guildhall_client::{Client, Environment, Event, Fault, Options, Session, View};
+use guildhall_client::{Client, Environment, Event, Fault, GroupState, Options, Session, View};
 use guildhall_protocol::{Frame, Hint, Policy, Request, SecretKey, Status};
 use guildhall_testhost::{Node, Uplink, run};
 use tokio::time::{Instant, sleep, timeout};
@@ -169,6 +169,34 @@ fn a_busy_tail_outlasts_a_stall_of_its_users_own_link() {
             assert!(matches!(events[..], [Event::Commits { .. }]), "{events:?}");
             assert!(timeout(seconds(5), session.next()).await.is_err());
         }
+    });
+}
+
+#[test]
+fn a_reopening_that_the_application_leaves_unread_is_not_held_against_the_home() {
+    run(async {
+        let world = Federation::new(Policy::SinceJoin).await;
+        let (user, mut session) = world.member(true).await;
+        session.reconnect();
+        assert!(timeout(Duration::from_millis(1), session.next()).await.is_err());
+        sleep(seconds(30)).await;
+        catch_up(&mut session).await;
+        assert!(session.is_via_home() && user.net.sent_to(&world.first).is_empty());
+    });
+}
+
+#[test]
+fn no_number_of_hints_pushes_the_authoritys_address_out() {
+    run(async {
+        let world = Federation::new(Policy::SinceJoin).await;
+        let chain = (*world.owner.chain().unwrap()).clone();
+        let state = GroupState::from_chain(chain, std::slice::from_ref(&world.first));
+        let group = world.homeless().client.restore(state);
+        for index in 0..40 {
+            group
+                .add_hint(Hint { addresses: vec![format!("gone:{index}")], ..world.third.clone() });
+        }
+        world.homeless().client.restore(group.state()).time().await.unwrap();
     });
 }
 
