@@ -69,7 +69,7 @@ for (const value of ["Waiting", "UpstreamDown"] as const) {
   // Each status earns its request a millisecond.
   for (const [timeLimitMs, probeAtMs, directAtMs] of [
     [20_000, 13_020, 17_230],
-    [4000, 2610, 3450],
+    [4000, 2610, 2610],
     [50_000, 32_540, 37_550],
     [100_000, 39_040, 44_050],
   ] as const) {

@@ -228,11 +228,11 @@ impl Link {
         self.addresses.iter().filter_map(|address| self.net.round_trip(address)).min()
     }
 
-    /// Takes the time until a reply's first frame. A first call's holds its handshakes too, so
-    /// the estimator starts from the connection's own time where that is known.
+    /// Takes the time until a reply's first frame. A first call's holds two handshakes, which are
+    /// taken off where the connection's own time is known.
     fn sample(&self, took: Duration) {
-        let first = self.is_new().then(|| self.round_trip()).flatten();
-        self.health.lock().rtt.sample(first.unwrap_or(took));
+        let path = self.is_new().then(|| self.round_trip()).flatten().unwrap_or_default();
+        self.health.lock().rtt.sample(took.saturating_sub(path * 2).max(path));
     }
 }
 

@@ -1,6 +1,6 @@
 // One request or tail, as the router sees it. A moment that never comes is `Infinity`.
 
-import { FAILOVER, GRACE_MAX, type Kind, PAUSE_MAX, type Step, type Way } from "./step.js";
+import { errandLimit, FAILOVER, GRACE_MAX, type Kind, PAUSE_MAX, type Step, type Way } from "./step.js";
 
 /** A longer time limit does not make a user wait for one server any longer. */
 const HOLD_MAX = 60_000;
@@ -62,7 +62,9 @@ export class Request {
 
   /** The authority may have come back this moment, so an honest home gets the time to find that out too. */
   giveGrace(step: Step): void {
-    const left = Math.floor((Math.max(this.deadline - step.now, 0) * 3) / 5);
+    const time = this.deadline - step.now;
+    // What remains must be enough for a call like the probe.
+    const left = Math.max(Math.min(Math.floor((time * 3) / 5), time - errandLimit(0)), 0);
     this.heldAt = Infinity;
     if (this.leaveAt === Infinity) this.leaveAt = step.now + (this.isHomeUnwell ? 0 : Math.min(left, GRACE_MAX));
   }

@@ -1,7 +1,7 @@
 //! One request or tail, as the router sees it.
 
 use super::events::{Kind, Ms, Way};
-use super::step::{FAILOVER, GRACE_MAX, HOLD_MAX, PAUSE_MAX, Step};
+use super::step::{FAILOVER, GRACE_MAX, HOLD_MAX, PAUSE_MAX, Step, errand_limit};
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum State {
@@ -89,7 +89,9 @@ impl Request {
     /// A probe shows only that the authority is up now. It may have come back this moment, for all
     /// of the home's users, so an honest home gets the time to find that out too.
     pub fn give_grace(&mut self, step: &Step) {
-        let left = self.deadline().map(|deadline| deadline.saturating_sub(step.now) * 3 / 5);
+        let left = self.deadline().map(|deadline| deadline.saturating_sub(step.now));
+        // What remains must be enough for a call like the probe.
+        let left = left.map(|left| (left * 3 / 5).min(left.saturating_sub(errand_limit(0))));
         let grace = if self.is_home_unwell { 0 } else { left.unwrap_or(GRACE_MAX).min(GRACE_MAX) };
         (self.held_at, self.leave_at) = (None, self.leave_at.or(Some(step.now + grace)));
     }
