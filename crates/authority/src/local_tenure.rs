@@ -118,9 +118,21 @@ impl LocalTenure {
 
     /// As [`Self::current`], for a caller who has just heard from a quorum.
     async fn cut(&self) -> Answer<ConfirmedCut> {
-        Ok(ConfirmedCut(
-            self.glance_when(TenureState::governs).await?.ok_or(Problem::UnknownGroup)?,
-        ))
+        let cut = self.glance_when(TenureState::governs).await?;
+        Ok(ConfirmedCut(cut.ok_or_else(|| self.unheld())?))
+    }
+
+    /// The answer for a tenure that is not here. A caller who names one later than this server's
+    /// own may be on a rival branch, which only this server can disown.
+    fn unheld(&self) -> Reply {
+        let own = self.replica().config.key.public();
+        let known = self.replica().known(self.id.group).filter(|known| {
+            self.record.is_some() && known.chain.current().server == own && known.tenure() < self.id
+        });
+        match known {
+            Some(known) => Frame::Chain(self.replica().chain_part(&known, 0)).into(),
+            None => Problem::UnknownGroup.into(),
+        }
     }
 
     /// The local view, or a current one if this replica does not hold the tenure yet.

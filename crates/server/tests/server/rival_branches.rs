@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use guildhall_client::{Error, Fault, Group, Options, Session, View};
+use guildhall_client::{Error, Fault, Group, GroupState, Options, Session, View};
 use guildhall_host::{Handler, Incoming, Response, Route};
 use guildhall_protocol::*;
 use guildhall_server::peers::{Heard, PeerFrame, PeerRequest};
@@ -365,5 +365,23 @@ fn a_home_leaves_a_branch_that_names_it_for_a_tenure_which_it_never_held() {
         assert_eq!(user.group.snapshot().await.unwrap().statement().value.tenure, 1);
         assert_eq!(user.group.chain(), scene.owner.chain());
         blames_only_the_source(&scene, &user.group);
+    });
+}
+
+#[test]
+fn an_authority_disowns_a_rival_that_is_a_tenure_ahead_of_it() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (member, heir) = (scene.member().await, scene.member().await);
+        let (chain, server) = (scene.owner.chain().unwrap(), &scene.first.config.key);
+        let (order, key) = (key_of("owner").sign(chain.order(server.public())), key_of("dead"));
+        let succession = server.sign(Succession { order, key: key.public() });
+        let dead = released(&chain, succession, &scene.tenure_key(&scene.first, 0));
+        // The true chain goes on with a record that begins no tenure.
+        scene.owner.pass_ownership(scene.stream, heir.id).await.unwrap();
+        let stray =
+            member.group.client().restore(GroupState::from_chain(dead, &[scene.first.hint()]));
+        assert_eq!(stray.snapshot().await.unwrap().statement().value.tenure, 0);
+        assert_eq!(stray.chain().unwrap().owner(), heir.id);
     });
 }
