@@ -3,6 +3,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use guildhall_machine::TenureId;
 use guildhall_protocol::limits::STATUS_PERIOD;
@@ -12,7 +13,7 @@ use guildhall_trunk::Event;
 use tokio::time::sleep;
 
 use crate::Home;
-use crate::upstream::{CHECKERS, Upstream};
+use crate::upstream::Upstream;
 
 impl Home {
     /// What to tell all who wait for `authority`, if it is out of reach.
@@ -64,10 +65,12 @@ impl Home {
         let (mut reminders, mut last) = (upstream.reminders.subscribe(), None);
         loop {
             let _ = reminders.changed().await;
-            let waiting = upstream.reminders.receiver_count() as u64;
+            let reminder = reminders.borrow();
             let outage = upstream.outage();
             let is_told = match outage {
-                Some(Status::Check(_)) => self.replica.host.random.below(waiting) < CHECKERS,
+                Some(Status::Check(_)) => {
+                    reminder.drawn.contains(&reminder.woken.fetch_add(1, Ordering::Relaxed))
+                }
                 _ => outage == Some(Status::CutOff) && outage != last,
             };
             outage.filter(|_| is_told).map(Frame::Status).into_iter().for_each(&tell);

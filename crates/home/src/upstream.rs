@@ -16,8 +16,6 @@ use tokio::time::Instant;
 
 use crate::way::Way;
 
-/// About so many tails, and so many requests, are asked to check at each reminder.
-pub(crate) const CHECKERS: u64 = 3;
 /// Requests under way on one trunk: 6,000 a second over a path of 80 ms.
 const LIVE_WINDOW: usize = 512;
 const HISTORY_WINDOW: usize = 128;
@@ -31,7 +29,7 @@ pub struct Upstream {
     commands: UnboundedSender<Command>,
     pub(crate) state: watch::Sender<TrunkState>,
     /// Changes about once a second during an outage. Each request that waits has a receiver.
-    pub(crate) reminders: watch::Sender<()>,
+    pub(crate) reminders: watch::Sender<Reminder>,
     requests_made: AtomicU64,
     /// For the flushes of its trunk.
     pub(crate) dictionary: Mutex<Dictionary>,
@@ -48,6 +46,14 @@ pub(crate) struct TrunkState {
     pub trunk: Option<u64>,
     /// Where it leads, to a sibling or not.
     pub peer: Option<Arc<str>>,
+}
+
+/// Which of the requests that wait are to ask their users to check on the authority.
+#[derive(Default)]
+pub(crate) struct Reminder {
+    /// By the order in which they wake.
+    pub drawn: Vec<u64>,
+    pub woken: AtomicU64,
 }
 
 /// To the trunk's task.

@@ -199,15 +199,15 @@ impl Hub {
         }
     }
 
-    /// Asks one tail, drawn by `random`, to check on the authority.
-    pub fn ask_one_tail(&self, check: Attestation, random: u64) {
+    /// Asks one tail, drawn by `random`, to check on the authority. `false` if there is none.
+    pub fn ask_one_tail(&self, check: Attestation, random: u64) -> bool {
         let state = self.state.lock();
         let mut tails = state.listeners.values().filter(|it| !it.waker.is_trunk);
         let drawn = (random as usize).checked_rem(tails.clone().count());
-        if let Some(tail) = drawn.and_then(|index| tails.nth(index)) {
-            tail.inbox.lock().check = Some(check);
-            tail.wake_now();
-        }
+        let Some(tail) = drawn.and_then(|index| tails.nth(index)) else { return false };
+        tail.inbox.lock().check = Some(check);
+        tail.wake_now();
+        true
     }
 
     pub(crate) fn outage(&self) -> Option<Status> {

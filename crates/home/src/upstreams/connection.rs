@@ -231,9 +231,13 @@ impl Connection {
                     trunk.change = Some(self.ways.control(peer, true, up));
                 }
             }
-            Action::Remind => {
+            Action::Disconnect(peer) => {
+                self.probes.remove(&peer);
+                self.upstreams.replica.host.net.close(&self.ways.address(peer));
+            }
+            Action::Remind(round) => {
                 self.publish(upstream);
-                self.upstreams.remind(upstream);
+                self.upstreams.remind(upstream, round);
             }
             Action::Idle => self.lingering = None,
         }

@@ -110,8 +110,33 @@ fn a_real_outage_sends_a_few_users_to_check_and_nobody_direct_not_even_at_its_en
         let (told, ()) = tokio::join!(join_all((0..).zip(&members).map(wait)), outage);
         assert!(!told.concat().contains(&Status::CutOff));
         let checks = told.concat().into_iter().filter(is_check).count();
-        let checkers = told.iter().filter(|told| told.iter().any(is_check)).count();
-        assert!((30..=90).contains(&checks) && checkers > 25, "{checks} by {checkers}");
+        assert!((5..=6).contains(&checks), "{checks}");
+    });
+}
+
+/// As at the end of a pause, when every home and every user calls at once.
+#[test]
+fn an_authority_that_answers_a_user_before_it_answers_the_home_sends_nobody_direct() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        let ((user, wire), at) = (member_of(&scene, &home).await, (&home, 0));
+        cut_off(&scene, &home);
+        let ask = wire.ask(&user.key, open(Vec::new(), Some(TailMode::Full)));
+        let mut frames = Frames::new(wire.begin(at, &ask).await, 1 << 20);
+        let meter = home.meter();
+        let heal = async {
+            scene.first.each(|node| node.pause());
+            sleep(seconds(8)).await;
+            scene.first.each(|node| node.resume());
+            let is_proof = |it: &Called| matches!(it.request(), Some(Request::Reached(_)));
+            within(seconds(12), "a proof", || !meter.calls(is_proof).is_empty()).await;
+            sleep(seconds(5)).await;
+            scene.world.heal();
+        };
+        let obeying = obey((&scene, &wire), (at, &mut frames), Status::Idle, seconds(30));
+        let (told, ()) = tokio::join!(obeying, heal);
+        assert!(told.ends_with(&[Status::Idle]) && !told.contains(&Status::CutOff), "{told:?}");
     });
 }
 
@@ -135,7 +160,7 @@ fn only_the_authoritys_signature_over_the_homes_nonce_counts() {
             }
             checks += 1;
         }
-        assert!(checks > 3);
+        assert!(checks >= 3);
     });
 }
 

@@ -83,10 +83,13 @@ pub enum Action {
     },
     /// Drop the ping or the opening at that peer.
     Abandon(usize),
+    /// The same, and close the connections there: after a cut, they may sleep for a long time.
+    Disconnect(usize),
     /// Send this on the trunk.
     Change(Up),
-    /// The outage goes on: ask a few more users to check, and look whether groups have moved.
-    Remind,
+    /// The outage goes on, and has had so many reminders, about a second apart. Perhaps ask a user
+    /// to check, and look whether groups have moved.
+    Remind(u32),
     /// No request has come for a long time.
     Idle,
 }

@@ -74,6 +74,7 @@ pub struct HomeEnd {
     /// The answer of a server that speaks another version, which no waiting will change.
     refusal: Option<Bytes>,
     remind_at: Option<Instant>,
+    reminders: u32,
 
     /// How many pings the trunk has answered since it brought commits.
     quiet_pongs: u32,
@@ -107,6 +108,7 @@ impl HomeEnd {
             outage: None,
             refusal: None,
             remind_at: None,
+            reminders: 0,
             quiet_pongs: DOUBLINGS_MAX,
             review_at: now + IDLE_SILENCE,
             used: now,
@@ -153,6 +155,7 @@ impl HomeEnd {
             }
             Event::Confirmed(peer) => self.confirmed(peer, now, links),
             Event::ProbeFailed { peer, refusal } => {
+                self.observe(now, links);
                 self.refusal = refusal;
                 self.probe_failed(peer, now);
             }
@@ -227,7 +230,11 @@ impl HomeEnd {
                 links.round_trip(index).inspect(|took| peer.rtt.sample(*took));
             }
             let timeout = self.timeout(index);
-            if self.peers[index].observe(links.progress(index), timeout, now) {
+            if self.peers[index].note_progress(links.progress(index), now) && index >= self.siblings
+            {
+                self.path_works();
+            }
+            if self.peers[index].note_time(timeout, now) {
                 self.actions.push_back(Action::Abandon(index));
                 self.probe_failed(index, now);
             }

@@ -58,12 +58,15 @@ impl Peer {
         self.probe = Some(Probe { purpose, began: now, progress, heard: now, is_silent: false });
     }
 
-    /// Takes the link's count of progress. Returns whether the probe is to be given up.
-    pub fn observe(&mut self, progress: u64, timeout: Duration, now: Instant) -> bool {
+    /// Takes the link's count of progress. Returns whether bytes have moved since the last look.
+    pub fn note_progress(&mut self, progress: u64, now: Instant) -> bool {
+        let moved = self.probe.as_mut().filter(|probe| probe.progress != progress);
+        moved.map(|probe| (probe.progress, probe.heard) = (progress, now)).is_some()
+    }
+
+    /// Returns whether the probe is to be given up.
+    pub fn note_time(&mut self, timeout: Duration, now: Instant) -> bool {
         let Some(probe) = &mut self.probe else { return false };
-        if progress != probe.progress {
-            (probe.progress, probe.heard) = (progress, now);
-        }
         probe.is_silent = now >= probe.heard + timeout;
         now >= probe.heard + timeout.max(CALL_LIMIT)
     }

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use guildhall_flow::backoff;
+use guildhall_flow::{CALL_LIMIT, backoff};
 use guildhall_protocol::limits::STATUS_PERIOD;
 use guildhall_protocol::{Attestation, Nonce, Status};
 
@@ -22,9 +22,10 @@ const BACKOFF_MAX: Duration = Duration::from_secs(2);
 pub(super) enum Outage {
     /// Users are asked to have this signed.
     Unexplained(Nonce),
-    /// One has. The authority may have only just come back, so each replica gets a new try.
-    Retrying,
-    /// Those failed too, so only this home is cut off.
+    /// One has. The authority may have only just come back, and be swamped, so the home dials anew
+    /// and waits until then.
+    Retrying(Instant),
+    /// Not one byte has come since, so only this home is cut off.
     CutOff,
 }
 
@@ -35,7 +36,7 @@ impl HomeEnd {
             Outage::Unexplained(nonce) => {
                 Status::Check(Attestation { server: self.authority, nonce })
             }
-            Outage::Retrying => Status::UpstreamDown,
+            Outage::Retrying(_) => Status::UpstreamDown,
             Outage::CutOff => Status::CutOff,
         });
         own.or(self.trunk.as_ref().and_then(|trunk| trunk.outage_beyond))
@@ -62,8 +63,8 @@ impl HomeEnd {
         if self.is_searching() && are_all_lost {
             match self.outage {
                 None => self.outage = Some(Outage::Unexplained(self.draw())),
-                Some(Outage::Retrying) => {
-                    (self.outage, self.remind_at) = (Some(Outage::CutOff), None)
+                Some(Outage::Retrying(until)) if now >= until => {
+                    (self.outage, self.remind_at) = (Some(Outage::CutOff), None);
                 }
                 Some(_) => {}
             }
@@ -74,10 +75,11 @@ impl HomeEnd {
             self.probe(peer, purpose, now, links);
         }
         if self.outage().is_none() {
-            self.remind_at = None;
+            (self.remind_at, self.reminders) = (None, 0);
         } else if self.remind_at.is_none_or(|at| now >= at) {
             self.remind_at = Some(now + STATUS_PERIOD);
-            self.actions.push_back(Action::Remind);
+            self.actions.push_back(Action::Remind(self.reminders));
+            self.reminders = self.reminders.saturating_add(1);
         }
     }
 
@@ -133,14 +135,21 @@ impl HomeEnd {
         if self.outage != Some(Outage::Unexplained(nonce)) {
             return;
         }
-        (self.outage, self.tries, self.retry_at) = (Some(Outage::Retrying), 1, now);
+        // The longer that no user got through either, the larger the crowd that is now ahead.
+        let until = now + STATUS_PERIOD.saturating_mul(self.reminders).min(CALL_LIMIT);
+        (self.outage, self.remind_at) = (Some(Outage::Retrying(until)), Some(until));
+        (self.tries, self.retry_at) = (1, now);
         let trunk = self.trunk.as_ref().map(|trunk| trunk.peer);
         for index in (self.siblings..self.peers.len()).filter(|&index| Some(index) != trunk) {
-            let peer = &mut self.peers[index];
-            peer.health = Health::Unknown;
-            if peer.probe.take().is_some() {
-                self.actions.push_back(Action::Abandon(index));
-            }
+            (self.peers[index].health, self.peers[index].probe) = (Health::Unknown, None);
+            self.actions.push_back(Action::Disconnect(index));
+        }
+    }
+
+    /// A byte has come from the authority, so whatever is wrong, this home is not cut off.
+    pub(super) fn path_works(&mut self) {
+        if matches!(self.outage, Some(Outage::Retrying(_) | Outage::CutOff)) {
+            self.outage = Some(Outage::Unexplained(self.draw()));
         }
     }
 }

@@ -57,6 +57,7 @@ impl Rig {
             Action::Ping(peer) => Some(format!("ping {peer}")),
             Action::Open { peer, .. } => Some(format!("open {peer}")),
             Action::Abandon(peer) => Some(format!("abandon {peer}")),
+            Action::Disconnect(peer) => Some(format!("disconnect {peer}")),
             Action::Change(Up::Change { changes, .. }) => Some(format!("change {}", changes.len())),
             _ => None,
         });
@@ -242,22 +243,25 @@ fn requests_ride_with_the_first_opening_and_with_no_later_one() {
 }
 
 #[test]
-fn a_home_is_cut_off_only_if_every_replica_fails_again_after_a_user_has_reached_one() {
-    for is_back in [false, true] {
+fn a_home_is_cut_off_only_if_no_byte_comes_for_as_long_again_after_a_user_has_reached_one() {
+    for (is_back, outage_ms, patience_ms) in
+        [(false, 800, 1000), (false, 5000, 5000), (true, 800, 1000)]
+    {
         let mut rig = Rig::established(0);
         rig.request(WRITE);
-        rig.wait(3000);
+        rig.wait(outage_ms);
         assert!(rig.tell(Event::Reached([0; 16])).is_empty());
         let nonce = rig.nonce();
-        assert_eq!(rig.tell(Event::Reached(nonce)), ["abandon 1", "abandon 2", "open 1"]);
-        assert_eq!(rig.wait(359), ["180 open 2"]);
+        assert_eq!(rig.tell(Event::Reached(nonce)), ["disconnect 1", "disconnect 2", "open 1"]);
+        assert_eq!(rig.wait(patience_ms - 1), ["180 open 2"]);
         assert_eq!(rig.end.outage(), Some(Status::UpstreamDown));
+        rig.paths.is_moving = is_back;
+        rig.wait(1);
+        rig.paths.is_moving = false;
         if is_back {
-            rig.tell(Event::Confirmed(2));
-            rig.wait(3000);
-            assert_ne!(rig.nonce(), nonce, "the next outage has its own");
+            rig.wait(5000);
+            assert_ne!(rig.nonce(), nonce, "the signature is spent");
         } else {
-            rig.wait(1);
             assert_eq!(rig.end.outage(), Some(Status::CutOff));
         }
     }
