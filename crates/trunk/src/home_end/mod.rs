@@ -237,6 +237,8 @@ impl HomeEnd {
             if self.peers[index].note_time(timeout, now) {
                 self.actions.push_back(Action::Abandon(index));
                 self.probe_failed(index, now);
+                // It has had its wait, and a replica that wakes is to find a call there.
+                self.retry_at = now;
             }
         }
     }

@@ -112,7 +112,11 @@ fn an_outage_under_any_load_costs_one_call_at_a_time_at_each_replica() {
     (0..10_000).for_each(|_| drop(rig.request(Class::Control)));
     assert_eq!(rig.wait(9000), ["180 ping 0", "360 open 1", "540 open 2"]);
     assert!(rig.end.outage().is_some());
-    let calls = rig.wait(3_600_000).iter().filter(|it| !it.contains("abandon")).count();
+    let mut calls = 0;
+    for _ in 0..36_000 {
+        calls += rig.wait(100).iter().filter(|it| !it.contains("abandon")).count();
+        assert!(rig.end.peers.iter().any(|peer| peer.probe.is_some()));
+    }
     assert!(calls <= 3 * 360, "{calls}");
 }
 
