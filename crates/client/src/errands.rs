@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use guildhall_host::{Lane, Route, Task};
+use futures::future::{BoxFuture, Fuse};
+use futures::{FutureExt, StreamExt};
+use guildhall_host::{Lane, Route};
 use guildhall_link::{Hedge, Link};
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{ChainPart, Frame, Request};
@@ -43,14 +44,23 @@ impl Group {
         let Some(mut inbox) = self.client().dispatcher().inbox(self.route()) else { return };
         let group = self.downgrade();
         tokio::spawn(async move {
-            let [mut errand, mut check, mut vouch]: [Option<Task>; 3] = Default::default();
-            while let (Some(decision), Some(group)) = (inbox.next().await, group.upgrade()) {
+            let [mut errand, mut check, mut vouch]: [Fuse<BoxFuture<()>>; 3] =
+                std::array::from_fn(|_| Fuse::terminated());
+            loop {
+                // Decisions first: an errand that is called off must not dial after its hang-up.
+                let decision = futures::select_biased! {
+                    decision = inbox.next() => decision,
+                    () = errand => continue,
+                    () = check => continue,
+                    () = vouch => continue,
+                };
+                let (Some(decision), Some(group)) = (decision, group.upgrade()) else { return };
                 let slot = match decision {
                     Decision::Check { .. } => &mut check,
                     Decision::Vouch => &mut vouch,
                     _ => &mut errand,
                 };
-                *slot = Some(Task::spawn(group.run_errand(decision)));
+                *slot = group.run_errand(decision).boxed().fuse();
             }
         });
     }
