@@ -13,7 +13,8 @@ useProgram();
 
 const children = new Set<ChildProcess>();
 process.on("exit", () => {
-  for (const child of children) child.kill("SIGKILL");
+  // A script must get to end its own servers.
+  for (const child of children) child.kill(child.connected ? "SIGTERM" : "SIGKILL");
 });
 for (const signal of ["SIGINT", "SIGTERM", "disconnect"]) process.on(signal, () => process.exit(130));
 
