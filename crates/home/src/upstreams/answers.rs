@@ -95,10 +95,13 @@ impl Upstreams {
         }
     }
 
-    /// Whether the tenure that is asked is known to be over. What the home holds may then be from
-    /// a later one, so it is neither shown to that server nor changed on its word.
-    fn is_past(&self, passing: &Passing) -> bool {
-        self.replica.known(passing.ask.group).is_some_and(|it| it.tenure().number > passing.tenure)
+    /// Whether the tenure that is asked is over, or on a branch that this replica has left. What the
+    /// home holds may then be another's, so it is neither shown to that server nor changed on its word.
+    fn is_past(&self, Passing { ask, tenure, up, .. }: &Passing) -> bool {
+        let Some(known) = self.replica.known(ask.group) else { return false };
+        let current = known.chain.current();
+        let is_rival = matches!(up, Up::Pass { record: Some(it), .. } if *it != current.record);
+        current.number > *tenure || current.number == *tenure && is_rival
     }
 
     /// What the home has for `want`. The last run is the stream's screen, if it has `settings`.

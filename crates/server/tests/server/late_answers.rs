@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, stream};
 use guildhall_client::View;
+use guildhall_host::Route;
 use guildhall_protocol::{
-    Head, MapProof, Opening, Page, Policy, Slot, Slots, Span, Statement, StreamSnapshot, Tip,
+    Hash, Head, MapProof, Opening, Page, Policy, Slot, Slots, Span, Statement, StreamSnapshot, Tip,
+    encode_versioned,
 };
-use guildhall_trunk::{Down, Held, HeldStream, Thin};
+use guildhall_trunk::{Class, Down, Held, HeldStream, REPLICA_TAG, Thin, Up, ViaReplica};
 use tokio::sync::Notify;
 
 use crate::harness::*;
@@ -74,5 +76,39 @@ fn a_former_authority_cannot_time_a_circles_commits_by_an_answer_that_waits_for_
         sleep(seconds(1)).await;
         assert!(before > 0, "the request never reached the former authority");
         assert_eq!(meter.calls(Called::is_open).len(), before);
+    });
+}
+
+#[test]
+fn a_sibling_that_lags_shows_neither_a_former_authority_nor_a_rival_what_the_home_holds() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, second) = (scene.home("home").await, scene.site("second").await);
+        let user = scene.resident(&home).await;
+        let _session = scene.join(&user).await;
+        scene.owner.hand_off(&second.hint()).await.unwrap();
+        scene.say("LATER").await;
+        sleep(seconds(1)).await;
+
+        let mut wire = scene.wire(Some(home.key()));
+        wire.via = Some(home.key());
+        let request = wire.ask(&user.key, open(vec![whole(scene.stream)], None)).to_bytes();
+        let [past, present] = [0, 1].map(|it| scene.owner.chain().unwrap().tenures()[it].record);
+        let mut named = Vec::new();
+        for (site, tenure, record) in
+            [(&second, 1, present), (&scene.first, 0, past), (&second, 1, Hash([7; 32]))]
+        {
+            let (meter, record, request) = (site.meter(), Some(record), request.clone());
+            let up = Up::Pass { tenure, record, time_left_ms: u32::MAX, request, held: None };
+            let via =
+                ViaReplica { authority: site.key(), card: None, class: Class::Join(user.id), up };
+            let body = [&[REPLICA_TAG], &encode_versioned(&via)[..]].concat();
+            wire.raw((&home, 0), Route::Replica, body.into()).await;
+            named.extend(meter.calls(Called::is_open).iter().map(|called| match called.up() {
+                Some(Up::Pass { held: Some(held), .. }) => held.streams.len(),
+                _ => 0,
+            }));
+        }
+        assert_eq!(named, [1, 0, 0]);
     });
 }
