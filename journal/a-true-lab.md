@@ -90,6 +90,22 @@ These are one run each of only the slow fifth of its users, on a busy machine.
 
 Closing the silent tail's connection as well gained nothing: 12 with it and 12 without, before the second mistake above was mended.
 
+## The small blackout
+
+`blackout-small.toml` ran three times at commit `e2c778e`, on 32 idle cores. Every gate held and no run was void.
+
+| | Budget | Measured |
+|---|---|---|
+| Join p99 around the switch, ms | 400 | 296 to 357 |
+| Amplification | 2 | 1.12 to 1.17 |
+| Connections | 400 | **683 to 691** |
+| Commit p99, ms | 150 | **265 to 271** |
+| Reconnect p99, ms | 3,000 | **3,092 to 6,097** |
+| Back within the calm budgets, s | 5 | **14 to 30** |
+
+The misses were not traced. The run takes 17 cores on average, and the generator was once 81 ms late of the 100 allowed.
+Beside other builds it fell behind from its first seconds, long before the pause, and never caught up.
+
 ## Real packets
 
 `run` delays bytes above TCP, so a lost packet cost one round trip and never shrank a window. That hid the worst fault of the
