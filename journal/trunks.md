@@ -20,6 +20,8 @@ multiplication with no real socket.
 Two things got worse for users. A home that is cut off from the authority is gone around after 12 to 17 s, where it took
 1.6. An idle direct tail leaves a frozen replica after 33 s, where it took 11.
 
+The home's end has since been [rebuilt](the-homes-end.md).
+
 ## What went wrong
 
 - **Following from a later position skipped a removal.** A home could name a position past its last reader's removal,
@@ -83,7 +85,6 @@ joins pass writes and subscriptions in the backlog.
 - The commit p99 is about two round trips even when idle. The likely cause is that a writer has one request in flight.
 - The copy checks every signature now, and moves about 100,000 commits a second on two cores a replica.
 - Entering a circle still ends a tail, and the client opens it again.
-- The deadline does not travel with a request. A caller that leaves cancels its call.
 - A blackout still brings 3,939 connections, and `lanternfall.toml` 3,324. Whose they are was not counted.
 - In `lanternfall.toml` writes paused for up to 1,214 ms, of which the handoff explains 263. A home has no connection ready to
   the authority's other replicas, which may be why a killed one costs so much.

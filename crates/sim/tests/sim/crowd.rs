@@ -35,12 +35,12 @@ fn the_users_of_a_home_that_is_cut_off_hold_one_connection_to_each() {
     assert_eq!(assert_within(Trouble::HomeCutOff, [2.1, 2.1, 1.0, 1.2, 5.0]), 0.0);
 }
 
-/// Each user probes at most once in the minute, and the home has up to nine a second try, which is
-/// 5.4 for each of a hundred. A try that is refused goes on to the other two replicas.
+/// Each user probes at most once in the minute, and the home has nine of the hundred check. A probe
+/// that is refused goes on to the other two replicas.
 #[test]
 fn an_outage_of_the_authority_is_waited_out_at_the_home() {
-    assert_within(Trouble::AuthorityDown, [1.2, 1.1, 0.2, 19.2, 19.2]);
-    assert_within(Trouble::AuthorityPaused, [1.6, 1.6, 0.5, 6.4, 6.4]);
+    assert_within(Trouble::AuthorityDown, [1.2, 1.1, 0.2, 3.3, 3.3]);
+    assert_within(Trouble::AuthorityPaused, [1.6, 1.6, 0.5, 1.1, 1.1]);
 }
 
 #[test]
