@@ -57,7 +57,7 @@ It took three tries to say "a few" and "still".
 | Rule | What happened |
 |---|---|
 | Each replica asks three tails and three requests, every second | 27 connections a second from one home, at an authority that is already in trouble. Now a home asks three users, and then one at 2, 4, 8 and every 16 s. |
-| Cut off, if one more try at each replica is a timeout late | Said after 2.2 s. But an authority that has just woken is swamped, and answers a user, who waits 2 s, before a home, which waits 180 ms. |
+| Cut off, if one more try at each replica is a timeout late | Said after 2.2 s. But an authority that has just woken is swamped, and may answer a user, who waits 2 s, before a home, which waits 180 ms. A test shows that; no run on real machines was traced to it. |
 | Cut off, if no byte comes for 2 s | Tails took 5.2 s to go on, where the target is 5. |
 | Cut off, if no byte comes for as long as the outage has lasted, from 1 to 10 s | Kept. A signature at the first check means that the authority never went away. A late one means that it has just come back. Said after 2.2 to 2.5 s, and tails go on after 4.2. |
 
