@@ -72,8 +72,16 @@ Raising Node's `autoSelectFamilyAttemptTimeout` would have made every dead first
 
 ## Wrong guesses
 
-- That the client would end with less routing code. It has more: some 1,450 lines where there were 600. The machine alone is as long as what it replaced, and it does
+- That the client would end with less routing code. It has more: 1,436 lines in the files above, without `writes.ts`, where the router, the link
+  and their timers were 491. The machine alone is longer than what it replaced, and it does
   much that the old code did not: probes, checks, signatures for the home, closing connections, and time earned by bytes.
 - That an empty `Submit` is the cheapest signed time. A home refuses it. An ask that has expired is answered.
 - That a home which says only `Unavailable` was covered by silence. The machine first held its users for 14.5 s, where 0.2.0 took 1.85.
   An old test caught it, and both libraries got the rule.
+
+## Left open
+
+- A request that a lying home holds has 12 to 16% of its time limit left to go direct. With a limit of 12 s and a load average of 300 on 32 cores,
+  30 of 210 cases of the check's stalling stories ran out of time. The same stories passed when run by themselves.
+- In one siege, a user went back to a lying home after their rest, six seconds before the last five messages, and got a muted tail. The
+  rule `tailsHaveNoGaps` looks 2 s after those messages, and a spot check has 10 s of grace, so it failed. The rule was left as it is.
