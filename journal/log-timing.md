@@ -15,6 +15,21 @@ follower was refused, and each took one election.
 A follower's read needs one round trip, not two: it and the leader are a quorum, so the leader has
 only to check that their terms agree.
 
+## A leader that has ended
+
+On 1,000 machines a killed leader paused writes for 739 to 1,214 ms. The log treated an ended process as a silent one, so it waited 270 ms at least,
+and [longer](#waits-that-stretch) the busier it was. But the leader's host knows at once, and says so by breaking its connections.
+
+Acting on a caller's failed request was the first idea. It leaves a follower with no callers ignorant, and that one's vote is needed. So each follower
+keeps a call open to the leader. If it breaks and the next fails too, the follower drops its lease and campaigns in its turn.
+
+| Pause in writes, ms | Before | After |
+|---|---|---|
+| 100 simulated kills: median; longest | 288; 340 | 22; 101 |
+| Real processes on one busy machine, 1,000 commits a second, as clients see it | 278, 287 | 18, 22, 24, 25, 49, 90 and 289 |
+
+The 289 came with more than twice as much work as cores, and was not traced. The run on 1,000 machines was not repeated for this entry.
+
 ## Waits that stretch
 
 Those waits suit a healthy machine. On a starved one, every replica is late and none is lost, and each election
