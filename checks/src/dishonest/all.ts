@@ -23,16 +23,16 @@ import type { Orders } from "./story.js";
 import { sulking } from "./sulking.js";
 import { thinPrying } from "./thin-prying.js";
 
+/** These begin once those that are held to a time limit have ended, since they would take their cores. */
+const LATER = { ...FIELDS, ...RIVALS, rebuiltPast, thinPrying, keptHistory };
+const TIMED = ["stalls", "shellStalls", "stalledTails", "sulking", "greed"];
+
 export const STORIES = {
   ...LYING_HOME,
-  ...FIELDS,
   ...NOSY_HOME,
-  thinPrying,
-  keptHistory,
+  ...LATER,
   smothering,
   formerAuthority,
-  ...RIVALS,
-  rebuiltPast,
   staleHome,
   sulking,
   powerCuts,
@@ -53,7 +53,11 @@ export async function tellStories(root: string, record: string, seed: string, na
     );
     note({ kind: "fault", what: story, start: began, end: now() });
   };
-  await Promise.all((names as StoryName[]).map(tell));
+  const tellAll = (isTold: (name: string) => boolean) => Promise.all((names.filter(isTold) as StoryName[]).map(tell));
+  await Promise.all([
+    tellAll((name) => TIMED.includes(name)).then(() => tellAll((name) => name in LATER)),
+    tellAll((name) => !TIMED.includes(name) && !(name in LATER)),
+  ]);
   await Promise.all([...keep.replicas, ...den.replicas].map((replica) => replica.stop()));
 }
 
