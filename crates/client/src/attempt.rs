@@ -100,7 +100,6 @@ impl<'a> Attempt<'a> {
             had_arrived || !called.as_ref().is_err_and(CallError::is_unsent);
         let (frame, reply) = called.map_err(Fault::from)?;
         link.close(Some(reply.replica));
-        reply.pace.inspect(|pace| group.knowledge().pace = Some(*pace));
         let frame = group.decode(&frame)?;
         if let Frame::Chain(part) = &frame {
             group.learn(part, &link)?;

@@ -163,6 +163,11 @@ impl Client {
         link
     }
 
+    /// The bytes a second that the user's own link has shown, if it is slow enough to tell.
+    pub(crate) fn pace(&self) -> Option<u64> {
+        self.0.home.iter().chain(&*self.0.links.lock()).filter_map(|link| link.pace()).min()
+    }
+
     /// A random time up to `most`.
     pub(crate) fn jitter(&self, most: Duration) -> Duration {
         Duration::from_micros(self.random().below(most.as_micros() as u64))

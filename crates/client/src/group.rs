@@ -72,8 +72,6 @@ pub(crate) struct Knowledge {
     /// See [`Group::rewinds`].
     pub rewinds: Vec<(StreamId, u64)>,
     pub counts: Counts,
-    /// The bytes a second at which the last long answer came.
-    pub pace: Option<u64>,
     /// The user's own writes, by stream.
     pub outboxes: BTreeMap<StreamId, Arc<Mutex<Outbox>>>,
     /// What the router's errands have met since a request was last answered.
@@ -114,7 +112,6 @@ impl Group {
             cursors,
             rewinds: Vec::new(),
             counts: Counts::default(),
-            pace: None,
             outboxes: BTreeMap::new(),
             reports: Reports::default(),
             shown: Vec::new(),

@@ -78,7 +78,7 @@ impl Group {
             return Err(Refusal::TooLarge.into());
         }
         let cursors = self.knowledge().cursors.starts(view.tail.unwrap_or(TailMode::Full));
-        let mut opener = Opener::resuming(&cursors, view.tail, self.knowledge().pace);
+        let mut opener = Opener::resuming(&cursors, view.tail, self.client().pace());
         let joined = invites.iter().map(|(stream, _)| *stream);
         let usual = || joined.chain([self.id().stream()]).collect();
         for stream in view.streams.clone().unwrap_or_else(usual) {

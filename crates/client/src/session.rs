@@ -389,7 +389,7 @@ impl Session {
             self.cursors.entry(stream).and_modify(|next| *next = position.min(*next));
             self.rewinds += 1;
         }
-        let (group, pace) = (self.group.clone(), self.group.knowledge().pace);
+        let (group, pace) = (self.group.clone(), self.group.client().pace());
         let mut opener = Opener::resuming(&self.cursors, self.mode, pace);
         opener.routing = Routing::Reopen;
         self.work = Some(spawn(async move { opener.run(group).await.map(Done::Opened) }));

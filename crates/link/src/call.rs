@@ -16,8 +16,11 @@ use guildhall_protocol::{Frame, Problem};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::silence::{ANSWER_BYTES_MIN, Meter, Silence};
+use crate::silence::{Meter, Silence};
 use crate::{CallError, Link, Reply, SILENT_AFTER};
+
+/// More than ten minutes of statuses, so a reply this long comes from a replica that works.
+const ANSWER_BYTES_MIN: usize = 4096;
 
 /// When another replica gets a copy of a request that one has taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -214,6 +217,8 @@ impl<'a> Calling<'a> {
         let (link, (route, lane, body)) = (self.link, self.call.clone());
         let (server, address) = (link.server.0, link.addresses[replica].clone());
         let (began, meter) = (Instant::now(), self.meter.clone());
+        // What the path and the server take, whatever the answer's length.
+        let fixed = FIRST_STATUS + link.round_trip().unwrap_or_default() * 3;
         let reply = link.net.call(Call { server, address, lane, route, body }).await?;
         meter.count(0);
         let (answering, mut bytes) = (self.answering.clone(), 0);
@@ -226,7 +231,7 @@ impl<'a> Calling<'a> {
             });
         });
         let mut frames = Frames::new(reply.boxed(), FRAME_BYTES_MAX);
-        let mut last: Option<Bytes> = None;
+        let (mut last, mut has_waited) = (None::<Bytes>, false);
         while let Some(frame) = frames.next_prefixed().await? {
             if last.is_none() && lane == Lane::Live {
                 link.sample(began.elapsed());
@@ -235,8 +240,13 @@ impl<'a> Calling<'a> {
                 return Err(CallError::Unavailable);
             }
             if !self.observer.is_interim(replica, &frame) {
+                if frame.len() > ANSWER_BYTES_MIN && !has_waited {
+                    let took_ms = began.elapsed().saturating_sub(fixed).as_millis() as u64;
+                    link.health.lock().pace = (frame.len() as u64 * 1000).checked_div(took_ms);
+                }
                 return Ok((frame, frames));
             }
+            has_waited |= Frame::is_status(&frame);
             last = Some(frame);
         }
         let last = last.filter(|frame| !Frame::is_status(frame));

@@ -66,6 +66,7 @@ struct Health {
     /// Of the first byte of a live reply.
     rtt: Rtt,
     sent: u64,
+    pace: Option<u64>,
     /// One bit for each replica that has been called since its connections were closed.
     called: u32,
     /// Every replica has failed since one last answered with more than the chain.
@@ -126,6 +127,12 @@ impl Link {
     /// How many requests have been sent, counting each replica asked.
     pub fn sent(&self) -> u64 {
         self.health.lock().sent
+    }
+
+    /// The bytes a second at which the last long answer came, of those that did not have to wait.
+    /// `None` if it came too quickly to tell.
+    pub fn pace(&self) -> Option<u64> {
+        self.health.lock().pace
     }
 
     /// The replica that calls go to first. Just after a call, the one that answered it.

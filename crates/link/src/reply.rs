@@ -15,8 +15,6 @@ pub struct Reply {
     pub frames: Frames,
     /// The replica's index.
     pub replica: usize,
-    /// The bytes a second at which the answer came, if it was long enough to tell.
-    pub pace: Option<u64>,
     meter: Meter,
     silence: Silence,
     deserted: watch::Receiver<()>,
@@ -27,7 +25,7 @@ impl Reply {
         let first = SILENT_AFTER;
         let silence = Silence::new(meter, link.progress(replica), first, SILENT_AFTER);
         let deserted = link.deserted[replica].subscribe();
-        Self { frames, replica, pace: meter.read().pace(), meter: meter.clone(), silence, deserted }
+        Self { frames, replica, meter: meter.clone(), silence, deserted }
     }
 
     /// Notes that the last frame promised another within `period`.

@@ -7,26 +7,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, Sleep, sleep};
 
-/// More than ten minutes of statuses, so a reply this long comes from a replica that works.
-pub(crate) const ANSWER_BYTES_MIN: usize = 4096;
-
 /// How many chunks and bytes the replies to one call have brought, and when the last came.
 #[derive(Clone, Copy)]
 pub(crate) struct Received {
     pub chunks: u64,
     pub bytes: u64,
     pub at: Instant,
-    /// When they first grew longer than statuses could make them, and how long.
-    long: Option<(Instant, u64)>,
-}
-
-impl Received {
-    /// The bytes a second at which a long reply came.
-    pub fn pace(&self) -> Option<u64> {
-        let (since, before) = self.long.filter(|_| self.bytes > 2 * ANSWER_BYTES_MIN as u64)?;
-        let took_ms = (self.at - since).as_millis() as u64;
-        Some(((self.bytes - before) * 1000).checked_div(took_ms).unwrap_or(u64::MAX))
-    }
 }
 
 #[derive(Clone)]
@@ -34,15 +20,13 @@ pub(crate) struct Meter(Arc<Mutex<Received>>);
 
 impl Meter {
     pub fn new() -> Self {
-        Self(Arc::new(Mutex::new(Received { chunks: 0, bytes: 0, at: Instant::now(), long: None })))
+        Self(Arc::new(Mutex::new(Received { chunks: 0, bytes: 0, at: Instant::now() })))
     }
 
     pub fn count(&self, bytes: usize) {
         let mut received = self.0.lock();
         let (chunks, bytes) = (received.chunks + 1, received.bytes + bytes as u64);
-        let at = Instant::now();
-        let long = received.long.or((bytes > ANSWER_BYTES_MIN as u64).then_some((at, bytes)));
-        *received = Received { chunks, bytes, at, long };
+        *received = Received { chunks, bytes, at: Instant::now() };
     }
 
     pub fn read(&self) -> Received {
