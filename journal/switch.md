@@ -39,7 +39,7 @@ The first column had no loss and packets of 60,000 bytes, so the same work has b
 - **Seals as bare signatures.** The target could rebuild the rest, and 61 kB would become 22. They cross in one flight already, so it would only lower the chance
   that a packet is lost, from 4% to 2%.
 - **Joins passing the writes that waited.** By unit costs those writes are about 5 ms of the backlog. On 90 machines the backlog took seconds, because the target's
-  cores were three quarters busy without it. Only a shorter pause helps with that.
+  cores were three quarters busy without it. Only a shorter pause helps with that: see [one crossing](one-crossing.md).
 
 The import of 251 seals still takes 8 to 10 ms on a quiet machine, beside 4 to 6 for their signatures. The aim was 4 in all. Some joins around the switch
 took 700 to 1,000 ms in six of nine runs on that machine, also with no loss, and the cause was not found.

@@ -114,6 +114,8 @@ pub enum NextStep {
     /// Its heads must have this digest.
     Ready(Hash),
     Activate(Handoff),
+    /// It is whole at the heads with this digest, will be kept, and takes more.
+    Promise(Hash),
 }
 
 #[derive(Debug)]

@@ -10,6 +10,8 @@ use crate::{Group, Run, View, diff};
 
 /// An incoming copy may always have this much in requests, so no other can hold up its seals.
 pub const REQUEST_BYTES: u64 = 1 << 20;
+/// What is set aside for the remainder of a copy that has been promised.
+pub const REMAINDER_BYTES: u64 = 4 << 20;
 /// A group with no stream.
 const GROUP_BYTES: u64 = 8 << 10;
 /// A record of its chain.
@@ -50,7 +52,10 @@ impl Group {
     fn own_footprint(&self) -> u64 {
         GROUP_BYTES
             + self.tenure.chain.records().len() as u64 * RECORD_BYTES
-            + self.tenure.incoming().map_or(0, |_| REQUEST_BYTES)
+            + self
+                .tenure
+                .incoming()
+                .map_or(0, |copy| REQUEST_BYTES + u64::from(copy.is_promised()) * REMAINDER_BYTES)
             + of_refusals(self.tenure.refusals.rows().len())
             + of_cards(self.homes.cards.len())
     }

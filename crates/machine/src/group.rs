@@ -80,8 +80,24 @@ pub struct Attempt {
 pub struct Incoming {
     pub source: Hint,
     pub succession: Signed<Succession>,
-    /// The digest of the final heads. Once set, only the source's word can discard the copy.
+    /// The digest of the final heads, or [`Self::PROMISED`]. Once set, the source may have released
+    /// the group, so only its word can discard the copy.
     pub ready: Option<Hash>,
+}
+
+impl Incoming {
+    /// No heads have this digest.
+    pub(super) const PROMISED: Hash = Hash::ZERO;
+
+    /// Whether it is kept for good, and its final heads are still to come.
+    pub fn is_promised(&self) -> bool {
+        self.ready == Some(Self::PROMISED)
+    }
+
+    /// The digest of the final heads, once it holds them.
+    pub fn final_heads(&self) -> Option<Hash> {
+        self.ready.filter(|_| !self.is_promised())
+    }
 }
 
 /// Why a tenure stopped without a handoff: this server has been restored from a backup.
@@ -234,8 +250,13 @@ impl Group {
         self.digest_of(|stream| stream.tip().previous())
     }
 
+    /// What [`Self::heads_digest`] was before the seals, once every stream has one.
+    pub fn unsealed_heads_digest(&self) -> Hash {
+        self.digest_of(|stream| stream.head().previous)
+    }
+
     /// Stands for one commit of each stream.
-    pub(super) fn digest_of(&self, commit: fn(&Stream) -> CommitId) -> Hash {
+    fn digest_of(&self, commit: fn(&Stream) -> CommitId) -> Hash {
         let heads: Vec<_> = self.streams.values().map(|stream| commit(stream)).collect();
         hash(Tag::Server, &("heads", self.id().group, heads))
     }

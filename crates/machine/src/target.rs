@@ -120,7 +120,8 @@ impl View {
         let imported =
             group.import(checked, &new, self.time, &mut self.erasures).and_then(|users| {
                 let head = group.streams[&stream].head();
-                let is_ready = group.tenure.incoming().is_some_and(|copy| copy.ready.is_some());
+                let is_ready =
+                    group.tenure.incoming().is_some_and(|copy| copy.final_heads().is_some());
                 let is_crowded = |user| group.circles_of(user).len() > COPIED_CIRCLES_MAX;
                 match (head.class, head.position) {
                     _ if self.replays_format1 => Ok(()),
@@ -191,9 +192,16 @@ impl View {
         let id = group.id();
         let fits = match &then {
             NextStep::Wait => true,
-            NextStep::Ready(heads) => {
-                incoming.ready.map_or_else(|| group.is_whole(heads), |ready| ready == *heads)
+            NextStep::Ready(heads) => incoming
+                .final_heads()
+                .map_or_else(|| group.is_whole(heads), |ready| ready == *heads),
+            // Writes go on, so a request that comes late or twice may find the copy further on.
+            NextStep::Promise(heads)
+                if incoming.final_heads().is_some() || group.heads_digest() != *heads =>
+            {
+                return None;
             }
+            NextStep::Promise(heads) => group.is_whole(heads),
             NextStep::Activate(handoff) => group.activate(handoff, &incoming),
         };
         if !fits {
@@ -208,6 +216,10 @@ impl View {
                 Phase::Incoming(Incoming { ready: Some(heads), ..incoming }),
                 changes,
             ),
+            NextStep::Promise(_) => {
+                let incoming = Incoming { ready: Some(Incoming::PROMISED), ..incoming };
+                self.set_phase(id, Phase::Incoming(incoming), changes)
+            }
             NextStep::Activate(_) => {
                 self.set_phase(id, Phase::Serving, changes);
                 changes.homes.insert(id);
@@ -304,7 +316,7 @@ impl Group {
             Ok(chain)
                 if handoff.succession == incoming.succession
                     && self.sealed == self.streams.len()
-                    && incoming.ready == Some(self.digest_of(|stream| stream.head().previous))
+                    && incoming.final_heads() == Some(self.unsealed_heads_digest())
                     && self.streams.values().all(sealed) =>
             {
                 Arc::make_mut(&mut self.tenure).chain = Arc::new(chain);

@@ -11,7 +11,8 @@ use guildhall_machine::{NextStep, Refused, Run, TenureId};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
     Card, DecodeError, Frame, Hash, Hint, Opening, Order, Positions, Record, Signature, Signed,
-    StreamId, Succession, WIRE_VERSION, decode_message, decode_versioned, encode, encode_versioned,
+    StreamId, Succession, Time, WIRE_VERSION, decode_message, decode_versioned, encode,
+    encode_versioned,
 };
 use serde::{Deserialize, Serialize};
 
@@ -124,6 +125,11 @@ pub enum PeerFrame {
     Memory(u64),
     /// A fragment has come. The answer to its request may follow.
     Received,
+    /// The copy is whole and will be kept. Its remainder is taken however full the target gets,
+    /// if no commit in it is later than this.
+    Promised {
+        time_limit: Time,
+    },
 }
 
 #[doc(hidden)]

@@ -65,6 +65,7 @@ impl GroupStatus {
         let tenure = &group.tenure;
         let phase = match &tenure.phase {
             Phase::Serving => return None,
+            Phase::Incoming(incoming) if incoming.is_promised() => "promised, waiting for the rest",
             Phase::Incoming(incoming) if incoming.ready.is_some() => {
                 "ready, waiting for the release"
             }

@@ -14,8 +14,8 @@ use crate::record::Seen;
 use crate::{Cast, Stage};
 
 /// How the status of a replica begins at each step, on the outgoing or the incoming side.
-pub const STEPS: [&str; 6] =
-    ["sending", "receiving", "frozen", "ready", "released, waiting", "released, kept"];
+pub const STEPS: [&str; 7] =
+    ["sending", "receiving", "promised", "frozen", "ready", "released, waiting", "released, kept"];
 
 /// Hands one group from server to server for as long as the run lasts.
 pub async fn run(cast: Arc<Cast>, group: usize, gap_ms: u64) {

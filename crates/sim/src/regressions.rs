@@ -101,8 +101,8 @@ fn a_replica_that_catches_up_across_an_activation_keeps_the_group() {
         let cast = calm(10).await;
         let (server, owner) = (authority(&cast), cast.owner(0).unwrap());
         let (watched, leader) = (server.clone(), server.leader().unwrap());
-        let is_frozen = move || is_in(&watched, leader, "frozen");
-        cast.stage.hold(move |call| is_fetch(call) || call.route == Route::Server && is_frozen());
+        let is_promised = move || is_in(&watched, leader, "promised");
+        cast.stage.hold(move |call| is_fetch(call) || call.route == Route::Server && is_promised());
         let hint = server.hint();
         let catch_up = async {
             sleep(ms(500)).await;

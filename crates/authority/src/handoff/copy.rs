@@ -30,6 +30,8 @@ pub type Sizes = BTreeMap<StreamId, u64>;
 #[derive(Clone)]
 pub struct Pass {
     group: Arc<Group>,
+    /// How many slots it leaves at the end of each stream.
+    short_by: u64,
     /// Streams with more to send, by how many slots that is. The longest goes first, so that it
     /// is not left to finish alone.
     left: BTreeSet<(u64, StreamId)>,
@@ -39,13 +41,22 @@ pub struct Pass {
 
 impl Pass {
     pub fn new(group: Arc<Group>, sizes: &Sizes) -> Self {
-        // A target that was ready holds all but the seals, whatever it says now.
+        // What else a released group's target lacks has gone ahead, whatever it says now.
         let most = if matches!(group.tenure.phase, Phase::Released { .. }) { 1 } else { u64::MAX };
         let left = group.streams.iter().map(|(id, stream)| {
             (stream.size().saturating_sub(sizes.get(id).copied().unwrap_or(0)).min(most), *id)
         });
         let left = left.filter(|(count, _)| *count > 0).collect();
-        Self { group, left, resting: VecDeque::new() }
+        Self { group, short_by: 0, left, resting: VecDeque::new() }
+    }
+
+    /// Of what a released group has between `sizes` and its seals.
+    pub fn before_seals(group: Arc<Group>, sizes: &Sizes) -> Self {
+        let left = group.streams.iter().map(|(id, stream)| {
+            ((stream.size() - 1).saturating_sub(sizes.get(id).copied().unwrap_or(0)), *id)
+        });
+        let left = left.filter(|(count, _)| *count > 0).collect();
+        Self { group, short_by: 1, left, resting: VecDeque::new() }
     }
 
     /// Of what `group` has added since `sent`, an earlier view. It looks only at streams that differ.
@@ -54,7 +65,7 @@ impl Pass {
             Some((new?.size() - old.map_or(0, |old| old.size()), *id))
         });
         let left = left.filter(|(count, _)| *count > 0).collect();
-        Self { group, left, resting: VecDeque::new() }
+        Self { group, short_by: 0, left, resting: VecDeque::new() }
     }
 
     pub fn is_done(&self) -> bool {
@@ -76,7 +87,8 @@ impl Pass {
         {
             let stream = &self.group.streams[&id];
             let reader = Reader::new(stream, archive, reach);
-            let positions = stream.size() - count..stream.size();
+            let end = stream.size() - self.short_by;
+            let positions = end - count..end;
             let part = part(&reader, id, positions, CHUNK_BYTES - bytes)?;
             bytes += weight(std::slice::from_ref(&part));
             unfinished = Some((count - part.0.slots.count(), id)).filter(|(count, _)| *count > 0);

@@ -4,8 +4,11 @@ mod copy;
 mod courier;
 mod fate;
 mod fragments;
+#[cfg(test)]
+mod model_tests;
 mod order;
 mod patience;
+mod remainder;
 mod sender;
 mod source;
 mod target;

@@ -1,16 +1,18 @@
 //! Keeps a target supplied with what it lacks. A pass need not wait for the one before: the target
 //! puts each stream's runs in order.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use guildhall_machine::{Group, NextStep, Refusals, Run};
-use guildhall_protocol::{HandoffOutcome, Slots, StreamId};
+use guildhall_protocol::{HandoffOutcome, Slots, StreamId, Time};
 use guildhall_replica::COPY_PIECES_MAX;
 use guildhall_replica::peer::{Part, PeerFrame, PeerRequest};
 use tokio::task::JoinSet;
 
 use super::copy::{CHUNK_BYTES, Pass, RUN_BYTES, Sizes, weight};
 use super::courier::{Courier, Failure, Pace, again};
+use super::remainder;
 use crate::LocalTenure;
 
 /// Requests wait for their turn and for the target's log as well as on the wire. This many keep a
@@ -37,7 +39,14 @@ pub struct Sender {
     /// What the target said that it has, and then the view that the last pass sent.
     held: Sizes,
     sent: Option<Arc<Group>>,
-    requests: JoinSet<Result<(Cargo, PeerFrame), Failure>>,
+    requests: JoinSet<Result<(u64, Cargo, PeerFrame), Failure>>,
+    /// The numbers of those, and of the next.
+    numbers: (BTreeSet<u64>, u64),
+    /// The last view that the target is known to hold whole, and those sent since. Each has the
+    /// number of the first request after its own.
+    views: VecDeque<(u64, Arc<Group>)>,
+    /// The latest time that the target has promised to take.
+    promise: Option<Time>,
     /// Where the streams end that requests under way add to.
     unconfirmed: Sizes,
     unconfirmed_bytes: usize,
@@ -61,6 +70,9 @@ impl Sender {
             held,
             sent,
             requests,
+            numbers: Default::default(),
+            views: VecDeque::new(),
+            promise: None,
             unconfirmed,
             unconfirmed_bytes,
             answer,
@@ -95,10 +107,10 @@ impl Sender {
             }
         }
         let mut pass = match self.sent.replace(group.clone()) {
-            Some(sent) => Pass::after(group, &sent),
-            None => Pass::new(group, &std::mem::take(&mut self.held)),
+            Some(sent) => Pass::after(group.clone(), &sent),
+            None => Pass::new(group.clone(), &std::mem::take(&mut self.held)),
         };
-        let (mut bytes, mut is_done) = (0, pass.is_done() && !has_step);
+        let (mut bytes, mut is_done) = (0, pass.is_done() && !has_step && is_bulk);
         while !is_done {
             let next = move |archive: &_, reach| pass.next(archive, reach);
             let state = &self.local.shard().state;
@@ -117,7 +129,63 @@ impl Sender {
             }
             self.launch(PeerRequest::Copy { tenure, attempt, runs, then }, cargo, is_bulk).await?;
         }
+        self.views.push_back((self.numbers.1, group));
+        self.forget_views();
         Ok(bytes)
+    }
+
+    fn is_confirmed(&self, view: usize) -> bool {
+        let first_open = self.numbers.0.first().unwrap_or(&self.numbers.1);
+        self.views.get(view).is_some_and(|(end, _)| end <= first_open)
+    }
+
+    fn forget_views(&mut self) {
+        while self.is_confirmed(1) {
+            self.views.pop_front();
+        }
+    }
+
+    /// Sends `group`, and asks the target to promise that it will take it.
+    pub async fn ask_for_promise(&mut self, group: Arc<Group>) -> Result<(), Failure> {
+        self.pass(group.clone(), NextStep::Promise(group.heads_digest()), false).await?;
+        // Later runs would move the heads that it is about to check.
+        if let Some(PeerFrame::Promised { time_limit }) = self.finish().await? {
+            self.promise = Some(time_limit);
+        }
+        Ok(())
+    }
+
+    /// Whether the target's promise covers all of the frozen `group` that it has not confirmed, and
+    /// seals of the time `now`.
+    pub async fn is_covered(&self, group: &Arc<Group>, now: Time) -> Result<bool, Failure> {
+        let promise = self.promise.filter(|time_limit| now <= *time_limit && self.is_confirmed(0));
+        let Some(time_limit) = promise else { return Ok(false) };
+        let confirmed = &self.views[0].1;
+        let parts = self.whole(Pass::after(group.clone(), confirmed)).await?;
+        Ok(parts
+            .is_some_and(|parts| remainder::may_be_left(&parts, [confirmed, group], time_limit)))
+    }
+
+    /// All that `pass` has to send, if that fits in one request.
+    async fn whole(&self, pass: Pass) -> Result<Option<Vec<Part>>, Failure> {
+        let next = move |archive: &_, reach| pass.next(archive, reach);
+        let (parts, rest) = self.local.shard().state.read(next).await.map_err(again)?;
+        Ok(rest.is_done().then_some(parts))
+    }
+
+    /// Brings a target that has just said what it holds of a released group up to the seals. If it
+    /// lacks more than one request, it was ready before the release, and gets nothing.
+    pub async fn repeat_remainder(&mut self, group: &Arc<Group>) -> Result<(), Failure> {
+        if self.sent.is_none()
+            && let Some(runs) = self.whole(Pass::before_seals(group.clone(), &self.held)).await?
+        {
+            let (tenure, attempt) = (self.local.id.next(), self.attempt);
+            let then = NextStep::Ready(group.unsealed_heads_digest());
+            let cargo = Cargo { ends: Vec::new(), bytes: 0, has_step: true };
+            self.launch(PeerRequest::Copy { tenure, attempt, runs, then }, cargo, false).await?;
+            self.finish().await?;
+        }
+        Ok(())
     }
 
     /// The step after the copy needs every earlier run to have landed. An empty run at the end of
@@ -149,12 +217,15 @@ impl Sender {
         };
         self.unconfirmed.extend(cargo.ends.iter().copied());
         self.unconfirmed_bytes += cargo.bytes;
+        let number = self.numbers.1;
+        self.numbers.0.insert(number);
+        self.numbers.1 += 1;
         self.requests.spawn(async move {
             match courier.send(&request, pace).await? {
                 PeerFrame::No => Err(Failure::Final(HandoffOutcome::CopyFailed)),
                 answer => {
                     courier.patience.note_progress();
-                    Ok((cargo, answer))
+                    Ok((number, cargo, answer))
                 }
             }
         });
@@ -192,9 +263,11 @@ impl Sender {
 
     fn confirm(
         &mut self,
-        ended: Result<Result<(Cargo, PeerFrame), Failure>, tokio::task::JoinError>,
+        ended: Result<Result<(u64, Cargo, PeerFrame), Failure>, tokio::task::JoinError>,
     ) -> Result<(), Failure> {
-        let (Cargo { ends, bytes, has_step }, answer) = ended.map_err(again)??;
+        let (number, Cargo { ends, bytes, has_step }, answer) = ended.map_err(again)??;
+        self.numbers.0.remove(&number);
+        self.forget_views();
         for (stream, end) in ends {
             if self.unconfirmed.get(&stream) == Some(&end) {
                 self.unconfirmed.remove(&stream);

@@ -151,13 +151,15 @@ impl Driver {
                 let accepted = attempt.accepted.as_ref();
                 let key = accepted.ok_or_else(|| again("the target has not accepted"))?.0.value.key;
                 let heads = group.heads_digest();
-                sender.pass(group, NextStep::Ready(heads), false).await?;
-                match sender.finish().await? {
-                    Some(PeerFrame::Ready { heads: digest, signature })
-                        if digest == heads && (Claim { key, digest, signature }).holds() => {}
-                    _ => return Err(Failure::Final(HandoffOutcome::CopyFailed)),
+                sender.pass(group.clone(), NextStep::Ready(heads), false).await?;
+                if !sender.is_covered(&group, group.time(self.local.shard().log.now())).await? {
+                    match sender.finish().await? {
+                        Some(PeerFrame::Ready { heads: digest, signature })
+                            if digest == heads && (Claim { key, digest, signature }).holds() => {}
+                        _ => return Err(Failure::Final(HandoffOutcome::CopyFailed)),
+                    }
+                    self.trace("the target is ready");
                 }
-                self.trace("the target is ready");
                 let salt = self.local.replica().host.random.bytes();
                 self.propose(SourceStep::Release { heads, salt }).await?;
             }
@@ -167,6 +169,7 @@ impl Driver {
                 else {
                     return Err(again("the chain does not end with a handoff"));
                 };
+                sender.repeat_remainder(&group).await?;
                 sender.pass(group, NextStep::Activate(handoff), false).await?;
                 sender.finish().await?;
                 tracing::info!(group = %self.local.id.group, "handed off");
@@ -246,6 +249,9 @@ impl Driver {
         }
         if !self.is_announced {
             self.send_cards(&group).await?;
+            if let Some(group) = self.group() {
+                sender.ask_for_promise(group).await?;
+            }
             self.is_announced = true;
             self.give_notice(sender).await?;
         }

@@ -13,18 +13,20 @@ use guildhall_protocol::{
 };
 use guildhall_replica::peer::{Part, PeerFrame, ReplicaRequest, all_replicas_say};
 use guildhall_replica::{
-    Answer, Booking, COMMAND_BYTES, Floor, HeldRequest, Load, MemoryBooking, Ticket, bad_request,
+    Answer, COMMAND_BYTES, Floor, HeldRequest, Load, MemoryBooking, Ticket, bad_request,
 };
 use tokio::time::{Instant, timeout};
 
 use super::copy::{CHUNK_BYTES, weight};
+use super::remainder;
 use super::source::CARDS_AT_ONCE;
 use crate::{Authority, LocalTenure};
 
 /// A request this small is checked at once, and so waits for no other copy: about a millisecond.
 const INLINE_BYTES: usize = 16 << 10;
-/// What the source of a ready copy may put in the reserve, for each stream.
+/// What the source of a ready copy may put in the reserve, for each stream, and for its remainder.
 const SEAL_ALLOWANCE_BYTES: i64 = 8 << 10;
+const REMAINDER_ALLOWANCE_BYTES: i64 = 4 * remainder::TAKEN_BYTES_MAX as i64;
 
 /// The copy that `attempt` made, if it still waits to be activated and `source` sent it.
 fn incoming(
@@ -142,19 +144,16 @@ async fn book_memory(local: &LocalTenure, bytes: u64) -> Result<MemoryBooking<'_
     booked.map_err(|problem| if problem == Problem::Full { lack_of_memory(local) } else { problem })
 }
 
-/// A ready copy may have been released, so its seals are taken even into the reserve, a few times.
-async fn book<'a>(
-    local: &'a LocalTenure,
+/// What may follow a release is taken even into the disk's reserve, a few times.
+fn admit_owed(
+    local: &LocalTenure,
     copy: &Group,
     source: PublicKey,
     bytes: usize,
-) -> Result<Option<Booking<'a>>, Problem> {
-    let space = &local.replica().space;
-    if copy.is_unfinished_copy() {
-        return space.book(Floor::Copies, bytes).await.map(Some);
-    }
-    let allowance = SEAL_ALLOWANCE_BYTES * (copy.streams.len() as i64 + 16);
-    space.admit((local.id.group, source), bytes + COMMAND_BYTES, allowance).map(|()| None)
+) -> Result<(), Problem> {
+    let allowance =
+        SEAL_ALLOWANCE_BYTES * (copy.streams.len() as i64 + 16) + REMAINDER_ALLOWANCE_BYTES;
+    local.replica().space.admit((local.id.group, source), bytes + COMMAND_BYTES, allowance)
 }
 
 /// The copy, once it reaches the start of every run and its replica has room for more. It waits
@@ -170,9 +169,14 @@ async fn await_turn(
         let reaches = |run: &Run| {
             run.start <= group.streams.get(&run.stream).map_or(0, |stream| stream.size())
         };
+        let Some(copy) = group.tenure.incoming() else { return true };
         // The last requests add little, and writers wait for them.
-        let is_bulk = matches!(then, NextStep::Wait) && group.is_unfinished_copy();
+        let is_bulk =
+            matches!(then, NextStep::Wait | NextStep::Promise(_)) && copy.final_heads().is_none();
+        // Seals may overtake the remainder.
+        let is_early = matches!(then, NextStep::Activate(_)) && copy.is_promised();
         runs.iter().map(Hashed::run).all(reaches)
+            && !is_early
             && !(is_bulk && local.shard().state.copies_await_checkpoint(view))
     };
     let copy =
@@ -239,6 +243,7 @@ pub async fn copy(
     let _ticket = admit_piece(local, caller, attempt, bytes).await?;
     let propose = async |step| shard.propose(&Command::Target { tenure: id, attempt, step }).await;
     let came = Instant::now();
+    let is_remainder = matches!(then, NextStep::Ready(_)) && remainder::is_covered(&parts);
     let runs = match verify(local, parts, &then).await {
         Ok(runs) => runs,
         Err(flaw) => {
@@ -249,12 +254,21 @@ pub async fn copy(
     };
     let (mut outcome, checked) = (Outcome::NotNow, came.elapsed());
     if let Some(group) = await_turn(local, caller, attempt, (&runs, &then)).await? {
-        let _booking = book(local, &group, caller, bytes).await?;
-        // A ready copy takes nothing but a seal for each stream, and must never refuse those.
-        let growth = runs.iter().map(Hashed::growth).sum();
-        let _memory = match group.is_unfinished_copy() {
-            true => Some(book_memory(local, growth).await?),
-            false => None,
+        // A ready copy takes nothing but a seal for each stream. Neither those nor the remainder
+        // that was promised may be refused for lack of room.
+        let is_owed = group
+            .tenure
+            .incoming()
+            .is_some_and(|copy| copy.final_heads().is_some() || copy.is_promised() && is_remainder);
+        let _bookings = if is_owed {
+            admit_owed(local, &group, caller, bytes)?;
+            None
+        } else {
+            let is_promise = matches!(then, NextStep::Promise(_));
+            let growth = runs.iter().map(Hashed::growth).sum::<u64>()
+                + u64::from(is_promise) * footprint::REMAINDER_BYTES;
+            let disk = local.replica().space.book(Floor::Copies, bytes).await?;
+            Some((disk, book_memory(local, growth).await?))
         };
         let runs = beyond(local, group, runs).await?;
         let proposed = came.elapsed();
@@ -269,7 +283,12 @@ pub async fn copy(
     Ok(match (then, incoming(&view, id, attempt, caller)) {
         (_, None) if view.has_activated(id) => PeerFrame::Yes,
         (NextStep::Wait, Some(_)) if matches!(outcome, Outcome::Done) => PeerFrame::Yes,
-        (NextStep::Ready(heads), Some((group, incoming))) if incoming.ready == Some(heads) => {
+        (NextStep::Promise(_), Some(_)) if matches!(outcome, Outcome::Done) => {
+            PeerFrame::Promised { time_limit: shard.log.time_limit() }
+        }
+        (NextStep::Ready(heads), Some((group, incoming)))
+            if incoming.final_heads() == Some(heads) =>
+        {
             PeerFrame::Ready { heads, signature: group.tenure.key.sign_digest(&heads) }
         }
         // Another request for the same slots got in first. The source will ask what is held.

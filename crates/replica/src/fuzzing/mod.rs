@@ -108,8 +108,9 @@ impl Script<'_> {
                 let (start, count) = (self.pick(&starts), self.pick(&[1000, 1, 5, 64]));
                 let mut part = self.source.part(stream, start..start + count);
                 self.alter(&mut part);
-                let thens = [NextStep::Wait, self.source.ready(), self.source.release()];
-                let then = thens[self.pick(&[0, 0, 0, 0, 0, 0, 1, 2])].clone();
+                let source = &self.source;
+                let thens = [NextStep::Wait, source.ready(), source.release(), source.promise()];
+                let then = thens[self.pick(&[0, 0, 0, 0, 0, 3, 1, 2])].clone();
                 let at_once = self.byte() % 4 < 3;
                 self.send(vec![part], then, at_once);
             }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use guildhall_machine::history::{BLOCK_SLOTS, Stream};
 use guildhall_machine::{Group, NextStep, Phase, Run, TenureId, TenureState};
 use guildhall_protocol::{
-    Addressed, Chain, Content, Entry, GroupId, Handoff, InviteTerms, Policy, Positions, Profile,
-    Signed, Slot, Slots, StreamId, Succession, Time,
+    Addressed, Chain, Content, Entry, GroupId, Handoff, Hash, InviteTerms, Policy, Positions,
+    Profile, Signed, Slot, Slots, StreamId, Succession, Time,
 };
 
 use crate::fixture::*;
@@ -149,11 +149,19 @@ impl Source {
         key(SERVER).sign(Succession { order, key: key(SUCCESSOR).public() })
     }
 
+    pub fn promise(&self) -> NextStep {
+        NextStep::Promise(self.heads())
+    }
+
     pub fn ready(&self) -> NextStep {
+        NextStep::Ready(self.heads())
+    }
+
+    fn heads(&self) -> Hash {
         let id = TenureId::current(&self.chain);
         let tenure = TenureState::new(id, 0, self.chain.clone(), key(TENURE), Phase::Serving);
         let streams = self.streams.iter().map(|(id, (stream, _))| (*id, Arc::new(stream.clone())));
-        NextStep::Ready(Group::with_streams(Arc::new(tenure), streams.collect()).heads_digest())
+        Group::with_streams(Arc::new(tenure), streams.collect()).heads_digest()
     }
 
     pub fn release(&self) -> NextStep {

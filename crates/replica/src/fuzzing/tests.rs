@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use guildhall_host::{Disk, Random};
-use guildhall_machine::{Command, Digest, Known, NextStep, Outcome, Run};
+use guildhall_machine::{Command, Digest, Known, NextStep, Outcome, Run, TargetStep};
 use guildhall_protocol::{
     Addressed, Content, FORMAT_VERSION, Hash, Record, Signature, Slot, Slots, StreamId,
 };
@@ -303,5 +303,42 @@ fn a_digest_costs_only_what_changed_and_does_not_depend_on_how_it_was_reached() 
         let mut fresh = Digest::default();
         fresh.move_to(Arc::new(replica.view));
         assert_eq!(fresh.sum(), digest.sum());
+    }
+}
+
+#[test]
+fn a_promised_copy_takes_whatever_an_honest_source_commits_after_the_promise() {
+    for seed in 0..40 {
+        let dice: &dyn Random = &SeededRandom::new(seed);
+        let mut source = Source::new(NOW, 1);
+        let mut target = Target::new(&source, disk);
+        let mut streams = vec![source.group().stream(), source.circle(GUEST)];
+        let promise = source.promise();
+        assert!(target.takes(source.parts(), promise.clone()));
+        for _ in 0..100 {
+            let stream = streams[dice.below(streams.len() as u64) as usize];
+            let who = if stream == streams[0] { OWNER } else { GUEST };
+            let position = dice.below(source.slots(stream).len() as u64);
+            source.time += dice.below(u64::from(AHEAD_S) / 100) as u32;
+            match dice.below(6) {
+                0 => streams.push(source.circle(GUEST)),
+                1 => _ = source.commit(stream, TENURE, Content::Upgrade),
+                2 => _ = source.retract(stream, who, position),
+                3 => _ = source.invite(stream, who),
+                _ => _ = source.commit(stream, who, text("meanwhile")),
+            }
+        }
+        assert!(source.streams.values().any(|(it, _)| it.state().settings.format == 2));
+        let discard = TargetStep::Discard { even_ready: false };
+        target.apply(&Command::Target { tenure: target.id, attempt: 1, step: discard });
+        target = if seed % 2 == 0 { target.restarted() } else { target };
+
+        let mut sealed = source.clone();
+        sealed.seal(SERVER);
+        assert!(!target.takes(sealed.parts(), sealed.release()), "the heads are not final yet");
+        assert!(!target.takes(Vec::new(), NextStep::Ready(Hash::ZERO)));
+        assert!(target.takes(source.parts(), source.ready()), "seed {seed}");
+        assert!(!target.takes(Vec::new(), promise), "a late promise does not open it again");
+        assert!(target.takes(sealed.parts(), sealed.release()), "seed {seed}");
     }
 }

@@ -270,7 +270,7 @@ fn a_released_copy_and_its_key_are_kept_until_all_three_have_it_and_then_erased(
 
 #[test]
 fn an_aborted_copy_and_its_key_are_erased() {
-    for phase in ["receiving", "ready"] {
+    for phase in ["receiving", "promised"] {
         run(async {
             let scene = Scene::new(Policy::Full).await;
             let marked = mark(&scene, "copied in vain").await;

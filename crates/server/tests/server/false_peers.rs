@@ -54,8 +54,10 @@ fn a_target_that_keeps_losing_its_copy_is_given_up_on_and_the_members_are_told()
 #[test]
 fn a_target_that_is_never_ready_pauses_writes_once() {
     run(async {
-        let (scene, hint, _) =
-            false_target(|_, then| matches!(then, NextStep::Wait).then_some(PeerFrame::Yes)).await;
+        let (scene, hint, _) = false_target(|_, then| {
+            matches!(then, NextStep::Wait | NextStep::Promise(_)).then_some(PeerFrame::Yes)
+        })
+        .await;
         let (handed, pause) = tokio::join!(scene.owner.hand_off(&hint), async {
             within(seconds(5), "a freeze", || scene.first.is_in_phase("frozen")).await;
             within(seconds(60), "an abort", || !scene.first.is_in_phase("")).await
@@ -69,7 +71,7 @@ fn a_target_that_is_never_ready_pauses_writes_once() {
 fn a_target_that_was_ready_is_sent_nothing_but_the_seals() {
     run(async {
         let (scene, hint, bytes) = false_target(|_, then| match then {
-            NextStep::Wait => Some(PeerFrame::Yes),
+            NextStep::Wait | NextStep::Promise(_) => Some(PeerFrame::Yes),
             NextStep::Ready(heads) => {
                 Some(PeerFrame::Ready { heads, signature: key_of("tenure").sign_digest(&heads) })
             }

@@ -78,7 +78,13 @@ async fn crash_during(phase: &str, source_crashes: bool, outage: Option<Duration
     };
     let crash = async {
         let reached = || scene.first.is_in_phase(phase) || second.is_in_phase(phase);
-        within(seconds(5), phase, reached).await;
+        // `within` looks ever more rarely, and some phases last only one entry of a log.
+        let watch = async {
+            while !reached() {
+                sleep(ms(1)).await;
+            }
+        };
+        timeout(seconds(5), watch).await.expect(phase);
         let site = if source_crashes { &scene.first } else { &second };
         match outage {
             Some(_) => site.crash_all(),
@@ -103,8 +109,8 @@ async fn crash_during(phase: &str, source_crashes: bool, outage: Option<Duration
     scene.audit().await;
 }
 
-const PHASES: [&str; 6] =
-    ["sending", "receiving", "frozen", "ready", "released, waiting", "released, kept"];
+const PHASES: [&str; 7] =
+    ["sending", "receiving", "promised", "frozen", "ready", "released, waiting", "released, kept"];
 const OUTAGES: [Option<Duration>; 3] = [None, Some(seconds(1)), Some(seconds(40))];
 
 #[test]

@@ -30,6 +30,7 @@ mod outages;
 mod overload;
 mod paging;
 mod privacy;
+mod promises;
 mod queues;
 mod recovery;
 mod refusals;

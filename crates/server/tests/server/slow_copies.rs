@@ -96,6 +96,6 @@ fn writes_during_the_notice_do_not_lengthen_the_freeze() {
         };
         let hint = target.hint();
         let (handed, pause, ()) = tokio::join!(scene.owner.hand_off(&hint), time_the_freeze, write);
-        assert!(handed.is_ok() && pause < ms(130), "{pause:?}");
+        assert!(handed.is_ok() && pause < ms(40), "{pause:?}");
     });
 }

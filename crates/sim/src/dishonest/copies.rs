@@ -147,7 +147,7 @@ impl Liar {
         let held = self.memory().copies.streams.get(&(tenure, attempt)).cloned();
         let (held, dice) = (held.unwrap_or_default(), &self.stage().dice);
         match then {
-            NextStep::Wait => {}
+            NextStep::Wait | NextStep::Promise(_) => {}
             NextStep::Ready(_) => {
                 let Some((made, run)) = self.false_run(tenure, &held) else {
                     return self.keep_runs((tenure, attempt), runs.iter().map(|(run, _)| run));

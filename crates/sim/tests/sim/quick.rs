@@ -5,6 +5,7 @@ use guildhall_sim::{Coverage, sweep};
 /// If one of these stops happening, the simulation has gone blind to it.
 const MUST_HAPPEN: &[&str] = &[
     "ambush: frozen",
+    "ambush: promised",
     "ambush: ready",
     "ambush: receiving",
     "ambush: released, kept",

@@ -1,0 +1,121 @@
+//! A release cannot be undone, so a target that has promised takes the rest, whatever befalls it.
+
+use std::cell::{Cell, RefCell};
+
+use futures::future::join_all;
+use guildhall_host::Random;
+use guildhall_protocol::{Addressed, Content, Policy, SecretKey, StreamId, Verdict};
+use guildhall_testhost::{SeededRandom, Uplink};
+
+use crate::harness::*;
+
+const MIB: u64 = 1 << 20;
+
+/// Leaves the target's replicas no memory for groups, and half of their reserve of disk.
+fn exhaust(target: &Site) {
+    *target.memory_bytes.lock() = [Some(MIB); 3];
+    target.each(|node| {
+        let disk = node.disk().mount();
+        let free_bytes = disk.space("/data".as_ref()).unwrap().free_bytes;
+        let file = disk.create("/another-program".as_ref()).unwrap();
+        file.append(&vec![0; (free_bytes - 8 * MIB) as usize]).unwrap();
+    });
+}
+
+/// Members write at random through a handoff. At the release the target loses all that is on its
+/// way, and comes back full. Returns whether it had only promised by then.
+async fn play(seed: u64, circle_makers: usize) -> bool {
+    let dice: &dyn Random = &SeededRandom::new(seed);
+    let (scene, config) = (Scene::new(Policy::Full).await, config("second", 3));
+    config.replicas.iter().for_each(|it| scene.world.node(it).disk().set_capacity("/", 64 * MIB));
+    let (target, member) = (scene.site_with(config).await, scene.member().await);
+    scene.world.set_uplink(&target.config.replicas, Uplink { delay: ms(40), ..Uplink::default() });
+    let (wire, owner, last) = (scene.wire(None), key_of("owner"), scene.chatter(100).await);
+    let (outcomes, is_released) = (RefCell::new(Vec::new()), Cell::new(false));
+    let circle_of = |key: &SecretKey| {
+        let (name, history, profile) = ("new".into(), Policy::Full, <_>::default());
+        let create = Content::Create { name, history, profile };
+        let entry = wire.entry(key, StreamId::ZERO, create).entry;
+        Addressed { stream: entry.circle(wire.group), entry }
+    };
+    let entry = || {
+        let in_group = |key, content| wire.entry(key, scene.stream, content);
+        match dice.below(if seed.is_multiple_of(4) { 41 } else { 40 }) {
+            0..25 => in_group(&owner, text(&"x".repeat(1 << dice.below(8 + seed % 8)))),
+            25..30 => {
+                let start = 3 + dice.below(last - 3);
+                in_group(&owner, Content::Purge { ranges: Vec::from([start..start + 1]) })
+            }
+            30..40 => circle_of(&owner),
+            _ => in_group(&member.key, Content::Ban { user: owner.public() }),
+        }
+    };
+    let write = async {
+        while !is_released.get() {
+            let entries = Vec::from_iter((0..=dice.below(6)).map(|_| entry()));
+            let frame = wire.call((&scene.first, 0), &wire.submit(entries.clone())).await;
+            if matches!(frame, guildhall_protocol::Frame::Verdicts(_)) {
+                outcomes.borrow_mut().extend(entries.into_iter().zip(verdicts(&frame).to_vec()));
+            }
+            sleep(ms(5)).await;
+        }
+    };
+    let mut makers = Vec::new();
+    for _ in 0..circle_makers {
+        makers.push(scene.member().await);
+    }
+    let make_circles = join_all(makers.iter().map(async |maker| {
+        within(seconds(60), "a promise", || target.is_in_phase("promised")).await;
+        sleep(ms(550)).await;
+        let entries = (0..256).map(|_| circle_of(&maker.key));
+        wire.call((&scene.first, 1), &wire.submit(entries.collect())).await;
+    }));
+    let strike = async {
+        while !scene.first.is_in_phase("released") {
+            sleep(ms(1)).await;
+        }
+        is_released.set(true);
+        let had_only_promised = target.is_in_phase("promised");
+        target.crash_all();
+        exhaust(&target);
+        if seed % 2 == 1 {
+            // The writer's last request is answered first.
+            sleep(ms(50)).await;
+            scene.first.crash_all();
+            scene.first.start_all().await;
+        }
+        sleep(seconds(1)).await;
+        target.start_all().await;
+        assert!(target.status(0).disk.is_full);
+        within(seconds(30), "an activation", || target.status(0).groups == 1).await;
+        had_only_promised
+    };
+    let hint = target.hint();
+    let played = async { tokio::join!(scene.owner.hand_off(&hint), write, strike, make_circles).2 };
+    let had_only_promised = timeout(seconds(120), played).await.expect("the handoff ends");
+
+    // The other program synced nothing, so a power cut gives the room back. Every entry then meets
+    // the verdict that the source gave it.
+    target.crash_all();
+    *target.memory_bytes.lock() = [None; 3];
+    target.start_all().await;
+    let mut wire = scene.wire(None);
+    wire.tenure = 1;
+    for some in outcomes.into_inner().chunks(8) {
+        let (entries, expected): (Vec<_>, Vec<Verdict>) = some.iter().cloned().unzip();
+        assert_eq!(verdicts(&wire.call((&target, 0), &wire.submit(entries)).await), expected);
+    }
+    scene.audit().await;
+    had_only_promised
+}
+
+#[test]
+fn a_target_that_has_promised_takes_the_remainder_with_no_room_left() {
+    let on_a_promise = (0..8).filter(|&seed| run(play(seed, 0))).count();
+    assert!(on_a_promise >= 5, "{on_a_promise}");
+}
+
+#[test]
+fn thousands_of_circles_that_are_made_just_before_the_freeze_are_waited_for() {
+    assert!(!run(play(2, 10)));
+}
