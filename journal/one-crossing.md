@@ -29,6 +29,10 @@ that overtakes the remainder.
 The pause is 105 ms shorter. The joins do not show that: in most runs of either design a few took 700 to 1,000 ms for another cause. In the void run the
 switch came after the load had ended.
 
+On 90 machines with `avalanche.toml` and the same network, the join p99 around the switch was 939 and 1,812 ms with three crossings, and 624 in one run with one.
+In the second of those the remainder waited 414 ms for a checkpoint, behind a pass of the notice that had met the limit on unstored blocks. A promised copy now has
+room past that limit.
+
 ## What checks it
 
 A model searches all 304,197 states of one attempt, with two streams, refusals, a disk that fills for good, leaders that forget, and requests that are lost,

@@ -96,6 +96,12 @@ impl ShardState {
         view.unsaved_copy_bytes() >= unsaved_bytes_max(self.host.memory_bytes, self.config.logs)
     }
 
+    /// The same, of those that are promised. A remainder waits for the requests before it, so those
+    /// pass the mark at which all others stop, and are held only if they fill as much again.
+    pub fn promised_copies_await_checkpoint(&self, view: &View) -> bool {
+        view.unsaved_copy_bytes() >= 2 * unsaved_bytes_max(self.host.memory_bytes, self.config.logs)
+    }
+
     /// Only the log's machine publishes.
     pub fn publish(&self, view: Arc<View>, changes: Changes) {
         // Under the lock, so that whoever sees the view has been told whose access it changes.

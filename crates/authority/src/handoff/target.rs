@@ -171,13 +171,15 @@ async fn await_turn(
         };
         let Some(copy) = group.tenure.incoming() else { return true };
         // The last requests add little, and writers wait for them.
-        let is_bulk =
-            matches!(then, NextStep::Wait | NextStep::Promise(_)) && copy.final_heads().is_none();
+        let state = &local.shard().state;
+        let awaits_checkpoint = match then {
+            NextStep::Ready(_) | NextStep::Activate(_) => false,
+            _ if copy.is_promised() => state.promised_copies_await_checkpoint(view),
+            _ => copy.ready.is_none() && state.copies_await_checkpoint(view),
+        };
         // Seals may overtake the remainder.
         let is_early = matches!(then, NextStep::Activate(_)) && copy.is_promised();
-        runs.iter().map(Hashed::run).all(reaches)
-            && !is_early
-            && !(is_bulk && local.shard().state.copies_await_checkpoint(view))
+        runs.iter().map(Hashed::run).all(reaches) && !is_early && !awaits_checkpoint
     };
     let copy =
         |view: &View| incoming(view, local.id, attempt, source).map(|(group, _)| group.clone());

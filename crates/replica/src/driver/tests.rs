@@ -67,6 +67,7 @@ fn a_copy_that_waits_for_a_checkpoint_gets_one_however_large_the_states_are() {
             import_blocks(&mut machine, id, 512);
         }
         assert!(machine.wants_checkpoint());
+        assert!(!machine.state.promised_copies_await_checkpoint(&machine.view));
         machine.checkpoint(Vec::new()).await.unwrap();
         machine.checkpoint_saved();
         assert!(
