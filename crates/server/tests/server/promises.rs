@@ -44,7 +44,8 @@ async fn play(seed: u64, circle_makers: usize) -> bool {
             0..25 => in_group(&owner, text(&"x".repeat(1 << dice.below(8 + seed % 8)))),
             25..30 => {
                 let start = 3 + dice.below(last - 3);
-                in_group(&owner, Content::Purge { ranges: Vec::from([start..start + 1]) })
+                let range = start..start + 1;
+                in_group(&owner, Content::Purge { ranges: Vec::from([range]) })
             }
             30..40 => circle_of(&owner),
             _ => in_group(&member.key, Content::Ban { user: owner.public() }),
