@@ -90,6 +90,9 @@ These are one run each of only the slow fifth of its users, on a busy machine.
 
 Closing the silent tail's connection as well gained nothing: 12 with it and 12 without, before the second mistake above was mended.
 
+The client now keeps a silent tail until another way has answered, and asks for as much of a gap as its link carries. The
+whole scenario missed 6 deadlines at commit `e2c778e`, and none at `2c901fe`, in one run each.
+
 ## The small blackout
 
 `blackout-small.toml` ran three times at commit `e2c778e`, on 32 idle cores. Every gate held and no run was void.
