@@ -121,6 +121,16 @@ for (const [name, reply, directAtMs] of [
   });
 }
 
+test("a newcomer whose home is cut off finds the chain, and asks the authority at once", async (context) => {
+  const { client, group, settled, times } = await scene(
+    context,
+    (address) => status(address.startsWith("h") ? "CutOff" : "Waiting"),
+    { home },
+  );
+  await settled(client.group(group.id, [authority]).snapshot());
+  assert.equal(times("a1")[0], 250);
+});
+
 test("a client goes back to its home after a rest, and closes the direct connection", async (context) => {
   let isDown = true;
   const answer = atHome((_, request) => (isDown ? new Error("refused") : signedAnswer(request)));

@@ -154,8 +154,9 @@ export class Exchange<T> {
       if (this.isAnswered) router.tell({ type: "Upstream", request, is_down: isDown });
       else if (isDown) this.terms.troubled?.();
       if (isDown) this.errors.Home = [new CallFailed(address, "it cannot reach the group's authority")];
-      // With no other way, the home is still the best place to wait.
-      if (frame.value.kind === "CutOff" && router.authority) this.fail(this.errors.Home, "CutOff");
+      // For a client that can call no address of the authority, the home is still the best place to wait.
+      const isConfined = router.directory.usable && !router.authority;
+      if (frame.value.kind === "CutOff" && !isConfined) this.fail(this.errors.Home, "CutOff");
     }
     return router.errands.heed(frame, address);
   }
