@@ -81,16 +81,6 @@ impl Link {
         Self::starting_at(server, net, random, first)
     }
 
-    /// One link that starts at each of the server's replicas, in turn from a random one.
-    /// There is always at least one.
-    pub fn to_each(server: &Hint, net: &Arc<dyn Net>, random: &Arc<dyn Random>) -> Vec<Self> {
-        let count = server.addresses.len().clamp(1, ADDRESSES_MAX);
-        let first = random.below(count as u64) as usize;
-        let link =
-            |step| Self::starting_at(server, net.clone(), random.clone(), (first + step) % count);
-        (0..count).map(link).collect()
-    }
-
     /// A link that calls the replica at this index first.
     pub fn starting_at(
         server: &Hint,
