@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use guildhall_client::{Error, Fault, Group};
-use guildhall_protocol::{PublicKey, Refusal};
+use guildhall_judge::record::{Answer, long_digest};
+use guildhall_protocol::{Hash, PublicKey, Refusal};
 
 use crate::marker::Marker;
 use crate::{Rule, Stage};
@@ -17,6 +18,8 @@ pub struct Suspects {
     pub misled: BTreeSet<PublicKey>,
     /// Text that a dishonest server has put where it did not belong.
     pub spilled: BTreeSet<Marker>,
+    /// Entries that a dishonest source refused, and then did not tell its successor so.
+    pub recanted: BTreeSet<Hash>,
 }
 
 impl Suspects {
@@ -33,6 +36,17 @@ impl Stage {
     fn may_seem_to_lie(&self, server: PublicKey, group: &Group) -> bool {
         let is_home = group.client().profile().home == Some(server);
         self.is_dishonest(server) || is_home && self.suspects.lock().misled.contains(&server)
+    }
+
+    /// A refusal is only as final as its signer is honest: it could as well commit the entry itself.
+    pub fn void_recanted_refusals(&self) {
+        let recanted =
+            Vec::from_iter(self.suspects.lock().recanted.iter().map(|it| long_digest(&it.0)));
+        for write in &mut self.record.notes().answers.writes {
+            if matches!(write.answer, Answer::Refused) && recanted.contains(&write.entry) {
+                write.answer = Answer::Unknown;
+            }
+        }
     }
 
     /// Once the lies are over, no server at all may be caught in one.

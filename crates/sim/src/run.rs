@@ -71,6 +71,7 @@ async fn simulate(seed: u64, focus: Option<&str>) -> Report {
     if let Err((rule, detail)) = played {
         stage.record.violate(rule, detail);
     }
+    stage.void_recanted_refusals();
     check::judge(&stage.record);
     stage.record.add("simulated seconds", stage.record.elapsed().as_secs());
     // A server and the world that it runs in hold each other.

@@ -62,7 +62,11 @@ impl Liar {
         {
             self.count(made, role);
             match self.altered(call.route, &call.body).filter(|_| made == Move::AlterRequest) {
-                Some(body) => call.body = body,
+                Some(body) => {
+                    let lost = copies::refusals_lost(call.route, &call.body, &body);
+                    self.stage().suspects.lock().recanted.extend(lost);
+                    call.body = body;
+                }
                 None => return Err(NetError::Broken("the request was withheld".into())),
             }
         }

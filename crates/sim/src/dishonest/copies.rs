@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use guildhall_host::{Call, Net, Route};
-use guildhall_protocol::{Content, GroupId, PublicKey, Setting, Signature, Slot, StreamId};
+use guildhall_protocol::{Content, GroupId, Hash, PublicKey, Setting, Signature, Slot, StreamId};
 use guildhall_server::peers::{Assembly, Heard, NextStep, PeerFrame, PeerRequest, Run, TenureId};
 
 use super::{Liar, Move, Role, forgery};
@@ -79,6 +79,16 @@ pub fn answer_strands(request: &PeerRequest, lie: &[u8]) -> bool {
         PeerRequest::Offer { .. } => matches!(frame, PeerFrame::Yes),
         _ => false,
     }
+}
+
+/// The entries whose refusals `real` hands on, and `lie` does not.
+pub fn refusals_lost(route: Route, real: &Bytes, lie: &Bytes) -> Vec<Hash> {
+    let rows = |body| match request(route, body) {
+        Some(PeerRequest::Refusals { rows, .. }) => rows,
+        _ => Vec::new(),
+    };
+    let kept = rows(lie);
+    rows(real).into_iter().filter(|row| !kept.contains(row)).map(|row| row.entry).collect()
 }
 
 /// Whether `lie` would supersede the true attempt, send the target's questions astray, or give it
