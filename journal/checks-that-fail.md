@@ -98,13 +98,16 @@ user with an older head, and a whole false tree to answer her reads from.
 One earlier focused seed broke `Private`. A home had swapped the request that it passed on for another user's, and handed the first user the answer.
 That is the liar's own leak, which was excused only for frames that it altered. The lie stayed as it was, and the same trace now passes.
 
-Three more came with the liars that release twice:
+More came with the liars that release twice:
 
 - **A dead branch stayed at the one server that could tell.** A source released an abandoned handoff, and its target, which was also a home, filed that chain
   and gave it to its users. Only a branch's own authority can disown it, and that was this home. It now leaves a branch that names it for a tenure
-  which it does not hold, when anyone shows it the other. Refusing to file such a chain was the first idea, but a restored server must still stand down for one.
+  which it does not hold, when anyone shows it the other. That left 3 seeds in 3,000, in which nobody showed it the other: a new owner's record is sent to no home.
+  So it also files no such chain from a `Witness`, unless it governs an earlier tenure, as a restored server would. A duped user can still hand it one.
 - **A rival that was a tenure ahead was never disowned**, in 2 of 300 seeds focused on kept orders. The true chain had gone on with a new owner, so its
   server knew no tenure of that number, and said only that. It now sends its chain.
+- **`Once`**, in 1 of 3,000 seeds: a dishonest source had altered its own refusal on the way to its successor, which then saved the entry. No design can stop
+  that, so the rule now leaves out exactly the refusals that a liar altered. The same trace passes.
 - **`NoGaps` after a rejoin** was the simulation's app, which forgot what it had been given and expected it again. It now holds the client to "each once".
 
 The test of the guard against a former tenure's batches first proved nothing. It held the tail back right after its snapshot, and the

@@ -72,20 +72,21 @@ impl Authority {
         let shard = self.replica.shard(group);
         shard.log.confirm().await?;
         let ours = self.replica.known(group).ok_or(Problem::UnknownGroup)?;
-        if let Some(better) =
-            Known::from_part(Some(&ours), group, &part).and_then(|shown| ours.improved_by(&shown))
+        let own = self.replica.config.key.public();
+        let better =
+            Known::from_part(Some(&ours), group, &part).and_then(|it| ours.improved_by(&it));
+        if let Some(better) = better
+            && !self.is_dead_end(&better).await?
         {
             self.replica.file(&better).await?;
             self.replica.announce_chain(group);
         }
-        // A true record follows a ready copy. So this server can tell that a branch is dead which
-        // names it for a tenure that it does not hold, and its own word moves it.
-        let own = self.replica.config.key.public();
-        if ours.chain.current().server == own && ours.chain.rival(&part).is_some() {
-            let is_held = shard.confirmed_view().await?.groups.contains_key(&ours.tenure());
-            if !is_held {
-                self.replica.hear(own, group, &part).await?;
-            }
+        // The word of a branch's own server moves it to a rival, and here that is this one.
+        if ours.chain.current().server == own
+            && ours.chain.rival(&part).is_some()
+            && self.is_dead_end(&ours).await?
+        {
+            self.replica.hear(own, group, &part).await?;
         }
         if let Some(statement) =
             statement.as_ref().and_then(|signed| check_statement(&ours.chain, signed).ok())
@@ -93,6 +94,19 @@ impl Authority {
             self.stop_if_lacking(statement, false).await?;
         }
         Ok(Frame::Done)
+    }
+
+    /// Whether `known` ends in a tenure of this server's that it does not hold. A true record follows
+    /// a ready copy, so a source has released a handoff that was abandoned. A server that still
+    /// governs an earlier tenure may have been restored, and must believe the chain to stand down.
+    async fn is_dead_end(&self, known: &Known) -> Answer<bool> {
+        let last = known.tenure();
+        if known.chain.current().server != self.replica.config.key.public() {
+            return Ok(false);
+        }
+        let view = self.replica.shard(last.group).confirmed_view().await?;
+        let mut held = view.groups.range(TenureId { number: 0, ..last }..=last);
+        Ok(!held.any(|(id, group)| *id == last || group.tenure.governs()))
     }
 
     /// Takes the owner's word on the chain, which a source can neither keep back nor outdo with a

@@ -357,14 +357,17 @@ fn a_home_leaves_a_branch_that_names_it_for_a_tenure_which_it_never_held() {
         servers.map(String::as_str).chain(["owner:0"]).for_each(|it| scene.world.cut(it, "home:0"));
         scene.owner.hand_off(&second.hint()).await.unwrap();
         show(&scene, &home, dead.part(0, None)).await;
-        assert!(user.group.snapshot().await.is_err());
-        assert_eq!(user.group.chain().as_deref(), Some(&dead));
+        assert_eq!(chain_at(&scene, &home).await, chain.records());
+        // A user who has been shown it hands it to their home with a request.
+        let duped = user.group.client().restore(GroupState::from_chain(dead.clone(), &[]));
+        assert!(duped.snapshot().await.is_err());
+        assert_eq!(chain_at(&scene, &home).await, dead.records());
 
         scene.world.heal();
         sleep(seconds(600)).await;
-        assert_eq!(user.group.snapshot().await.unwrap().statement().value.tenure, 1);
-        assert_eq!(user.group.chain(), scene.owner.chain());
-        blames_only_the_source(&scene, &user.group);
+        assert_eq!(duped.snapshot().await.unwrap().statement().value.tenure, 1);
+        assert_eq!(duped.chain(), scene.owner.chain());
+        blames_only_the_source(&scene, &duped);
     });
 }
 
