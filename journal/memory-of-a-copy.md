@@ -25,6 +25,9 @@ the streams that differ. Replicas tell each other their memory when they start, 
 
 A test holds the count between one and four times the allocator's, for seven shapes of group.
 
+On real processes that were told of 500 MiB, a group of 150,000 circles was refused, and no replica of the target passed 40 MiB. One of 4,000 circles and 1.5 million
+commits was taken, with a peak of 417 MiB. So a quarter is not generous, and the margin on so small a machine is thin. Those are one run each, with no limit enforced.
+
 ## The same kind
 
 - Requests that carry copies were limited by number: 1,024 of 1 MiB for each source. They are now limited by bytes. One source could then keep

@@ -42,4 +42,4 @@ The first column had no loss and packets of 60,000 bytes, so the same work has b
   cores were three quarters busy without it. Only a shorter pause helps with that: see [one crossing](one-crossing.md).
 
 The import of 251 seals still takes 8 to 10 ms on a quiet machine, beside 4 to 6 for their signatures. The aim was 4 in all. Some joins around the switch
-took 700 to 1,000 ms in six of nine runs on that machine, also with no loss, and the cause was not found.
+took 700 to 1,000 ms in six of nine runs on that machine, also with no loss. Joins that slow were later traced to the source's own users: as their home, it had no warm trunk to the target.
