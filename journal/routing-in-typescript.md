@@ -78,6 +78,9 @@ Raising Node's `autoSelectFamilyAttemptTimeout` would have made every dead first
 - That an empty `Submit` is the cheapest signed time. A home refuses it. An ask that has expired is answered.
 - That a home which says only `Unavailable` was covered by silence. The machine first held its users for 14.5 s, where 0.2.0 took 1.85.
   An old test caught it, and both libraries got the rule.
+- That a former authority which was also the home beat a request only by using up its time. Any byte from the home cancelled the search that
+  followed a failed probe, and the next probe was a minute off. So it held its user whenever a source took longer than the gap between two
+  statuses. The check from outside met that only on a busy machine. Signs of life now end a search only if they come from the authority.
 
 ## Left open
 

@@ -157,6 +157,16 @@ test("a former authority's receipt is not taken once the home is back, and knows
   assert.deepEqual([group.chain?.current.number, asked.at(-1)?.address], [1, "s1"]);
 });
 
+test("a former authority that is also the home cannot talk its user out of a search", async (context) => {
+  const answer: Answer = (address, request) =>
+    address.startsWith("s") ? signedAnswer(request, 1) : status("UpstreamDown");
+  // The successor is slower than the home's next status.
+  const source: Answer = (address) => (address.startsWith("s") ? [1200, chainFrame(1)] : chainFrame(0));
+  const { write, settled, group } = await scene(context, answer, { home }, source);
+  assert.ok(Array.isArray(await settled(write(1))));
+  assert.equal(group.chain?.current.number, 1);
+});
+
 test("a chain that the home sends before it waits is learned at once", async (context) => {
   const answer: Answer = (address, request) =>
     address.startsWith("h")

@@ -84,8 +84,13 @@ export function framed(frame: Frame): Uint8Array {
   return Uint8Array.of(...new Uint8Array(Uint32Array.of(bytes.length).buffer), ...bytes);
 }
 
-/** Servers that give the first tenure's chain to anyone, and `answer` to all else. Each link begins at its replica 1. */
-export async function scene(context: TestContext, answer: Answer, options?: Partial<Options>) {
+/** Servers that give the chain as `source` says, and `answer` to all else. Each link begins at its replica 1. */
+export async function scene(
+  context: TestContext,
+  answer: Answer,
+  options?: Partial<Options>,
+  source: Answer = () => chainFrame(0),
+) {
   const settled = virtualTime(context);
   const asked: { address: string; atMs: number; request: Request }[] = [];
   const located: { address: string; atMs: number }[] = [];
@@ -101,7 +106,7 @@ export async function scene(context: TestContext, answer: Answer, options?: Part
       connected.add(address);
       open.add(call);
       signal.addEventListener("abort", () => open.delete(call));
-      const reply = (wantsChain ? chainFrame(0) : answer(address, call.request)) ?? [Infinity];
+      const reply = (wantsChain ? source : answer)(address, call.request) ?? [Infinity];
       if (reply instanceof Error) throw reply;
       const steps = "kind" in reply ? [reply] : reply;
       for (const step of steps) {

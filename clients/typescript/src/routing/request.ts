@@ -74,7 +74,8 @@ export class Request {
     const time = this.limit < Infinity ? Math.min(Math.floor(bytes / BYTES_PER_MS), this.limit - this.earned) : 0;
     this.leaveAt += time;
     [this.earned, this.heldAt, this.silentAt] = [this.earned + time, this.heldAt + time, Infinity];
-    this.isLost &&= this.state !== "Sent";
+    // A home that holds a request could otherwise end each search with a status.
+    this.isLost &&= this.state !== "Sent" || this.way === "Home";
   }
 
   isDoubted(step: Step): boolean {

@@ -77,7 +77,8 @@ impl Router {
             Event::Heard { request, bytes } => {
                 let Some(request) = route.requests.get_mut(&request) else { return };
                 request.silent_at = None;
-                request.is_lost &= request.state != State::Sent;
+                // A home that holds a request could otherwise end each search with a status.
+                request.is_lost &= request.state != State::Sent || request.way == Way::Home;
                 request.earn(bytes / BYTES_PER_MS);
             }
             Event::Failed { request, way, failure } if is_on(route, request, way) => {

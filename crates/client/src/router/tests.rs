@@ -250,6 +250,16 @@ fn an_outage_that_ends_as_a_request_probes(it: &mut Model) {
     assert_eq!((it.sends(Way::Direct).len(), times!(it, Decision::Probe { .. }).len()), (0, 1));
 }
 
+fn a_home_that_talks_during_a_search(it: &mut Model) {
+    (it.home, it.authority) = (Does::Wait, Does::Nothing);
+    let request = it.write(1);
+    while times!(it, Decision::Search { .. }).is_empty() {
+        it.run(10);
+    }
+    it.tell(1, Event::Heard { request, bytes: 6 });
+    assert_eq!(times!(it, Decision::Cancel), [0; 0]);
+}
+
 fn a_home_that_holds_an_order(it: &mut Model) {
     (it.home, it.authority) = (Does::Wait, Does::Nothing);
     it.begin(1, Kind::Direct, None, false);
@@ -353,6 +363,7 @@ fn each_story_holds_for_any_chances_and_the_vectors_are_up_to_date() {
         an_outage_of_the_authority,
         a_home_that_only_says_to_wait,
         an_outage_that_ends_as_a_request_probes,
+        a_home_that_talks_during_a_search,
         a_home_that_holds_an_order,
         a_home_with_no_quorum,
         a_home_that_is_cut_off,
