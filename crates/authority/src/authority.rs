@@ -10,7 +10,7 @@ use guildhall_replica::{Load, Replica};
 use guildhall_tail::RateLimit;
 use parking_lot::Mutex;
 
-use crate::handoff::Assemblies;
+use crate::assemblies::Assemblies;
 
 type Windows = HashMap<(GroupId, Load), Turns<Source>>;
 

@@ -4,6 +4,7 @@
 //! stream that they may see, and history is read only through a grant.
 
 mod access;
+mod assemblies;
 mod authority;
 mod cards;
 mod dispatch;

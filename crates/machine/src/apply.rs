@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::{PublicKey, SecretKey, Time};
+use guildhall_protocol::{Hash, PublicKey, SecretKey, Time};
 
 use crate::homes::HomeCard;
 use crate::{
@@ -88,6 +88,26 @@ impl View {
         }
         self.directory.insert(group, Arc::new(known));
         Outcome::Done
+    }
+
+    /// `None` if a tenure that began here is on the branch to be left, which is then known to be
+    /// the one that went on.
+    fn change_branch(
+        &mut self,
+        known: Known,
+        left: Hash,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        let group = known.chain.group();
+        let tenure = |number| TenureId { group, number };
+        let mut held = self.groups.range(tenure(0)..=tenure(u32::MAX)).map(|(_, it)| &it.tenure);
+        if held.any(|held| !held.is_copy() && held.chain.fork(&known.chain).is_some()) {
+            return None;
+        }
+        if self.directory.get(&group).is_some_and(|filed| filed.chain.has(left)) {
+            self.directory.insert(group, Arc::new(known.clone()));
+        }
+        Some(self.learn(known, changes))
     }
 
     fn home_step(

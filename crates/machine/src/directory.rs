@@ -9,7 +9,7 @@ use guildhall_protocol::{
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-use super::{Changes, Outcome, TenureId, View};
+use super::TenureId;
 
 /// A verified chain, with the verified card of its last server.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,28 +62,6 @@ impl Known {
         let card = cards.max_by_key(|card| card.value.serial);
         (longer || card != self.card.as_ref())
             .then(|| Self { chain: chain.clone(), card: card.cloned() })
-    }
-}
-
-impl View {
-    /// `None` if a tenure that began here is on the branch to be left, which is then known to be
-    /// the one that went on.
-    pub(crate) fn change_branch(
-        &mut self,
-        known: Known,
-        left: Hash,
-        changes: &mut Changes,
-    ) -> Option<Outcome> {
-        let group = known.chain.group();
-        let tenure = |number| TenureId { group, number };
-        let mut held = self.groups.range(tenure(0)..=tenure(u32::MAX)).map(|(_, it)| &it.tenure);
-        if held.any(|held| !held.is_copy() && held.chain.fork(&known.chain).is_some()) {
-            return None;
-        }
-        if self.directory.get(&group).is_some_and(|filed| filed.chain.has(left)) {
-            self.directory.insert(group, Arc::new(known.clone()));
-        }
-        Some(self.learn(known, changes))
     }
 }
 

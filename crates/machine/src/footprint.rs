@@ -2,10 +2,10 @@
 //! the allocator counts, with the indexes that follow from the row. Blocks that wait for a
 //! checkpoint are left out. No replicated decision may depend on this: replicas differ in it.
 
-use guildhall_protocol::{Slot, decode};
 use imbl::OrdMap;
 
 use crate::history::{BLOCK_SLOTS, Stream};
+use crate::row_bytes::{INDEX_BYTES, ROW_BYTES, SMALL_ROW_BYTES, STREAM_BYTES, of_slots};
 use crate::{Group, Run, View, diff};
 
 /// An incoming copy may always have this much in requests, so no other can hold up its seals.
@@ -18,14 +18,6 @@ const GROUP_BYTES: u64 = 8 << 10;
 const RECORD_BYTES: u64 = 1 << 10;
 /// A home's card at its largest.
 const CARD_BYTES: u64 = 4 << 10;
-/// A stream with no rows.
-const STREAM_BYTES: u64 = 7 << 10;
-/// A member, a ban, an invite, or the retries of one deadline while they are few.
-const ROW_BYTES: u64 = 640;
-/// A refusal, a run of withheld slots that awaits its purge, or an application key.
-const SMALL_ROW_BYTES: u64 = 256;
-/// A retry, a purged range, or a block in the store's index.
-const INDEX_BYTES: u64 = 80;
 
 impl Stream {
     fn footprint(&self) -> u64 {
@@ -91,14 +83,7 @@ pub fn of_cards(count: usize) -> u64 {
     count as u64 * CARD_BYTES
 }
 
-/// The most that importing `run` can add: a row and a deadline for each slot, and what it purges.
+/// The most that importing `run` can add.
 pub fn of_run(run: &Run) -> u64 {
-    let others = run.slots.encoded().filter(|slot| Slot::message_time(slot).is_none());
-    let of_other = |slot: Slot| {
-        let ranges = slot.entry().map_or(0, |entry| entry.content.purged().len());
-        ROW_BYTES + 2 * INDEX_BYTES * ranges as u64
-    };
-    let rows: u64 = others.filter_map(|slot| decode(slot).ok()).map(of_other).sum();
-    let beginning = if run.start == 0 { STREAM_BYTES } else { 0 };
-    beginning + rows + run.slots.count() * (ROW_BYTES + 2 * INDEX_BYTES) + run.slots.0.len() as u64
+    of_slots(run.start, &run.slots)
 }

@@ -30,6 +30,7 @@ mod manifest;
 pub mod planted;
 mod refusals;
 mod restore;
+mod row_bytes;
 mod rows;
 mod sequence;
 mod source;

@@ -14,7 +14,6 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use crate::Replica;
 use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
 use crate::shard_state::ShardState;
 
@@ -23,14 +22,6 @@ use crate::shard_state::ShardState;
 const GROUPS_DIVISOR: u64 = 4;
 /// The requests that carry copies may take this part, and each is held in about three forms.
 const REQUESTS_DIVISOR: u64 = 32;
-/// The blocks of copies that wait for a checkpoint may take this part, in all logs together.
-const UNSAVED_DIVISOR: u64 = 16;
-const UNSAVED_BYTES_MAX: u64 = 128 << 20;
-
-/// How much of copies one of so many `logs` may hold unsaved before they wait for a checkpoint.
-pub(crate) fn unsaved_bytes_max(memory_bytes: u64, logs: u8) -> usize {
-    (memory_bytes / UNSAVED_DIVISOR / u64::from(logs)).min(UNSAVED_BYTES_MAX) as usize
-}
 
 pub struct Memory {
     logs: Vec<Arc<ShardState>>,
@@ -145,16 +136,17 @@ impl Memory {
     pub(crate) fn note(&self, replica: usize, bytes: u64) {
         self.replica_bytes.get(replica).inspect(|known| known.store(bytes, Ordering::Relaxed));
     }
-}
 
-/// Tells `peer` of this replica's memory and learns of its, which holds until either starts again.
-pub(crate) async fn introduce(replica: Arc<Replica>, peer: usize) {
-    let (host, config) = (&replica.host, &replica.config);
-    let request = ReplicaRequest::Memory { from: config.replica, bytes: host.memory_bytes };
-    loop {
-        if let Some(PeerFrame::Memory(bytes)) = ask_replica(host, config, peer, &request).await {
-            return replica.memory.note(peer, bytes);
+    /// Tells `peer` of this replica's memory and learns of its, which holds until either starts again.
+    pub(crate) async fn introduce(&self, peer: usize) {
+        let (host, config) = (&self.logs[0].host, &self.logs[0].config);
+        let request = ReplicaRequest::Memory { from: config.replica, bytes: host.memory_bytes };
+        loop {
+            if let Some(PeerFrame::Memory(bytes)) = ask_replica(host, config, peer, &request).await
+            {
+                return self.note(peer, bytes);
+            }
+            sleep(UPKEEP_PERIOD).await;
         }
-        sleep(UPKEEP_PERIOD).await;
     }
 }

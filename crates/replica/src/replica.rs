@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::admission::Admission;
 use crate::disk::Volumes;
-use crate::memory::{Memory, introduce};
+use crate::memory::Memory;
 use crate::open::open_shard;
 use crate::shard::Shard;
 use crate::signatures::Signatures;
@@ -120,7 +120,8 @@ impl Replica {
         for (index, peer) in replica.config.peers().enumerate() {
             let shared = replica.clone();
             replica.spawn(async move { shared.space.keep_exchanging(index, peer).await });
-            replica.spawn(introduce(replica.clone(), peer));
+            let shared = replica.clone();
+            replica.spawn(async move { shared.memory.introduce(peer).await });
         }
         Ok(replica)
     }

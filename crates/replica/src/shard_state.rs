@@ -15,10 +15,18 @@ use tokio::time::{Instant, sleep_until};
 use crate::Config;
 use crate::checkpoints::Checkpoints;
 use crate::disk::Usage;
-use crate::memory::unsaved_bytes_max;
 use crate::peer::Digests;
 
 const PAGE_BEAT: Duration = Duration::from_millis(10);
+
+/// The blocks of copies that wait for a checkpoint may take this part of the memory, in all logs.
+const UNSAVED_DIVISOR: u64 = 16;
+const UNSAVED_BYTES_MAX: u64 = 128 << 20;
+
+/// How much of copies one of so many `logs` may hold unsaved before they wait for a checkpoint.
+pub(crate) fn unsaved_bytes_max(memory_bytes: u64, logs: u8) -> usize {
+    (memory_bytes / UNSAVED_DIVISOR / u64::from(logs)).min(UNSAVED_BYTES_MAX) as usize
+}
 /// What one log's machine, comparer and peers share.
 #[derive(Default)]
 pub struct Comparison {

@@ -1,41 +1,16 @@
-//! Puts the fragments of a source's request together. They are kept only while their calls are open.
-
-use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+//! Puts the fragments of a source's request together.
 
 use bytes::Bytes;
 use futures::StreamExt;
-use guildhall_machine::TenureId;
 use guildhall_protocol::PublicKey;
-use guildhall_replica::peer::{Assembly, Fragment, PeerFrame};
-use guildhall_replica::{Answer, HeldRequest, Load, bad_request, one, respond};
-use parking_lot::Mutex;
-use tokio::sync::watch;
+use guildhall_replica::peer::{Fragment, PeerFrame};
+use guildhall_replica::{Answer, Load, bad_request, one, respond};
 
 use super::target::{gone, is_from};
 use crate::LocalTenure;
 
 /// What an open call takes beside its bytes.
 const CALL_BYTES: usize = 4 << 10;
-
-/// A request, while it is not whole.
-type Shared = watch::Sender<Option<(Assembly, Vec<HeldRequest>)>>;
-
-/// By the copy, and the number that its source gave the request.
-#[derive(Default)]
-pub struct Assemblies(Mutex<BTreeMap<(TenureId, u64), Weak<Shared>>>);
-
-impl Assemblies {
-    fn of(&self, key: (TenureId, u64)) -> Arc<Shared> {
-        let all = &mut *self.0.lock();
-        all.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let new = Arc::new(Shared::new(Some(Default::default())));
-            all.retain(|_, other| other.strong_count() > 0);
-            all.insert(key, Arc::downgrade(&new));
-            new
-        })
-    }
-}
 
 /// Says at once that the fragment has come. The call that brings the last one then gets the `answer`
 /// to the whole request, and the others end.

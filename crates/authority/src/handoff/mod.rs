@@ -22,7 +22,7 @@ use guildhall_host::Task;
 use guildhall_replica::Shard;
 
 use crate::Authority;
-pub use fragments::{Assemblies, fragment};
+pub use fragments::fragment;
 pub use order::{fate, order};
 pub use target::{cards, copy, fits, offer, ping, refusals, settled};
 pub use tell::tell_homes;

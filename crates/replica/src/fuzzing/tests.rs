@@ -279,7 +279,7 @@ fn a_copy_that_puts_a_user_in_too_many_circles_is_refused() {
 fn a_copy_of_few_large_messages_waits_for_a_checkpoint() {
     let (mut source, mut target, [stream, _]) = copied();
     let (body, mut count) = ("x".repeat(60_000), 0);
-    while target.view.unsaved_copy_bytes() < crate::memory::unsaved_bytes_max(u64::MAX, 1) {
+    while target.view.unsaved_copy_bytes() < crate::shard_state::unsaved_bytes_max(u64::MAX, 1) {
         assert!(count * body.len() < 128 << 20);
         let start = source.slots(stream).len() as u64;
         count += (0..64).filter(|_| source.commit(stream, OWNER, text(&body))).count();
