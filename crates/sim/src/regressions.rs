@@ -97,24 +97,27 @@ fn a_catch_up_that_breaks_off_leaves_no_text_behind() {
 
 #[test]
 fn a_replica_that_catches_up_across_an_activation_keeps_the_group() {
-    guildhall_testhost::run(async {
-        let cast = calm(10).await;
-        let (server, owner) = (authority(&cast), cast.owner(0).unwrap());
-        let (watched, leader) = (server.clone(), server.leader().unwrap());
-        let is_promised = move || is_in(&watched, leader, "promised");
-        cast.stage.hold(move |call| is_fetch(call) || call.route == Route::Server && is_promised());
-        let hint = server.hint();
-        let catch_up = async {
-            sleep(ms(500)).await;
-            // Its manifest shows a copy that is not ready, and its slots come after the purge.
-            empty_a_follower(&cast, &server);
-            sleep(ms(1000)).await;
-            cast.stage.hold(is_fetch);
-        };
-        tokio::join!(owner.hand_off(&hint), catch_up).0.unwrap();
-        owner.purge(owner.id().stream(), vec![0..5, 5..15]).await.unwrap();
-        assert_settles(&cast).await;
-    });
+    for phase in ["promised", "frozen"] {
+        guildhall_testhost::run(async {
+            let cast = calm(10).await;
+            let (server, owner) = (authority(&cast), cast.owner(0).unwrap());
+            let (watched, leader) = (server.clone(), server.leader().unwrap());
+            let is_there = move || is_in(&watched, leader, phase);
+            cast.stage
+                .hold(move |call| is_fetch(call) || call.route == Route::Server && is_there());
+            let hint = server.hint();
+            let catch_up = async {
+                sleep(ms(500)).await;
+                // Its manifest shows a copy that is not ready, and its slots come after the purge.
+                empty_a_follower(&cast, &server);
+                sleep(ms(1000)).await;
+                cast.stage.hold(is_fetch);
+            };
+            tokio::join!(owner.hand_off(&hint), catch_up).0.unwrap();
+            owner.purge(owner.id().stream(), vec![0..5, 5..15]).await.unwrap();
+            assert_settles(&cast).await;
+        });
+    }
 }
 
 #[test]

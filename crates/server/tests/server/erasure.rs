@@ -1,7 +1,7 @@
 //! Purged text, released copies and spent keys leave every disk, and stay gone.
 
 use guildhall_client::Error;
-use guildhall_protocol::{HandoffOutcome, Operation, Policy, Salt, Setting, Slot};
+use guildhall_protocol::{Content, HandoffOutcome, Operation, Policy, Salt, Setting, Slot};
 
 use crate::harness::*;
 
@@ -270,12 +270,22 @@ fn a_released_copy_and_its_key_are_kept_until_all_three_have_it_and_then_erased(
 
 #[test]
 fn an_aborted_copy_and_its_key_are_erased() {
-    for phase in ["receiving", "promised"] {
+    for phase in ["receiving", "promised", "ready"] {
         run(async {
             let scene = Scene::new(Policy::Full).await;
             let marked = mark(&scene, "copied in vain").await;
             scene.repeat(scene.stream, &"x".repeat(20_000), 100).await;
             let (second, target) = (scene.site("second").await, config("second", 3).hint());
+            let (member, wire) = (scene.member().await, scene.wire(None));
+            // A promise covers no refusal, so the source then waits until the target is ready.
+            let keep_refusing = async {
+                while phase == "ready" {
+                    let ban = Content::Ban { user: key_of("owner").public() };
+                    let request = wire.submit(vec![wire.entry(&member.key, scene.stream, ban)]);
+                    wire.call((&scene.first, 0), &request).await;
+                }
+                std::future::pending().await
+            };
             // Slow enough that the cut falls between the target's step and its answer.
             scene.world.set_delay(ms(20), ms(20));
             let (handed, ()) = tokio::join!(scene.owner.hand_off(&target), async {
@@ -286,7 +296,10 @@ fn an_aborted_copy_and_its_key_are_erased() {
                         sleep(ms(1)).await;
                     }
                 };
-                timeout(seconds(5), watch).await.expect(phase);
+                tokio::select! {
+                    reached = timeout(seconds(5), watch) => reached.expect(phase),
+                    never = keep_refusing => never,
+                }
                 let cut = |from: &str| second.each(|to| scene.world.cut(from, to.address()));
                 scene.first.each(|from| cut(from.address()));
             });
