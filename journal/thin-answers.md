@@ -34,6 +34,31 @@ That is 20 and 23%, for about 120 ns a slot on each trunk (a busy machine). Of a
 
 A member who came back after 15 s of the rush read 9,858 slots, about 2.3 MB. With the cache fed by batches, 13 kB crossed the trunk.
 
+### On real processes
+
+`avalanche.toml` on 90 machines, with 1,500-byte packets, CUBIC and 0.1% loss. Other changes landed between the runs too.
+
+| Build | kB for each open at the largest home | Mean MB/s of the two authorities together | Tail lag p99, ms |
+|---|---|---|---|
+| Thin answers and short numbers | 15.0 | 196 | 5,070 |
+| With the cache fed by batches, three runs | 14.6, 12.7, 13.6 | 149, 152, 152 | 251, 1,340, 222 |
+
+**The target of 10 kB is missed there.** That figure also counts resumes, which bring up to 128 slots of each stream's gap, and answers that
+are sent whole during a backlog. How much each adds was not measured. `long-haul.toml` gives 9.1 kB.
+
+On one quiet machine, three alternate runs, with the home naming what it holds and with it naming nothing:
+
+| | Thin | Whole |
+|---|---|---|
+| `long-haul.toml` at 400 joins a second, with no loss and no handoff: join p99, ms | 118, 121, 119 | 119, 119, 119 |
+| The same: the authority's CPU for each join, ms | 7.0, 7.5, 6.8 | 7.1, 7.4, 6.8 |
+| `ceiling.toml` at 4,000 joins a second: join p99, ms | **368, 448, 137** | 149, 75, 87 |
+| The same: the authority's CPU for each join, ms | **1.38, 1.40, 1.34** | 1.28, 1.20, 1.23 |
+
+So it costs about a tenth where every tail is closed at once and the stream gains several screens in a tick, and answers are still 19 kB there. The
+cause was not found. One guess is the streams that opens start for nobody, but runs with those switched off, or limited to 16 unanswered
+snapshots, were too noisy to tell. The other is packing and hashing answers that cannot be thinned.
+
 ## What was chosen
 
 | Question | Options | Choice, and why |
@@ -60,6 +85,9 @@ response owned that state, and was not run while the link was full.
   changed it at the switch and left their cache behind. The test's two keys happened to agree. It now tries four successors, and the replica follows from the
   home's key alone. The price is that one replica has all of a home's trunks.
 - **And then only if that replica had tails of its own.** Its siblings leave their streams at the switch before they follow them again. It now holds every feed from the notice on.
+- **An independent review found two leaks.** A former authority could hold back a thin answer that named a slot of the next tenure, and learn from the
+  home's second request when that was written. And a batch that came twice put back into a screen the text that it purged. Both are mended, with tests.
+- **Backfills were blamed for the slow seconds after a switch.** A profile showed signing at 1%, and the target's two cores 75% full in any case. Sharing backfills between homes was built and dropped.
 
 ## Left
 
