@@ -19,7 +19,9 @@ pub use aside::{erase_set_aside, set_aside};
 pub use disk::{Disk, File, FreeSpace, SystemDisk};
 pub use frames::Frames;
 pub use memory::system_memory_bytes;
-pub use net::{Call, Handler, Incoming, Lane, Net, NetError, Reply, Response, Route, ServerKey};
+pub use net::{
+    Call, Expected, Handler, Incoming, Lane, Net, NetError, Reply, Response, Route, ServerKey,
+};
 pub use open_files::OpenFiles;
 pub use system::{Clock, Random, SystemClock, SystemRandom};
 pub use threads::{InlineThreads, Task, Threads};

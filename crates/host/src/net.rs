@@ -102,6 +102,15 @@ pub enum NetError {
     Oversized(usize),
 }
 
+/// The traffic that a link is [warmed](Net::warm) for.
+#[derive(Clone, Copy, Debug)]
+pub enum Expected<'a> {
+    /// What is exchanged with this address now, pages aside.
+    Like(&'a str),
+    /// So much in answers, and as much in lasting replies.
+    BytesPerSecond(u64),
+}
+
 /// Makes calls, over connections that it opens on demand and keeps warm.
 pub trait Net: Send + Sync + 'static {
     /// Sends a request. Callers set their own time limits.
@@ -124,8 +133,8 @@ pub trait Net: Send + Sync + 'static {
         None
     }
 
-    /// Readies the live link to `address` for the traffic that goes to `like` now, pages aside.
-    fn warm(&self, _server: ServerKey, _address: &str, _like: &str) {}
+    /// Readies the live link to `address` for traffic that is about to begin.
+    fn warm(&self, _server: ServerKey, _address: &str, _expected: Expected) {}
 }
 
 /// Answers calls.

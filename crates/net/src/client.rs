@@ -8,7 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt};
-use guildhall_host::{Call, Lane, Net, NetError, OpenFiles, Reply, Route, ServerKey, Threads};
+use guildhall_host::{
+    Call, Expected, Lane, Net, NetError, OpenFiles, Reply, Route, ServerKey, Threads,
+};
 use http::{HeaderValue, StatusCode};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -128,13 +130,11 @@ impl Net for HttpNet {
         self.0.paths.lock().get(address)?.round_trip()
     }
 
-    fn warm(&self, server: ServerKey, address: &str, like: &str) {
-        let links = self.0.links.lock();
-        let models = links.iter().filter(|(target, _)| *target.address == *like);
-        let live = models.filter(|(target, _)| target.lane != Lane::History);
-        let loads = live.map(|(_, (link, _))| link.load());
-        let load = loads.fold([0.0; 2], |sum, load| [sum[0] + load[0], sum[1] + load[1]]);
-        drop(links);
+    fn warm(&self, server: ServerKey, address: &str, expected: Expected) {
+        let load = match expected {
+            Expected::Like(other) => self.0.load_of(other),
+            Expected::BytesPerSecond(rate) => [rate as f64; 2],
+        };
         let target =
             Target { server, address: address.into(), lane: Lane::Live, is_replica: false };
         if let Ok(link) = self.0.link(&target) {
@@ -198,6 +198,14 @@ impl Links {
         let count =
             move |bytes: &Bytes| _ = link.upgrade().map(|it| it.carried(answered, bytes.len()));
         Ok(reply.inspect_ok(count).boxed())
+    }
+
+    fn load_of(&self, address: &str) -> [f64; 2] {
+        let links = self.links.lock();
+        let own =
+            links.iter().filter(|(it, _)| *it.address == *address && it.lane != Lane::History);
+        let loads = own.map(|(_, (link, _))| link.load());
+        loads.fold([0.0; 2], |sum, load| [sum[0] + load[0], sum[1] + load[1]])
     }
 
     fn link(&self, target: &Target) -> Result<Arc<Link>, NetError> {

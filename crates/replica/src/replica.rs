@@ -22,6 +22,8 @@ use crate::space::Space;
 use crate::versions::Versions;
 use crate::{Config, OpenError};
 
+type SuccessorListener = Box<dyn Fn(TenureId, &Signed<Card>, u64) + Send + Sync>;
+
 /// See the module.
 pub struct Replica {
     pub host: Host,
@@ -38,6 +40,7 @@ pub struct Replica {
     /// Chains that were just learned, and are still on their way into the log.
     pub(crate) learning: RwLock<BTreeMap<GroupId, Arc<Known>>>,
     pub(crate) chain_listener: OnceLock<Box<dyn Fn(GroupId) + Send + Sync>>,
+    successor_listener: OnceLock<SuccessorListener>,
     card: Mutex<Signed<Card>>,
     /// Shared tasks run here even when a history thread starts them.
     live: Handle,
@@ -55,7 +58,20 @@ impl Replica {
         if let Some(group) = self.shard(id.group).view().groups.get(&id) {
             let has_members = |home: &_| group.homes.members_at(home) > 0;
             self.trunks.announce((id.group, id.number), successor, has_members);
+            let members = group.homes.members_at(&self.config.key.public());
+            if let Some(listener) = self.successor_listener.get().filter(|_| members > 0) {
+                listener(id, successor, members);
+            }
         }
+    }
+
+    /// This server's own home has no trunk to hear of a successor on. `listener` is told instead,
+    /// with how many members it has in the group. Only the first counts.
+    pub fn listen_for_successors(
+        &self,
+        listener: impl Fn(TenureId, &Signed<Card>, u64) + Send + Sync + 'static,
+    ) {
+        let _ = self.successor_listener.set(Box::new(listener));
     }
 
     /// Opens the data. If damage makes the opening wait, `report` is told in words.
@@ -106,6 +122,7 @@ impl Replica {
             trunks: Trunks::default(),
             learning: RwLock::default(),
             chain_listener: OnceLock::new(),
+            successor_listener: OnceLock::new(),
             card: Mutex::new(card),
             live,
             stop,

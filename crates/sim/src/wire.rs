@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
-use guildhall_host::{Call, Host, Lane, Net, NetError, Random, Reply, Route, ServerKey};
+use guildhall_host::{Call, Expected, Host, Lane, Net, NetError, Random, Reply, Route, ServerKey};
 use guildhall_protocol::WIRE_VERSION;
 use guildhall_server::peers::REPLICA_TAG;
 
@@ -56,8 +56,8 @@ impl Net for Wire {
         self.host.net.round_trip(address)
     }
 
-    fn warm(&self, server: ServerKey, address: &str, like: &str) {
-        self.host.net.warm(server, address, like);
+    fn warm(&self, server: ServerKey, address: &str, expected: Expected) {
+        self.host.net.warm(server, address, expected);
     }
 }
 

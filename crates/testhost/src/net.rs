@@ -7,7 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{BoxFuture, Either, select};
 use futures::{StreamExt, stream};
-use guildhall_host::{Call, Incoming, Lane, Net, NetError, Reply, Response, Route, ServerKey};
+use guildhall_host::{
+    Call, Expected, Incoming, Lane, Net, NetError, Reply, Response, Route, ServerKey,
+};
 use tokio::sync::{mpsc, watch};
 
 use crate::node::{Process, ended};
@@ -66,7 +68,7 @@ impl Net for Process {
         is_known.then(|| self.node.world.round_trip(self.node.address(), address))
     }
 
-    fn warm(&self, _server: ServerKey, address: &str, _like: &str) {
+    fn warm(&self, _server: ServerKey, address: &str, _expected: Expected) {
         let (process, to) = (self.clone(), address.into());
         tokio::spawn(async move { process.node.world.connect(&process, (&to, Lane::Live)).await });
     }

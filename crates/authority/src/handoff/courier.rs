@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use guildhall_flow::{CALL_LIMIT, RETRY_MAX, Rtt};
-use guildhall_host::{Call, Frames, Lane, Route};
+use guildhall_host::{Call, Expected, Frames, Lane, Route};
 use guildhall_machine::TenureId;
 use guildhall_protocol::limits::{ADDRESSES_MAX, FRAME_BYTES_MAX};
 use guildhall_protocol::{Frame, HandoffOutcome, Hint, Problem, PublicKey};
@@ -100,7 +100,7 @@ impl Courier {
     pub fn warm(&self) {
         let health = self.health.borrow();
         for (address, _) in self.addresses.iter().zip(&*health).filter(|(_, it)| it.leads) {
-            self.replica.host.net.warm(self.target.0, address, address);
+            self.replica.host.net.warm(self.target.0, address, Expected::Like(address));
         }
     }
 

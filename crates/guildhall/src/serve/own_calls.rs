@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use guildhall_host::{Call, Net, NetError, Reply, Route, ServerKey};
+use guildhall_host::{Call, Expected, Net, NetError, Reply, Route, ServerKey};
 use guildhall_protocol::Hint;
 
 /// Sends those calls to the replicas' own addresses. The public ones may be private addresses,
@@ -50,9 +50,9 @@ impl Net for OwnCalls {
         self.outside.round_trip(address)
     }
 
-    fn warm(&self, server: ServerKey, address: &str, like: &str) {
+    fn warm(&self, server: ServerKey, address: &str, expected: Expected) {
         if server != self.public.server.0 {
-            self.outside.warm(server, address, like);
+            self.outside.warm(server, address, expected);
         }
     }
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use guildhall_host::{Call, Lane, Net, NetError, Reply, ServerKey};
+use guildhall_host::{Call, Expected, Lane, Net, NetError, Reply, ServerKey};
 use guildhall_net::{ByteStream, Dial, HttpNet, NetOptions, connect_tcp};
 use parking_lot::Mutex;
 use tokio_util::io::{InspectReader, InspectWriter};
@@ -77,8 +77,8 @@ impl Net for Meter {
         self.net.round_trip(address)
     }
 
-    fn warm(&self, server: ServerKey, address: &str, like: &str) {
-        self.net.warm(server, address, like);
+    fn warm(&self, server: ServerKey, address: &str, expected: Expected) {
+        self.net.warm(server, address, expected);
     }
 }
 

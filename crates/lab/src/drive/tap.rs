@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use guildhall_host::{Call, Lane, Net, NetError, Reply, ServerKey};
+use guildhall_host::{Call, Expected, Lane, Net, NetError, Reply, ServerKey};
 use guildhall_net::HttpNet;
 use guildhall_protocol::{Hash, Open, Operation, Problem, Request, Tagged};
 use parking_lot::Mutex;
@@ -117,7 +117,7 @@ impl Net for Tap {
         self.net.round_trip(address)
     }
 
-    fn warm(&self, server: ServerKey, address: &str, like: &str) {
-        self.net.warm(server, address, like);
+    fn warm(&self, server: ServerKey, address: &str, expected: Expected) {
+        self.net.warm(server, address, expected);
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt};
-use guildhall_host::{Call, Net, NetError, Reply, Route};
+use guildhall_host::{Call, Expected, Net, NetError, Reply, Route};
 use guildhall_net::{HttpNet, Limits, NetOptions};
 use tokio::time::sleep;
 
@@ -108,7 +108,7 @@ async fn a_far_link_is_warmed_for_the_traffic_of_a_near_one() {
         fetch(&net, trunk(&old, vec![1; 10_000])).await.unwrap();
     }
     let (call, before) = (trunk(&new, "hold"), tap.dialled());
-    net.warm(call.server, &call.address, &old.address.to_string());
+    net.warm(call.server, &call.address, Expected::Like(&old.address.to_string()));
     until(|| tap.dialled() >= before + 16).await;
     assert_eq!(soon(net.call(call).await.unwrap().next()).await, Some(Ok("held".into())));
     assert_eq!(tap.dialled(), before + 16);

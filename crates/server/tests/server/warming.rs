@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use guildhall_host::{Call, Host, Net, NetError, Reply, ServerKey};
+use guildhall_host::{Call, Expected, Host, Net, NetError, Reply, ServerKey};
 use guildhall_protocol::{Policy, TailMode};
 use guildhall_server::{Config, Server};
 use parking_lot::Mutex;
@@ -18,7 +18,7 @@ impl Net for Warmed {
         self.0.call(call)
     }
 
-    fn warm(&self, server: ServerKey, _address: &str, _like: &str) {
+    fn warm(&self, server: ServerKey, _address: &str, _expected: Expected) {
         self.1.lock().push(server);
     }
 }
@@ -50,4 +50,23 @@ fn one_replica_warms_the_link_to_a_successor_whichever_had_the_last_trunk() {
             assert_eq!(*warmed.lock(), [target.key().0]);
         });
     }
+}
+
+#[test]
+fn a_source_that_is_a_members_home_opens_its_own_trunk_before_the_switch() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (source, target) = (&scene.first, scene.site("second").await);
+        scene.join(&scene.resident(source).await).await;
+        let had_trunk = async {
+            while target.statuses().iter().all(|status| status.open_trunks == 0) {
+                sleep(ms(5)).await;
+            }
+        };
+        let hint = target.hint();
+        tokio::select! {
+            () = had_trunk => assert!(source.is_in_phase("sending")),
+            done = scene.owner.hand_off(&hint) => panic!("no trunk yet, after {done:?}"),
+        }
+    });
 }

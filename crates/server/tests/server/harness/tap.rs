@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
-use guildhall_host::{Call, Net, NetError, Reply, ServerKey};
+use guildhall_host::{Call, Expected, Net, NetError, Reply, ServerKey};
 use guildhall_protocol::{PublicKey, Request};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -89,7 +89,7 @@ impl Net for Tap {
         self.net.round_trip(address)
     }
 
-    fn warm(&self, server: ServerKey, address: &str, like: &str) {
-        self.net.warm(server, address, like);
+    fn warm(&self, server: ServerKey, address: &str, expected: Expected) {
+        self.net.warm(server, address, expected);
     }
 }
