@@ -297,25 +297,28 @@ fn a_home_that_missed_a_handoff_is_told_of_it_and_not_gone_around() {
 fn a_join_that_changes_its_way_is_signed_anew_only_for_a_refusal() {
     use guildhall_protocol::Operation;
 
-    run(async {
-        let world = Federation::new(Policy::Full).await;
-        let user = world.resident().await;
-        user.node.set_clock_offset(200);
-        // The home still has the first join when that is refused directly.
-        user.net.delay_retries(&world.home, Duration::from_secs(4));
-        user.client.join(&world.link, &View::default()).await.unwrap();
-        let joins = |server| {
-            let salt = |request: &guildhall_protocol::Request| match &request.ask()?.value.operation
-            {
-                Operation::Open(open) => Some(open.joins.first()?.entry.salt),
-                _ => None,
+    for direct_lateness in [0, 7].map(Duration::from_secs) {
+        run(async {
+            let world = Federation::new(Policy::Full).await;
+            let user = world.resident().await;
+            user.node.set_clock_offset(200);
+            // The home's refusal of the first join comes after the direct one, or before it.
+            user.net.delay_retries(&world.home, Duration::from_secs(4));
+            user.net.delay_retries(&world.first, direct_lateness);
+            user.client.join(&world.link, &View::default()).await.unwrap();
+            let joins = |server| {
+                let salt =
+                    |request: &guildhall_protocol::Request| match &request.ask()?.value.operation {
+                        Operation::Open(open) => Some(open.joins.first()?.entry.salt),
+                        _ => None,
+                    };
+                let mut salts = Vec::from_iter(user.net.sent_to(server).iter().filter_map(salt));
+                salts.dedup();
+                salts
             };
-            let mut salts = Vec::from_iter(user.net.sent_to(server).iter().filter_map(salt));
-            salts.dedup();
-            salts
-        };
-        sleep(Duration::from_secs(20)).await;
-        let direct = joins(&world.first);
-        assert_eq!((direct.len(), joins(&world.home)), (2, vec![direct[0]]));
-    });
+            sleep(Duration::from_secs(20)).await;
+            let direct = joins(&world.first);
+            assert_eq!((direct.len(), joins(&world.home)), (2, vec![direct[0]]));
+        });
+    }
 }
