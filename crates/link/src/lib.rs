@@ -157,7 +157,7 @@ impl Link {
     /// Sends `body`. Returns the first frame that is no status, with its prefix, and the rest of
     /// that reply.
     ///
-    /// Any frame but [`Problem::Unavailable`] is an answer, so obeying [`Problem::Busy`] is up to
+    /// Any frame but `Problem::Unavailable` is an answer, so obeying `Problem::Busy` is up to
     /// the caller. The call fails once every replica has failed, and from then on at the first
     /// that says it cannot answer. While one stays silent it goes on trying the others, so callers
     /// set their own time limit.

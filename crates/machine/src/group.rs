@@ -80,7 +80,7 @@ pub struct Attempt {
 pub struct Incoming {
     pub source: Hint,
     pub succession: Signed<Succession>,
-    /// The digest of the final heads, or [`Self::PROMISED`]. Once set, the source may have released
+    /// The digest of the final heads, or `PROMISED`. Once set, the source may have released
     /// the group, so only its word can discard the copy.
     pub ready: Option<Hash>,
 }

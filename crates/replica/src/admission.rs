@@ -59,7 +59,7 @@ pub enum Load {
     Copy(StreamId),
     /// Pieces of all the copies that one server is sending.
     Copies(PublicKey),
-    /// Bytes of the pieces of all copies. [`crate::memory`] counts them.
+    /// Bytes of the pieces of all copies. The replica's `memory` counts them.
     CopyBytes,
     /// Parts of one reader's large snapshots that have not been sent yet.
     ReaderSnapshots(Reader),

@@ -1,0 +1,48 @@
+# Are the changed tests as strict?
+
+**Problem.** The router, the home's end, thin answers and the switch in one crossing changed many tests, and the lab's judging
+too. A test that its author adapts can lose a case without anyone seeing it. So someone who wrote none of them compared each
+with release `65ece1e`: by reading every change, and by putting the old workload back wherever one had gone.
+
+## What had got weaker
+
+| Test | Change | Now |
+|---|---|---|
+| `an_aborted_copy_and_its_key_are_erased` | "promised" took the place of "ready", but a copy can still be aborted when ready | Both. Refusals force the source to wait. It passes. |
+| `a_replica_that_catches_up_across_an_activation_keeps_the_group` | Held at "promised" in place of "frozen" | Both. It passes. |
+| `a_join_that_changes_its_way_is_signed_anew_only_for_a_refusal` | The authority's delay of 15 s was dropped | 0 and 7 s. **At 15 s the client fails.** |
+
+In that last workload the home sends no byte for 4 s on each call, and the authority answers its first call at once and each later one
+after 15 s. The earlier client kept both ways open, and joined through the home. Now the probe takes the quick answer, so the client
+leaves its home. It needs two direct calls, its checks of the home give up before they are answered, and the join fails at 20 s.
+That is a cost of sending a request on one way at a time. A real server that is merely slow sends a status each second, so it takes
+two silent ones. Nothing was changed for it.
+
+## Looser by design
+
+| Test | Was | Is |
+|---|---|---|
+| A home's calls in an outage | One at each replica, for ever | One at a time at each, at most one in 10 s |
+| TypeScript's tries in a lasting outage | 12 in the first 20 s, then one in 5 s | 15, then one in 2.5 s |
+| The longest `Busy` that is obeyed | 10 s | 5 s, which is the most that a server asks for |
+| A home that says to wait holds a request of 20 s for | 14.5 s | 17.2 s |
+| A user's calls to an authority with no quorum | None | Up to two, and only `Attest` |
+| The simulation's lying source | Could alter any request of a copy | Leaves fragments alone, which carry those over 12 kB |
+| Its refusals | Always final | Not those that it altered on the way to its successor |
+| Text that a lying home fetched for one user and gave to another | A leak | Its own doing. How it got the text is still judged. |
+
+Every event of the earlier simulation still happens in seeds 0 to 95. With four more lies to draw from, some old ones come less
+often: `HideHandoff` in 2 runs where it was 8, and `FalseOverlap` in 1 where it was 5. `--focus` makes any of them common.
+
+## The lab
+
+No scenario, budget or count of connections changed. An unread stream fails the run as before, also when it is read after a restart,
+and a violation outranks a void. Links with homes, seeded cards and the unstarved sample of tails do make figures better, and are
+[meant to](a-true-lab.md). `amplification` counts no `Attest`, as it counts no request for a chain.
+
+A resume's clock starts when the client drops its tail or asks for another. But a client now keeps a silent tail until a small request
+has ended, and the gate on deadlines does not charge that time. `reconnect_p99_ms` and the tails' lag still do, since they start from
+the commit that was owed. Neither counts slow readers, so `slow-phones.toml` could have passed by waiting.
+
+To find out, it ran once with a lab that starts the clock 1.6 s after the dropped tail's last byte. Every gate held, with 6,644
+checks of deadlines. That clock was not kept, because it would charge a quiet tail for the time between its heartbeats.
