@@ -279,12 +279,11 @@ fn an_aborted_copy_and_its_key_are_erased() {
             let (member, wire) = (scene.member().await, scene.wire(None));
             // A promise covers no refusal, so the source then waits until the target is ready.
             let keep_refusing = async {
-                while phase == "ready" {
+                loop {
                     let ban = Content::Ban { user: key_of("owner").public() };
                     let request = wire.submit(vec![wire.entry(&member.key, scene.stream, ban)]);
                     wire.call((&scene.first, 0), &request).await;
                 }
-                std::future::pending().await
             };
             // Slow enough that the cut falls between the target's step and its answer.
             scene.world.set_delay(ms(20), ms(20));
@@ -298,7 +297,7 @@ fn an_aborted_copy_and_its_key_are_erased() {
                 };
                 tokio::select! {
                     reached = timeout(seconds(5), watch) => reached.expect(phase),
-                    never = keep_refusing => never,
+                    never = keep_refusing, if phase == "ready" => never,
                 }
                 let cut = |from: &str| second.each(|to| scene.world.cut(from, to.address()));
                 scene.first.each(|from| cut(from.address()));
