@@ -104,6 +104,7 @@ More came with the liars that release twice:
   and gave it to its users. Only a branch's own authority can disown it, and that was this home. It now leaves a branch that names it for a tenure
   which it does not hold, when anyone shows it the other. That left 3 seeds in 3,000, in which nobody showed it the other: a new owner's record is sent to no home.
   So it also files no such chain from a `Witness`, unless it governs an earlier tenure, as a restored server would. A duped user can still hand it one.
+  At first any copy counted as holding the tenure, and 3 seeds in 10,000 failed. Only a ready or promised one, under the same key, does.
 - **A rival that was a tenure ahead was never disowned**, in 2 of 300 seeds focused on kept orders. The true chain had gone on with a new owner, so its
   server knew no tenure of that number, and said only that. It now sends its chain.
 - **`Once`**, in 1 of 3,000 seeds: a dishonest source had altered its own refusal on the way to its successor, which then saved the entry. No design can stop

@@ -106,7 +106,15 @@ impl Authority {
         }
         let view = self.replica.shard(last.group).confirmed_view().await?;
         let mut held = view.groups.range(TenureId { number: 0, ..last }..=last);
-        Ok(!held.any(|(id, group)| *id == last || group.tenure.governs()))
+        // A copy counts only if it could have been released: it is ready or promised, under that key.
+        let key = known.chain.current().key;
+        Ok(!held.any(|(id, group)| {
+            let is_named = group
+                .tenure
+                .incoming()
+                .is_none_or(|it| it.ready.is_some() && it.succession.value.key == key);
+            *id == last && is_named || group.tenure.governs()
+        }))
     }
 
     /// Takes the owner's word on the chain, which a source can neither keep back nor outdo with a

@@ -388,3 +388,30 @@ fn an_authority_disowns_a_rival_that_is_a_tenure_ahead_of_it() {
         assert_eq!(stray.chain().unwrap().owner(), heir.id);
     });
 }
+
+#[test]
+fn a_target_files_no_release_of_a_copy_that_was_replaced_or_is_not_ready() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (chain, second) = (scene.owner.chain().unwrap(), scene.site("second").await);
+        scene.join(&scene.resident(&second).await).await;
+        let (order, wire) =
+            (key_of("owner").sign(chain.order(second.key())), scene.wire(Some(scene.first.key())));
+        let mut accepted = Vec::new();
+        for attempt in 0..2 {
+            let (records, order, source) =
+                (chain.records().to_vec(), order.clone(), scene.first.hint());
+            let offer = PeerRequest::Offer { attempt, records, order, source }.to_bytes();
+            let answer = Heard::from_prefixed(&wire.raw((&second, 0), Route::Server, offer).await);
+            let Some(Heard::Peer(PeerFrame::Accepted { succession, .. })) = answer else {
+                panic!()
+            };
+            accepted.push(succession);
+        }
+        for succession in accepted {
+            let dead = released(&chain, succession, &scene.tenure_key(&scene.first, 0));
+            show(&scene, &second, dead.part(0, None)).await;
+            assert_eq!(chain_at(&scene, &second).await.len(), 1);
+        }
+    });
+}
