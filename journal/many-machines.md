@@ -102,7 +102,7 @@ latest changes. [overload.md](overload.md#homes-that-are-short-of-processor-time
 
 ## The run on 1,000 machines
 
-Its figures are in [the manual](../docs/performance.md#lanternfall-on-1000-machines), and the mends in
+Its figures are in [the manual](../docs/performance.md) at commit `65ece1e`, and the mends in
 [full-links.md](full-links.md). There were no machines left for a second rehearsal, so only a smaller scenario on
 50 loopback hosts came before it. That was a mistake of kind: loopback has no limit on packets, which is what failed.
 

@@ -73,6 +73,13 @@ at 575 ms, and every slow join was of a home that had been *near* the old author
 then queued in one slow start. A link is now warmed by the bytes that three of its own round trips would pile up. A second miss was that two
 of a home's three replicas have no link to the old authority at all, so what a fellow replica passes on counts too.
 
+## A firewall that forgets
+
+The history lane waited ten times as long for a sign of life, because a healthy peer's threads for pages may be starved. But a starved process's
+kernel still acknowledges, and a forgotten connection's does not. The longer wait now applies only while all that was sent has been acknowledged.
+With a home's idle connection for pages sent into a void, `history` took 15.6 and 15.2 s before, and 4.4, 4.4 and 4.2 s after. That is still far
+from the 0.1 s that the link allows. TCP keepalives after 20 s should keep a firewall from forgetting in the first place, which was not tested.
+
 ## Connections that strangers cannot take
 
 At the limit the newcomer was closed, whoever it was, and the places kept for servers went to anyone who made a key. Now the longest idle

@@ -235,6 +235,22 @@ mod tests {
         assert_eq!(began.elapsed().as_secs(), 10);
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_is_given_longer_while_another_to_its_peer_is_moving() {
+        let (watch, began) = (&mut watch(), Instant::now());
+        let other = watch.patience.path.new_gauge();
+        let moving = async {
+            loop {
+                other.read(1000);
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::select! {
+            _ = until_end(watch, Usage::Awaiting) => assert_eq!(began.elapsed().as_secs(), 30),
+            () = moving => {}
+        }
+    }
+
     /// Polls for `span`, while calls are open or not. Says whether the connection was ended.
     async fn ends(watch: &mut Watch, active: &Cell<bool>, usage: Usage, span_ms: u64) -> bool {
         let poll = |context: &mut Context| watch.poll_end(context, || active.take(), || usage);
