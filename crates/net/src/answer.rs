@@ -13,7 +13,7 @@ use tokio::task::coop::consume_budget;
 use tokio::time::timeout;
 
 use crate::chunks::{Chunks, Gone};
-use crate::deal::{Dealer, Outlet};
+use crate::deal::{Dealer, Outlet, Places};
 use crate::gate::{Gate, Peer};
 use crate::gauge::Gauge;
 use crate::pieces::{BACKLOG, PIECES, STRIPE_PATH};
@@ -27,11 +27,12 @@ pub(crate) async fn answer(
     let pieces = request.headers().get(PIECES).and_then(|it| it.to_str().ok()?.parse::<u64>().ok());
     let pieces = peer.key.zip(pieces);
     if request.uri().path() == STRIPE_PATH {
-        match pieces.and_then(|name| gate.dealers.find(name)) {
-            None => drop(respond.send_response(head(StatusCode::NOT_FOUND), true)),
-            Some(dealer) => {
+        let dealer = pieces.and_then(|name| gate.dealers.find(name)).ok_or(StatusCode::NOT_FOUND);
+        match dealer.and_then(|dealer| Ok((dealer, gate.places(&peer)?))) {
+            Err(status) => drop(respond.send_response(head(status), true)),
+            Ok((dealer, places)) => {
                 let stream = respond.send_response(head(StatusCode::OK), false);
-                drop(stream.map(|stream| dealer.send(Outlet::new(stream, gauge))));
+                drop(stream.map(|stream| dealer.send(Outlet::new(stream, gauge, places))));
             }
         }
         return;
@@ -65,7 +66,8 @@ pub(crate) async fn answer(
             let (number, entry) = gate.dealers.enter(caller);
             head.headers_mut().insert(PIECES, number.into());
             let Ok(stream) = respond.send_response(head, false) else { return };
-            let dealer = Dealer::new(entry, Outlet::new(stream, gauge), stall_timeout);
+            let dealer =
+                Dealer::new(entry, Outlet::new(stream, gauge, Places::default()), stall_timeout);
             return drop(Box::pin(dealer.run(first, chunks)).await);
         }
         if window.room < size.min(window.size) {

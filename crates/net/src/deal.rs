@@ -10,7 +10,7 @@ use bytes::Bytes;
 use guildhall_host::{Random, ServerKey, SystemRandom};
 use h2::SendStream;
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, timeout};
 
@@ -22,17 +22,27 @@ use crate::pieces::{CONNECTIONS_MAX, LINGER, PIECE_BYTES_MAX, Piece};
 const QUEUED_PIECE_BYTES: usize = 8 << 10;
 const PIECE_BYTES_MIN: usize = 1 << 10;
 
+/// A call's share of the limits on open calls. A stripe counts as one.
+pub(crate) type Places = [Option<OwnedSemaphorePermit>; 3];
+
 /// A stream that carries pieces.
 pub(crate) struct Outlet {
     stream: SendStream<Bytes>,
     gauge: Arc<Gauge>,
     window: Window,
     used: Instant,
+    _places: Places,
 }
 
 impl Outlet {
-    pub fn new(stream: SendStream<Bytes>, gauge: Arc<Gauge>) -> Self {
-        Self { stream, gauge, window: Window { size: 0, room: 0 }, used: Instant::now() }
+    pub fn new(stream: SendStream<Bytes>, gauge: Arc<Gauge>, places: Places) -> Self {
+        Self {
+            stream,
+            gauge,
+            window: Window { size: 0, room: 0 },
+            used: Instant::now(),
+            _places: places,
+        }
     }
 
     /// What HTTP/2 would take now, which ends with the reader's window or a full socket.

@@ -11,10 +11,10 @@ use guildhall_host::{Handler, Incoming, OpenFiles, Response, Route, ServerKey};
 use http::request::Parts;
 use http::{Method, StatusCode, header};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout_at};
 
-use crate::deal::Dealers;
+use crate::deal::{Dealers, Places};
 use crate::path;
 use crate::seats::{InUse, Seat};
 
@@ -109,7 +109,7 @@ pub(crate) struct Peer {
 /// A response, and its place among the open calls.
 pub(crate) struct Admitted {
     pub(crate) response: Response,
-    _places: [Option<OwnedSemaphorePermit>; 3],
+    _places: Places,
     _in_use: Option<InUse>,
 }
 
@@ -141,7 +141,7 @@ impl Gate {
         Peer { key, seat, calls }
     }
 
-    fn places(&self, peer: &Peer) -> Result<[Option<OwnedSemaphorePermit>; 3], StatusCode> {
+    pub(crate) fn places(&self, peer: &Peer) -> Result<Places, StatusCode> {
         let take = |calls: &Arc<Semaphore>| calls.clone().try_acquire_owned().map_err(overloaded);
         let open = self.limits.key_calls_max - peer.calls.available_permits();
         let greedy = (open >= MODEST_CALLS_MAX).then(|| take(&self.greedy_calls)).transpose()?;

@@ -125,3 +125,14 @@ async fn closing_an_address_lets_its_calls_end_first() {
     drop(reply);
     until(|| tap.closed() == 1).await;
 }
+
+#[tokio::test]
+async fn stripes_count_as_their_callers_calls() {
+    let (server, tap) = (Server::start(Limits { key_calls_max: 3, ..Limits::default() }), narrow());
+    let net = tap.net(peer([2; 32]));
+    let (reply, at) = (&mut net.call(trunk(&server, "count")).await.unwrap(), &mut 0);
+    read_until(reply, at, |_| tap.dialled() > 4).await;
+    assert_refused(fetch(&net, trunk(&server, "one more")).await, "503");
+    let end = *at + (2 << 20);
+    read_until(reply, at, |at| at > end).await;
+}
