@@ -134,7 +134,13 @@ export async function restartAll(replicas: readonly Replica[], meanwhile: () => 
   await Promise.all(replicas.map((replica) => replica.serving()));
 }
 
-export async function startServer(root: string, name: string, size: 1 | 3, note: Note): Promise<Server> {
+export async function startServer(
+  root: string,
+  name: string,
+  size: 1 | 3,
+  note: Note,
+  prepare?: (directory: string) => void,
+): Promise<Server> {
   const directory = join(root, name);
   const first = await freePorts(2 * size);
   const numbers = [...Array(size).keys()];
@@ -143,6 +149,7 @@ export async function startServer(root: string, name: string, size: 1 | 3, note:
     ...["--replicas", numbers.map((number) => `127.0.0.1:${first + number}`).join()],
     ...["--registrations", "anyone", ...(size === 3 ? ["--groups", "anyone", "--handoffs", "anyone"] : [])],
   );
+  prepare?.(directory);
   const replicas = numbers.map((at) => new Replica(directory, `${name} ${at}`, at, first + size + at, note));
   for (const replica of replicas) replica.start();
   await Promise.all(replicas.map((replica) => replica.serving()));

@@ -55,6 +55,11 @@ export const DOCTORS: Record<RuleName, Doctor> = {
   aRebuiltPastIsRefused(facts) {
     mistrial(facts, "a rebuilt past, for a member who holds an earlier head", "taken");
   },
+  noGroupIsStranded(facts) {
+    // A run that never met this moment has shown nothing of it.
+    some(only(facts, "fault").find(({ what }) => what.endsWith("on a promise alone")));
+    mistrial(facts, "after a fault at the switch", "no server answered");
+  },
   aHomeUsesUpNoUsersShare(facts) {
     mistrial(facts, "a page, direct", "Unreachable");
   },

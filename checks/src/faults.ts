@@ -171,7 +171,7 @@ export class Saboteur {
       await this.dice.pause(1000);
       let underWay = governed.length;
       const handoffs = governed.map(async (owned) => {
-        if (await this.handOff(owned, servers[1 - owned.side] as Server)) owned.side = 1 - owned.side;
+        if (await handOff(owned, servers[1 - owned.side] as Server, this.note)) owned.side = 1 - owned.side;
         underWay--;
       });
       // A handoff takes tens of milliseconds, so most strikes wait until it shows. The rest meet its offer.
@@ -200,13 +200,13 @@ export class Saboteur {
       end: now(),
     });
   }
+}
 
-  private async handOff({ group, profile }: Owned, target: Server): Promise<boolean> {
-    const start = now();
-    const { code, errors } = await run("--json", "--profile", profile, "handoff", group, target.hint);
-    this.note({ kind: "order", group, server: parseHint(target.hint).server, code });
-    if (code === 0) this.note({ kind: "fault", what: "handoff", start, end: now() });
-    else this.note({ kind: [3, 6, 7].includes(code) ? "unanswered" : "trouble", what: `handoff: ${code} ${errors}` });
-    return code === 0;
-  }
+export async function handOff({ group, profile }: Owned, target: Server, note: Note): Promise<boolean> {
+  const start = now();
+  const { code, errors } = await run("--json", "--profile", profile, "handoff", group, target.hint);
+  note({ kind: "order", group, server: parseHint(target.hint).server, code });
+  if (code === 0) note({ kind: "fault", what: "handoff", start, end: now() });
+  else note({ kind: [3, 6, 7].includes(code) ? "unanswered" : "trouble", what: `handoff: ${code} ${errors}` });
+  return code === 0;
 }

@@ -23,6 +23,7 @@ export interface Orders {
   home: string;
   /** If set, the first authority lies to some of its users, and pries. */
   dishonest?: Dishonest;
+  mayBeFull?: boolean;
 }
 
 const RETENTION_S = 8;
@@ -31,7 +32,7 @@ const SETTLE_MS = 42_000;
 /** Longer than an idle tail may be silent. */
 const CALM_MS = 33_000;
 
-async function found({ profile, first }: Orders, note: Note) {
+async function found({ profile, first, mayBeFull = false }: Orders, note: Note) {
   const command = async (...words: string[]) => JSON.parse(await must("--json", "--profile", profile, ...words));
   const { group } = await command("group", "create", "Hall", "--server", first, "--as", "owner");
   const names = ["porch", "study", "brief", "vault"];
@@ -40,7 +41,7 @@ async function found({ profile, first }: Orders, note: Note) {
   const { link } = await command("invite", "create", group, "--with", "porch");
   const { link: scarceLink } = await command("invite", "create", group, "--uses", "4");
   const key = new SecretKey(readFileSync(join(profile, "user.key"), "utf8"));
-  const world: World = { group, link, note, circles: [] };
+  const world: World = { group, link, note, circles: [], mayBeFull };
   const { streams } = await new User(world, { key }).group.snapshot();
   world.circles = names.map(
     (name) => streams.find(({ state }) => state.settings.name === name)?.state.head.stream ?? "",

@@ -11,7 +11,7 @@ import { Dice } from "./dice.js";
 import { STORIES, siege, tellStories } from "./dishonest/all.js";
 import { Saboteur } from "./faults.js";
 import type { Orders } from "./load.js";
-import { start, startLoad } from "./processes.js";
+import { OWN_MOUNTS, start, startLoad } from "./processes.js";
 import { now, readRecord, recorder } from "./record.js";
 import { report } from "./report.js";
 import { RULES_OF } from "./rules.js";
@@ -43,7 +43,7 @@ async function exercise(root: string, record: string, seed: string, seconds: num
   }
 }
 
-const PARTS = ["faults", "stories", "siege"];
+const PARTS = ["faults", "stories", "siege", "switch"];
 
 const { values, positionals } = parseArgs({
   allowPositionals: true,
@@ -69,6 +69,7 @@ const PLANS: Record<string, (root: string, record: string) => Promise<void>> = {
   faults: (root, record) => exercise(root, record, seed, seconds),
   stories: (root, record) => tellStories(root, record, seed, values.story ?? Object.keys(STORIES)),
   siege: (root, record) => siege(root, record, seed, seconds),
+  switch: (root, record) => start("switch.ts", { root, record, seed, seconds }, OWN_MOUNTS).ended,
   upgrade: (root, record) => upgrade(root, recorder(record), new Dice(seed), older ?? ""),
 };
 

@@ -1,12 +1,18 @@
 // Parts of the check that run as processes of their own.
 
-import { fork } from "node:child_process";
+import { type ForkOptions, fork } from "node:child_process";
 import { once } from "node:events";
 import type { Orders } from "./load.js";
 import { owned } from "./program.js";
 
-export function start(file: string, orders: unknown) {
-  const child = owned(fork(new URL(file, import.meta.url), [JSON.stringify(orders)]));
+/** What a script mounts under these options is its own, and goes with it. */
+export const OWN_MOUNTS = {
+  execPath: "unshare",
+  execArgv: ["--map-root-user", "--mount", process.execPath, ...process.execArgv],
+};
+
+export function start(file: string, orders: unknown, options: ForkOptions = {}) {
+  const child = owned(fork(new URL(file, import.meta.url), [JSON.stringify(orders)], options));
   const ended = once(child, "exit").then(([code]) => {
     if (code !== 0) throw new Error(`${file} ended with ${code}`);
   });

@@ -88,6 +88,7 @@ interface EdgeKinds {
   trial: {
     story:
       | "kept"
+      | "switch"
       | "rebuilt"
       | "rival"
       | "restore"

@@ -30,6 +30,14 @@ export const UPGRADE_RULES = {
   }),
 } satisfies Record<string, Rule>;
 
+export const SWITCH_RULES = {
+  noGroupIsStranded: outcomes("switch", {
+    "while the target is full": ["served"],
+    "after a fault at the switch": ["served"],
+    "copies at the end": ["0 are left"],
+  }),
+} satisfies Record<string, Rule>;
+
 export const EDGE_RULES = {
   busyMeansNothingWasDone({ facts }, expect) {
     for (const fact of only(facts, "crowded")) if (fact.gaveUp) expect(fact.commits === 0, fact);

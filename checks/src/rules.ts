@@ -4,7 +4,7 @@ import { isDeepStrictEqual as equal } from "node:util";
 import { DISHONEST_RULES, SIEGE_RULES } from "./dishonest/rules.js";
 import { BY_TENURE, covers, entryName, type Model, type Rule, refusal, type State } from "./model.js";
 import { type Fact, only, type Slot } from "./record.js";
-import { EDGE_RULES, UPGRADE_RULES } from "./rules-edges.js";
+import { EDGE_RULES, SWITCH_RULES, UPGRADE_RULES } from "./rules-edges.js";
 import { LARGE_RULES } from "./rules-large.js";
 import { OPENING_RULES, TAIL_RULES } from "./rules-sessions.js";
 
@@ -356,6 +356,7 @@ export const RULES = {
   ...EDGE_RULES,
   ...DISHONEST_RULES,
   ...SIEGE_RULES,
+  ...SWITCH_RULES,
   ...UPGRADE_RULES,
 };
 export type RuleName = keyof typeof RULES;
@@ -375,6 +376,9 @@ export const RULES_OF: Record<string, RuleName[]> = {
     "removalsAreTrue",
     "skimsMissNoMessage",
   ],
+  switch: names(saved, whole, OPENING_RULES, TAIL_RULES, secret, oneHistory, SWITCH_RULES).filter(
+    (it) => it !== "disksHoldOnlyLiveMessages",
+  ),
   upgrade: [...names(UPGRADE_RULES), "noLiesOrCrashes"],
 };
 

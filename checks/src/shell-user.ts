@@ -9,7 +9,7 @@ import { newMark, type World } from "./user.js";
 type Line = Omit<Slot, "entry"> & { stream: string; kind?: string; author: string | null; text?: string };
 
 /** Joins through a home, and tails from then on. Gives what sends one message. */
-export async function shellUser({ group, link, note }: World, profile: string, home: string) {
+export async function shellUser({ group, link, note, mayBeFull }: World, profile: string, home: string) {
   const common = ["--json", "--profile", profile];
   await must(...common, "register", home, group.slice(0, 12));
   await must(...common, "join", link);
@@ -34,7 +34,8 @@ export async function shellUser({ group, link, note }: World, profile: string, h
     const { code, output, errors } = await run(...common, ...(direct ? ["--direct"] : []), "send", group, deed.mark);
     const outcome = code === 0 && { receipt: JSON.parse(output) };
     note({ kind: "write", user, start, end: now(), stream: group, salt: null, deed, ...outcome });
-    if (![0, 3, 7].includes(code)) note({ kind: "trouble", what: `send: ${code} ${errors}` });
+    const isFull = mayBeFull && code === 6 && /is full/.test(errors);
+    if (![0, 3, 7].includes(code) && !isFull) note({ kind: "trouble", what: `send: ${code} ${errors}` });
     else if (errors) warn(errors);
   };
 }

@@ -5,6 +5,7 @@ import {
   type Addressed,
   Client,
   type Content,
+  Full,
   type Group,
   OutcomeUnknown,
   parseHint,
@@ -25,6 +26,8 @@ export interface World {
   /** The first link made. It names only the first server, so handoffs make it stale. */
   link: string;
   note: Note;
+  /** Whether disks are filled, so that `Full` is an answer to expect. */
+  mayBeFull?: boolean;
 }
 
 const SCREEN = 10;
@@ -78,7 +81,8 @@ export class User {
     try {
       await action();
     } catch (error) {
-      const kind = error instanceof Unreachable || error instanceof OutcomeUnknown ? "unanswered" : "trouble";
+      const isFull = this.world.mayBeFull && error instanceof Full;
+      const kind = error instanceof Unreachable || error instanceof OutcomeUnknown || isFull ? "unanswered" : "trouble";
       this.world.note({ kind, what: error instanceof Error ? `${error.stack}` : `${error}` });
     }
   }
