@@ -2,6 +2,7 @@
 // read them all. No byte that it sends to another may go past that one's own rights, before or after a handoff.
 
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { type Call, Client, type Group, Lie, parseHint, Refused, type SecretKey, type Server } from "guildhall";
 import { PinnedTransport } from "guildhall/node";
 import { startServer } from "../cluster.js";
@@ -14,6 +15,7 @@ import type { Stage } from "./stage.js";
 
 /** Whole blocks for the cache, and more than a screen. */
 const MESSAGES = 150;
+const OPEN_LIMIT_MS = 20_000;
 
 /** Calls one replica of one server and nobody else, and keeps every byte that comes. */
 export class OneDoor extends PinnedTransport {
@@ -61,16 +63,17 @@ export async function keptHistory({ root, keep, note }: Stage): Promise<void> {
     });
   /** Each stays open, so that its tail's bytes count too. */
   const follow = async (group: Group) => {
-    const session = await group.resume({ screen: 128 });
-    await new Promise<void>((caughtUp) => {
-      const listen = async () => {
-        for await (const event of session) {
-          if (event.kind === "CaughtUp") caughtUp();
-          if (event.kind === "Reconnecting" && event.cause instanceof Lie) failures.push(`${event.cause}`);
-        }
-      };
-      listen().then(caughtUp, (error) => caughtUp(void failures.push(`${error}`)));
-    });
+    const listen = async (caughtUp: () => void) => {
+      for await (const event of await group.resume({ screen: 128 })) {
+        if (event.kind === "CaughtUp") caughtUp();
+        if (event.kind === "Reconnecting" && event.cause instanceof Lie) failures.push(`${event.cause}`);
+      }
+    };
+    const opening = new Promise<void>((caughtUp, fail) => listen(caughtUp).then(caughtUp, fail));
+    // A session that is shown something false tries again for ever.
+    const late = sleep(OPEN_LIMIT_MS, "a session did not open");
+    const failure = await Promise.race([opening.catch(String), late]);
+    if (failure) failures.push(failure);
   };
   /** The marks in a first screen and in pages from both ends, at every replica. */
   const look = async (user: Parameters<typeof atEachReplica>[0]) => {

@@ -1,6 +1,7 @@
 // A former authority signs a second branch of the chain: from an order that it kept, or by releasing one order twice.
 
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Client, formatLink, type Group, hash, parseHint, parseLink, type SecretKey } from "guildhall";
 import { PinnedTransport } from "guildhall/node";
 import { type Replica, restartAll, startServer } from "../cluster.js";
@@ -126,7 +127,8 @@ async function keptOrder(stage: Stage): Promise<void> {
   // The handoff goes on if the call is given up.
   await order(verdict.value).catch(() => {});
   const usurper = founder.at(source.hint);
-  while ((await partOf(usurper)).records.length < 2) await say(usurper, group);
+  for (let left = 300; (await partOf(usurper)).records.length < 2; await sleep(100))
+    if (--left === 0) throw new Error("the kept order made no rival");
   await say(usurper, group);
   const { last, ...rival } = await partOf(usurper);
 
