@@ -1,6 +1,6 @@
 // One group's load. It is a process of its own, because signatures are checked on the calling thread.
 
-import { once } from "node:events";
+import { on } from "node:events";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -27,6 +27,8 @@ export interface Orders {
 }
 
 const RETENTION_S = 8;
+/** For so long, on request, it sends only messages. A refusal would make a handoff's source wait for its target. */
+const PLAIN_MS = 1000;
 /** Long enough for retention to run its course, and for every tail to find its way back. */
 const SETTLE_MS = 42_000;
 /** Longer than an idle tail may be silent. */
@@ -89,11 +91,12 @@ for (const mode of ["Messages", "Heads"] as const) {
   void skimmer.attempt(() => skimmer.skim(mode));
 }
 
-let running = true;
+let [running, plainUntil] = [true, 0];
 async function live(user: User, name: string, pauseMs: number, habitsOf: (dice: Dice) => Habits): Promise<void> {
   const dice = new Dice(`${orders.seed} ${name}`);
   const habits = habitsOf(dice);
-  for (; running; await dice.pause(pauseMs)) await user.attempt(dice.weighted(habits));
+  for (; running; await dice.pause(pauseMs))
+    await user.attempt(now() < plainUntil ? () => owner.write(world.group, message()) : dice.weighted(habits));
 }
 
 async function visit(link: string): Promise<void> {
@@ -123,7 +126,10 @@ const lives = [
   live(owner, "shell", 400, (dice) => [[1, () => send(dice.below(3) === 0)]]),
 ];
 process.send?.(world.group);
-await once(process, "message");
+for await (const [word] of on(process, "message")) {
+  if (word === "stop") break;
+  plainUntil = now() + PLAIN_MS;
+}
 running = false;
 await Promise.all(lives);
 await sleep(SETTLE_MS);

@@ -22,5 +22,11 @@ export function start(file: string, orders: unknown, options: ForkOptions = {}) 
 export async function startLoad(file: string, orders: Orders) {
   const { child, ended } = start(file, orders);
   const [group] = await once(child, "message");
-  return { group: group as string, profile: orders.profile, ended, stop: () => child.send("stop") };
+  return {
+    group: group as string,
+    profile: orders.profile,
+    ended,
+    stop: () => child.send("stop"),
+    writePlainly: () => child.send("plain"),
+  };
 }

@@ -149,6 +149,7 @@ for (const until = now() + seconds * 1000; now() < until; await dice.pause(500))
     note({ kind: "trial", story: "switch", setting, outcome: code === 0 ? "served" : `${blow}: ${errors}` });
   };
   const [sides, steps] = [{ source, target, read }, watch(source)];
+  if (dice.below(4) > 0) owned.writePlainly();
   const ordering = handOff(owned, target, note);
   const moment = await dice.pick([...AIMS, unheard, unheard, unheard])(sides, steps);
   const start = now();
