@@ -32,6 +32,7 @@ export const UPGRADE_RULES = {
 
 export const SWITCH_RULES = {
   noGroupIsStranded: outcomes("switch", {
+    "the target's disk": ["full"],
     "while the target is full": ["served"],
     "after a fault at the switch": ["served"],
     "copies at the end": ["0 are left"],

@@ -67,6 +67,13 @@ interface Sides {
   read(setting: string): Promise<void>;
 }
 
+/** The server's own word shows that the blow has landed. */
+async function readWhileFull({ replicas }: Server, read: Sides["read"]): Promise<void> {
+  await Promise.all([read("while the target is full"), sleep(1500)]);
+  const isFull = (await dice.pick(replicas).counter("guildhall_disk_full")) === 1;
+  note({ kind: "trial", story: "switch", setting: "the target's disk", outcome: isFull ? "full" : "not full" });
+}
+
 /** A server that is not killed may have been paused by the aim, and goes on when the blow has been dealt. */
 const BLOWS: Record<string, (sides: Sides) => Promise<unknown>> = {
   "the target loses power": ({ target }) => restartAll(target.replicas, () => tearAll(target)),
@@ -91,11 +98,11 @@ const BLOWS: Record<string, (sides: Sides) => Promise<unknown>> = {
   },
   async "the target comes back full"({ target, read }) {
     await restartAll(target.replicas, () => fill(target));
-    await read("while the target is full");
+    await readWhileFull(target, read);
   },
   async "both come back full"({ source, target, read }) {
     await restartAll([...source.replicas, ...target.replicas], () => [source, target].map(fill));
-    await read("while the target is full");
+    await readWhileFull(target, read);
   },
 };
 
@@ -108,7 +115,8 @@ const AIMS: ((sides: Sides, until: ReturnType<typeof watch>) => Promise<string>)
 /** The target is paused in the notice, so it has seen nothing of the remainder when the source lets the group go. */
 async function unheard({ target }: Sides, until: ReturnType<typeof watch>): Promise<string> {
   if (!(await until("giving notice"))) return "outside a switch";
-  await dice.pause(200);
+  // The source freezes only if few of the notice's passes are unanswered.
+  await sleep(205 + dice.below(35));
   signal(target, "SIGSTOP");
   if (!(await until("released", 600))) return "while the source waits";
   return (await until("the target is ready", 5)) ? "at the release" : "after a release on a promise alone";
