@@ -20,18 +20,19 @@ const [note, dice] = [recorder(record), new Dice(seed)];
 process.env.GUILDHALL_LOG = "info,guildhall_authority::handoff=debug";
 
 const VOLUME_BYTES = 2 ** 31;
-/** So that a volume with half of its reserve left still has room for what a full server takes. */
-const BALLAST_BYTES = 64 << 20;
+/** A replica counts 128 MiB that its own files hold as room, so the reserve, a quarter of the volume, must be more. */
+const BALLAST_BYTES = 384 << 20;
+const LEFT_BYTES = 16 << 20;
 const STEP_LIMIT_MS = 3000;
 
 const volumeOf = ({ directory }: Pick<Server, "directory">) => join(directory, "data");
 const resize = (server: Server, bytes: number) =>
   execFileSync("mount", ["-o", `remount,size=${bytes}`, volumeOf(server)]);
 
-/** Leaves half of the reserve, which is a quarter of the volume. The server must be down. */
+/** The server must be down. */
 function fill(server: Server): void {
   const { blocks, bfree, bsize } = statfsSync(volumeOf(server));
-  resize(server, Math.ceil(((blocks - bfree) * bsize * 8) / 7));
+  resize(server, (blocks - bfree) * bsize + LEFT_BYTES);
 }
 
 function onAVolume(name: string): Promise<Server> {
