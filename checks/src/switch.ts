@@ -21,7 +21,7 @@ process.env.GUILDHALL_LOG = "info,guildhall_authority::handoff=debug";
 
 const VOLUME_BYTES = 2 ** 31;
 /** A replica counts 128 MiB that its own files hold as room, so the reserve, a quarter of the volume, must be more. */
-const BALLAST_BYTES = 384 << 20;
+const BALLAST_BYTES = 768 << 20;
 const LEFT_BYTES = 16 << 20;
 const STEP_LIMIT_MS = 3000;
 
