@@ -70,10 +70,12 @@ export class Request {
   }
 
   /** Bytes at most double the limit, so that a liar cannot buy time without end. */
-  hear(bytes: number): void {
+  hear(now: number, bytes: number): void {
     const time = this.limit < Infinity ? Math.min(Math.floor(bytes / BYTES_PER_MS), this.limit - this.earned) : 0;
     this.leaveAt += time;
-    [this.earned, this.heldAt, this.silentAt] = [this.earned + time, this.heldAt + time, Infinity];
+    // A home that has held it too long stays in doubt, or a few bytes would end the probe that this began.
+    if (this.way === "Direct" || this.heldAt > now) this.heldAt += time;
+    [this.earned, this.silentAt] = [this.earned + time, Infinity];
     // A home that holds a request could otherwise end each search with a status.
     this.isLost &&= this.state !== "Sent" || this.way === "Home";
   }

@@ -188,8 +188,10 @@ export class Route {
       this.errand = "Search";
       step.decide({ type: "Search", source: search.source, limit: errandLimit(search.rounds) });
     } else if (isProbeDue && this.isLocated) {
-      // Also one that is dropped has cost the authority a handshake.
-      [this.errand, this.isConnected, probes.heldDue] = ["Probe", true, step.after(PROBE_GAP)];
+      // Also one that is dropped has cost the authority a handshake. One for a silence does not count, since the
+      // home can have it dropped at will.
+      if (isHeld) probes.heldDue = step.after(PROBE_GAP);
+      [this.errand, this.isConnected] = ["Probe", true];
       step.decide({ type: "Probe", limit: errandLimit(probes.failed) });
     }
   }

@@ -70,7 +70,7 @@ export class Router {
     if (!request) return;
     const isCurrent = "way" in event && event.way === request.way && request.state !== "Due";
     if (event.type === "End") route.requests.delete(event.request);
-    else if (event.type === "Heard") request.hear(event.bytes);
+    else if (event.type === "Heard") request.hear(step.now, event.bytes);
     else if (event.type === "Upstream") {
       if (!event.is_down) request.leaveAt = Infinity;
       if (!event.is_down || request.heldAt === Infinity)

@@ -79,7 +79,7 @@ impl Router {
                 request.silent_at = None;
                 // A home that holds a request could otherwise end each search with a status.
                 request.is_lost &= request.state != State::Sent || request.way == Way::Home;
-                request.earn(bytes / BYTES_PER_MS);
+                request.earn(step.now, bytes / BYTES_PER_MS);
             }
             Event::Failed { request, way, failure } if is_on(route, request, way) => {
                 route.fail(step, request, failure);

@@ -96,11 +96,13 @@ impl Request {
         (self.held_at, self.leave_at) = (None, self.leave_at.or(Some(step.now + grace)));
     }
 
-    /// At most doubles the limit, so that a liar cannot buy time without end.
-    pub fn earn(&mut self, time: Ms) {
+    /// At most doubles the limit, so that a liar cannot buy time without end. A home that has held
+    /// the request too long stays in doubt, or a few bytes would end the probe that this began.
+    pub fn earn(&mut self, now: Ms, time: Ms) {
         let time = time.min(self.limit.unwrap_or(0) - self.earned);
         self.earned += time;
-        self.held_at.iter_mut().chain(&mut self.leave_at).for_each(|at| *at += time);
+        let held_at = self.held_at.iter_mut().filter(|at| self.way == Way::Direct || **at > now);
+        held_at.chain(&mut self.leave_at).for_each(|at| *at += time);
     }
 
     pub fn is_silent(&self, step: &mut Step) -> bool {

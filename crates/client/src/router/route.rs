@@ -276,8 +276,11 @@ impl Route {
             step.decide(Decision::Search { source, limit: errand_limit(rounds) });
         } else if is_probe_due {
             (self.errand, self.is_connected) = (Some(Errand::Probe), true);
-            // Also one that is dropped has cost the authority a handshake.
-            self.probe_due.1 = step.after(PROBE_GAP);
+            // Also one that is dropped has cost the authority a handshake. One for a silence does
+            // not count, since the home can have it dropped at will.
+            if is_held {
+                self.probe_due.1 = step.after(PROBE_GAP);
+            }
             step.decide(Decision::Probe { limit: errand_limit(self.probes) });
         }
     }

@@ -260,6 +260,26 @@ fn a_home_that_talks_during_a_search(it: &mut Model) {
     assert_eq!(times!(it, Decision::Cancel), [0; 0]);
 }
 
+/// It lets the first probe begin, for its silence or for the wait, and sends a frame at once.
+fn talk_as_a_probe_begins(it: &mut Model, home: Does) {
+    it.home = home;
+    let request = it.write(1);
+    while times!(it, Decision::Probe { .. }).is_empty() {
+        it.run(10);
+    }
+    it.tell(1, Event::Heard { request, bytes: 200 });
+    it.run(20_000);
+    assert_eq!((it.sends(Way::Direct).len(), times!(it, Decision::Fail { .. }).len()), (1, 0));
+}
+
+fn a_home_that_talks_during_a_probe(it: &mut Model) {
+    talk_as_a_probe_begins(it, Does::Wait);
+}
+
+fn a_home_that_breaks_its_silence_during_a_probe(it: &mut Model) {
+    talk_as_a_probe_begins(it, Does::Nothing);
+}
+
 fn a_home_that_holds_an_order(it: &mut Model) {
     (it.home, it.authority) = (Does::Wait, Does::Nothing);
     it.begin(1, Kind::Direct, None, false);
@@ -364,6 +384,8 @@ fn each_story_holds_for_any_chances_and_the_vectors_are_up_to_date() {
         a_home_that_only_says_to_wait,
         an_outage_that_ends_as_a_request_probes,
         a_home_that_talks_during_a_search,
+        a_home_that_talks_during_a_probe,
+        a_home_that_breaks_its_silence_during_a_probe,
         a_home_that_holds_an_order,
         a_home_with_no_quorum,
         a_home_that_is_cut_off,
