@@ -362,14 +362,74 @@ Each new rule fails on its doctored record. Three faults were also planted in th
   case is now left out, unless it fails.
 - The owner, whose reading is the truth, once found the former authority through a link's hints. It now asks only the true one.
 
+## The eighth round: what signatures bind, thin answers and one crossing
+
+It followed wire version 3. The promises were listed afresh from the design and the manual, and these had no rule:
+
+| Promise | Story or part | Seen to fail with this taken out of the product |
+|---|---|---|
+| Nothing that a relay can alter earns a refusal or is accepted | `everyField`, `shellEveryField`: about 375 changes each, one field at a time | The unsigned answer to a spoilt signature |
+| A stream is excused only up to its removal | `swallowedRenew` and its twin | That comparison, in each client |
+| An ask is bound to one tenure's record, and a rival moves nobody | `keptOrder`, with a real server as the rival | The check of the record |
+| A dead release locks nobody out | `twoReleases` | Not tried |
+| A seal excuses a head only on the tree that it names | `rebuiltPast` | That proof, in each client |
+| Early streams, thin answers and a trunk's table show no more than members read | `thinPrying` | The check before each early batch |
+| What a home keeps obeys floors, kicks and purges, at three replicas and over two handoffs | `keptHistory` | The three guards against purged text, together |
+| A release on a promise strands no group and loses nothing | `switch` | Sending the remainder again |
+
+The home, the trunk, the tails, the Rust client's router and blame, and the dealing and gathering of pieces were then read.
+
+### Findings
+
+| | Found at | What happened | How | Test |
+|---|---|---|---|---|
+| 1 | `a98ef50` | A former authority could time a circle's commits. It kept an open unanswered over its handoff, and then sent a thin answer that left out a slot yet to come. The home waited for that, and asked again when it came. | Read | `late_answers` |
+| 2 | `a98ef50` | For a sibling that lagged, a home told a former authority or a rival how far the true streams had got. | Read | The same |
+| 3 | `a98ef50` | A batch that came twice put the text that it purges back into a home's screen. No reader was shown it. | Read | In `screens.rs` |
+| 4 | `a98ef50` | Each status from a lying home ended the search for another authority. | `sulking`, `stalls` | `a_home_that_talks_during_a_search` |
+| 5 | `b339184` | A frame just after a probe had begun earned the request time, so the probe was dropped, and the next was a minute off. | `stalls`: 22 of 240 acts before, and none after | `a_home_that_talks_during_a_probe` |
+| 6 | `b339184` | A home that fell silent and then spoke did the same. | Read | `a_home_that_breaks_its_silence_during_a_probe` |
+
+All are mended. The first two are one kind: a home's memory is by group, and a request is to one tenure. A feed now flows from a
+tenure, and one that is over is told nothing. The last three are another: a liar's own bytes undid the doubt about it.
+No run showed a lost commit, a fork between honest servers, a crash, or a client that took something false.
+
+### Runs
+
+Release builds, on 32 cores that other work kept at a load average of 20 to 300. Each seed ran once.
+
+| Build | Part, seed | Size | Rules; cases | Broken |
+|---|---|---|---|---|
+| `a98ef50` | `faults`, 8101; `siege`, 8103 | 60 s and 15 handoffs each | 49; 28 | 0 |
+| `a98ef50` | Upgrade from `65ece1e`, 8104 | Killed 576 commits into a copy | 3; 54 | 0 |
+| `a98ef50` | `stories`, 8102 and 8112 | 18 and 9 stories | 9 | 10 acts missed their limit, and one order hung (mended in `408b009`) |
+| `8d15566` | `stories`, 8302 | All 27 | 12; 2,665 | 3 acts missed their limit |
+| `7996267` | `faults`, 8503; `siege`, 8504 | 60 s each; 17 and 24 handoffs | 49; 534,171 and 28; 108,298 | 0 |
+| `7996267` | `switch`, 8501 and 8502 | 120 s each, 69 handoffs | 33; 287,516 | 0 |
+| `b339184` | `switch`, 8601 and 8603 | 120 s each, 44 faults after a release on a promise alone | 33; 405,766 | 0, but no disk was full |
+| `b339184` | `stories`, 8602 | All 27 | 12; 2,667 | 1 act missed its limit (finding 5) |
+
+### Wrong guesses
+
+- The first missed limits came at a load average of 300, and were put down to a tight budget of time. They were findings 4 and 5.
+  Sixteen copies of the one trick, with the router's decisions logged, showed the fifth in half a minute.
+- The first runs of `switch` filled no disk. Each replica counts 128 MiB that its own files hold as room. A rule now asks the server.
+- They also seldom met a release on a promise. The source does not freeze while three passes are unanswered, and a refusal makes it wait.
+  The target is now paused in the notice's last 45 ms, and the load refuses nothing around most switches.
+- In seeds 8401 to 8403 three paused replicas died of `SIGHUP`, each time in the second in which the shell that had started the run ended.
+  Those runs are void.
+- Siege 8103 at first had no case to doctor for one rule, whose doctor looked for a kick in one stream only. The same record then passed.
+- The upgrade could start only from a build that puts members in circles unasked.
+
 ## What it does not cover
 
 | Promise | Why not |
 |---|---|
-| Safety under partitions, full disks, lost unsynced writes and wrong clocks | It only signals processes and edits their files. A power cut is bytes added to a log. |
-| A lying current authority, or source or target of a handoff, is caught; evidence holds | Only homes and former authorities lie, and no evidence is checked. |
+| Safety under partitions, failed and lost writes, and wrong clocks | It only signals processes and edits their files. A power cut is bytes added to a log, and a full disk is one inside its reserve. |
+| Replies in pieces, and copies in fragments, from a dishonest peer or on a slow link | The mock asks for no pieces, and loopback has no backlog. That code was only read. |
+| A false fold, or a false copy, is caught; evidence holds | The present authority tells one lie, the rebuilt past, and no evidence is checked. |
 | An honest home withstands forged frames on a trunk | Its former authority forks, but sends only what the real program does. |
-| Greed at full size; full disks; slow names; few open files | Its greedy member writes 102,400 messages and 20,480 purges, and makes 1,024 circles. |
+| Greed at full size; slow names; few open files | Its greedy member writes 102,400 messages and 20,480 purges, and makes 1,024 circles. |
 | An upgrade of a large group, or of a TypeScript client's saved state | The older build is driven by its command line, to about 1,500 commits. |
 | No byte shows hidden circles | It seeks their text and ids, and compares refusals. It does not compare two runs, or look at timing. |
 | An abandoned copy is announced | It sees the notices, but not whether a target got a copy. |
