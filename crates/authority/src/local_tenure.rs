@@ -122,12 +122,15 @@ impl LocalTenure {
         Ok(ConfirmedCut(cut.ok_or_else(|| self.unheld())?))
     }
 
-    /// The answer for a tenure that is not here. A caller who names one later than this server's
-    /// own may be on a rival branch, which only this server can disown.
+    /// The answer for a tenure that is not here. A caller who names another than the chain has, or
+    /// one later than this server's own, may be on a rival branch that only this server can disown.
     fn unheld(&self) -> Reply {
         let own = self.replica().config.key.public();
         let known = self.replica().known(self.id.group).filter(|known| {
-            self.record.is_some() && known.chain.current().server == own && known.tenure() < self.id
+            self.record.is_some_and(|record| match known.chain.tenure(self.id.number) {
+                Some(tenure) => tenure.record != record,
+                None => known.chain.current().server == own,
+            })
         });
         match known {
             Some(known) => Frame::Chain(self.replica().chain_part(&known, 0)).into(),

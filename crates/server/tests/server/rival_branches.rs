@@ -415,3 +415,20 @@ fn a_target_files_no_release_of_a_copy_that_was_replaced_or_is_not_ready() {
         }
     });
 }
+
+#[test]
+fn a_former_authority_disowns_a_rival_of_its_successors_tenure() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let member = scene.member().await;
+        let (chain, server) = (scene.owner.chain().unwrap(), &scene.first.config.key);
+        let (order, key) = (key_of("owner").sign(chain.order(server.public())), key_of("dead"));
+        let succession = server.sign(Succession { order, key: key.public() });
+        let dead = released(&chain, succession, &scene.tenure_key(&scene.first, 0));
+        let _second = scene.hand_off("second").await;
+        let stray =
+            member.group.client().restore(GroupState::from_chain(dead, &[scene.first.hint()]));
+        stray.snapshot().await.unwrap();
+        assert_eq!(stray.chain(), scene.owner.chain());
+    });
+}
