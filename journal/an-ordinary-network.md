@@ -50,11 +50,12 @@ slow start. It is now told directly, and warms a link by its count of members, s
 | After | 405, 681, 416 | 280, 767, 376 |
 
 Those ran on machines of eight cores that were 85 to 98% busy, and the second row's build had no link-time optimization. So only the gap between the columns
-counts. On 90 machines the source's users led the slowest joins around the switch in three runs of four. **The mend has not run there.**
+counts. With an optimized build on 32 busy cores, the p99 around the switch was then 194, 312 and 173 ms. On 90 machines the source's users led the slowest joins around the switch in three runs of four. **The mend has not run there.**
 
 ## Missed, and not traced
 
 - The handoff takes 1.4 times as long as with large packets, against a target of 1.25. The copy moved 17 MB/s, from replicas whose links were nearly full.
+- At 1% loss the copy of `long-haul.toml` took 23 to 42 s in eight runs. In a ninth, with the slower build on eight full cores, it had not ended by the end of the drain, which fails gate 10.
 - With large packets the p99 of the rush was 448 ms, where `65ece1e` had 250 to 282 under the older lab. The slow joins came before the switch, during the copy.
 - Commits have a p99 of two round trips even when calm and with no loss.
 - After a pause of 60 s, returning members missed 2,050 deadlines while the authority's replicas sent up to 325 MB/s. Joins were calm again after 15 s.
