@@ -396,7 +396,7 @@ No run showed a lost commit, a fork between honest servers, a crash, or a client
 
 ### Runs
 
-Release builds, on 32 cores that other work kept at a load average of 20 to 300. Each seed ran once.
+Release builds, on 32 cores that other work kept at a load average of 20 to 300. A seed ran again only after the check itself had changed.
 
 | Build | Part, seed | Size | Rules; cases | Broken |
 |---|---|---|---|---|
@@ -408,12 +408,20 @@ Release builds, on 32 cores that other work kept at a load average of 20 to 300.
 | `7996267` | `switch`, 8501 and 8502 | 120 s each, 69 handoffs | 33; 287,516 | 0 |
 | `b339184` | `switch`, 8601 and 8603 | 120 s each, 44 faults after a release on a promise alone | 33; 405,766 | 0, but no disk was full |
 | `b339184` | `stories`, 8602 | All 27 | 12; 2,667 | 1 act missed its limit (finding 5) |
+| `0148665` | `stories`, 8901 | All 27 | 12; 2,661 | 0 |
+| `0148665` | `faults`, 8902; `siege`, 8903 | 60 s each; 20 and 28 handoffs | 49; 785,462 and 28; 284,276 | 0 |
+| `0148665` | Upgrade from `65ece1e`, 8905 | Killed 425 commits into a copy | 3; 54 | 0 |
+| `0148665` | `switch`, 8904, 8906 and 8907 | 60 s each | 33; 275,764 | 0, once its volumes were large enough |
+
+The stories of `npm test` took 29 s on two cores.
 
 ### Wrong guesses
 
 - The first missed limits came at a load average of 300, and were put down to a tight budget of time. They were findings 4 and 5.
   Sixteen copies of the one trick, with the router's decisions logged, showed the fifth in half a minute.
 - The first runs of `switch` filled no disk. Each replica counts 128 MiB that its own files hold as room. A rule now asks the server.
+  It failed in seeds 8701, 8904 and 8906: a full replica gives that room up, and three on one volume then had room again. In one of
+  them a replica that was left with less than the others sat out for 30 s, as documented, while the group was served. The reserve is now larger than all three spares.
 - They also seldom met a release on a promise. The source does not freeze while three passes are unanswered, and a refusal makes it wait.
   The target is now paused in the notice's last 45 ms, and the load refuses nothing around most switches.
 - In seeds 8401 to 8403 three paused replicas died of `SIGHUP`, each time in the second in which the shell that had started the run ended.

@@ -19,9 +19,9 @@ const { root, record, seed, seconds } = JSON.parse(process.argv[2] ?? "");
 const [note, dice] = [recorder(record), new Dice(seed)];
 process.env.GUILDHALL_LOG = "info,guildhall_authority::handoff=debug";
 
-const VOLUME_BYTES = 2 ** 31;
-/** A replica counts 128 MiB that its own files hold as room, so the reserve, a quarter of the volume, must be more. */
-const BALLAST_BYTES = 768 << 20;
+const VOLUME_BYTES = 2 ** 32;
+/** Each replica gives up a spare 128 MiB when it is full. The reserve, a quarter of the volume, must be more than all three. */
+const BALLAST_BYTES = 1700 * 2 ** 20;
 const LEFT_BYTES = 16 << 20;
 const STEP_LIMIT_MS = 3000;
 
