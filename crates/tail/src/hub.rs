@@ -264,9 +264,8 @@ impl Hub {
             feed.place(from);
             match &self.source {
                 Source::Log(_) => self.fanout.queue(self.clone(), Some(feed)),
-                Source::Trunk(relay) => {
-                    relay.changed(Change::Follow { stream, from: from.max(feed.end()) })
-                }
+                // A guarded feed may end before `from`, and a reader at its end would wait there.
+                Source::Trunk(relay) => relay.changed(Change::Follow { stream, from: feed.end() }),
             }
         }
         feed.subscribe(listener);
@@ -297,3 +296,6 @@ impl Hub {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;
