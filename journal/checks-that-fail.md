@@ -115,5 +115,8 @@ More came with the liars that release twice:
   that, so the rule now leaves out exactly the refusals that a liar altered. The same trace passes.
 - **`NoGaps` after a rejoin** was the simulation's app, which forgot what it had been given and expected it again. It now holds the client to "each once".
 
+One failure in the sweeps needed no liar. A home's guarded feed ended at 391, its first reader was at 392, and the stream was followed from there. A second reader
+at 391 saw an idle feed until the next commit. A feed is now followed from its own end, at the price of a few commits that may cross twice, which was not measured.
+
 The test of the guard against a former tenure's batches first proved nothing. It held the tail back right after its snapshot, and the
 tail then got the true commits and never met the false ones. It now lets one commit through first.
