@@ -108,9 +108,9 @@ More came with the liars that release twice:
 - **A rival that was a tenure ahead was never disowned**, in 2 of 300 seeds focused on kept orders. The true chain had gone on with a new owner, so its
   server knew no tenure of that number, and said only that. It now sends its chain. So does a former authority that is asked for a rival of its
   successor's tenure (1 seed in 10,000).
-- **Open: a new link may not name the true branch** (1 seed in each of two sweeps of 10,000; traced in the first), when that went on with a new owner's record which the
+- **A new link might not name the true branch** (1 seed in each of two sweeps of 10,000; traced in the first), when that went on with a new owner's record which the
   inviter lacks. No answer tells of such a record. Having `invite` ask for the chain mends it, but sends a homed user to the authority, so it was taken out again.
-  The last record in the answer to `Homes` would do.
+  The answer to `Homes` now names the last record, and only an inviter who lacks it fetches the chain.
 - **`Once`**, in 1 of 3,000 seeds: a dishonest source had altered its own refusal on the way to its successor, which then saved the entry. No design can stop
   that, so the rule now leaves out exactly the refusals that a liar altered. The same trace passes.
 - **`NoGaps` after a rejoin** was the simulation's app, which forgot what it had been given and expected it again. It now holds the client to "each once".

@@ -131,7 +131,8 @@ impl LocalTenure {
         cut.check_relay(user, relay).map_err(|refusal| cut.refuse(claim.digest, refusal))?;
         if ask.value.operation == Operation::Homes {
             cut.group.member(&user).ok_or_else(|| cut.refuse(claim.digest, Refusal::NoAccess))?;
-            return Err(cut.verdict(claim.digest, Verdict::Homes(cut.group.homes.for_link())));
+            let (homes, last) = (cut.group.homes.for_link(), cut.group.tenure.chain.last());
+            return Err(cut.verdict(claim.digest, Verdict::Homes { homes, last }));
         }
         let heads = cut.grants(user).iter().map(Grant::head).collect();
         Ok(one(Frame::Verdicts(cut.sign(Some(claim.digest), heads, Vec::new())).to_bytes()))

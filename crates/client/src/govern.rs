@@ -105,7 +105,7 @@ impl Group {
     /// The homes that this client knows of are then told.
     pub async fn hand_off(&self, target: &Hint) -> Result<Tenure, Error> {
         // The order does not depend on the homes, and has refusals of its own.
-        let homes = self.homes().map(|homes| Ok(homes.unwrap_or_default()));
+        let homes = self.homes().map(|homes| Ok(homes.map_or(Vec::new(), |(homes, _)| homes)));
         let (chain, homes) = futures::try_join!(self.locate(), homes)?;
         let order = self.client().key().sign(chain.order(target.server));
         let number = order.value.tenure;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use guildhall_protocol::limits::HINTS_MAX;
 use guildhall_protocol::{
-    Content, Hint, InviteLink, InviteTerms, Operation, SecretKey, StreamId, Time,
+    Content, Hash, Hint, InviteLink, InviteTerms, Operation, SecretKey, StreamId, Time,
 };
 
 use crate::error::refused;
@@ -24,7 +24,11 @@ impl Group {
         valid_for: Duration,
         uses: Option<u32>,
     ) -> Result<InviteLink, Error> {
-        let homes = self.homes().await?;
+        let (homes, last) = self.homes().await?;
+        // The link must name every record, or it could not tell this branch from a rival.
+        if !self.chain().is_some_and(|chain| chain.has(last)) {
+            self.locate().await?;
+        }
         let valid_s = valid_for.as_secs().try_into().unwrap_or(Time::MAX);
         let terms = InviteTerms { expires: self.time().await?.saturating_add(valid_s), uses };
         // A key for each stream, so that the group-wide stream shows no trace of a circle's.
@@ -42,15 +46,16 @@ impl Group {
         Ok(self.link_with(invites, &homes))
     }
 
-    /// A few members' homes, by the authority's word. They are kept as hints while there is room.
-    pub(crate) async fn homes(&self) -> Result<Vec<Hint>, Error> {
+    /// A few members' homes and the chain's last record, by the authority's word. The homes are
+    /// kept as hints while there is room.
+    pub(crate) async fn homes(&self) -> Result<(Vec<Hint>, Hash), Error> {
         let mut query = Query::new(Operation::Homes, Routing::Live, |verifier, ask, signed| {
             verifier.homes(ask, signed)
         });
-        let homes = self.exchange(&mut query).await?;
+        let (homes, last) = self.exchange(&mut query).await?;
         // The authority may name fewer by the time that it hands the group on.
         self.knowledge().directory.add_spare_hints(&homes);
-        Ok(homes)
+        Ok((homes, last))
     }
 
     /// A link with the present tenure and last record, and as hints the authority and the user's home.

@@ -247,8 +247,14 @@ pub enum Verdict {
     Pages(Hash),
     /// The answer to [`crate::Operation::Offers`]. A full list may be followed by more.
     Offers(#[serde(deserialize_with = "bounded::list::<OFFERS_MAX, _, _>")] Vec<Offer>),
-    /// The answer to [`crate::Operation::Homes`], those with the most members first.
-    Homes(#[serde(deserialize_with = "bounded::list::<LINK_HOMES_MAX, _, _>")] Vec<Hint>),
+    /// The answer to [`crate::Operation::Homes`].
+    Homes {
+        /// Those with the most members first.
+        #[serde(deserialize_with = "bounded::list::<LINK_HOMES_MAX, _, _>")]
+        homes: Vec<Hint>,
+        /// The chain's last record. No other answer shows a member that a new owner has added one.
+        last: Hash,
+    },
     /// The attempt that an order to hand off must name: the one under way, or else the next.
     Attempt(u64),
 }

@@ -37,7 +37,7 @@ export const Verdict = variants({
   Handoff: { value: variants({ Declined: {}, Stalled: {}, CopyFailed: {}, Incompatible: { value: u8 }, NoRoom: {} }) },
   Pages: { value: Hash },
   Offers: { value: list(Offer, 256) },
-  Homes: { value: list(Hint, 3) },
+  Homes: { homes: list(Hint, 3), last: Hash },
   Attempt: { value: u64 },
 });
 export type Verdict = Infer<typeof Verdict>;

@@ -1,17 +1,17 @@
 //! The homes that an authority names for a link.
 
 use super::{Lie, Verifier};
-use crate::{Ask, Hint, Operation, Signed, Statement, Tagged, Verdict};
+use crate::{Ask, Hash, Hint, Operation, Signed, Statement, Tagged, Verdict};
 
 impl Verifier<'_> {
-    /// Checks the answer to an [`Operation::Homes`]. Like any hints, they may be false.
-    pub fn homes(&self, ask: &Ask, signed: &Signed<Statement>) -> Result<Vec<Hint>, Lie> {
+    /// Checks the answer to an [`Operation::Homes`]. The hints and the last record may be false.
+    pub fn homes(&self, ask: &Ask, signed: &Signed<Statement>) -> Result<(Vec<Hint>, Hash), Lie> {
         let Statement { heads, verdicts, .. } = self.answer(ask.digest(), signed)?;
         match (&ask.operation, &heads[..], &verdicts[..]) {
-            (Operation::Homes, [], [Verdict::Homes(homes)])
+            (Operation::Homes, [], [Verdict::Homes { homes, last }])
                 if homes.iter().all(Hint::within_limits) =>
             {
-                Ok(homes.clone())
+                Ok((homes.clone(), *last))
             }
             _ => Err(Lie::Shape),
         }

@@ -326,7 +326,12 @@ impl Authority {
                 let offers = self.streams.iter().filter_map(offer).collect();
                 return Frame::Verdicts(sign(vec![], vec![Verdict::Offers(offers)]));
             }
-            Operation::Homes => return Frame::Verdicts(sign(vec![], vec![Verdict::Homes(vec![])])),
+            Operation::Homes => {
+                return Frame::Verdicts(sign(
+                    vec![],
+                    vec![Verdict::Homes { homes: vec![], last: Hash::ZERO }],
+                ));
+            }
             Operation::Heads => {
                 let is_own = |stream: &&Stream| stream.state().roster.get(&ask.user).is_some();
                 let own = self.streams.values().filter(is_own);

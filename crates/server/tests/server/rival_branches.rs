@@ -322,9 +322,12 @@ fn a_source_gains_nothing_by_keeping_the_homes_cards_from_the_target() {
                 new_link(&scene).await;
                 let key = scene.tenure_key(&scene.first, 0);
                 scene.first.alter(move |called, response| match called.operation() {
-                    Some(Operation::Homes) => {
-                        answering(&key, &called, vec![], vec![Verdict::Homes(vec![])])
-                    }
+                    Some(Operation::Homes) => answering(
+                        &key,
+                        &called,
+                        vec![],
+                        vec![Verdict::Homes { homes: vec![], last: Hash::ZERO }],
+                    ),
                     _ => response,
                 });
             }
@@ -430,5 +433,18 @@ fn a_former_authority_disowns_a_rival_of_its_successors_tenure() {
             member.group.client().restore(GroupState::from_chain(dead, &[scene.first.hint()]));
         stray.snapshot().await.unwrap();
         assert_eq!(stray.chain(), scene.owner.chain());
+    });
+}
+
+#[test]
+fn a_new_link_names_a_record_that_its_maker_had_not_heard_of() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let heir = scene.member().await;
+        scene.owner.pass_ownership(scene.stream, heir.id).await.unwrap();
+        let chain = scene.owner.locate().await.unwrap();
+        assert_ne!(heir.group.chain().unwrap().last(), chain.last());
+        let link = heir.group.invite(&[scene.stream], HOUR, None).await.unwrap();
+        assert_eq!(link.last, Some(chain.last()));
     });
 }
