@@ -111,6 +111,8 @@ More came with the liars that release twice:
 - **A new link might not name the true branch** (1 seed in each of two sweeps of 10,000; traced in the first), when that went on with a new owner's record which the
   inviter lacks. No answer tells of such a record. Having `invite` ask for the chain mends it, but sends a homed user to the authority, so it was taken out again.
   The answer to `Homes` now names the last record, and only an inviter who lacks it fetches the chain.
+  **A sweep of 1300000..1310000 at `045d712` still failed seed 1304142** in this way. The simulation makes its new link with `Group::link`, which asks nobody,
+  from a handle that lacked the record. It should make one with `invite`.
 - **`Once`**, in 1 of 3,000 seeds: a dishonest source had altered its own refusal on the way to its successor, which then saved the entry. No design can stop
   that, so the rule now leaves out exactly the refusals that a liar altered. The same trace passes.
 - **`NoGaps` after a rejoin** was the simulation's app, which forgot what it had been given and expected it again. It now holds the client to "each once".

@@ -412,8 +412,13 @@ Release builds, on 32 cores that other work kept at a load average of 20 to 300.
 | `0148665` | `faults`, 8902; `siege`, 8903 | 60 s each; 20 and 28 handoffs | 49; 785,462 and 28; 284,276 | 0 |
 | `0148665` | Upgrade from `65ece1e`, 8905 | Killed 425 commits into a copy | 3; 54 | 0 |
 | `0148665` | `switch`, 8904, 8906 and 8907 | 60 s each | 33; 275,764 | 0, once its volumes were large enough |
+| `045d712` | `stories`, 9457; `siege`, 9455; `switch`, 9456; the upgrade | Side by side, beside a sweep | 2,663; 250,315; 93,192; 54 cases | 0 |
+| `045d712` | `faults`, 9456 | The same | 935,425 cases | 0. It exited with 1, since no request got `Busy` and that rule was not tried. |
 
 The stories of `npm test` took 29 s on two cores.
+
+One siege of an earlier build, seed 3 for 30 s, broke `tailsHaveNoGaps`: a user had gone back to the lying home, whose tail was silent when the
+run ended. The rule waits 2 s, and a spot check allows 10. Whether the rule or the client is wrong has not been settled.
 
 ### Wrong guesses
 
