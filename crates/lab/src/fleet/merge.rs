@@ -43,6 +43,9 @@ pub struct MergeArguments {
     /// List every join here, as CSV.
     #[arg(long, value_name = "FILE")]
     pub joins: Option<PathBuf>,
+    /// List every commit here, as CSV.
+    #[arg(long, value_name = "FILE")]
+    pub commits: Option<PathBuf>,
 }
 
 /// A run's report, with what each machine and process used.
@@ -57,7 +60,8 @@ struct Merged {
 
 /// Checks a run and reports on it. Returns the exit status.
 pub fn merge(arguments: &MergeArguments) -> anyhow::Result<u8> {
-    let MergeArguments { scenario: path, records, lost, notes, report, plot, joins } = arguments;
+    let MergeArguments { scenario: path, records, lost, notes, report, plot, joins, commits } =
+        arguments;
     let scenario = Scenario::load(path).with_context(|| path.display().to_string())?;
     let load = |path: &PathBuf| {
         let unpack = || fs::read(path).map(|bytes| Ok((Part::unpack(&bytes)?, bytes.len())))?;
@@ -72,7 +76,7 @@ pub fn merge(arguments: &MergeArguments) -> anyhow::Result<u8> {
     let failed = |part: &Part| Some(format!("machine {}: {}", part.index, part.void.as_ref()?));
     // The machine that failed by itself says why. The others only name it.
     let cause = parts.iter().filter_map(failed).min_by_key(|why| why.ends_with("has failed"));
-    let (mut judged, [svg, csv], course) = match cause {
+    let (mut judged, [svg, join_rows, commit_rows], course) = match cause {
         Some(reason) => {
             (Report::void(&scenario, plan.seed, reason), Default::default(), Vec::new())
         }
@@ -82,7 +86,7 @@ pub fn merge(arguments: &MergeArguments) -> anyhow::Result<u8> {
     judged.add_figure("records_mib", sizes.iter().sum::<usize>() as f64 / MIB, None);
     let merged = Merged { report: judged, busiest, course };
     let json = serde_json::to_string_pretty(&merged)? + "\n";
-    for (path, text) in [(report, json), (plot, svg), (joins, csv)] {
+    for (path, text) in [(report, json), (plot, svg), (joins, join_rows), (commits, commit_rows)] {
         if let Some(path) = path {
             fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))?;
         }
@@ -106,7 +110,7 @@ fn check_whole(plan: &Plan, parts: &[Part], lost: &[usize]) -> anyhow::Result<()
     Ok(())
 }
 
-fn judge(plan: &Plan, parts: Vec<Part>, lost: &[usize]) -> (Report, [String; 2], Vec<Period>) {
+fn judge(plan: &Plan, parts: Vec<Part>, lost: &[usize]) -> (Report, [String; 3], Vec<Period>) {
     // The gates compare only clients' times. Two clocks may be off in opposite directions.
     let players = parts.iter().filter(|part| part.plays_clients(part.index));
     let skew = 2 * players.map(|part| part.clock_error).max().unwrap_or(0) + TICK;
@@ -142,7 +146,11 @@ fn judge(plan: &Plan, parts: Vec<Part>, lost: &[usize]) -> (Report, [String; 2],
     }
     let downs = outages.iter().map(|one| (one.began, one.ended.unwrap_or(plan.duration())));
     let svg = report::plot(plan, &record, &Vec::from_iter(downs));
-    (report, [svg, super::joins::table(plan, &record)], course(plan, &record))
+    (
+        report,
+        [svg, super::tables::joins(plan, &record), super::tables::commits(plan, &record)],
+        course(plan, &record),
+    )
 }
 
 fn describe(Outage { replica, began, ended }: &Outage) -> String {

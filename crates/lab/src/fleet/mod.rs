@@ -19,12 +19,12 @@ mod clock;
 mod columns;
 mod course;
 mod hosts;
-mod joins;
 mod layout;
 mod load;
 mod merge;
 mod part;
 mod share;
+mod tables;
 mod watch;
 
 pub use merge::{MergeArguments, merge};

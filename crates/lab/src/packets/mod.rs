@@ -32,7 +32,7 @@ const POLL: Duration = Duration::from_millis(100);
 pub struct PacketsArguments {
     /// The scenario file. It must have two sites or more.
     scenario: PathBuf,
-    /// Write the report, the plot, the joins and each host's log and record in this directory.
+    /// Write the report, the plot, the joins, the commits and each host's log and record in this directory.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     /// Packets lost between sites, each way [default: each link's loss_share].
@@ -124,6 +124,7 @@ pub fn run(arguments: &PacketsArguments) -> anyhow::Result<u8> {
         report: Some(out.join("report.json")),
         plot: Some(out.join("joins.svg")),
         joins: Some(out.join("joins.csv")),
+        commits: Some(out.join("commits.csv")),
     })
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 
-use super::samples::{Samples, best_rate_per_s, joins, latency};
+use super::samples::{Samples, best_rate_per_s, is_timed, joins, latency};
 use super::{authorities, switch, tails};
 use crate::check::timeline::{self, Timeline};
 use crate::plan::{Micros, Plan, SECOND, micros};
@@ -52,9 +52,7 @@ impl<'a> Measured<'a> {
                 crate::record::Answer::Unknown => timeline::NEVER,
                 crate::record::Answer::Refused | crate::record::Answer::NotMember => return None,
             };
-            let counts =
-                matches!(write.motive, Motive::Traffic | Motive::After(..) | Motive::Resent);
-            counts.then_some((write.scheduled, latency))
+            is_timed(write).then_some((write.scheduled, latency))
         }));
         commits.sort_unstable();
         let saved = record.answers.knowledge(plan.streams.len());

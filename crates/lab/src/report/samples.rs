@@ -3,7 +3,7 @@
 use crate::check::removals::Removals;
 use crate::check::timeline::{NEVER, Timeline};
 use crate::plan::{MILLISECOND, Micros, Plan, SECOND};
-use crate::record::{BUCKET, Outcome, Purpose, Record, Visit};
+use crate::record::{BUCKET, Motive, Outcome, Purpose, Record, Visit, Write};
 
 /// A rate counts only if it was held this long.
 pub const RATE_WINDOW: Micros = 10 * SECOND;
@@ -52,6 +52,11 @@ pub fn joins<'a>(plan: &Plan, record: &'a Record) -> Vec<&'a Visit> {
             && visit.outcome != Outcome::Abandoned
             && (visit.outcome == Outcome::Finished || !removals.excuse(visit, timeline.due(visit)))
     }))
+}
+
+/// Whether the budgets for commits apply to it.
+pub fn is_timed(write: &Write) -> bool {
+    matches!(write.motive, Motive::Traffic | Motive::After(..) | Motive::Resent)
 }
 
 /// From the scheduled arrival.

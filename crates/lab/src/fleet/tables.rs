@@ -1,0 +1,33 @@
+//! Every join and commit of a run as a table, for finding out what the slow ones have in common.
+
+use crate::plan::Plan;
+use crate::record::{Motive, Record};
+use crate::report::samples::{self, is_timed, latency};
+
+/// CSV, in the order of arrival.
+pub fn joins(plan: &Plan, record: &Record) -> String {
+    let mut joins = samples::joins(plan, record);
+    joins.sort_by_key(|join| join.scheduled);
+    let rows = joins.into_iter().map(|join| {
+        let (home, site) = (plan.federation.home(join.user), plan.site_of(join.user));
+        let (due, took) = (join.scheduled, latency(join));
+        format!("{due},{took},{},{home},{site},{},{}\n", join.group, join.tenure, join.attempts)
+    });
+    rows.fold("due_us,took_us,group,home,site,tenure,attempts\n".into(), |all, row| all + &row)
+}
+
+/// CSV of the timed commits that were saved, in the order of arrival. A `resent` one's time covers both sendings.
+pub fn commits(plan: &Plan, record: &Record) -> String {
+    let mut writes = Vec::from_iter(record.answers.writes.iter().filter(|it| is_timed(it)));
+    writes.sort_by_key(|write| write.scheduled);
+    let rows = writes.into_iter().filter(|write| write.receipt().is_some()).map(|write| {
+        let (home, site) = (plan.federation.home(write.author), plan.site_of(write.author));
+        let (due, took) = (write.scheduled, write.answered - write.scheduled);
+        let (group, resent) = (plan.stream(write.stream).group, write.motive == Motive::Resent);
+        let authority = plan.group(group).tenures.last().copied().unwrap_or_default();
+        format!("{due},{took},{group},{home},{site},{authority},{resent}\n")
+    });
+    rows.fold("due_us,took_us,group,home,site,first_authority,resent\n".into(), |all, row| {
+        all + &row
+    })
+}
