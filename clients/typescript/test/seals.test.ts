@@ -5,7 +5,7 @@ import { after, before, test } from "node:test";
 import type { Held } from "../src/client/receipts.js";
 import { readSaved, writeSaved } from "../src/client/saved.js";
 import { sealWithout } from "../src/client/seals.js";
-import { Forked, SecretKey, Unreachable } from "../src/index.js";
+import { Forked, NotMember, SecretKey, Unreachable } from "../src/index.js";
 import type { StreamView } from "../src/verify/snapshot.js";
 import { type Cluster, startCluster } from "./cluster.js";
 import { pinned, resident, WAITING } from "./resident.js";
@@ -82,4 +82,26 @@ test("nobody is blamed while the sealed history cannot be read", limit, async ({
   const duped = client.restore(writeSaved({ ...readSaved(holding().save()), heads: [falsified(former)] }));
   reads.left = 1;
   await assert.rejects(duped.snapshot(), (error) => error instanceof Unreachable && !/Fork/.test(error.message));
+});
+
+test("a head outlives a removal and a raised floor, and binds when it is shown again", limit, async ({ signal }) => {
+  const { group, owner, key, client, present } = await handedOff("Hidden", signal);
+  const kept = () => readSaved(group.save()).receipts.map(({ id }) => id);
+  const { id } = await group.sendText(group.id, "verified");
+  await group.snapshot();
+  const unread = await group.sendText(group.id, "unread");
+  await owner("kick", "Hidden", key.public);
+  await assert.rejects(group.snapshot(), NotMember);
+  assert.deepEqual(kept(), [id, unread.id]);
+  (await client.join((await owner("invite", "create", "Hidden")).link)).session.close();
+  const { streams } = await group.snapshot();
+  assert.ok((streams[0]?.member.floor ?? 0n) > present.position);
+  assert.deepEqual(kept(), [id, unread.id]);
+
+  // As if the floor had come down to a kept head, with another commit in its place.
+  const shown = { ...(await group.sendText(group.id, "back")), tenure: 1 };
+  await group.sendText(group.id, "later");
+  const saved = readSaved(group.save());
+  const duped = client.restore(writeSaved({ ...saved, receipts: [...saved.receipts.slice(0, 2), falsified(shown)] }));
+  await assert.rejects(duped.snapshot(), Forked);
 });

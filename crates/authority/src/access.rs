@@ -136,7 +136,7 @@ impl Grant {
         let reader = Reader::new(stream, archive, reach);
         let known = want
             .and_then(|want| want.known)
-            .filter(|known| (self.floor..stream.size()).contains(known));
+            .filter(|known| (self.floor..stream.size() - 1).contains(known));
         let page = want.map(|want| reader.page(want.window, self.floor, page_bytes));
         let page = page.transpose()?.flatten();
         let end = page.as_ref().map(|page| page.span.opening.position + page.span.slots.count());

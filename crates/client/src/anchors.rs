@@ -9,6 +9,7 @@ use guildhall_protocol::{
 
 use crate::heads::{SignedHead, fork};
 use crate::question::Setback;
+use crate::receipts::LEFT;
 use crate::{Error, Group};
 
 /// Statements shown at once to an authority that has lost them.
@@ -97,15 +98,16 @@ impl Anchors {
             let (id, floor) = (stream.id(), stream.member().floor);
             let new = SignedHead { head: stream.head(), statement: kept.clone() };
             let from = known.binary_search_by_key(&id, |head| head.stream).ok().map(|at| known[at]);
+            knowledge.heads.hide(id, floor);
+            let from = from.filter(|from| from.position >= floor);
             knowledge.heads.prove(verifier.chain, new, from, stream.page())?;
-            // The user left and came back, and may no longer see those commits.
-            knowledge.heads.receipts.remove(id, |receipt| receipt.position < floor);
         }
         // Only an open lists all of the user's streams, and so shows which they have left.
         if matches!(ask.operation, Operation::Open(_)) {
             let left = self.all().filter(|old| snapshot.stream(old.head.stream).is_none());
-            left.for_each(|old| knowledge.heads.forget(old.head.stream));
+            left.for_each(|old| knowledge.heads.hide(old.head.stream, LEFT));
         }
+        knowledge.heads.receipts.trim();
         Ok(snapshot)
     }
 

@@ -137,7 +137,10 @@ impl Inquiry<'_> {
         let tenure = self.chain.tenure(old.tenure()).ok_or_else(|| self.forked())?;
         let reading = self.reader.read(stream, Window::From { start: position, count: 1 }).await?;
         let readable = reading.stream.readable();
-        if position < readable.start || reading.page.iter().any(|it| it.id() == id) {
+        if position < readable.start {
+            return Ok(self.sealed_below(readable.start, old).ok());
+        }
+        if reading.page.iter().any(|it| it.id() == id) {
             return Ok(None);
         }
         let (mut low, mut high) = (readable.start, readable.end - 1);

@@ -1,9 +1,12 @@
 //! The heads that a client has verified, each with the statement that binds the authority to it.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use guildhall_protocol::verify::Commit;
+#[cfg(feature = "planted")]
+use guildhall_protocol::verify::planted;
 use guildhall_protocol::{Chain, Evidence, Head, Header, Signed, Statement, StreamId};
 use serde::{Deserialize, Serialize};
 
@@ -76,6 +79,9 @@ impl Heads {
             self.receipts.remove_parent(header);
             self.receipts.insert(new);
         }
+        // The user may have come back.
+        let floor = self.receipts.floor(header.stream).min(header.position);
+        self.receipts.set_floor(header.stream, floor);
         Ok(())
     }
 
@@ -94,9 +100,19 @@ impl Heads {
         self.of(stream).find(|old| is_among(&old.head, commits) == Some(false))
     }
 
-    pub fn forget(&mut self, stream: StreamId) {
-        self.proven.remove(&stream);
-        self.receipts.remove(stream, |_| true);
+    /// Hides the heads of `stream` below `floor`. No later head will be proven to descend from
+    /// them, so they wait as receipts.
+    pub fn hide(&mut self, stream: StreamId, floor: u64) {
+        if let Entry::Occupied(old) = self.proven.entry(stream)
+            && old.get().head.position < floor
+        {
+            self.receipts.insert(old.remove());
+        }
+        #[cfg(feature = "planted")]
+        if planted::has(planted::Fault::ForgetStreamsLeft) {
+            self.receipts.remove(stream, |old| old.position < floor);
+        }
+        self.receipts.set_floor(stream, floor);
     }
 
     /// Drops the heads of `stream` that `tenure` signed.

@@ -146,7 +146,7 @@ impl Group {
         authors: &dyn AuthorCheck,
     ) -> Result<Reading, Error> {
         let reading = self.read_page(stream, window, authors).await?;
-        self.check_receipts(reading.stream.head()).await.map(|()| reading)
+        self.check_receipts(&reading.stream).await.map(|()| reading)
     }
 
     /// One request. Receipts outside the page are not checked.

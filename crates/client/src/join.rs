@@ -57,15 +57,12 @@ impl Group {
 
     /// The current state of all the user's streams, with no commits.
     pub async fn snapshot(&self) -> Result<VerifiedSnapshot, Error> {
-        let snapshot = self.exchange(&mut Opener::resuming(&BTreeMap::new(), None, None)).await?;
-        for stream in snapshot.streams() {
-            self.check_receipts(stream.head()).await?;
-        }
+        let (snapshot, _) = Opener::resuming(&BTreeMap::new(), None, None).snapshot(self).await?;
         if snapshot.streams().is_empty() { Err(Error::NotMember) } else { Ok(snapshot) }
     }
 
-    /// Takes a snapshot, which drops the heads and receipts of each stream that it lacks.
-    pub(crate) async fn forget_streams_left(&self) -> Result<(), Error> {
+    /// Takes a snapshot, which hides the heads and receipts of each stream that it lacks.
+    pub(crate) async fn hide_streams_left(&self) -> Result<(), Error> {
         self.exchange(&mut Opener::resuming(&BTreeMap::new(), None, None)).await.map(drop)
     }
 

@@ -50,7 +50,8 @@ impl Listings {
         let operation = Operation::List { stream, map, from, rows };
         let mut list = List { operation, known, asker: Asker::default() };
         let listing = self.group.exchange(&mut list).await?;
-        self.group.check_receipts_before(stream, listing.head().position + 1).await?;
+        let position = listing.head().position;
+        self.group.check_receipts_in(stream, position..position + 1).await?;
         self.from = listing.next();
         Ok(Some(listing))
     }

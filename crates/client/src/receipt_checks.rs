@@ -1,37 +1,56 @@
 //! Reading the commits that settle the user's [receipts](crate::receipts).
 
-use guildhall_protocol::{Head, Refusal, StreamId, Window};
+use guildhall_protocol::verify::VerifiedStream;
+use guildhall_protocol::{Positions, Refusal, StreamId, Window};
 
-use crate::receipts::Receipts;
+use crate::receipts::{LEFT, Receipts};
 use crate::{Error, Group};
 
 /// With this many unchecked in a stream, a write there first checks the oldest.
 const RECEIPTS_MAX: usize = 32;
 
 impl Group {
-    /// Fails unless every receipt before `head` is part of the verified history.
-    pub(crate) async fn check_receipts(&self, head: Head) -> Result<(), Error> {
-        self.check_receipts_before(head.stream, head.position).await
+    /// Fails unless every receipt from the floor of `shown` to its head is part of its history.
+    pub(crate) async fn check_receipts(&self, shown: &VerifiedStream) -> Result<(), Error> {
+        self.check_receipts_in(shown.id(), shown.member().floor..shown.head().position).await
     }
 
-    pub(crate) async fn check_receipts_before(&self, id: StreamId, end: u64) -> Result<(), Error> {
-        self.read_receipts(id, |receipts| receipts.oldest_window(id, end)).await
+    /// The same for those at `positions`, and any before them that are not hidden. It fails with
+    /// `NoAccess` if the authority now hides one at `positions`.
+    pub(crate) async fn check_receipts_in(
+        &self,
+        stream: StreamId,
+        Positions { start, end }: Positions,
+    ) -> Result<(), Error> {
+        let next = |receipts: &Receipts| {
+            receipts.oldest_window(stream, receipts.floor(stream).min(start)..end)
+        };
+        self.read_receipts(stream, start, next).await
     }
 
     /// Checks receipts of `stream` until there is room for another.
     pub(crate) async fn make_room_for_receipt(&self, stream: StreamId) -> Result<(), Error> {
         let next = |receipts: &Receipts| {
-            let is_full = receipts.of(stream).len() >= RECEIPTS_MAX;
-            is_full.then(|| receipts.oldest_window(stream, u64::MAX))?
+            let readable = receipts.floor(stream)..LEFT;
+            let is_full = receipts.within(stream, readable.clone()).len() >= RECEIPTS_MAX;
+            is_full.then(|| receipts.oldest_window(stream, readable))?
         };
-        self.read_receipts(stream, next).await
+        match self.read_receipts(stream, LEFT, next).await {
+            // Only a snapshot shows that the user has left. The write may be their way back.
+            Err(Error::Refused(Refusal::NoAccess)) => {
+                self.hide_streams_left().await?;
+                self.read_receipts(stream, LEFT, next).await
+            }
+            checked => checked,
+        }
     }
 
     /// Reads each `next` window. A page starts where it was asked to, or at the floor, so each
-    /// read fails or settles the oldest receipt.
+    /// read fails, or settles or hides the oldest receipt. None may be hidden from `due` on.
     async fn read_receipts(
         &self,
         stream: StreamId,
+        due: u64,
         next: impl Fn(&Receipts) -> Option<Window>,
     ) -> Result<(), Error> {
         let next = || next(&self.knowledge().heads.receipts);
@@ -39,16 +58,10 @@ impl Group {
             let turn = self.knowledge().heads.receipts.turn.clone();
             let _turn = turn.lock().await;
             let Some(window) = next() else { break };
-            let read = || self.read_page(stream, window, &*self.client().options().authors);
-            match read().await {
-                // A refusal settles nothing. Only a snapshot shows that the user has left.
-                Err(Error::Refused(Refusal::NoAccess)) => {
-                    self.forget_streams_left().await?;
-                    if next() == Some(window) {
-                        read().await?;
-                    }
-                }
-                read => drop(read?),
+            let reading = self.read_page(stream, window, &*self.client().options().authors).await?;
+            let hidden = due..reading.stream.member().floor;
+            if !self.knowledge().heads.receipts.within(stream, hidden).is_empty() {
+                return Err(Refusal::NoAccess.into());
             }
         }
         Ok(())

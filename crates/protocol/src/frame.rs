@@ -335,10 +335,12 @@ impl Page {
     }
 }
 
-/// Proof that an id, which the reader holds, is at a position under a head.
+/// Proof that a head's tree begins with the history of an id which the reader holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inclusion {
-    /// The peaks before the position.
+    /// Opens the id. Without it, the id could be a leaf of a tree with any past.
+    pub header: Header,
+    /// Open the header's tree root.
     pub peaks: Vec<Hash>,
     /// The closing after it.
     pub closing: Vec<Hash>,
@@ -367,7 +369,7 @@ pub struct StreamSnapshot {
     pub membership: MapProof<Member>,
     /// The seal that the settings name, where [`crate::Want::needs_seal`] and the request is an open.
     pub seal: Option<Span>,
-    /// For [`crate::Want::known`], if it is readable.
+    /// For [`crate::Want::known`], if it is readable and before the head.
     pub known: Option<Inclusion>,
     /// For [`crate::Want::window`], unless no readable slot is in it or earlier pages weigh enough.
     pub page: Option<Page>,

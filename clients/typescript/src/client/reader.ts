@@ -14,7 +14,7 @@ import { type Hash, ZERO } from "../wire/state.js";
 import { type Cursor, capped, smaller } from "./cursors.js";
 import { Forked, Refused } from "./errors.js";
 import type { Terms, Won } from "./exchange.js";
-import { type Held, RECEIPTS_MAX } from "./receipts.js";
+import { type Held, LEFT, RECEIPTS_MAX } from "./receipts.js";
 import type { Reply, Requester } from "./requester.js";
 import { type History, isAboutHeads, sealWithout } from "./seals.js";
 
@@ -62,6 +62,17 @@ export class GroupReader {
     else receipts.add(head);
   }
 
+  /** Hides the heads of `stream` below `floor`. No later head will be proven to descend from them, so they wait as receipts. */
+  private hide(stream: Hash, floor: bigint): void {
+    const { receipts } = this.requester.ledger;
+    const old = this.heads.get(stream);
+    if (old && old.position < floor) {
+      this.heads.delete(stream);
+      receipts.add(old);
+    }
+    receipts.setFloor(stream, floor);
+  }
+
   /** One request. Receipts are not checked. */
   private snapshotOf({ expected, windowOf, joins, tail }: Opening, terms: Terms): Promise<Won<Reply<Snapshot>>> {
     const streams = [...new Set([...this.heads.keys(), ...expected])];
@@ -69,13 +80,19 @@ export class GroupReader {
     return this.snapshot({ kind: "Open", joins, wants, tail }, terms);
   }
 
-  async open(opening: Opening, terms: Terms): Promise<Won<Reply<Snapshot>>> {
+  /** A snapshot whose history has all of the user's receipts that it makes readable. */
+  async open(opening: Opening, terms: Terms, refused: readonly Hash[] = []): Promise<Won<Reply<Snapshot>>> {
     const won = await this.snapshotOf(opening, terms);
-    try {
-      for (const { state } of won.value.answer.streams) await this.checkReceipts(state.head, terms.signal);
-    } catch (error) {
-      won.hangUp();
-      throw error;
+    for (const view of won.value.answer.streams) {
+      try {
+        await this.checkReceipts(view, terms.signal);
+      } catch (error) {
+        won.hangUp();
+        const { stream } = view.state.head;
+        if (!isNoAccess(error) || refused.includes(stream)) throw error;
+        // The user has been removed since, which the next snapshot must show.
+        return this.open(opening, terms, [...refused, stream]);
+      }
     }
     return won;
   }
@@ -89,24 +106,49 @@ export class GroupReader {
 
   async read(stream: Hash, window: Window, signal: AbortSignal): Promise<StreamView> {
     const view = await this.readPage(stream, window, signal);
-    await this.checkReceipts(view.state.head, signal);
+    await this.checkReceipts(view, signal);
     return view;
   }
 
   /** Checks receipts of `stream` until there is room for another. */
-  makeRoomForReceipt(stream: Hash, signal: AbortSignal): Promise<void> {
+  async makeRoomForReceipt(stream: Hash, signal: AbortSignal): Promise<void> {
     const { receipts } = this.requester.ledger;
-    const next = () => (receipts.of(stream).length < RECEIPTS_MAX ? null : receipts.oldestWindow(stream, 2n ** 53n));
-    return this.readReceipts(stream, next, signal);
+    const next = () => {
+      const floor = receipts.floor(stream);
+      return receipts.within(stream, floor, LEFT).length < RECEIPTS_MAX
+        ? null
+        : receipts.oldestWindow(stream, floor, LEFT);
+    };
+    try {
+      await this.readReceipts(stream, LEFT, next, signal);
+    } catch (error) {
+      if (!isNoAccess(error)) throw error;
+      // Only a snapshot shows that the user has left. The write may be their way back.
+      (await this.snapshotOf(BARE, { signal })).hangUp();
+      await this.readReceipts(stream, LEFT, next, signal);
+    }
   }
 
-  /** Throws unless every receipt up to `last`, or else before the head, is part of the verified history. */
-  private checkReceipts({ stream, position }: Head, signal: AbortSignal, last = position - 1n): Promise<void> {
-    return this.readReceipts(stream, () => this.requester.ledger.receipts.oldestWindow(stream, last), signal);
+  /** Throws unless every receipt from the view's floor to its head is part of its history. */
+  private checkReceipts({ state: { head }, member }: StreamView, signal: AbortSignal): Promise<void> {
+    return this.checkReceiptsIn(head.stream, member.floor, head.position, signal);
   }
 
-  /** A page starts where it was asked to, or at the floor, so each read throws or settles the oldest receipt. */
-  private async readReceipts(stream: Hash, next: () => Window | null, signal: AbortSignal): Promise<void> {
+  /**
+   * The same for those in `start..end`, and any before them that are not hidden. It throws `NoAccess` if the authority
+   * now hides one in `start..end`.
+   */
+  private checkReceiptsIn(stream: Hash, start: bigint, end: bigint, signal: AbortSignal): Promise<void> {
+    const { receipts } = this.requester.ledger;
+    const next = () => receipts.oldestWindow(stream, smaller(receipts.floor(stream), start), end);
+    return this.readReceipts(stream, start, next, signal);
+  }
+
+  /**
+   * A page starts where it was asked to, or at the floor, so each read throws, or settles or hides the oldest receipt.
+   * None may be hidden from `due` on.
+   */
+  private async readReceipts(stream: Hash, due: bigint, next: () => Window | null, signal: AbortSignal): Promise<void> {
     for (let window = next(); window; window = next()) {
       const running = this.checks.get(stream);
       if (running) {
@@ -114,20 +156,10 @@ export class GroupReader {
         await running.catch(() => {});
         continue;
       }
-      const reading = this.readWindow(stream, window, signal).finally(() => this.checks.delete(stream));
+      const reading = this.readPage(stream, window, signal).finally(() => this.checks.delete(stream));
       this.checks.set(stream, reading);
-      await reading;
-    }
-  }
-
-  private async readWindow(stream: Hash, window: Window, signal: AbortSignal): Promise<void> {
-    try {
-      await this.readPage(stream, window, signal);
-    } catch (error) {
-      if (!isNoAccess(error)) throw error;
-      // A refusal settles nothing. Only a snapshot shows that the user has left, and it drops the receipts.
-      (await this.snapshotOf(BARE, { signal })).hangUp();
-      if (this.requester.ledger.receipts.of(stream).length > 0) await this.readPage(stream, window, signal);
+      const { member } = await reading;
+      if (this.requester.ledger.receipts.within(stream, due, member.floor).length > 0) throw new Refused("NoAccess");
     }
   }
 
@@ -174,7 +206,7 @@ export class GroupReader {
       // A listing has no proof of descent, so its head is checked as a receipt is.
       const head = { ...value.answer.head, tenure: value.chain.current.number };
       if (head.id !== this.heads.get(stream)?.id) this.requester.ledger.receipts.add(head);
-      await this.checkReceipts(head, signal, head.position);
+      await this.checkReceiptsIn(stream, head.position, head.position + 1n, signal);
       yield* value.answer.rows;
       next = value.answer.next;
     }
@@ -272,16 +304,20 @@ export class GroupReader {
       throw forked;
     }
     for (const { state, member, page } of answer.streams) {
-      this.hold({ ...state.head, tenure: chain.current.number }, held.get(state.head.stream), page);
-      // The user left and came back, and may no longer see those commits.
-      receipts.remove(state.head.stream, ({ position }) => position < member.floor);
+      const from = held.get(state.head.stream);
+      this.hide(state.head.stream, member.floor);
+      this.hold(
+        { ...state.head, tenure: chain.current.number },
+        from && from.position >= member.floor ? from : undefined,
+        page,
+      );
     }
     if (operation.kind === "Open") {
       // Only an open lists all of the user's streams, and so shows which they have left.
       const present = new Set(answer.streams.map(({ state }) => state.head.stream));
-      for (const gone of promised)
-        if (!present.has(gone.stream)) receipts.remove(gone.stream, ({ id }) => id === gone.id);
+      for (const { stream } of [...held.values(), ...promised]) if (!present.has(stream)) this.hide(stream, LEFT);
     }
+    receipts.trim(chain.group);
     return won;
   }
 }

@@ -3,6 +3,10 @@
 // A receipt comes with no proof of descent, and a later head says nothing about it either. Only a verified commit at
 // its position does. A tail or a gap usually brings that commit, and otherwise it is read. Every other head that
 // nothing links to the held one is kept the same way: a listing's, and one of two calls at once.
+//
+// That the user has left a stream, or has a floor above a head, is only the authority's word. Such a head is *hidden*:
+// it cannot be checked, and nothing up to it is shown. It stays here, and is checked before any answer is believed that
+// shows its position again.
 
 import { type Infer, struct, u32, u64 } from "../wire/bcs.js";
 import type { Window } from "../wire/requests.js";
@@ -12,6 +16,10 @@ import { Hash } from "../wire/state.js";
 export const RECEIPTS_MAX = 32;
 /** Receipts within this many positions share one read. */
 const WINDOW_SLOTS = 200n;
+/** Hidden heads kept of one group. Those of any one snapshot fit, with as many receipts. */
+const HIDDEN_MAX = 4096;
+/** The floor in a stream that the user has left. */
+export const LEFT = 2n ** 64n - 1n;
 
 /** A head or a receipt, and the tenure that signed it. */
 export const Held = struct({ stream: Hash, position: u64, id: Hash, tenure: u32 });
@@ -20,6 +28,8 @@ export type Held = Infer<typeof Held>;
 export class Receipts {
   /** Each stream's unchecked receipts, by ascending position. */
   private readonly streams = new Map<Hash, readonly Held[]>();
+  /** The last floor heard of, where it hides any. It only spares reads, so it is not saved. */
+  private readonly floors = new Map<Hash, bigint>();
 
   of(stream: Hash): readonly Held[] {
     return this.streams.get(stream) ?? [];
@@ -36,20 +46,45 @@ export class Receipts {
       receipt.stream,
       [...others, receipt].sort((one, other) => Number(one.position - other.position)),
     );
+    // The user may have come back.
+    if (receipt.position < this.floor(receipt.stream)) this.setFloor(receipt.stream, receipt.position);
   }
 
   /** Drops the receipts of `stream` that are `done` with. */
   remove(stream: Hash, done: (receipt: Held) => boolean): void {
     const kept = this.of(stream).filter((receipt) => !done(receipt));
     if (kept.length > 0) this.streams.set(stream, kept);
-    else this.streams.delete(stream);
+    else for (const map of [this.streams, this.floors]) map.delete(stream);
   }
 
-  /** A window that starts at the oldest receipt, unless that is after `last`. */
-  oldestWindow(stream: Hash, last: bigint): Window | null {
-    const positions = this.of(stream).map(({ position }) => position);
+  /** Below this, the receipts of `stream` are hidden. */
+  floor(stream: Hash): bigint {
+    return this.floors.get(stream) ?? 0n;
+  }
+
+  /** Notes the floor that the authority gives `stream`. */
+  setFloor(stream: Hash, floor: bigint): void {
+    if (this.within(stream, 0n, floor).length > 0) this.floors.set(stream, floor);
+    else this.floors.delete(stream);
+  }
+
+  /** Drops the first hidden heads beyond the limit, those of the circles of `group` before its own. */
+  trim(group: Hash): void {
+    const hidden = [...this.floors].flatMap(([stream, floor]) => this.within(stream, 0n, floor));
+    hidden.sort((one, other) => Number(one.stream === group) - Number(other.stream === group));
+    for (const old of hidden.slice(0, -HIDDEN_MAX)) this.remove(old.stream, (receipt) => receipt === old);
+  }
+
+  /** The receipts of `stream` in `start..end`. */
+  within(stream: Hash, start: bigint, end: bigint): Held[] {
+    return this.of(stream).filter(({ position }) => start <= position && position < end);
+  }
+
+  /** A window that starts at the oldest receipt in `from..end`. */
+  oldestWindow(stream: Hash, from: bigint, end: bigint): Window | null {
+    const positions = this.within(stream, from, end).map(({ position }) => position);
     const [start = 0n] = positions;
-    const end = positions.findLast((position) => position <= last && position < start + WINDOW_SLOTS);
-    return end === undefined ? null : { kind: "From", start, count: Number(end - start) + 1 };
+    const last = positions.findLast((position) => position < start + WINDOW_SLOTS);
+    return last === undefined ? null : { kind: "From", start, count: Number(last - start) + 1 };
   }
 }

@@ -152,9 +152,12 @@ function checkSeal(chain: Chain, linker: Linker, tip: Tip, { seal, settings }: S
 function checkDescent(tip: Tip, member: Member, { known }: StreamSnapshot, held: Head | undefined): void {
   if (!held) return;
   check(held.position < tip.tree.size, "Rollback");
-  if (held.position < member.floor) return;
-  const prefix = known && Tree.EMPTY.fill(held.position, known.peaks)?.push(held.id);
-  check(known && prefix && tip.tree.descendsFrom(prefix, known.closing), "Fork");
+  // Nothing there is shown. The reader keeps `held`, in case a later floor is lower.
+  if (held.position < member.floor || sameHead(headOf(tip), held)) return;
+  check(known && held.position < tip.tree.size - 1n && sameHead(headNamedBy(known.header), held), "Fork");
+  // Without its header, the id could be a leaf of a tree with any past.
+  const past = Tree.EMPTY.fill(held.position, known.peaks);
+  check(past?.root() === known.header.tree && tip.tree.descendsFrom(past.push(held.id), known.closing), "Fork");
 }
 
 /** The positions that a window means, in a stream that is readable in `floor..size`. */

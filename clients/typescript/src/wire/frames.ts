@@ -63,7 +63,7 @@ export const StreamSnapshot = struct({
   settings: Settings,
   membership: list(token(Member), 513),
   seal: option(Span),
-  known: option(struct({ peaks: list(Hash), closing: list(Hash) })),
+  known: option(struct({ header: Header, peaks: list(Hash), closing: list(Hash) })),
   page: option(Page),
 });
 export type StreamSnapshot = Infer<typeof StreamSnapshot>;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use guildhall_protocol::tree::{self, Node, subtree};
 use guildhall_protocol::{
     CommitId, Facts, GroupId, Hash, Header, Inclusion, Opening, Positions, Slot, Slots, Span,
-    StreamId,
+    StreamId, Tip,
 };
 use guildhall_store::Key;
 
@@ -251,7 +251,10 @@ impl<'a> Reader<'a> {
     }
 
     pub fn inclusion(&self, position: u64) -> Result<Inclusion, ReadError> {
-        Ok(Inclusion { peaks: self.opening(position)?.peaks, closing: self.closing(position + 1)? })
+        let ((group, id), opening) = (self.names(), self.opening(position)?);
+        let mut tip = Tip::open(group, id, &opening).expect("a stored opening opens");
+        let header = tip.append(&self.slot(position)?).expect("a stored slot links").0;
+        Ok(Inclusion { header, peaks: opening.peaks, closing: self.closing(position + 1)? })
     }
 
     /// The span of one seal or purge. These are never withheld, so they can be cached.

@@ -9,6 +9,10 @@ pub enum Fault {
     PagesUnsigned,
     /// A seal is believed without the commit that it names.
     SealOnAnyTree,
+    /// A held id is looked for in the tree, but the leaves before it are not held to it.
+    HeadOnAnyPast,
+    /// The heads of a stream that the reader is said to have left are given up.
+    ForgetStreamsLeft,
     /// A rival branch of the chain is taken for a lie of whoever shows it.
     OneBranch,
 }

@@ -258,13 +258,19 @@ fn check_descent(
 ) -> Result<(), Lie> {
     ensure(known.position < stream.tip.size(), Lie::Rollback)?;
     if known.position < stream.member.floor {
-        // The reader left and came back, and may no longer see that part of the tree.
+        // Nothing there is shown. The reader keeps `known`, in case a later floor is lower.
         return Ok(());
     }
-    let proof = proof.ok_or(Lie::Fork)?;
-    let mut prefix = Frontier::from_peaks(known.position, &proof.peaks).ok_or(Lie::Fork)?;
+    if known.position == stream.header.position {
+        return ensure(*known == stream.head(), Lie::Fork);
+    }
+    let Inclusion { header, peaks, closing } = proof.ok_or(Lie::Fork)?;
+    let mut prefix = Frontier::from_peaks(known.position, peaks).ok_or(Lie::Fork)?;
+    let is_its_past = header.head() == *known && header.tree == prefix.root();
+    #[cfg(feature = "planted")]
+    let is_its_past = is_its_past || super::planted::has(super::planted::Fault::HeadOnAnyPast);
     prefix.push(known.id);
-    ensure(stream.tip.tree().descends_from(prefix, &proof.closing), Lie::Fork)
+    ensure(is_its_past && stream.tip.tree().descends_from(prefix, closing), Lie::Fork)
 }
 
 fn check_range(stream: &VerifiedStream, window: Window) -> Result<(), Lie> {

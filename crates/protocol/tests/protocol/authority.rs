@@ -65,6 +65,17 @@ impl Stream {
         nodes.map(|node| subtree(&ids, node)).collect()
     }
 
+    /// Puts another id at `position` in the tree, and keeps every id after it.
+    pub fn swap_leaf(&mut self, position: usize) {
+        self.headers[position].entry = Hash::ZERO;
+        for at in position + 1..self.tips.len() {
+            let tip = &self.tips[at];
+            let opening =
+                Opening { peaks: self.hashes(tree::cover(0, at as u64)), ..tip.opening() };
+            self.tips[at] = Tip::open(tip.group(), tip.stream(), &opening).unwrap();
+        }
+    }
+
     /// The slot at `position`, withheld in the name of `purge`.
     pub fn withheld(&self, position: u64, purge: u64) -> Option<Slot> {
         self.slots[position as usize].withheld(self.tip().group(), self.tip().stream(), purge)
@@ -97,14 +108,16 @@ impl Stream {
 
     pub fn inclusion(&self, position: u64) -> Inclusion {
         let Span { opening, closing, .. } = self.span(position..position + 1);
-        Inclusion { peaks: opening.peaks, closing }
+        Inclusion { header: self.headers[position as usize], peaks: opening.peaks, closing }
     }
 
     pub fn part(&self, user: &PublicKey, want: Option<&Want>, is_open: bool) -> StreamSnapshot {
         let state = self.state();
         let readable = state.roster.get(user).map_or(0, |member| member.floor)..self.size();
         let window = want.map_or(Window::NONE, |want| want.window).within(readable.clone());
-        let known = want.and_then(|want| want.known).filter(|known| readable.contains(known));
+        let known = want
+            .and_then(|want| want.known)
+            .filter(|known| (readable.start..readable.end - 1).contains(known));
         let peaks = self.tips[self.slots.len() - 1].tree().peaks();
         let in_page = is_open && !window.is_empty() && window.end == self.size();
         let with_seal = is_open && Want::needs_seal(want, self.tip().is_group_wide());

@@ -11,6 +11,7 @@ mod divergence;
 mod erasure;
 mod failed_checks;
 mod false_peers;
+mod false_removals;
 mod former_authority;
 mod full_disks;
 mod greed;

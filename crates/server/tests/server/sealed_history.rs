@@ -18,7 +18,7 @@ use crate::harness::*;
 /// `change` gives, under a tree rebuilt for them. The seal's entry stays the source's own.
 async fn rebuild(scene: &Scene, second: &Site, change: impl Fn(&Commit) -> Option<Slot>) {
     let (group, id, key) = (scene.owner.id(), scene.stream, scene.tenure_key(second, 1));
-    let (mut tip, mut seal, mut last) = (Tip::start(group, id, 0), 0, None);
+    let (mut tip, mut seal, mut headers) = (Tip::start(group, id, 0), 0, Vec::new());
     let (mut openings, mut slots, mut ids) = (Vec::new(), Vec::new(), Vec::<Hash>::new());
     for commit in history(&scene.owner, id).await {
         let slot = change(&commit).unwrap_or_else(|| commit.slot().clone());
@@ -27,11 +27,11 @@ async fn rebuild(scene: &Scene, second: &Site, change: impl Fn(&Commit) -> Optio
             (tip, seal) = (Tip::open(group, id, &opening).unwrap(), commit.position());
         }
         openings.push(tip.opening());
-        last = Some(tip.append(&slot).unwrap().0);
+        headers.push(tip.append(&slot).unwrap().0);
         ids.push(tip.previous().into());
         slots.push(slot);
     }
-    let (header, roots, size) = (last.unwrap(), *tip.roots(), ids.len() as u64);
+    let (header, roots, size) = (*headers.last().unwrap(), *tip.roots(), ids.len() as u64);
     let rewrite = Arc::new(move |frame: Bytes, known: Option<u64>| {
         let Ok(Frame::Snapshot { statement, mut streams }) = decode(&frame[4..]) else {
             return frame;
@@ -49,7 +49,11 @@ async fn rebuild(scene: &Scene, second: &Site, change: impl Fn(&Commit) -> Optio
         let (part, peaks) = (&mut streams[0], |at: u64| openings[at as usize].peaks.clone());
         part.head = Some(HeadProof { header, peaks: peaks(size - 1), roots });
         part.seal = part.seal.as_ref().map(span);
-        part.known = known.map(|at| Inclusion { peaks: peaks(at), closing: closing(at + 1) });
+        part.known = known.map(|at| Inclusion {
+            header: headers[at as usize],
+            peaks: peaks(at),
+            closing: closing(at + 1),
+        });
         part.page.iter_mut().for_each(|page| page.span = span(&page.span));
         let (heads, verdicts) = (vec![header.head()], Vec::from_iter(Verdict::on_pages(&streams)));
         let statement = key.sign(Statement { heads, verdicts, ..statement.value });

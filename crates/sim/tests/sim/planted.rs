@@ -93,6 +93,18 @@ fn believing_a_seal_on_any_tree_gets_an_honest_source_blamed() {
 }
 
 #[test]
+fn believing_a_head_on_any_past_takes_another_history() {
+    verify::planted::set(Some(verify::planted::Fault::HeadOnAnyPast));
+    assert_breaks("RebuildHistory", Rule::OneHistory, "gave up a true head");
+}
+
+#[test]
+fn forgetting_a_stream_on_the_authoritys_word_takes_another_history() {
+    verify::planted::set(Some(verify::planted::Fault::ForgetStreamsLeft));
+    assert_breaks("RebuildHistory", Rule::OneHistory, "gave up a true head");
+}
+
+#[test]
 fn signing_a_refusal_of_a_spoilt_signature_lets_a_home_refuse_its_user() {
     server::planted::set(Some(server::planted::Fault::RefuseSpoiltSignature));
     assert_breaks("AlterField", Rule::Honest, "check the key that signed it");

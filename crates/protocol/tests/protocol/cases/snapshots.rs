@@ -171,6 +171,10 @@ fn descent(cases: &mut Cases) {
     fork.post("olga", message("and on"));
     cases.signed("Fork", "resume: a longer fork", fork.resume(seen));
     cases.signed("Fork", "resume: the new tenure dropped a commit", handed_off().resume(seen));
+    let (mut grafted, held) = (group.clone(), group.wide().header().head());
+    grafted.streams.get_mut(&busy.main()).unwrap().swap_leaf(6);
+    grafted.post("olga", message("on a tree with another past"));
+    cases.signed("Fork", "resume: the held id on another past", grafted.resume(held));
 
     let base = busy.resume(busy.wide().headers[8].head());
     cases.relay("Fork", "resume: no proof", &base, |it| it.part().known = None);
