@@ -67,6 +67,29 @@ Two cases cannot be decided from what a client stores, and Rust says `Disputed` 
 - If the tenure is said to have ended below the floor, and no snapshot brings its seal, nothing is given up. Going on would let an authority
   void any older head by forging one header.
 
+## Two more ways around a held head
+
+**A false removal.** A client dropped a stream's heads once the authority signed that its user had left, or had a floor above them. The authority could
+then take that back, and show another commit at a verified position (`false_removals`). It could also show a false snapshot, refuse the read that checks
+a receipt, and sign the removal: the snapshot was then delivered.
+
+| Option | |
+|---|---|
+| Demand descent below the floor too | The proof needs a header from there, and so shows a newcomer the time and class of any commit. A former tenure's false head there could never be given up, since no sealed history can be read. |
+| Keep naming the head in each open | TypeScript did. Each open then grows with every circle ever left, and tells a new home of them. It does not help against a floor. |
+| Keep the head as a receipt, and check it when its position is next readable | Chosen. No change to the wire or to stored state, and no request while the floor stands. |
+
+While the floor stands, the history below it may be another. That gains the authority nothing: the user is shown none of it, and all that they are shown
+lies after their last head, where it could fork for them anyway. To push a head out of the 4,096 that are kept, it must first show the user thousands of false circles or receipts.
+
+**A held id on another past.** Weighing the first option showed that a proof of descent took its peaks on trust. It proved the held id to be a leaf, and
+nothing of the leaves before it. So any authority could swap an earlier message, keep the held head in its place, and pass. The vector "the held id on
+another past" verified. The proof now carries the held commit's header, whose tree root the peaks must give. That is 209 bytes for a stream that has moved. One that has
+not now gets no proof at all. Storing the root with each head would cost no bytes, but stored state has no room for it, and old state no root.
+
+The simulation's `RebuildHistory` now tells both lies, and names each with its mend planted out. The first version of the removal proved nothing: a client
+that has forgotten its heads names no stream in its open, and the liar had no answer for that.
+
 ## A rejoin between a cursor's two positions
 
 A cursor has a position for all commits and a later one for messages. A session tested only the one that it starts from, so a light one missed the

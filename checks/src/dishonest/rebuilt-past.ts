@@ -52,7 +52,7 @@ class Past {
       ...part,
       head: { header, peaks: opening.peaks, roots: tip.roots },
       seal: seal === null ? null : this.span(seal),
-      known: known === null ? null : { peaks: this.at(known).opening.peaks, closing: this.span(known).closing },
+      known: known === null ? null : this.inclusion(known),
       page: near === null ? null : { span: this.span(near), purges: [] },
     };
     const verdicts =
@@ -68,6 +68,11 @@ class Past {
     const commit = this.commits[Number(position)];
     if (!commit) throw new RangeError(`no commit is at ${position}`);
     return commit;
+  }
+
+  private inclusion(position: bigint) {
+    const { header, opening } = this.at(position);
+    return { header, peaks: opening.peaks, closing: this.span(position).closing };
   }
 
   private span(position: bigint): Span {

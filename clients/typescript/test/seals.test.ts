@@ -5,7 +5,7 @@ import { after, before, test } from "node:test";
 import type { Held } from "../src/client/receipts.js";
 import { readSaved, writeSaved } from "../src/client/saved.js";
 import { sealWithout } from "../src/client/seals.js";
-import { Forked, NotMember, SecretKey, Unreachable } from "../src/index.js";
+import { Forked, SecretKey, Unreachable } from "../src/index.js";
 import type { StreamView } from "../src/verify/snapshot.js";
 import { type Cluster, startCluster } from "./cluster.js";
 import { pinned, resident, WAITING } from "./resident.js";
@@ -91,7 +91,7 @@ test("a head outlives a removal and a raised floor, and binds when it is shown a
   await group.snapshot();
   const unread = await group.sendText(group.id, "unread");
   await owner("kick", "Hidden", key.public);
-  await assert.rejects(group.snapshot(), NotMember);
+  assert.deepEqual((await group.snapshot()).streams, []);
   assert.deepEqual(kept(), [id, unread.id]);
   (await client.join((await owner("invite", "create", "Hidden")).link)).session.close();
   const { streams } = await group.snapshot();

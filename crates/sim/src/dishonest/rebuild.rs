@@ -14,8 +14,8 @@ use guildhall_protocol::tree::Frontier;
 use guildhall_protocol::verify::Commit;
 use guildhall_protocol::{
     Ask, Class, Content, Frame, Hash, Head, HeadProof, Header, Inclusion, Opening, Operation, Page,
-    SecretKey, Signed, Slot, Slots, Span, Statement, StreamSnapshot, Tagged, Tip, Verdict, Want,
-    Window, tree,
+    SecretKey, Signed, Slot, Slots, Span, Statement, StreamSnapshot, Tagged, Tip, Verdict, Window,
+    tree,
 };
 
 use super::{Adversary, Liar, Move, Role, forgery};
@@ -122,11 +122,11 @@ impl Rebuilt {
     fn answer(&self, ask: &Ask) -> Option<Frame> {
         let (want, seal) = match &ask.operation {
             Operation::Open(_) if self.is_removed => return Some(self.snapshot(ask, Vec::new())),
-            Operation::Open(open) => (open.wants.first()?, self.part.settings.seal),
-            Operation::Read(want) => (want, None),
+            Operation::Open(open) => (open.wants.first(), self.part.settings.seal),
+            Operation::Read(want) => (Some(want), None),
             _ => return None,
         };
-        let &Want { known, window, .. } = want;
+        let (known, window) = want.map_or((None, Window::NONE), |it| (it.known, it.window));
         let mut wanted = window.within(self.floor..self.ids.len() as u64);
         let near =
             if matches!(window, Window::From { .. }) { wanted.next() } else { wanted.last() };
