@@ -110,8 +110,10 @@ impl Way {
                 (Route::Replica, encode(&(REPLICA_TAG, WIRE_VERSION, via)).into())
             }
         };
+        let call = Call { server: self.server, address: self.address, lane, route, body };
+        // One first screen that the home does not have about fills a quiet connection's window.
         let reply =
-            net.call(Call { server: self.server, address: self.address, lane, route, body });
+            if matches!(class, Class::Join(_)) { net.call_wide(call) } else { net.call(call) };
         async move {
             let mut frames = Frames::new(reply.await?, bytes_max);
             let first = frames.next_prefixed().await?;

@@ -116,6 +116,11 @@ pub trait Net: Send + Sync + 'static {
     /// Sends a request. Callers set their own time limits.
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>>;
 
+    /// As [`Self::call`], for a reply that may be more than one connection sends in a round trip.
+    fn call_wide(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
+        self.call(call)
+    }
+
     /// Makes later calls open new connections, as they must once the machine has changed network.
     fn forget_connections(&self) {}
 

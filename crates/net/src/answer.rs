@@ -13,10 +13,11 @@ use tokio::task::coop::consume_budget;
 use tokio::time::timeout;
 
 use crate::chunks::{Chunks, Gone};
-use crate::deal::{Dealer, Outlet, Places};
+use crate::deal::{Dealer, FRAMING_BYTES, Outlet};
 use crate::gate::{Gate, Peer};
 use crate::gauge::Gauge;
-use crate::pieces::{BACKLOG, PIECES, STRIPE_PATH};
+use crate::pieces::{BACKLOG, EARLY, PIECES, STRIPE_PATH, draw_number};
+use crate::stripes::{Entry, Places, Stripe, head};
 
 pub(crate) async fn answer(
     gate: Arc<Gate>,
@@ -27,16 +28,18 @@ pub(crate) async fn answer(
     let pieces = request.headers().get(PIECES).and_then(|it| it.to_str().ok()?.parse::<u64>().ok());
     let pieces = peer.key.zip(pieces);
     if request.uri().path() == STRIPE_PATH {
-        let dealer = pieces.and_then(|name| gate.dealers.find(name)).ok_or(StatusCode::NOT_FOUND);
-        match dealer.and_then(|dealer| Ok((dealer, gate.places(&peer)?))) {
+        let (name, is_early) =
+            (pieces.ok_or(StatusCode::NOT_FOUND), request.headers().contains_key(EARLY));
+        match name.and_then(|name| Ok((name, gate.places(&peer)?))) {
             Err(status) => drop(respond.send_response(head(status), true)),
-            Ok((dealer, places)) => {
-                let stream = respond.send_response(head(StatusCode::OK), false);
-                drop(stream.map(|stream| dealer.send(Outlet::new(stream, gauge, places))));
+            Ok((name, places)) => {
+                Box::pin(gate.dealers.hand_in(name, Stripe { respond, gauge, places }, is_early))
+                    .await;
             }
         }
         return;
     }
+    let named = pieces.filter(|(_, number)| *number != 0).map(|name| gate.dealers.enter(name));
     // Boxed, so that a response that stays open for days does not keep room for reading.
     let admitted = Box::pin(async {
         let (head, mut body) = { request }.into_parts();
@@ -61,29 +64,28 @@ pub(crate) async fn answer(
     let mut head = head(StatusCode::OK);
     if let Some((caller, _)) = pieces {
         let (window, size) = (gauge.window(), first.len() as i64);
-        // A stripe takes a round trip to open, and by then one more window has left anyway.
-        if !chunks.has_ended() || size > window.room.max(0) + window.size {
-            let (number, entry) = gate.dealers.enter(caller);
-            head.headers_mut().insert(PIECES, number.into());
+        let whole_max = match named.as_ref().is_some_and(Entry::has_stripe) {
+            true => window.room - FRAMING_BYTES,
+            // A stripe takes a round trip to open, and by then one more window has left anyway.
+            false => window.room.max(0) + window.size,
+        };
+        if !chunks.has_ended() || size > whole_max {
+            let entry = named.unwrap_or_else(|| gate.dealers.enter((caller, draw_number())));
+            head.headers_mut().insert(PIECES, entry.name.1.into());
             let Ok(stream) = respond.send_response(head, false) else { return };
             let dealer =
-                Dealer::new(entry, Outlet::new(stream, gauge, Places::default()), stall_timeout);
+                Dealer::new(entry, Outlet::new((stream, gauge, Places::default())), stall_timeout);
             return drop(Box::pin(dealer.run(first, chunks)).await);
         }
         if window.room < size.min(window.size) {
             head.headers_mut().insert(BACKLOG, HeaderValue::from_static("1"));
         }
         gauge.handed(first.len());
+        drop(named);
     }
     if let Ok(mut stream) = respond.send_response(head, false) {
         let _ = relay(first, chunks, &mut stream, stall_timeout).await;
     }
-}
-
-fn head(status: StatusCode) -> http::Response<()> {
-    let mut head = http::Response::new(());
-    *head.status_mut() = status;
-    head
 }
 
 async fn relay(

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use futures::{StreamExt, TryStreamExt};
 use guildhall_host::{
     Call, Expected, Lane, Net, NetError, OpenFiles, Reply, Route, ServerKey, Threads,
@@ -19,7 +19,7 @@ use tokio::time::Instant;
 
 use crate::connect::{Dial, Target};
 use crate::connection::{Body, Unsent, broken};
-use crate::gather::Gathering;
+use crate::gather::{EarlyStripe, Gathering};
 use crate::link::{Dialler, Kind, Link};
 use crate::path::Path;
 use crate::pieces::{BACKLOG, PIECES};
@@ -110,7 +110,11 @@ impl HttpNet {
 
 impl Net for HttpNet {
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
-        Box::pin(self.0.clone().call(call))
+        Box::pin(self.0.clone().call(call, false))
+    }
+
+    fn call_wide(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
+        Box::pin(self.0.clone().call(call, true))
     }
 
     fn forget_connections(&self) {
@@ -152,7 +156,7 @@ struct Links {
 }
 
 impl Links {
-    async fn call(self: Arc<Self>, call: Call) -> Result<Reply, NetError> {
+    async fn call(self: Arc<Self>, call: Call, is_wide: bool) -> Result<Reply, NetError> {
         let Call { server, address, lane, route, body } = call;
         if body.len() > route.request_bytes_max() {
             return Err(NetError::Oversized(body.len()));
@@ -160,15 +164,17 @@ impl Links {
         let target = Target { server, address, lane, is_replica: route == Route::Replica };
         let is_pooled = matches!(route, Route::Trunk | Route::Server);
         let (began, mut retried) = (Instant::now(), false);
-        let (response, open, link, was_queued) = loop {
+        let (response, open, link, was_queued, early) = loop {
             let link = self.link(&target)?;
             let (mut open, was_queued) =
                 if is_pooled { link.least_busy(body.len()) } else { (link.first(), false) };
+            let early = (is_pooled && is_wide).then(|| EarlyStripe::on(&link)).flatten();
             // A link that has been closed or forgotten must not live on in its calls.
             let link = Arc::downgrade(&{ link });
-            let pieces = is_pooled.then_some(HeaderValue::from_static("0"));
+            let name = early.as_ref().map_or(HeaderValue::from_static("0"), |it| it.name.clone());
+            let pieces = is_pooled.then_some((PIECES, name));
             let unsent = match open.send(path(route), pieces, body.clone()).await {
-                Ok(response) => break (response, open, link, was_queued),
+                Ok(response) => break (response, open, link, was_queued, early),
                 Err(unsent) => unsent,
             };
             link.upgrade().inspect(|link| link.remove(&open.connection.gauge));
@@ -177,6 +183,7 @@ impl Links {
                 Unsent::Closing(error) | Unsent::Unopened(error) => return Err(error),
             }
         };
+        let early = OptionFuture::from(early.map(EarlyStripe::send)).await;
         let (mut head, stream) = response.await.map_err(broken)?.into_parts();
         if head.status != StatusCode::OK {
             return Err(broken(format!("the server refused the call: {}", head.status)));
@@ -190,7 +197,7 @@ impl Links {
             link.saw_backlog(Kind::Calls, since);
         }
         let reply = match head.headers.remove(PIECES) {
-            Some(name) => Gathering::new(link.clone(), name, reply).boxed(),
+            Some(name) => Gathering::new(link.clone(), name, reply, early).boxed(),
             None => reply,
         };
         // A fellow replica's replies count too, since it may be passing on a far server's.

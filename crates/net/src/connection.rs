@@ -13,7 +13,7 @@ use guildhall_host::{Lane, NetError, Task};
 use h2::RecvStream;
 use h2::client::{ResponseFuture, SendRequest};
 use http::uri::{Authority, PathAndQuery, Scheme};
-use http::{HeaderValue, Request, Uri, header};
+use http::{HeaderName, HeaderValue, Request, Uri, header};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::connect::connect;
@@ -21,7 +21,7 @@ use crate::drive::{Endpoint, drive};
 use crate::gauge::Gauge;
 use crate::lane_name;
 use crate::link::{Dialler, Link};
-use crate::pieces::{LINGER, PIECES};
+use crate::pieces::LINGER;
 use crate::session::SharedSession;
 use crate::watch::{Patience, Usage};
 
@@ -155,11 +155,11 @@ impl Open {
         Self { connection, is_awaiting: true }
     }
 
-    /// Sends a request once the connection is open. `pieces` is the value of that header.
+    /// Sends a request once the connection is open.
     pub async fn send(
         &mut self,
         path: &'static str,
-        pieces: Option<HeaderValue>,
+        headers: impl IntoIterator<Item = (HeaderName, HeaderValue)>,
         body: Bytes,
     ) -> Result<ResponseFuture, Unsent> {
         let Connection { opened, lane, gauge, .. } = &*self.connection;
@@ -172,7 +172,7 @@ impl Open {
             .build()
             .and_then(|uri| Request::post(uri).header(header::CONTENT_LENGTH, body.len()).body(()))
             .expect("every part is a valid constant");
-        request.headers_mut().extend(pieces.map(|pieces| (PIECES, pieces)));
+        request.headers_mut().extend(headers);
         let sent = sender.send_request(request, body.is_empty());
         let (response, mut stream) = sent.map_err(|error| Unsent::Closing(broken(error)))?;
         if !body.is_empty() {

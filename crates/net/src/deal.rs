@@ -1,29 +1,25 @@
 //! Deals a reply's [pieces](crate::pieces) to whichever of its streams can send them soonest.
 
-use std::collections::HashMap;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use guildhall_host::{Random, ServerKey, SystemRandom};
 use h2::SendStream;
-use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, timeout};
 
 use crate::chunks::{Chunks, Gone};
 use crate::gauge::{Gauge, Window};
 use crate::pieces::{CONNECTIONS_MAX, LINGER, PIECE_BYTES_MAX, Piece};
+use crate::stripes::{Entry, Places};
 
 /// What goes at a time to a stream that has no room, and the least that goes to one that has.
 const QUEUED_PIECE_BYTES: usize = 8 << 10;
 const PIECE_BYTES_MIN: usize = 1 << 10;
-
-/// A call's share of the limits on open calls. A stripe counts as one.
-pub(crate) type Places = [Option<OwnedSemaphorePermit>; 3];
+/// More than pieces, HTTP/2 and TLS add. One byte past a window would wait a whole round trip.
+pub(crate) const FRAMING_BYTES: i64 = 256;
 
 /// A stream that carries pieces.
 pub(crate) struct Outlet {
@@ -35,7 +31,7 @@ pub(crate) struct Outlet {
 }
 
 impl Outlet {
-    pub fn new(stream: SendStream<Bytes>, gauge: Arc<Gauge>, places: Places) -> Self {
+    pub fn new((stream, gauge, places): (SendStream<Bytes>, Arc<Gauge>, Places)) -> Self {
         Self {
             stream,
             gauge,
@@ -63,50 +59,10 @@ impl Outlet {
     }
 }
 
-type Name = (ServerKey, u64);
-
-/// The replies of one listener that can take stripes, by caller and number.
-#[derive(Clone, Default)]
-pub(crate) struct Dealers(Arc<Mutex<HashMap<Name, mpsc::Sender<Outlet>>>>);
-
-/// A reply's entry in [`Dealers`].
-pub(crate) struct Entry {
-    dealers: Dealers,
-    name: Name,
-    stripes: mpsc::Receiver<Outlet>,
-}
-
-impl Dealers {
-    /// The number is random, since a counter would show how much others ask.
-    pub fn enter(&self, caller: ServerKey) -> (u64, Entry) {
-        let mut number = [0; 8];
-        SystemRandom.fill(&mut number);
-        let name = (caller, u64::from_le_bytes(number));
-        let (sender, stripes) = mpsc::channel(CONNECTIONS_MAX);
-        self.0.lock().insert(name, sender);
-        (name.1, Entry { dealers: self.clone(), name, stripes })
-    }
-
-    /// Where to hand a stripe in, unless the reply has ended or has too many waiting.
-    pub fn find(&self, name: Name) -> Option<mpsc::OwnedPermit<Outlet>> {
-        self.0.lock().get(&name)?.clone().try_reserve_owned().ok()
-    }
-}
-
-impl Drop for Entry {
-    fn drop(&mut self) {
-        self.dealers.0.lock().remove(&self.name);
-        self.stripes.close();
-        while let Ok(mut unused) = self.stripes.try_recv() {
-            unused.end();
-        }
-    }
-}
-
 pub(crate) struct Dealer {
     entry: Entry,
-    /// The reply's own stream, and then its stripes. While there are any, the first carries
-    /// nothing, so that other calls on its connection wait behind no backlog.
+    /// The reply's own stream, and then its stripes. While there are any, the first carries only a
+    /// reply's end, so that other calls on its connection wait behind no lasting backlog.
     outlets: Vec<Outlet>,
     number: u32,
     stall_timeout: Duration,
@@ -153,11 +109,10 @@ impl Dealer {
 
     /// Takes new stripes. The loss of any stream may be the loss of a piece, so it ends the reply.
     fn watch_outlets(&mut self, context: &mut Context) -> Result<(), Gone> {
-        while let Poll::Ready(Some(mut stripe)) = self.entry.stripes.poll_recv(context) {
-            if self.outlets.len() > CONNECTIONS_MAX {
-                stripe.end();
-            } else {
-                self.outlets.push(stripe);
+        while let Poll::Ready(Some(stripe)) = self.entry.poll_stripe(context) {
+            match self.outlets.len() > CONNECTIONS_MAX {
+                true => stripe.decline(),
+                false => self.outlets.extend(stripe.accept().map(Outlet::new)),
             }
         }
         let mut outlets = self.outlets.iter_mut();
@@ -182,16 +137,21 @@ impl Dealer {
         ends: bool,
     ) -> Poll<Result<bool, Gone>> {
         self.watch_outlets(context)?;
-        let first = usize::from(self.outlets.len() > 1);
-        let outlets = &mut self.outlets[first..];
-        outlets.iter_mut().for_each(|outlet| outlet.window = outlet.gauge.window());
+        let has_stripes = self.outlets.len() > 1;
+        let outlets = &mut self.outlets[usize::from(has_stripes && !ends)..];
+        for outlet in &mut *outlets {
+            outlet.window = outlet.gauge.window();
+            outlet.window.room -= FRAMING_BYTES;
+        }
         let room: i64 = outlets.iter().map(|outlet| outlet.window.room.max(0)).sum();
         let has_backlog = bytes.len() as i64 > room;
         let mut progress = Poll::Pending;
         loop {
             // The first with room, so that later ones fall idle and end when they are not needed.
             let mut best: Option<(&mut Outlet, usize)> = None;
-            for outlet in &mut *outlets {
+            let is_own_behind =
+                has_stripes && ends && outlets[0].window.room <= -outlets[0].window.size;
+            for outlet in &mut outlets[usize::from(is_own_behind)..] {
                 let capacity = outlet.poll_capacity(context)?;
                 let rank = |it: &Outlet| (it.window.room <= 0, it.window.wait_for(0));
                 if capacity > 0 && best.as_ref().is_none_or(|(best, _)| rank(outlet) < rank(best)) {

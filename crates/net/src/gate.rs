@@ -14,9 +14,9 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout_at};
 
-use crate::deal::{Dealers, Places};
 use crate::path;
 use crate::seats::{InUse, Seat};
+use crate::stripes::{Dealers, Places};
 
 /// Requests this small are not counted, so a flood of large ones cannot shut out joins.
 const SMALL_REQUEST_BYTES: usize = 4 << 10;

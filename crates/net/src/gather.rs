@@ -1,26 +1,63 @@
 //! Puts a reply's [pieces](crate::pieces) in order again.
 
+use std::future::ready;
 use std::pin::{Pin, pin};
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use guildhall_host::{Frames, NetError, Reply};
-use http::{HeaderValue, StatusCode};
+use h2::client::ResponseFuture;
+use http::{HeaderName, HeaderValue, StatusCode};
 use tokio::time::Instant;
 
 use crate::connection::{Body, Connection, Open, broken};
 use crate::link::{Kind, Link};
-use crate::pieces::{FRAME_BYTES_MAX, Piece, STRIPE_PATH};
+use crate::pieces::{EARLY, FRAME_BYTES_MAX, PIECES, Piece, STRIPE_PATH, draw_number};
 
 /// One piece is taken from each stream, so a sender that is ahead is held by HTTP/2's windows.
-struct Inlet {
+pub(crate) struct Inlet {
     frames: Frames,
     first: Option<Piece>,
     /// `None` for the reply's own stream.
     stripe: Option<Weak<Connection>>,
+}
+
+impl Inlet {
+    fn of_stripe(
+        connection: &Arc<Connection>,
+        sent: impl Future<Output = Sent> + Send + 'static,
+    ) -> Self {
+        let reply = stream::once(sent.then(reply_of)).try_flatten().boxed();
+        let (frames, stripe) =
+            (Frames::new(reply, FRAME_BYTES_MAX), Some(Arc::downgrade(connection)));
+        Self { frames, first: None, stripe }
+    }
+}
+
+/// A stripe's call, unless it could not be sent.
+type Sent = Option<(Open, ResponseFuture)>;
+
+/// A stripe that leaves with its reply's request.
+pub(crate) struct EarlyStripe {
+    pub name: HeaderValue,
+    connection: Arc<Connection>,
+}
+
+impl EarlyStripe {
+    /// On the link's last connection for stripes, if it has any: lasting replies fill the first.
+    pub fn on(link: &Link) -> Option<Self> {
+        let connection = link.for_stripes().into_iter().rfind(|it| it.is_open())?;
+        Some(Self { name: draw_number().into(), connection })
+    }
+
+    pub async fn send(self) -> Inlet {
+        let headers = vec![(PIECES, self.name), (EARLY, HeaderValue::from_static("1"))];
+        let sent = send(Open::new(self.connection.clone()), headers).await;
+        Inlet::of_stripe(&self.connection, ready(sent))
+    }
 }
 
 /// A reply that came in pieces.
@@ -36,11 +73,15 @@ pub(crate) struct Gathering {
 }
 
 impl Gathering {
-    pub fn new(link: Weak<Link>, name: HeaderValue, own: Reply) -> Self {
+    pub fn new(link: Weak<Link>, name: HeaderValue, own: Reply, early: Option<Inlet>) -> Self {
         let warmings = link.upgrade().map(|link| link.warmings());
-        let invitations = stream::iter([()]).chain(stream::iter(warmings).flatten()).fuse().boxed();
+        // With an early stripe, the rest are opened only for a backlog.
+        let invitations = stream::iter(early.is_none().then_some(()))
+            .chain(stream::iter(warmings).flatten())
+            .fuse()
+            .boxed();
         let own = Inlet { frames: Frames::new(own, FRAME_BYTES_MAX), first: None, stripe: None };
-        Self { link, name, inlets: vec![own], next: 0, invitations }
+        Self { link, name, inlets: [own].into_iter().chain(early).collect(), next: 0, invitations }
     }
 
     /// Opens a stripe on each of the link's connections for them that has none.
@@ -48,11 +89,10 @@ impl Gathering {
         let is_being_sent = self.inlets.first().is_some_and(|inlet| inlet.stripe.is_none());
         let Some(link) = self.link.upgrade().filter(|_| is_being_sent) else { return };
         for connection in link.for_stripes() {
-            let stripe = std::sync::Arc::downgrade(&connection);
+            let stripe = Arc::downgrade(&connection);
             if !self.inlets.iter().flat_map(|it| &it.stripe).any(|known| known.ptr_eq(&stripe)) {
-                let reply = stream::once(open(Open::new(connection), self.name.clone()));
-                let frames = Frames::new(reply.try_flatten().boxed(), FRAME_BYTES_MAX);
-                self.inlets.push(Inlet { frames, first: None, stripe: Some(stripe) });
+                let sent = send(Open::new(connection.clone()), vec![(PIECES, self.name.clone())]);
+                self.inlets.push(Inlet::of_stripe(&connection, sent));
             }
         }
     }
@@ -86,12 +126,15 @@ impl Gathering {
     }
 }
 
+async fn send(mut call: Open, headers: Vec<(HeaderName, HeaderValue)>) -> Sent {
+    let response = call.send(STRIPE_PATH, headers, Bytes::new()).await.ok()?;
+    Some((call, response))
+}
+
 /// A stripe that was never sent, or that the server turned down, carries no piece and loses none.
-async fn open(mut call: Open, name: HeaderValue) -> Result<Reply, NetError> {
-    let Ok(sent) = call.send(STRIPE_PATH, Some(name), Bytes::new()).await else {
-        return Ok(stream::empty().boxed());
-    };
-    let response = sent.await.map_err(broken)?;
+async fn reply_of(sent: Sent) -> Result<Reply, NetError> {
+    let Some((call, response)) = sent else { return Ok(stream::empty().boxed()) };
+    let response = response.await.map_err(broken)?;
     Ok(match response.status() {
         StatusCode::OK => Body::new(response.into_body(), call).boxed(),
         _ => stream::empty().boxed(),

@@ -32,6 +32,7 @@ mod seats;
 mod server;
 mod session;
 mod spare;
+mod stripes;
 mod tcp;
 mod threads;
 mod watch;

@@ -3,15 +3,21 @@
 //! A caller that can take one says so with [`PIECES`]. If the reply is one, that header holds its
 //! random number. The caller may then open **stripes**, which are calls to [`STRIPE_PATH`] with
 //! the same header. The reply's own stream and each stripe carry some of its pieces, in rising order.
+//!
+//! A stripe takes a round trip to open, which is all that it would save a reply of two windows. So a
+//! caller may instead choose the number itself, and send one [`EARLY`] stripe beside the request.
 
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
+use guildhall_host::{Random, SystemRandom};
 use http::HeaderName;
 
 pub(crate) const PIECES: HeaderName = HeaderName::from_static("pieces");
 /// On a whole reply that had to wait for others on its connection.
 pub(crate) const BACKLOG: HeaderName = HeaderName::from_static("backlog");
+/// On a stripe that may arrive before its request, and is to wait for that.
+pub(crate) const EARLY: HeaderName = HeaderName::from_static("early");
 pub(crate) const STRIPE_PATH: &str = "/v1/stripe";
 
 /// Connections for calls on one link, connections for its stripes, and stripes of one reply.
@@ -23,6 +29,13 @@ pub(crate) const PIECE_BYTES_MAX: usize = 60 << 10;
 /// After the four bytes of a frame's length.
 const HEAD_BYTES: usize = 5;
 pub(crate) const FRAME_BYTES_MAX: usize = HEAD_BYTES + PIECE_BYTES_MAX;
+
+/// A reply's number. It is random, since a counter would show how much others ask. Zero means none.
+pub(crate) fn draw_number() -> u64 {
+    let mut number = [0; 8];
+    SystemRandom.fill(&mut number);
+    u64::from_le_bytes(number).max(1)
+}
 
 const LAST: u8 = 1;
 const HAS_BACKLOG: u8 = 2;
