@@ -2,6 +2,9 @@
 //!
 //! A write to a reader costs far more than a frame in it, so work gathers for a tick. The ticks
 //! lie on a fixed grid, so where a stream's batches end depends on no other stream.
+//!
+//! Each trunk's ticks begin at its own beat. Hundreds of flushes at once would queue on the
+//! replica's link for half a tick, with the log's messages and every answer behind them.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
@@ -18,7 +21,9 @@ use crate::feed::RING_AGE;
 use crate::listener::Waker;
 use crate::{Feed, Wakes};
 
-const TICK: Duration = Duration::from_millis(50);
+/// Busy feeds are filled once in each.
+const BEAT: Duration = Duration::from_millis(10);
+const BEATS_PER_TICK: u64 = 5;
 /// The first commit of a stream that has been quiet this long does not wait for a tick. Old
 /// batches are dropped with as much slack.
 const LULL: Duration = Duration::from_secs(1);
@@ -32,6 +37,11 @@ pub(crate) trait Fill: Send + Sync {
 }
 
 type Queued = (Arc<dyn Fill>, Option<Arc<Feed>>);
+
+/// The first beat after `beat` with which a tick of that `phase` begins.
+fn next_tick(beat: u64, phase: u64) -> u64 {
+    beat + BEATS_PER_TICK - (beat + phase % BEATS_PER_TICK) % BEATS_PER_TICK
+}
 
 /// See the module. Its [task](Self::run) must be running.
 pub struct Fanout {
@@ -49,7 +59,8 @@ struct State {
     queued: Vec<Queued>,
     trunks: Vec<Arc<Waker>>,
     tails: VecDeque<Arc<Waker>>,
-    /// When the lists above, but for `urgent`, are next served. `None` while they are empty.
+    /// When `queued` and `trunks` are next served, and when `tails` are. `None` while they are empty.
+    beat_due: Option<Instant>,
     tick_due: Option<Instant>,
     /// The latest tick in which a tail was woken, and how many were.
     spent: (u64, usize),
@@ -70,14 +81,15 @@ impl Fanout {
         self.open_tails.load(Ordering::Relaxed)
     }
 
-    fn tick(&self) -> u64 {
-        (self.began.elapsed().as_millis() / TICK.as_millis()) as u64
+    fn beat(&self) -> u64 {
+        (self.began.elapsed().as_millis() / BEAT.as_millis()) as u64
     }
 
-    fn need_tick(&self, state: &mut State) {
-        if state.tick_due.is_none() {
-            let due_ms = (self.tick() + 1) * TICK.as_millis() as u64;
-            state.tick_due = Some(self.began + Duration::from_millis(due_ms));
+    /// Has the task run at the start of `beat`, if not before.
+    fn need(&self, due: &mut Option<Instant>, beat: u64) {
+        let at = self.began + Duration::from_millis(beat * BEAT.as_millis() as u64);
+        if due.is_none_or(|due| at < due) {
+            *due = Some(at);
             self.work.notify_one();
         }
     }
@@ -90,7 +102,7 @@ impl Fanout {
         let (queued, mut state) = ((hub, feed.cloned()), self.state.lock());
         if is_busy {
             state.queued.push(queued);
-            self.need_tick(&mut state);
+            self.need(&mut state.beat_due, self.beat() + 1);
         } else {
             state.urgent.push(queued);
             self.work.notify_one();
@@ -104,14 +116,15 @@ impl Fanout {
 
     /// Wakes each reader at most once a tick.
     pub fn wake_paced(&self, wakes: Wakes) {
-        self.wake_rested(wakes, self.tick());
+        self.wake_rested(wakes, self.beat());
     }
 
     fn wake_rested(&self, Wakes { wakers, filled }: Wakes, rested_by: u64) {
         if wakers.is_empty() && filled.is_empty() {
             return;
         }
-        let (tick, now, mut woken) = (self.tick(), Instant::now(), Vec::new());
+        let (beat, now, mut woken) = (self.beat(), Instant::now(), Vec::new());
+        let tick = beat / BEATS_PER_TICK;
         let mut state = self.state.lock();
         if state.aging.is_empty() {
             self.work.notify_one();
@@ -124,21 +137,23 @@ impl Fanout {
         let is_turn = state.tails.is_empty() || state.tick_due.is_some_and(|due| now < due);
         for waker in wakers {
             let has_room = is_turn && state.spent.1 < self.wakes_per_tick;
-            let is_rested = waker.rests_until.load(Ordering::Relaxed) <= rested_by;
-            if is_rested && (waker.is_trunk || has_room) {
+            let rests_until = waker.rests_until.load(Ordering::Relaxed);
+            if rests_until <= rested_by && (waker.is_trunk || has_room) {
                 state.spent.1 += usize::from(!waker.is_trunk);
                 woken.push(waker);
                 continue;
             }
-            match waker.is_trunk {
-                true => state.trunks.push(waker),
-                false => state.tails.push_back(waker),
+            if waker.is_trunk {
+                state.trunks.push(waker);
+                self.need(&mut state.beat_due, rests_until);
+            } else {
+                state.tails.push_back(waker);
+                self.need(&mut state.tick_due, next_tick(beat, 0));
             }
-            self.need_tick(&mut state);
         }
         drop(state);
         for waker in woken {
-            waker.rests_until.store(tick + 1, Ordering::Relaxed);
+            waker.rests_until.store(next_tick(beat, waker.phase), Ordering::Relaxed);
             waker.is_due.store(false, Ordering::Release);
             waker.woken.notify_one();
         }
@@ -148,15 +163,16 @@ impl Fanout {
     pub async fn run(self: Arc<Self>) {
         loop {
             let now = Instant::now();
-            let (queued, is_tick, old) = {
+            let (queued, (is_beat, is_tick), old) = {
                 let state = &mut *self.state.lock();
+                let is_beat = state.beat_due.take_if(|due| *due <= now).is_some();
                 let is_tick = state.tick_due.take_if(|due| *due <= now).is_some();
                 let mut queued = std::mem::take(&mut state.urgent);
-                if is_tick {
+                if is_beat {
                     queued.append(&mut state.queued);
                 }
                 let old = state.aging.partition_point(|(filled, _)| *filled + RING_AGE <= now);
-                (queued, is_tick, Vec::from_iter(state.aging.drain(..old)))
+                (queued, (is_beat, is_tick), Vec::from_iter(state.aging.drain(..old)))
             };
             old.iter().filter_map(|(_, feed)| feed.upgrade()).for_each(|feed| feed.age(now));
             let mut wakes = Wakes::default();
@@ -165,14 +181,16 @@ impl Fanout {
                 consume_budget().await;
             }
             if is_tick {
-                let State { trunks, tails, .. } = &mut *self.state.lock();
-                wakes.wakers.splice(..0, trunks.drain(..).chain(tails.drain(..)));
+                wakes.wakers.splice(..0, self.state.lock().tails.drain(..));
+            }
+            if is_beat {
+                wakes.wakers.splice(..0, self.state.lock().trunks.drain(..));
             }
             self.wake_paced(wakes);
             let due = {
                 let state = self.state.lock();
                 let aging = state.aging.front().map(|(filled, _)| *filled + RING_AGE + LULL);
-                state.tick_due.into_iter().chain(aging).min()
+                [state.beat_due, state.tick_due, aging].into_iter().flatten().min()
             };
             match due {
                 Some(due) => drop(timeout_at(due, self.work.notified()).await),

@@ -27,7 +27,9 @@ pub(crate) struct Waker {
     pub is_trunk: bool,
     /// The fan-out has it in a list, and will wake it.
     pub is_due: AtomicBool,
-    /// The first tick in which it may be woken again.
+    /// Any number, from which follows the beat that its ticks begin with.
+    pub phase: u64,
+    /// The first beat in which it may be woken again.
     pub rests_until: AtomicU64,
 }
 

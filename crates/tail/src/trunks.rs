@@ -69,7 +69,7 @@ impl Trunks {
         groups: impl Groups,
         fanout: Arc<Fanout>,
     ) -> BoxStream<'static, Down> {
-        let waker = Arc::new(Waker { is_trunk: true, ..Waker::default() });
+        let waker = Arc::new(Waker { is_trunk: true, phase: id, ..Waker::default() });
         let end = Mutex::new(Some(TrunkEnd::new(home, waker.clone())));
         let (input, flushed, changing) = Default::default();
         let trunk = Arc::new(Trunk { id, end, waker, input, flushed, changing });
