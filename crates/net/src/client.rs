@@ -168,7 +168,7 @@ impl Links {
             let link = self.link(&target)?;
             let (mut open, was_queued) =
                 if is_pooled { link.least_busy(body.len()) } else { (link.first(), false) };
-            let early = (is_pooled && is_wide).then(|| EarlyStripe::on(&link)).flatten();
+            let early = (is_pooled && is_wide).then(|| EarlyStripe::beside(&link, &open)).flatten();
             // A link that has been closed or forgotten must not live on in its calls.
             let link = Arc::downgrade(&{ link });
             let name = early.as_ref().map_or(HeaderValue::from_static("0"), |it| it.name.clone());

@@ -47,10 +47,9 @@ pub(crate) struct EarlyStripe {
 }
 
 impl EarlyStripe {
-    /// On the link's last connection for stripes, if it has any: lasting replies fill the first.
-    pub fn on(link: &Link) -> Option<Self> {
-        let connection = link.for_stripes().into_iter().rfind(|it| it.is_open())?;
-        Some(Self { name: draw_number().into(), connection })
+    /// For a request that goes by `own`, if the link has another connection.
+    pub fn beside(link: &Link, own: &Open) -> Option<Self> {
+        Some(Self { connection: link.least_used(&own.connection)?, name: draw_number().into() })
     }
 
     pub async fn send(self) -> Inlet {

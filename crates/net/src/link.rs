@@ -97,6 +97,14 @@ impl Link {
         self.sets.lock()[Kind::Stripes as usize].connections.clone()
     }
 
+    /// The open connection, other than `taken`, that is likely to have most room for a reply.
+    /// Calls and lasting replies both fill the first of their connections before the last.
+    pub fn least_used(&self, taken: &Arc<Connection>) -> Option<Arc<Connection>> {
+        let sets = self.sets.lock();
+        let mut all = sets.iter().flat_map(|set| &set.connections);
+        all.rfind(|it| it.is_open() && !Arc::ptr_eq(it, taken)).cloned()
+    }
+
     /// Bytes have just come from the peer, and show that there has been a backlog `since` then.
     pub fn saw_backlog(self: &Arc<Self>, kind: Kind, since: Instant) {
         let Set { connections, growth, .. } = &mut self.sets.lock()[kind as usize];
