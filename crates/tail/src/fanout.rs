@@ -199,3 +199,30 @@ impl Fanout {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn busy_trunks_take_turns_and_each_is_woken_once_a_tick() {
+        guildhall_testhost::run(async {
+            let (fanout, began) = (Arc::new(Fanout::new(1)), Instant::now());
+            tokio::spawn(fanout.clone().run());
+            let times_woken = async |phase| {
+                let waker = Arc::new(Waker { is_trunk: true, phase, ..Waker::default() });
+                let mut times = Vec::new();
+                while times.len() < 4 {
+                    let mut wakes = Wakes::default();
+                    wakes.add_waker(&waker);
+                    fanout.wake_paced(wakes);
+                    waker.woken.notified().await;
+                    times.push(began.elapsed().as_millis());
+                }
+                times
+            };
+            let times = tokio::join!(times_woken(0), times_woken(1), times_woken(u64::MAX - 1));
+            assert_eq!(times, (vec![0, 50, 100, 150], vec![0, 40, 90, 140], vec![0, 10, 60, 110]));
+        });
+    }
+}

@@ -28,12 +28,25 @@ impl OwnCalls {
     }
 }
 
+// A method that is left to its default would quietly do nothing for a server.
+#[deny(clippy::missing_trait_methods)]
 impl Net for OwnCalls {
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
         if call.server != self.public.server.0 || call.route == Route::Replica {
             return self.outside.call(call);
         }
         self.inside.call(Call { address: self.replica_at(&call.address).clone(), ..call })
+    }
+
+    fn call_wide(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
+        match call.server == self.public.server.0 {
+            true => self.call(call),
+            false => self.outside.call_wide(call),
+        }
+    }
+
+    fn forget_connections(&self) {
+        self.outside.forget_connections();
     }
 
     fn close(&self, address: &str) {

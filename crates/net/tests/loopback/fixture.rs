@@ -16,6 +16,7 @@ use guildhall_net::{
     ByteStream, Dial, HttpNet, Identity, Limits, NetOptions, ServeOptions, SystemThreads,
     connect_tcp, listen, serve,
 };
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -178,6 +179,8 @@ pub struct Traffic {
     pub flights: AtomicUsize,
     /// The same, of what the server sent.
     pub answers: AtomicUsize,
+    /// Bytes that the server has sent on each connection.
+    pub received: Mutex<Vec<Arc<AtomicUsize>>>,
     pub frozen: watch::Sender<bool>,
     /// The wait after each 16 KiB.
     pub pause: Duration,
@@ -201,11 +204,11 @@ impl Tap {
         &self,
         mut from: impl AsyncRead + Unpin,
         mut to: impl AsyncWrite + Unpin,
-        reads: &AtomicUsize,
+        count_read: impl Fn(usize),
     ) -> io::Result<()> {
         let mut buffer = vec![0; 16 << 10];
         while let count @ 1.. = from.read(&mut buffer).await? {
-            reads.fetch_add(1, SeqCst);
+            count_read(count);
             self.0.frozen.subscribe().wait_for(|frozen| !frozen).await.unwrap();
             to.write_all(&buffer[..count]).await?;
             if !self.0.pause.is_zero() {
@@ -236,10 +239,17 @@ impl Dial for Tap {
             let (from_server, to_server) = connect_tcp(to).await?.into_split();
             let (near, far) = tokio::io::duplex(16 << 10);
             let (from_client, to_client) = tokio::io::split(far);
+            let received = Arc::<AtomicUsize>::default();
+            tap.0.received.lock().push(received.clone());
             tokio::spawn(async move {
+                let count_flight = |_| _ = tap.0.flights.fetch_add(1, SeqCst);
+                let count_answer = |bytes| {
+                    tap.0.answers.fetch_add(1, SeqCst);
+                    received.fetch_add(bytes, SeqCst);
+                };
                 tokio::select! {
-                    _ = tap.pump(from_client, to_server, &tap.0.flights) => {}
-                    _ = tap.pump(from_server, to_client, &tap.0.answers) => {}
+                    _ = tap.pump(from_client, to_server, count_flight) => {}
+                    _ = tap.pump(from_server, to_client, count_answer) => {}
                 }
                 drop(closes);
             });

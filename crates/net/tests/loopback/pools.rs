@@ -1,11 +1,12 @@
 //! A link between servers, over connections that each carry only so much.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::future::join_all;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use guildhall_host::{Call, Expected, Net, NetError, Reply, Route};
 use guildhall_net::{HttpNet, Limits, NetOptions};
 use tokio::time::sleep;
@@ -135,4 +136,46 @@ async fn stripes_count_as_their_callers_calls() {
     assert_refused(fetch(&net, trunk(&server, "one more")).await, "503");
     let end = *at + (2 << 20);
     read_until(reply, at, |at| at > end).await;
+}
+
+/// A link whose connections are all for calls, and all open.
+async fn link_for_calls(server: &Server, tap: &Tap) -> HttpNet {
+    let (old, net) = (Server::start(Limits::default()), tap.net(peer([2; 32])));
+    for _ in 0..500 {
+        fetch(&net, trunk(&old, vec![1; 10_000])).await.unwrap();
+    }
+    let (call, before) = (trunk(server, ""), tap.dialled());
+    net.warm(call.server, &call.address, Expected::Like(&old.address.to_string()));
+    let has_shaken_hands = |count: &&Arc<AtomicUsize>| count.load(SeqCst) > 0;
+    until(|| tap.0.received.lock().iter().filter(has_shaken_hands).count() >= before + 16).await;
+    tap.0.received.lock().drain(..before);
+    net
+}
+
+async fn fetch_wide(net: &HttpNet, call: Call) -> Vec<u8> {
+    let reply = soon(net.call_wide(call)).await.unwrap();
+    soon(reply.try_collect::<Vec<_>>()).await.unwrap().concat()
+}
+
+#[tokio::test]
+async fn a_wide_reply_takes_a_second_connection_that_it_has_not_had_to_ask_for() {
+    let connect_time = Duration::from_millis(80);
+    let tap = Tap(Arc::new(Traffic { connect_time, ..Traffic::default() }));
+    let server = Server::start(Limits::default());
+    let net = link_for_calls(&server, &tap).await;
+    let (received, body) = (tap.0.received.lock().clone(), counting(0, 1_000_000));
+    assert!(fetch_wide(&net, trunk(&server, body.clone())).await == body);
+    assert_eq!(received.iter().filter(|count| count.load(SeqCst) > 8000).count(), 2);
+}
+
+#[tokio::test]
+async fn the_stripe_of_a_wide_call_ends_with_it_whichever_arrives_first() {
+    let connect_time = Duration::from_millis(80);
+    let tap = Tap(Arc::new(Traffic { connect_time, ..Traffic::default() }));
+    let server = Server::start(Limits { key_calls_max: 64, ..Limits::default() });
+    let net = link_for_calls(&server, &tap).await;
+    for size in [0, 10, 100_000].into_iter().cycle().take(300) {
+        let body = counting(0, size);
+        assert!(fetch_wide(&net, trunk(&server, body.clone())).await == body);
+    }
 }
