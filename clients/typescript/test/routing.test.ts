@@ -121,6 +121,22 @@ for (const [name, reply, directAtMs] of [
   });
 }
 
+test("a silent home's answer is taken if the authority is slower still, and the client stays", async (context) => {
+  let directCalls = 0;
+  const answer: Answer = (address, request) => [
+    address.startsWith("h") ? 4000 : directCalls++ && 15_000,
+    signedAnswer(request),
+  ];
+  const { write, settled, times, connected } = await scene(context, answer, { home });
+  assert.ok(Array.isArray(await settled(write(1))));
+  assert.deepEqual(
+    [Date.now(), times("a1"), [...connected].filter((it) => it.startsWith("a"))],
+    [4000, [1850, 1850], []],
+  );
+  assert.ok(Array.isArray(await settled(write(2))));
+  assert.equal(Date.now(), 8000);
+});
+
 test("a newcomer whose home is cut off finds the chain, and asks the authority at once", async (context) => {
   const { client, group, settled, times } = await scene(
     context,

@@ -1,4 +1,4 @@
-//! One call with a question, and the check of its answer.
+//! A question's calls on one way, and the check of their answers.
 
 use std::sync::Arc;
 
@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use crate::error::Fault;
+use crate::error::{Fault, Incident};
 use crate::group::Group;
 use crate::question::{Question, Routing, Setback};
 use crate::router::{Event, Id, Way};
@@ -21,19 +21,21 @@ pub(crate) struct Attempt<'a> {
     group: &'a Group,
     pub way: Way,
     /// `None` for an errand.
-    request: Option<Id>,
+    pub request: Option<Id>,
     pub signs: Mutex<Signs>,
     cut_off: Notify,
 }
 
-/// What is known of a call that has no answer yet.
-#[derive(Default)]
+/// What is known of the calls so far.
+#[derive(Clone, Default)]
 pub(crate) struct Signs {
     pub link: Option<Arc<Link>>,
     pub may_have_arrived: bool,
     pub has_spoken: bool,
-    /// What is amiss, if anything.
-    pub fault: Option<Fault>,
+    /// What is amiss with the call under way, if anything.
+    pub doubt: Option<Fault>,
+    /// Why the last call failed.
+    pub failure: Option<Incident>,
 }
 
 impl<'a> Attempt<'a> {
@@ -41,10 +43,22 @@ impl<'a> Attempt<'a> {
         Self { group, way, request, signs: Mutex::default(), cut_off: Notify::new() }
     }
 
+    pub fn note(&self, link: &Link, fault: Fault) {
+        self.group.note_incident(link.server(), &fault);
+        let signs = &mut *self.signs.lock();
+        (signs.doubt, signs.failure) = (None, Some(Incident { server: link.server(), fault }));
+    }
+
+    /// Notes what is amiss with a call that is given up.
+    pub fn note_doubt(&self) {
+        let Signs { link, doubt, .. } = self.signs.lock().clone();
+        link.zip(doubt).into_iter().for_each(|(link, fault)| self.note(&link, fault));
+    }
+
     /// Follows the authority's corrections and redirects, but tries nothing twice.
     pub async fn run<Q: Question>(
         &self,
-        question: &mut Q,
+        question: &Mutex<&mut Q>,
         deadline: Option<Instant>,
     ) -> Result<(Q::Answer, Arc<Link>, Reply), Setback> {
         loop {
@@ -57,7 +71,7 @@ impl<'a> Attempt<'a> {
 
     async fn ask<Q: Question>(
         &self,
-        question: &mut Q,
+        question: &Mutex<&mut Q>,
         deadline: Option<Instant>,
     ) -> Result<(Q::Answer, Arc<Link>, Reply), Setback> {
         let (group, client) = (self.group, self.group.client());
@@ -73,13 +87,14 @@ impl<'a> Attempt<'a> {
         let record = || group.knowledge().directory.record_of(asked);
         let bound_to = record();
         let (request, sent) =
-            question.request(group, asked, (!is_direct).then(|| link.server()))?;
+            question.lock().request(group, asked, (!is_direct).then(|| link.server()))?;
         // A request that is signed for one tenure must not go to the server of its rival.
         if is_direct && group.location().is_none_or(|now| !Arc::ptr_eq(&now.1, &link)) {
             return Err(Setback::Again);
         }
         let body = self.encode(request, deadline)?;
-        let lane = if question.routing() == Routing::History { Lane::History } else { Lane::Live };
+        let is_history = question.lock().routing() == Routing::History;
+        let lane = if is_history { Lane::History } else { Lane::Live };
         let hedge = match self.request {
             None => Hedge::Never,
             Some(_) if is_direct && client.home().is_some() => Hedge::Silent,
@@ -88,13 +103,13 @@ impl<'a> Attempt<'a> {
         group.count_attempt();
         let had_arrived = {
             let mut signs = self.signs.lock();
-            signs.link = Some(link.clone());
+            (signs.link, signs.doubt) = (Some(link.clone()), None);
             std::mem::replace(&mut signs.may_have_arrived, true)
         };
         let called = tokio::select! {
             biased;
-            called = link.call_with((Route::Client, lane, body), hedge, self) => called,
             () = self.cut_off.notified() => return Err(Fault::CutOff.into()),
+            called = link.call_with((Route::Client, lane, body), hedge, self) => called,
         };
         self.signs.lock().may_have_arrived =
             had_arrived || !called.as_ref().is_err_and(CallError::is_unsent);
@@ -116,7 +131,7 @@ impl<'a> Attempt<'a> {
         }
         let chain = group.knowledge().directory.usable().cloned().ok_or(Fault::Behind)?;
         let verifier = Verifier { chain: &chain, authors: &*client.options().authors };
-        let answer = question.check(group, verifier, sent, frame)?;
+        let answer = question.lock().check(group, verifier, sent, frame)?;
         if !is_direct {
             group.knowledge().known_to_home = Some(chain.current().record);
         }
@@ -162,7 +177,7 @@ impl Observer for Attempt<'_> {
                 fault = status.is_down().then_some(Fault::UpstreamDown);
                 match status {
                     Status::Check(wanted) => group.challenged(wanted, replica),
-                    Status::CutOff => self.cut_off.notify_one(),
+                    Status::CutOff => self.cut_off.notify_waiters(),
                     _ => {}
                 }
                 true
@@ -173,22 +188,22 @@ impl Observer for Attempt<'_> {
             group.knowledge().counts.received_bytes += bytes.len() as u64;
         }
         let mut signs = self.signs.lock();
-        (signs.has_spoken, signs.fault) = (true, fault);
+        (signs.has_spoken, signs.doubt) = (true, fault);
         group.client().dispatcher().heard_home(group.route());
         is_interim
     }
 
     fn silent(&self) {
-        self.signs.lock().fault = Some(Fault::Silent);
+        self.signs.lock().doubt = Some(Fault::Silent);
         if let Some(request) = self.request {
             self.group.tell_router(Event::Silent { request, way: self.way });
         }
     }
 
     fn heard(&self, bytes: u64) {
-        self.signs.lock().fault.take_if(|fault| *fault == Fault::Silent);
+        self.signs.lock().doubt.take_if(|fault| *fault == Fault::Silent);
         if let Some(request) = self.request {
-            self.group.tell_router(Event::Heard { request, bytes });
+            self.group.tell_router(Event::Heard { request, way: self.way, bytes });
         }
     }
 }

@@ -75,11 +75,10 @@ impl Dispatcher {
 
     pub fn begin(
         self: &Arc<Self>,
-        group: Id,
+        (group, request): (Id, Id),
         (kind, limit): (Kind, Option<Duration>),
         is_located: bool,
     ) -> Ticket {
-        let request = self.new_id();
         let inbox = self.inbox(request).expect("the id is new");
         self.tell(group, Event::Begin { request, kind, limit: limit.map(millis), is_located });
         Ticket { dispatcher: self.clone(), group, request, inbox }
@@ -131,7 +130,6 @@ impl Dispatcher {
                 return link.iter().for_each(|link| self.close_unused(state, link));
             }
             Decision::Send { request, .. }
-            | Decision::Recall { request }
             | Decision::Fail { request }
             | Decision::Reopen { request } => request,
             Decision::Check { .. } => {

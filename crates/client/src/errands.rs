@@ -83,14 +83,15 @@ impl Group {
 
     async fn try_way(&self, way: Way, deadline: Instant) -> Outcome {
         let attempt = Attempt::new(self, way, None);
-        let outcome = timeout_at(deadline, attempt.run(&mut TimeProbe, Some(deadline))).await;
+        let probe = &mut TimeProbe;
+        let outcome = timeout_at(deadline, attempt.run(&probe.into(), Some(deadline))).await;
         let signs = attempt.signs.into_inner();
         let Some(link) = signs.link else { return Outcome::Failed };
         let (outcome, fault) = match outcome {
             Ok(Ok(_)) => (Outcome::Answered, None),
             Ok(Err(Setback::Fault(fault))) => (outcome_of(&fault), Some(fault)),
             Ok(Err(_)) => (Outcome::Failed, None),
-            Err(_) if signs.has_spoken => (Outcome::Waiting, signs.fault),
+            Err(_) if signs.has_spoken => (Outcome::Waiting, signs.doubt),
             Err(_) => {
                 link.avoid(link.replica());
                 (Outcome::Silent, Some(Fault::Silent))

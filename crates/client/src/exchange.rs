@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use futures::future::join_all;
-use guildhall_link::Link;
+use futures::future::{Fuse, join_all};
+use futures::{FutureExt, select_biased};
 use guildhall_protocol::verify::Lie;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::attempt::Attempt;
@@ -16,9 +17,8 @@ use crate::router::{Decision, Event, Failure, Kind, Way};
 
 pub(crate) struct Exchange<'a> {
     group: &'a Group,
-    /// What its own calls have met.
-    reports: Reports,
-    pub may_have_arrived: bool,
+    home: Attempt<'a>,
+    direct: Attempt<'a>,
 }
 
 impl Group {
@@ -29,11 +29,17 @@ impl Group {
 
 impl<'a> Exchange<'a> {
     pub fn new(group: &'a Group) -> Self {
-        Self { group, reports: Reports::default(), may_have_arrived: false }
+        let request = Some(group.client().dispatcher().new_id());
+        let [home, direct] = [Way::Home, Way::Direct].map(|way| Attempt::new(group, way, request));
+        Self { group, home, direct }
+    }
+
+    pub fn may_have_arrived(&self) -> bool {
+        self.home.signs.lock().may_have_arrived || self.direct.signs.lock().may_have_arrived
     }
 
     pub async fn run<Q: Question>(
-        &mut self,
+        &self,
         question: &mut Q,
     ) -> Result<(Q::Answer, Connection), Error> {
         match self.obey(question).await {
@@ -43,10 +49,7 @@ impl<'a> Exchange<'a> {
         }
     }
 
-    async fn obey<Q: Question>(
-        &mut self,
-        question: &mut Q,
-    ) -> Result<(Q::Answer, Connection), Error> {
+    async fn obey<Q: Question>(&self, question: &mut Q) -> Result<(Q::Answer, Connection), Error> {
         let (group, limit) = (self.group, Some(self.group.client().options().time_limit));
         let (kind, limit) = match question.routing() {
             Routing::Live | Routing::History => (Kind::Plain, limit),
@@ -56,91 +59,81 @@ impl<'a> Exchange<'a> {
             Routing::Patient => (Kind::Direct, None),
         };
         let deadline = limit.and_then(|limit| Instant::now().checked_add(limit));
+        let request = self.home.request.expect("it is no errand");
         group.run_errands();
         let is_located = group.announce_change();
         let mut ticket =
-            group.client().dispatcher().begin(group.route(), (kind, limit), is_located);
-        let (request, mut decided) = (ticket.request, None);
+            group.client().dispatcher().begin((group.route(), request), (kind, limit), is_located);
+        let (question, mut last) = (Mutex::new(question), &self.home);
+        let call = |attempt| Box::pin(Attempt::run(attempt, &question, deadline)).fuse();
+        let (mut home, mut direct) = (Fuse::terminated(), Fuse::terminated());
         loop {
-            let way = match decided.take() {
-                Some(Decision::Send { way, .. }) => way,
-                Some(Decision::Fail { .. }) => return Err(self.failure()),
-                _ => {
-                    decided = Some(ticket.next().await);
-                    continue;
-                }
-            };
-            let attempt = Attempt::new(group, way, Some(request));
-            let outcome = tokio::select! {
-                biased;
-                decision = ticket.next() => Err(decision),
-                outcome = attempt.run(question, deadline) => Ok(outcome),
-            };
-            let signs = attempt.signs.into_inner();
-            self.may_have_arrived |= signs.may_have_arrived;
-            let failure = match (outcome, signs.link) {
-                (Ok(Ok((answer, link, reply))), _) => {
-                    group.knowledge().reports = Reports::default();
-                    ticket.tell(Event::Answered { request, way });
-                    return Ok((answer, Connection::new(reply, link, way, ticket)));
-                }
-                (Ok(Err(Setback::Final(error))), _) => return Err(error),
-                (Ok(Err(setback)), Some(link)) => self.set_back(way, &link, setback).await,
-                (Ok(Err(_)), None) => Failure::Behind,
-                (Err(decision), link) => {
-                    let is_last = matches!(decision, Decision::Fail { .. });
-                    match (link, signs.fault) {
-                        (Some(link), Some(fault)) => self.note(way, &link, fault),
-                        (Some(link), None) if is_last && self.reports.of(way).is_none() => {
-                            self.note(way, &link, Fault::Silent)
+            let (attempt, outcome) = select_biased! {
+                decision = ticket.next().fuse() => {
+                    self.home.note_doubt();
+                    self.direct.note_doubt();
+                    match decision {
+                        Decision::Send { way: Way::Home, .. } => {
+                            (home, direct, last) = (call(&self.home), Fuse::terminated(), &self.home)
                         }
-                        _ => {}
+                        Decision::Send { .. } => (direct, last) = (call(&self.direct), &self.direct),
+                        _ => return Err(self.failure(last)),
                     }
-                    decided = Some(decision);
                     continue;
                 }
+                outcome = home => (&self.home, outcome),
+                outcome = direct => (&self.direct, outcome),
+            };
+            let (way, failure) = match outcome {
+                Ok((answer, link, reply)) => {
+                    group.knowledge().reports = Reports::default();
+                    ticket.tell(Event::Answered { request, way: attempt.way });
+                    return Ok((answer, Connection::new(reply, link, attempt.way, ticket)));
+                }
+                Err(Setback::Final(error)) => return Err(error),
+                Err(setback) => (attempt.way, self.set_back(attempt, setback).await),
             };
             ticket.tell(Event::Failed { request, way, failure });
         }
     }
 
-    async fn set_back(&mut self, way: Way, link: &Arc<Link>, setback: Setback) -> Failure {
+    async fn set_back(&self, attempt: &Attempt<'_>, setback: Setback) -> Failure {
+        let signs = attempt.signs.lock().clone();
+        let Some(link) = signs.link else { return Failure::Behind };
         let fault = match setback {
             Setback::Fault(fault) => fault,
             // A home can spoil a proof of descent, but not lower a signed head.
-            Setback::Disowned(Lie::Fork, _) if way == Way::Home => Lie::Fork.into(),
+            Setback::Disowned(Lie::Fork, _) if attempt.way == Way::Home => Lie::Fork.into(),
             // The authority is shown its own signatures, so that one restored from a backup stops.
             Setback::Disowned(lie, statements) => {
-                let link = self.group.location().map_or_else(|| link.clone(), |(_, link)| link);
+                let link = self.group.location().map_or(link, |(_, link)| link);
                 let shown = statements.into_iter().map(|it| Some(Arc::unwrap_or_clone(it)));
                 join_all(shown.map(|it| self.group.clone().witness(link.clone(), it))).await;
-                self.note(Way::Direct, &link, lie.into());
+                self.direct.note(&link, lie.into());
                 return Failure::Disowned;
             }
             Setback::Again | Setback::Final(_) => unreachable!("neither is a fault of a way"),
         };
-        if way == Way::Direct {
-            let is_new = self.reports.of(way).as_ref().is_none_or(|last| last.fault != fault);
-            self.group.direct_call_failed(link, &fault, is_new);
+        if attempt.way == Way::Direct {
+            let is_new = signs.failure.is_none_or(|last| last.fault != fault);
+            self.group.direct_call_failed(&link, &fault, is_new);
         }
         let failure = fault.failure();
-        self.note(way, link, fault);
+        attempt.note(&link, fault);
         failure
     }
 
-    fn note(&mut self, way: Way, link: &Link, fault: Fault) {
-        self.group.note_incident(link.server(), &fault);
-        *self.reports.of(way) = Some(Incident { server: link.server(), fault });
-    }
-
-    /// The most telling account of what this request and the group's errands have met.
-    fn failure(&mut self) -> Error {
+    /// The most telling account of what this request and the group's errands have met. The `last`
+    /// way that was tried has at least failed to answer.
+    fn failure(&self, last: &Attempt) -> Error {
+        let signs = last.signs.lock().clone();
+        signs.link.filter(|_| signs.failure.is_none()).inspect(|it| last.note(it, Fault::Silent));
         let mut errands = self.group.knowledge().reports.clone();
         let authority = self.group.chain().map(|chain| chain.current().server);
-        let mut of = |way| self.reports.of(way).take().or(errands.of(way).take());
-        let direct = of(Way::Direct).filter(|it| Some(it.server) == authority);
-        let ways = Vec::from_iter(direct.into_iter().chain(of(Way::Home)));
-        let mut tried = Vec::new();
+        let mut of = |it: &Attempt| it.signs.lock().failure.take().or(errands.of(it.way).take());
+        let direct = of(&self.direct).filter(|it| Some(it.server) == authority);
+        let ways = Vec::from_iter(direct.into_iter().chain(of(&self.home)));
+        let mut tried = Vec::<Incident>::new();
         for incident in ways.iter().chain(&errands.sources) {
             if !tried.contains(incident) {
                 tried.push(incident.clone());

@@ -79,8 +79,9 @@ impl Group {
         let nonce = self.client().random().bytes();
         let mut submission =
             Submission(Submit { group: self.id(), tenure: 0, record: None, nonce, entries });
-        let mut exchange = Exchange::new(self);
-        let (result, delivered) = (exchange.run(&mut submission).await, exchange.may_have_arrived);
+        let exchange = Exchange::new(self);
+        let (result, delivered) =
+            (exchange.run(&mut submission).await, exchange.may_have_arrived());
         let entries = submission.0.entries;
         match result {
             Ok((verdicts, _)) => Ok((verdicts, entries)),

@@ -38,7 +38,7 @@ export class Exchange<T> {
   readonly errors: Record<Way, readonly Error[]> = { Home: [], Direct: [] };
   way: Way = "Home";
   isAnswered = false;
-  private call = new AbortController();
+  private readonly calls: Partial<Record<Way, AbortController>> = {};
   private readonly abort = () => this.reject(this.terms.signal.reason);
 
   constructor(
@@ -51,19 +51,16 @@ export class Exchange<T> {
   }
 
   send(way: Way, link: Link | null): void {
-    this.recall();
-    [this.call, this.way] = [new AbortController(), way];
-    const { signal } = this.call;
-    if (link) this.ask(link, signal).catch((error) => signal.aborted || this.reject(error));
-  }
-
-  recall(): void {
-    this.call.abort();
+    this.drop("Direct", way);
+    const call = new AbortController();
+    [this.calls[way], this.way] = [call, way];
+    const { signal } = call;
+    if (link) this.ask(way, link, signal).catch((error) => signal.aborted || this.reject(error));
   }
 
   /** Ends the tail, which is to go the other way. */
   reopen(): void {
-    this.call.abort(this.way === "Home" ? new Error("the home has failed a request") : new Superseded());
+    this.calls[this.way]?.abort(this.way === "Home" ? new Error("the home has failed a request") : new Superseded());
   }
 
   reject(error: unknown): void {
@@ -74,12 +71,16 @@ export class Exchange<T> {
 
   private hangUp(): void {
     this.terms.signal.removeEventListener("abort", this.abort);
-    this.call.abort();
+    this.drop("Home", "Direct");
     this.router.end(this.request);
   }
 
-  private async ask(link: Link, signal: AbortSignal): Promise<void> {
-    const { router, request, way, terms } = this;
+  private drop(...ways: Way[]): void {
+    for (const way of ways) this.calls[way]?.abort();
+  }
+
+  private async ask(way: Way, link: Link, signal: AbortSignal): Promise<void> {
+    const { router, request, terms } = this;
     const sent = terms.attempt(way === "Home" ? link.server : null, router.timeLeftMs(request));
     if (this.errors[way].length === 0) this.errors[way] = [new CallFailed(link.addresses.join(), "no answer")];
     let connection: Connection;
@@ -87,8 +88,8 @@ export class Exchange<T> {
       connection = await link.call(sent.request, {
         lane: terms.lane,
         signal,
-        isInterim: (frame, address) => this.heed(frame, address),
-        heard: (bytes) => router.tell({ type: "Heard", request, bytes }),
+        isInterim: (frame, address) => this.heed(way, frame, address),
+        heard: (bytes) => router.tell({ type: "Heard", request, way, bytes }),
         silent: () => {
           terms.troubled?.();
           router.tell({ type: "Silent", request, way });
@@ -96,7 +97,7 @@ export class Exchange<T> {
       });
     } catch (error) {
       if (signal.aborted || !(error instanceof Unreachable)) throw error;
-      return this.fail(error.errors);
+      return this.fail(way, error.errors);
     }
     if (way === "Direct") await router.errands.homeHasSpoken;
     signal.throwIfAborted();
@@ -106,15 +107,18 @@ export class Exchange<T> {
     try {
       const value = sent.accept(first);
       if (value === null) throw new Error("its tenure has ended");
-      if (!signal.aborted) this.win(value, link, connection);
+      if (!signal.aborted) this.win(way, value, link, connection);
     } catch (cause) {
-      if (!signal.aborted) this.fail([new CallFailed(address, cause)]);
+      if (!signal.aborted) this.fail(way, [new CallFailed(address, cause)]);
     }
   }
 
-  private win(value: T, link: Link, { address, next }: Connection): void {
-    const { router, request, way } = this;
-    this.isAnswered = true;
+  private win(way: Way, value: T, link: Link, { address, next }: Connection): void {
+    const { router, request } = this;
+    const isHomeOutrun = way === "Direct" && this.calls.Home?.signal.aborted === false;
+    this.drop(way === "Home" ? "Direct" : "Home");
+    if (isHomeOutrun) router.user.home?.disconnect();
+    [this.isAnswered, this.way] = [true, way];
     router.tell({ type: "Answered", request, way });
     this.caller.resolve({
       value,
@@ -134,21 +138,21 @@ export class Exchange<T> {
           if (error instanceof Superseded) return { kind: "Renew" };
           throw error;
         });
-        if (frame?.kind === "Status") this.heed(frame, address);
+        if (frame?.kind === "Status") this.heed(way, frame, address);
         return frame;
       },
       end: (cause) => {
-        if (cause && !this.call.signal.aborted) link.avoid(address);
-        this.fail([new CallFailed(address, cause)]);
+        if (cause && !this.calls[way]?.signal.aborted) link.avoid(address);
+        this.fail(way, [new CallFailed(address, cause)]);
         this.hangUp();
       },
     });
   }
 
   /** Takes what the home says beside its answer. Returns whether the frame was its chain. */
-  private heed(frame: Frame, address: string): boolean {
+  private heed(way: Way, frame: Frame, address: string): boolean {
     const { router, request } = this;
-    if (this.way === "Direct") return false;
+    if (way === "Direct") return false;
     if (frame.kind === "Status") {
       const isDown = frame.value.kind !== "Waiting" && frame.value.kind !== "Idle";
       if (this.isAnswered) router.tell({ type: "Upstream", request, is_down: isDown });
@@ -156,14 +160,14 @@ export class Exchange<T> {
       if (isDown) this.errors.Home = [new CallFailed(address, "it cannot reach the group's authority")];
       // For a client that can call no address of the authority, the home is still the best place to wait.
       const isConfined = router.directory.usable && !router.authority;
-      if (frame.value.kind === "CutOff" && !isConfined) this.fail(this.errors.Home, "CutOff");
+      if (frame.value.kind === "CutOff" && !isConfined) this.fail(way, this.errors.Home, "CutOff");
     }
     return router.errands.heed(frame, address);
   }
 
-  private fail(errors: readonly Error[], failure: Failure = failureOf(errors)): void {
-    this.call.abort(errors[0]);
-    this.errors[this.way] = errors;
-    this.router.tell({ type: "Failed", request: this.request, way: this.way, failure });
+  private fail(way: Way, errors: readonly Error[], failure: Failure = failureOf(errors)): void {
+    this.calls[way]?.abort(errors[0]);
+    this.errors[way] = errors;
+    this.router.tell({ type: "Failed", request: this.request, way, failure });
   }
 }

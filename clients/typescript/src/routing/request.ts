@@ -77,7 +77,7 @@ export class Request {
     if (this.way === "Direct" || this.heldAt > now) this.heldAt += time;
     [this.earned, this.silentAt] = [this.earned + time, Infinity];
     // A home that holds a request could otherwise end each search with a status.
-    this.isLost &&= this.state !== "Sent" || this.way === "Home";
+    this.isLost &&= this.way === "Home";
   }
 
   isDoubted(step: Step): boolean {

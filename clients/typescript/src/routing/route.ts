@@ -25,12 +25,14 @@ export const STREAK = { brief: 1000, free: 3, most: 10_000 };
 export interface Detour {
   /** The home is not gone back to sooner, unless the authority cannot be reached without it. */
   readonly until: number;
-  /** The step that began it, for as long as the user must wait their turn in a crowd. */
-  crowd: Pick<Step, "now" | "random"> | null;
+  /** A `Delay` is made up for by answering first. In a `Crowd`, each user waits their turn at the authority. */
+  readonly cause: "Delay" | "Crowd" | "Fault";
+  /** When it began, and the user's place in a crowd. */
+  began: Pick<Step, "now" | "random"> | null;
 }
 
-export function detour(step: Step, rest: Span, isCrowd: boolean): Detour {
-  return { until: step.after(rest), crowd: isCrowd ? step : null };
+export function detour(step: Step, rest: Span, cause: Detour["cause"]): Detour {
+  return { until: step.after(rest), cause, began: cause === "Crowd" ? step : null };
 }
 
 export class Route {
@@ -84,17 +86,15 @@ export class Route {
       this.streak = goesOn ? { count: count + 1, began } : { count: 1, began: step.now };
       if (goesOn && count >= STREAK.free && step.now > began + STREAK.most) rest ??= REST;
     }
-    if (way === "Home" && rest) this.detour = detour(step, rest, failure === "CutOff");
+    if (way === "Home" && rest) this.detour = detour(step, rest, failure === "CutOff" ? "Crowd" : "Fault");
   }
 
   relocate(step: Step, isLocated: boolean): void {
-    for (const [id, request] of this.requests) {
+    for (const request of this.all) {
       if (request.state === "Open") continue;
       request.barred.delete("Direct");
-      if (request.way === "Direct") {
-        if (request.state === "Sent" && !isLocated) step.decide({ type: "Recall", request: id });
-        request.turn(step, "Direct");
-      } else if (request.isLost && request.silentAt === Infinity) [request.state, request.at] = ["Due", step.now];
+      if (request.way === "Direct") request.turn(step, "Direct");
+      else if (request.isLost && request.silentAt === Infinity) [request.state, request.at] = ["Due", step.now];
       request.isLost = false;
     }
     // What the home itself has said is no reason to doubt it sooner.
@@ -144,7 +144,7 @@ export class Route {
   /** Sends each request that is due the way that it should go now. `away` is the whole client's. */
   send(step: Step, hasHome: boolean, away: Detour | null): void {
     const first = this.all.reduce((first, { leaveAt }) => Math.min(first, leaveAt), Infinity);
-    if (step.hasCome(first)) this.detour ??= detour(step, REST, false);
+    if (step.hasCome(first)) this.detour ??= detour(step, REST, "Delay");
     const left = this.detour ?? away;
     const usual = hasHome && !left ? "Home" : "Direct";
     this.isStuck = false;
@@ -154,11 +154,10 @@ export class Route {
       if (request.state === "Open" || !this.requests.has(id)) continue;
       if (request.kind === "Direct" && this.isLocated && request.isStuck(step)) request.kind = "Plain";
       const way = request.kind === "Direct" || request.barred.has("Home") ? "Direct" : usual;
-      const wasSent = request.state === "Sent";
       if (way !== request.way) request.turn(step, way);
       if (request.state === "Due") {
         const spread = request.kind === "Reopen" ? SPREAD.tail : SPREAD.request;
-        const turn = left?.crowd ? left.crowd.now + share(spread, left.crowd.random) : 0;
+        const turn = left?.began ? left.began.now + share(spread, left.began.random) : 0;
         const isBlocked = way === "Direct" && (!this.isLocated || request.barred.has(way));
         const isItsTurn = step.hasCome(turn);
         request.hope = Math.max(request.hope, turn);
@@ -167,7 +166,7 @@ export class Route {
           request.state = "Sent";
           this.isConnected ||= way === "Direct";
           step.decide({ type: "Send", request: id, way });
-        } else if (wasSent) step.decide({ type: "Recall", request: id });
+        }
       }
       if (request.isStuck(step)) this.isStuck = true;
     }

@@ -64,13 +64,13 @@ export class Router {
     route.wantsCheck ||= kind !== "Reopen";
   }
 
-  /** What names a request or a way that is no longer current is ignored. */
+  /** Of a way that its request has left, only an answer counts. */
   private takeOfRequest(step: Step, route: Route, event: Extract<Event, { request: number }>): void {
     const request = route.requests.get(event.request);
     if (!request) return;
     const isCurrent = "way" in event && event.way === request.way && request.state !== "Due";
     if (event.type === "End") route.requests.delete(event.request);
-    else if (event.type === "Heard") request.hear(step.now, event.bytes);
+    else if (event.type === "Heard" && isCurrent) request.hear(step.now, event.bytes);
     else if (event.type === "Upstream") {
       if (!event.is_down) request.leaveAt = Infinity;
       if (!event.is_down || request.heldAt === Infinity)
@@ -79,14 +79,18 @@ export class Router {
       request.silentAt = step.after([0, event.way === "Home" ? SPREAD.request : 0]);
     } else if (event.type === "Failed" && isCurrent) {
       route.fail(step, event.request, request, event.failure);
-      if (event.way === "Home" && event.failure === "Unreachable") this.leave(step, true);
+      if (event.way === "Home" && event.failure === "Unreachable") this.leave(step, "Crowd");
     } else if (event.type === "Answered") {
       [request.way, request.state, request.at] = [event.way, "Open", step.now];
       request.leaveAt = Infinity;
       [request.heldAt, request.silentAt, request.isLost, route.failures] = [Infinity, Infinity, false, 0];
-      if (event.way === "Home") [route.probes, route.vouched.count] = [{ failed: 0, silentDue: 0, heldDue: 0 }, 0];
+      if (event.way === "Home") {
+        [route.probes, route.vouched.count] = [{ failed: 0, silentDue: 0, heldDue: 0 }, 0];
+        if (route.detour?.cause === "Delay") route.detour = null;
+        if (this.away?.cause === "Delay") this.away = null;
+      }
       // The connection is there, so the others need not wait their turn.
-      else for (const it of [route.detour, this.away]) if (it) it.crowd = null;
+      else for (const it of [route.detour, this.away]) if (it) it.began = null;
       if (!route.all.some(({ isLost }) => isLost)) route.restartSearch(step);
     }
   }
@@ -102,7 +106,7 @@ export class Router {
     } else if (event.type === "Probed" && route.errand === "Probe") {
       route.errand = null;
       if (event.outcome !== "Answered") route.probeFailed(step);
-      else if (route.doubts(step).isSilent) this.leave(step, false);
+      else if (route.doubts(step).isSilent) this.leave(step, "Delay");
       else route.probeAnswered(step);
     } else if (event.type === "Searched" && route.errand === "Search") {
       route.errand = null;
@@ -132,8 +136,8 @@ export class Router {
   }
 
   /** Takes the whole client away from its home. */
-  private leave(step: Step, isCrowd: boolean): void {
-    this.away = detour(step, REST, isCrowd);
+  private leave(step: Step, cause: Detour["cause"]): void {
+    this.away = detour(step, REST, cause);
     step.decide({ type: "Close", way: "Home" });
   }
 

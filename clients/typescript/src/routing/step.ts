@@ -14,7 +14,7 @@ export type Event =
   | { type: "Tick" | "Challenged" | "Hinted" | "Mended" | "Forget" }
   | { type: "Begin"; request: number; kind: Kind; limit: number | null; is_located: boolean }
   | { type: "Silent" | "Answered"; request: number; way: Way }
-  | { type: "Heard"; request: number; bytes: number }
+  | { type: "Heard"; request: number; way: Way; bytes: number }
   | { type: "Failed"; request: number; way: Way; failure: Failure }
   | { type: "Upstream"; request: number; is_down: boolean }
   | { type: "End"; request: number }
@@ -22,10 +22,13 @@ export type Event =
   | { type: "Probed" | "Checked"; outcome: Outcome }
   | { type: "Searched"; outcome: Outcome; is_last: boolean };
 
-/** A probe and a search are a group's errands. It has one at a time, which `Cancel` drops. */
+/**
+ * `Send` drops the request's other calls, but one to the home goes on beside a direct one, and the first answer wins.
+ * A probe and a search are a group's errands. It has one at a time, which `Cancel` drops.
+ */
 export type Decision =
   | { type: "Send"; request: number; way: Way }
-  | { type: "Recall" | "Fail" | "Reopen"; request: number }
+  | { type: "Fail" | "Reopen"; request: number }
   | { type: "Probe" | "Check"; limit: number }
   | { type: "Search"; source: number; limit: number }
   | { type: "Cancel" | "Vouch" }

@@ -57,7 +57,7 @@ pub(crate) enum Outcome {
     Failed,
 }
 
-/// News of one group. What names a request or a way that is no longer current is ignored.
+/// News of one group. Of a way that its request has left, only an answer counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[cfg_attr(test, derive(serde::Serialize))]
 pub(crate) enum Event {
@@ -78,6 +78,7 @@ pub(crate) enum Event {
     /// It has given one, and so many more bytes of the reply.
     Heard {
         request: Id,
+        way: Way,
         bytes: u64,
     },
     Failed {
@@ -126,10 +127,9 @@ pub(crate) enum Event {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[cfg_attr(test, derive(serde::Serialize))]
 pub(crate) enum Decision {
-    /// Drop the request's call, if it has one, and make this one.
+    /// Make this call, and drop the request's others. But a call to the home goes on beside a
+    /// direct one, since the authority may be slower still, and the first answer wins.
     Send { request: Id, way: Way },
-    /// Drop the request's call. A later decision says what comes next.
-    Recall { request: Id },
     /// End the request with what has gone wrong.
     Fail { request: Id },
     /// End the tail, and open it again.

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 
 pub(crate) use events::{Decision, Event, Failure, Id, Kind, Ms, Outcome, Way};
 use request::{Request, State};
-use route::{Detour, Errand, Route};
+use route::{Cause, Detour, Errand, Route};
 use step::*;
 
 /// One client's routing, for all its groups.
@@ -74,17 +74,17 @@ impl Router {
                 let at = if way == Way::Home { step.after((0, SPREAD)) } else { step.now };
                 route.requests.entry(request).and_modify(|it| _ = it.silent_at.get_or_insert(at));
             }
-            Event::Heard { request, bytes } => {
+            Event::Heard { request, way, bytes } if is_on(route, request, way) => {
                 let Some(request) = route.requests.get_mut(&request) else { return };
                 request.silent_at = None;
                 // A home that holds a request could otherwise end each search with a status.
-                request.is_lost &= request.state != State::Sent || request.way == Way::Home;
+                request.is_lost &= way == Way::Home;
                 request.earn(step.now, bytes / BYTES_PER_MS);
             }
             Event::Failed { request, way, failure } if is_on(route, request, way) => {
                 route.fail(step, request, failure);
                 if (way, failure) == (Way::Home, Failure::Unreachable) {
-                    self.leave(step, true);
+                    self.leave(step, Cause::Crowd);
                 }
             }
             Event::Answered { request, way } => {
@@ -94,9 +94,12 @@ impl Router {
                 (request.leave_at, route.failures) = (None, 0);
                 if way == Way::Home {
                     (route.probes, route.probe_due, route.vouched.0) = (0, (0, 0), 0);
+                    for detour in [&mut route.detour, &mut self.away] {
+                        detour.take_if(|it| it.cause == Cause::Delay);
+                    }
                 } else {
                     // The connection is there, so the others need not wait their turn.
-                    route.detour.iter_mut().chain(&mut self.away).for_each(|it| it.crowd = None);
+                    route.detour.iter_mut().chain(&mut self.away).for_each(Detour::end_wait);
                 }
                 if !route.requests.values().any(|request| request.is_lost) {
                     route.restart_search(step);
@@ -117,7 +120,7 @@ impl Router {
             Event::Probed { outcome } if route.errand == Some(Errand::Probe) => {
                 route.errand = None;
                 match (outcome, route.doubts(step)) {
-                    (Outcome::Answered, (true, _)) => self.leave(step, false),
+                    (Outcome::Answered, (true, _)) => self.leave(step, Cause::Delay),
                     (Outcome::Answered, _) => route.probe_answered(step),
                     _ => route.probe_failed(step),
                 }
@@ -177,8 +180,8 @@ impl Router {
     }
 
     /// Takes the whole client away from its home.
-    fn leave(&mut self, step: &mut Step, is_crowd: bool) {
-        self.away = Some(Detour::new(step, REST, is_crowd));
+    fn leave(&mut self, step: &mut Step, cause: Cause) {
+        self.away = Some(Detour::new(step, REST, cause));
         step.decide(Decision::Close { way: Way::Home });
     }
 

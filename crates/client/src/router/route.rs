@@ -6,23 +6,38 @@ use super::events::{Decision, Failure, Id, Kind, Ms, Outcome, Way};
 use super::request::{Request, State};
 use super::step::*;
 
+/// Why the home was left.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Cause {
+    /// It was late, which it makes up for by answering first.
+    Delay,
+    /// It has failed all its users at once, so each waits their turn at the authority.
+    Crowd,
+    Fault,
+}
+
 /// A time away from the home.
 #[derive(Clone, Copy)]
 pub(super) struct Detour {
     /// The home is not gone back to sooner, unless the authority cannot be reached without it.
     pub until: Ms,
-    /// When it began and a random number, for as long as the user must wait their turn in a crowd.
-    pub crowd: Option<(Ms, u16)>,
+    pub cause: Cause,
+    /// When it began, and the user's place in a crowd.
+    began: (Ms, u16),
 }
 
 impl Detour {
-    pub fn new(step: &Step, rest: Span, is_crowd: bool) -> Self {
-        Self { until: step.after(rest), crowd: is_crowd.then_some((step.now, step.random)) }
+    pub fn new(step: &Step, rest: Span, cause: Cause) -> Self {
+        Self { until: step.after(rest), cause, began: (step.now, step.random) }
+    }
+
+    pub fn end_wait(&mut self) {
+        self.began = (0, 0);
     }
 
     fn turn_of(&self, kind: Kind) -> Ms {
         let spread = if kind == Kind::Reopen { TAIL_SPREAD } else { SPREAD };
-        self.crowd.map_or(0, |(began, random)| began + share(spread, random))
+        if self.cause == Cause::Crowd { self.began.0 + share(spread, self.began.1) } else { 0 }
     }
 }
 
@@ -114,19 +129,17 @@ impl Route {
             }
         }
         if let (Way::Home, Some(rest)) = (way, rest) {
-            self.detour = Some(Detour::new(step, rest, failure == Failure::CutOff));
+            let cause = if failure == Failure::CutOff { Cause::Crowd } else { Cause::Fault };
+            self.detour = Some(Detour::new(step, rest, cause));
         }
     }
 
     pub fn relocate(&mut self, step: &mut Step, is_located: bool) {
         // What the home itself has said is no news to it, and no reason to doubt it sooner.
         let is_found = self.errand == Some(Errand::Search);
-        for (&id, request) in self.requests.iter_mut().filter(|(_, it)| !it.is_open()) {
+        for request in self.requests.values_mut().filter(|it| !it.is_open()) {
             request.barred.retain(|way| *way != Way::Direct);
             if request.way == Way::Direct {
-                if request.state == State::Sent && !is_located {
-                    step.decide(Decision::Recall { request: id });
-                }
                 request.turn(step, Way::Direct, step.now);
             } else if std::mem::take(&mut request.is_lost) && request.silent_at.is_none() {
                 request.state = State::Due(step.now);
@@ -197,7 +210,7 @@ impl Route {
     pub fn send(&mut self, step: &mut Step, has_home: bool, away: Option<Detour>) {
         let first = self.requests.values().filter_map(|request| request.leave_at).min();
         if first.is_some_and(|at| step.has_come(at)) {
-            self.detour = self.detour.or(Some(Detour::new(step, REST, false)));
+            self.detour = self.detour.or(Some(Detour::new(step, REST, Cause::Delay)));
         }
         let detour = self.detour.or(away);
         let usual = if has_home && detour.is_none() { Way::Home } else { Way::Direct };
@@ -222,7 +235,6 @@ impl Route {
             }
             let goes_direct = request.kind == Kind::Direct || request.barred.contains(&Way::Home);
             let way = if goes_direct { Way::Direct } else { usual };
-            let was_sent = request.state == State::Sent;
             if way != request.way {
                 request.turn(step, way, step.now);
             }
@@ -237,8 +249,6 @@ impl Route {
                     request.state = State::Sent;
                     self.is_connected |= way == Way::Direct;
                     step.decide(Decision::Send { request: id, way });
-                } else if was_sent {
-                    step.decide(Decision::Recall { request: id });
                 }
             }
             self.is_stuck |= is_failing(request, step);

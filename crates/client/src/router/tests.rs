@@ -104,13 +104,14 @@ impl Model {
         };
         self.coming.retain(|&(_, of, event)| match (decision, event) {
             (
-                Decision::Send { request, .. }
-                | Decision::Recall { request }
-                | Decision::Fail { request },
-                Event::Answered { request: it, .. }
-                | Event::Silent { request: it, .. }
-                | Event::Failed { request: it, .. },
-            ) => request != it,
+                Decision::Send { request, .. } | Decision::Fail { request },
+                Event::Answered { request: it, way }
+                | Event::Silent { request: it, way }
+                | Event::Failed { request: it, way, .. },
+            ) => {
+                request != it
+                    || way == Way::Home && decision == Decision::Send { request, way: Way::Direct }
+            }
             (Decision::Cancel, Event::Probed { .. } | Event::Searched { .. }) => of != group,
             _ => true,
         });
@@ -203,12 +204,38 @@ fn a_frozen_home(it: &mut Model) {
     assert_eq!((it.sends(Way::Direct)[2], times!(it, Decision::Check { .. }).len()), (4000, 1));
 }
 
+fn a_silent_home_that_answers_before_the_authority(it: &mut Model) {
+    it.home = Does::Nothing;
+    let request = it.begin(1, Kind::Plain, LIMIT, true);
+    while it.sends(Way::Direct).is_empty() {
+        it.run(1);
+    }
+    it.coming.clear();
+    it.tell(1, Event::Heard { request, way: Way::Home, bytes: 200 });
+    it.tell(1, Event::Answered { request, way: Way::Home });
+    it.home = Does::Answer;
+    it.write(1);
+    it.run(5000);
+    assert_eq!((it.sends(Way::Home).len(), it.sends(Way::Direct).len()), (2, 1));
+    assert_eq!(times!(it, Decision::Reopen { .. }), [0; 0]);
+    assert_eq!(times!(it, Decision::Close { way: Way::Direct }).len(), 1);
+}
+
+fn a_liar_that_answers_before_the_authority(it: &mut Model) {
+    it.home = Does::Wait;
+    let [request, tail] = [false, true].map(|is_tail| it.begin(1, Kind::Plain, LIMIT, is_tail));
+    it.tell(1, Event::Failed { request, way: Way::Home, failure: Failure::Lied });
+    it.tell(1, Event::Answered { request: tail, way: Way::Home });
+    it.run(5000);
+    assert_eq!((it.sends(Way::Home).len(), times!(it, Decision::Reopen { .. }).len()), (2, 1));
+}
+
 fn a_stalled_link(it: &mut Model) {
     (it.home, it.authority) = (Does::Nothing, Does::Nothing);
     let request = it.write(1);
     it.run(8000);
     for _ in 0..20 {
-        it.tell(1, Event::Heard { request, bytes: 18_000 });
+        it.tell(1, Event::Heard { request, way: Way::Home, bytes: 18_000 });
         it.run(1000);
     }
     it.tell(1, Event::Answered { request, way: Way::Home });
@@ -256,7 +283,7 @@ fn a_home_that_talks_during_a_search(it: &mut Model) {
     while times!(it, Decision::Search { .. }).is_empty() {
         it.run(10);
     }
-    it.tell(1, Event::Heard { request, bytes: 6 });
+    it.tell(1, Event::Heard { request, way: Way::Home, bytes: 6 });
     assert_eq!(times!(it, Decision::Cancel), [0; 0]);
 }
 
@@ -267,7 +294,7 @@ fn talk_as_a_probe_begins(it: &mut Model, home: Does) {
     while times!(it, Decision::Probe { .. }).is_empty() {
         it.run(10);
     }
-    it.tell(1, Event::Heard { request, bytes: 200 });
+    it.tell(1, Event::Heard { request, way: Way::Home, bytes: 200 });
     it.run(20_000);
     assert_eq!((it.sends(Way::Direct).len(), times!(it, Decision::Fail { .. }).len()), (1, 0));
 }
@@ -340,7 +367,7 @@ fn anything(it: &mut Model) {
             5 | 6 => it.home = does,
             7 | 8 => it.authority = does,
             9 => it.tell(group, Event::Failed { request, way, failure }),
-            10 => it.tell(group, Event::Heard { request, bytes: a as u64 }),
+            10 => it.tell(group, Event::Heard { request, way, bytes: a as u64 }),
             11 => it.tell(group, Event::Upstream { request, is_down: a % 3 > 0 }),
             12 => it.tell(group, Event::End { request }),
             13 => {
@@ -379,6 +406,8 @@ fn each_story_holds_for_any_chances_and_the_vectors_are_up_to_date() {
     let stories = named![
         a_dead_home,
         a_frozen_home,
+        a_silent_home_that_answers_before_the_authority,
+        a_liar_that_answers_before_the_authority,
         a_stalled_link,
         an_outage_of_the_authority,
         a_home_that_only_says_to_wait,

@@ -294,17 +294,18 @@ fn a_home_that_missed_a_handoff_is_told_of_it_and_not_gone_around() {
 }
 
 #[test]
-fn a_join_that_changes_its_way_is_signed_anew_only_for_a_refusal() {
+fn a_late_refusal_of_a_join_that_was_already_signed_anew_causes_no_third() {
     use guildhall_protocol::Operation;
 
-    for direct_lateness in [0, 7].map(Duration::from_secs) {
+    // The home's refusal of the first join comes after the second is in, while that is under way
+    // directly, or before the direct refusal. With each go the joins that either way then carries.
+    for (direct_ms, carried) in [(0, [1, 2]), (1500, [2, 2]), (7000, [2, 1]), (15_000, [2, 1])] {
         run(async {
             let world = Federation::new(Policy::Full).await;
             let user = world.resident().await;
             user.node.set_clock_offset(200);
-            // The home's refusal of the first join comes after the direct one, or before it.
             user.net.delay_retries(&world.home, Duration::from_secs(4));
-            user.net.delay_retries(&world.first, direct_lateness);
+            user.net.delay_retries(&world.first, Duration::from_millis(direct_ms));
             user.client.join(&world.link, &View::default()).await.unwrap();
             let joins = |server| {
                 let salt =
@@ -317,8 +318,9 @@ fn a_join_that_changes_its_way_is_signed_anew_only_for_a_refusal() {
                 salts
             };
             sleep(Duration::from_secs(20)).await;
-            let direct = joins(&world.first);
-            assert_eq!((direct.len(), joins(&world.home)), (2, vec![direct[0]]));
+            let [home, direct] = [&world.home, &world.first].map(joins);
+            assert_eq!([home.len(), direct.len()], carried, "{direct_ms}");
+            assert!(home.starts_with(&direct) || direct.starts_with(&home));
         });
     }
 }
