@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::verify::{Lie, VerifiedSnapshot, Verifier};
+use guildhall_protocol::verify::{Lie, VerifiedSnapshot, VerifiedStream, Verifier};
 use guildhall_protocol::{
     Addressed, Ask, Chain, Evidence, Head, Operation, Signed, Statement, StreamId, StreamSnapshot,
 };
 
-use crate::heads::{SignedHead, fork};
+use crate::heads::{Heads, SignedHead, fork};
 use crate::question::Setback;
 use crate::receipts::LEFT;
 use crate::{Error, Group};
@@ -36,6 +36,11 @@ impl Anchors {
         Self { proven, receipts }
     }
 
+    /// `head` alone.
+    pub fn at(head: SignedHead) -> Self {
+        Self { proven: vec![head], receipts: Vec::new() }
+    }
+
     fn all(&self) -> impl Iterator<Item = &SignedHead> {
         self.proven.iter().chain(&self.receipts)
     }
@@ -62,6 +67,30 @@ impl Anchors {
         })
     }
 
+    /// Verifies a snapshot.
+    pub fn verify(
+        &self,
+        verifier: Verifier<'_>,
+        ask: &Ask,
+        signed: Arc<Signed<Statement>>,
+        parts: &[StreamSnapshot],
+    ) -> Result<VerifiedSnapshot, Setback> {
+        let known: Vec<Head> = self.proven.iter().map(|anchor| anchor.head).collect();
+        let snapshot = match verifier.snapshot(ask, &known, (*signed).clone(), parts) {
+            Ok(_) if !self.receipts.is_empty() && self.beyond(&signed.value).next().is_some() => {
+                Err(Lie::Rollback)
+            }
+            Ok(_) if self.has_receipt_beyond_seal(verifier.chain, &signed.value, parts) => {
+                Err(Lie::Fork)
+            }
+            checked => checked,
+        };
+        snapshot.map_err(|lie| match lie {
+            Lie::Rollback | Lie::Fork => self.accuse(verifier.chain, lie, &signed, parts),
+            lie => lie.into(),
+        })
+    }
+
     /// Verifies a snapshot, and keeps its heads.
     pub fn check(
         &self,
@@ -71,35 +100,20 @@ impl Anchors {
         statement: Signed<Statement>,
         parts: &[StreamSnapshot],
     ) -> Result<VerifiedSnapshot, Setback> {
-        let known: Vec<Head> = self.proven.iter().map(|anchor| anchor.head).collect();
-        let kept = Arc::new(statement.clone());
-        let snapshot = match verifier.snapshot(ask, &known, statement, parts) {
-            Ok(_) if !self.receipts.is_empty() && self.beyond(&kept.value).next().is_some() => {
-                Err(Lie::Rollback)
-            }
-            Ok(_) if self.has_receipt_beyond_seal(verifier.chain, &kept.value, parts) => {
-                Err(Lie::Fork)
-            }
-            checked => checked,
-        };
-        let snapshot = snapshot.map_err(|lie| match lie {
-            Lie::Rollback | Lie::Fork => self.accuse(verifier.chain, lie, &kept, parts),
-            lie => lie.into(),
-        })?;
+        let kept = Arc::new(statement);
+        let snapshot = self.verify(verifier, ask, kept.clone(), parts)?;
         let knowledge = &mut *group.knowledge();
         knowledge.set_time(snapshot.time());
         for (stream, &head) in snapshot.streams().iter().zip(&kept.value.heads) {
             knowledge.heads.agree(verifier.chain, &SignedHead { head, statement: kept.clone() })?;
-            if let Some(lost) = knowledge.heads.contradicted(head.stream, stream.page()) {
-                return Err(Setback::Disowned(Lie::Fork, vec![lost.statement.clone()]));
-            }
+            hold_to_heads(&knowledge.heads, stream)?;
         }
         for stream in snapshot.streams() {
             let (id, floor) = (stream.id(), stream.member().floor);
             let new = SignedHead { head: stream.head(), statement: kept.clone() };
-            let from = known.binary_search_by_key(&id, |head| head.stream).ok().map(|at| known[at]);
+            let from = self.proven.binary_search_by_key(&id, |old| old.head.stream);
+            let from = from.ok().map(|at| self.proven[at].head).filter(|it| it.position >= floor);
             knowledge.heads.hide(id, floor);
-            let from = from.filter(|from| from.position >= floor);
             knowledge.heads.prove(verifier.chain, new, from, stream.page())?;
         }
         // Only an open lists all of the user's streams, and so shows which they have left.
@@ -136,6 +150,14 @@ impl Anchors {
         statements.dedup_by(|one, other| Arc::ptr_eq(one, other));
         statements.truncate(WITNESSES_MAX);
         Setback::Disowned(lie, statements)
+    }
+}
+
+/// Fails if the page of `stream` has another commit in the place of one of `heads`.
+pub(crate) fn hold_to_heads(heads: &Heads, stream: &VerifiedStream) -> Result<(), Setback> {
+    match heads.contradicted(stream.id(), stream.page()) {
+        Some(lost) => Err(Setback::Disowned(Lie::Fork, vec![lost.statement.clone()])),
+        None => Ok(()),
     }
 }
 

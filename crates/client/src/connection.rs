@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::{OptionFuture, RemoteHandle};
 use guildhall_host::NetError;
 use guildhall_link::{Link, Reply};
@@ -13,6 +12,7 @@ use guildhall_protocol::limits::IDLE_STATUS_PERIOD;
 use crate::dispatcher::Ticket;
 use crate::error::Fault;
 use crate::group::Group;
+use crate::parallel::spawn;
 use crate::router::{Decision, Event, Failure, Way};
 
 pub(crate) type Received = Result<Option<Bytes>, NetError>;
@@ -59,9 +59,7 @@ impl Connection {
                 None => {
                     self.link.avoid(self.reply.replica);
                     let group = group.clone();
-                    let (test, ended) = async move { drop(group.probe().await) }.remote_handle();
-                    tokio::spawn(test);
-                    self.doubt = Some((bytes, ended));
+                    self.doubt = Some((bytes, spawn(async move { drop(group.probe().await) })));
                 }
             }
         }

@@ -1,5 +1,7 @@
 //! Pages of history.
 
+use std::sync::Arc;
+
 use futures::{Stream, TryFutureExt};
 use guildhall_protocol::limits::{PAGE_SLOTS_MAX, READS_MAX};
 use guildhall_protocol::verify::{AuthorCheck, Commit, Lie, VerifiedStream, Verifier};
@@ -7,8 +9,9 @@ use guildhall_protocol::{
     Ask, Frame, Operation, Positions, PublicKey, Refusal, Request, StreamId, Want, Window,
 };
 
-use crate::anchors::Anchors;
+use crate::anchors::{Anchors, hold_to_heads};
 use crate::ask::Asker;
+use crate::heads::SignedHead;
 use crate::parallel::in_parallel;
 use crate::question::{Question, Routing, Setback};
 use crate::{Error, Group};
@@ -91,6 +94,8 @@ struct Read<'a> {
     stream: StreamId,
     window: Window,
     authors: &'a dyn AuthorCheck,
+    /// See [`Group::read_under`].
+    under: Option<SignedHead>,
     asker: Asker,
 }
 
@@ -108,7 +113,8 @@ impl Question for Read<'_> {
         tenure: u32,
         via: Option<PublicKey>,
     ) -> Result<(Request, Self::Sent), Error> {
-        let anchors = Anchors::of(group, Some(self.stream));
+        let held = || Anchors::of(group, Some(self.stream));
+        let anchors = self.under.clone().map_or_else(held, Anchors::at);
         let known = anchors.proven.first().map(|anchor| anchor.head.position);
         let want = Want { stream: self.stream, known, window: self.window };
         let (request, ask) = self.asker.sign(group, tenure, via, Operation::Read(want));
@@ -126,8 +132,17 @@ impl Question for Read<'_> {
             return Err(self.asker.other(group, verifier, &ask, frame));
         };
         let verifier = Verifier { authors: self.authors, ..verifier };
-        let mut snapshot = anchors.check(group, verifier, &ask, statement, &streams)?;
+        let mut snapshot = match self.under {
+            Some(_) => anchors.verify(verifier, &ask, Arc::new(statement), &streams)?,
+            None => anchors.check(group, verifier, &ask, statement, &streams)?,
+        };
         let stream = snapshot.streams_mut().first_mut().ok_or(Lie::Shape)?;
+        if self.under.is_some() {
+            // A receipt may have come since that head's snapshot was held to them all.
+            let heads = &mut group.knowledge().heads;
+            hold_to_heads(heads, stream)?;
+            heads.receipts.confirm(self.stream, stream.page());
+        }
         let page = stream.take_page();
         Ok(Reading { stream: stream.clone(), page })
     }
@@ -156,7 +171,20 @@ impl Group {
         window: Window,
         authors: &dyn AuthorCheck,
     ) -> Result<Reading, Error> {
-        self.exchange(&mut Read { stream, window, authors, asker: Asker::default() }).await
+        let (under, asker) = Default::default();
+        self.exchange(&mut Read { stream, window, authors, under, asker }).await
+    }
+
+    /// A page of the history that ends in `head`, or one that starts above it. The answer's own
+    /// head only links the two and is not kept, so such reads need not wait for each other.
+    pub(crate) async fn read_under(
+        &self,
+        head: SignedHead,
+        window: Window,
+    ) -> Result<Vec<Commit>, Error> {
+        let (stream, authors) = (head.head.stream, &*self.client().options().authors);
+        let mut read = Read { stream, window, authors, under: Some(head), asker: Asker::default() };
+        Ok(self.exchange(&mut read).await?.page)
     }
 
     /// Walks `positions` in pages of up to `page_slots`. The walk stays between the user's floor

@@ -42,6 +42,7 @@ mod error;
 mod event;
 mod exchange;
 mod founding;
+mod gaps;
 mod govern;
 mod group;
 mod heads;

@@ -4,25 +4,21 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::RemoteHandle;
 use guildhall_host::Task;
-use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::verify::{Commit, Follower, VerifiedSnapshot, VerifiedStream};
-use guildhall_protocol::{Entry, Head, Refusal, StreamId, TailMode, Window};
+use guildhall_protocol::{Entry, Head, Refusal, StreamId, TailMode};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::gaps::Gaps;
+use crate::heads::SignedHead;
 use crate::open::{Opened, Opener};
+use crate::parallel::spawn;
 use crate::question::Routing;
 use crate::router::Way;
 use crate::spot_check::SpotChecks;
 use crate::tail::{End, News, Tail};
 use crate::{Cursor, Error, Event, Fault, Group, Incident, Origin};
-
-enum Done {
-    Opened(Opened),
-    Read(Vec<Commit>),
-}
 
 struct Queued {
     event: Event,
@@ -56,12 +52,11 @@ pub struct Session {
     cursors: BTreeMap<StreamId, u64>,
     /// How many of the group's rewinds `cursors` have followed.
     rewinds: usize,
-    /// Heads of the snapshot that their cursors have not reached.
-    gaps: Vec<Head>,
+    gaps: Gaps,
     tail: Option<Tail>,
     /// Runs by itself, so that cancelling [`Session::next`] loses no progress, and no server is
     /// blamed for the time in which the application did not read.
-    work: Option<RemoteHandle<Result<Done, Error>>>,
+    opening: Option<RemoteHandle<Result<Opened, Error>>>,
     /// Fetches the authority's card, which may be why a direct tail ended.
     relocating: Option<Task>,
     /// The last tenure announced.
@@ -98,8 +93,8 @@ impl Session {
             snapshot,
             events: VecDeque::new(),
             cursors,
-            gaps: Vec::new(),
-            work: None,
+            gaps: Gaps::default(),
+            opening: None,
             relocating: None,
             unread_since: now,
             was_direct: false,
@@ -151,12 +146,15 @@ impl Session {
             if let Some(queued) = self.events.pop_front() {
                 return Ok(Some(self.hand_over(queued)));
             }
-            if let Some(work) = &mut self.work {
-                let done = work.await;
-                self.work = None;
-                self.finish(done)?;
-            } else if let Some(&gap) = self.gaps.last() {
-                self.read_gap(gap);
+            if let Some(opening) = &mut self.opening {
+                let opened = opening.await;
+                self.opening = None;
+                self.take_opened(opened?);
+            } else if !self.gaps.is_empty() {
+                match self.gaps.next(&self.group).await {
+                    Err(Error::Refused(Refusal::NoAccess)) => self.reopen(),
+                    commits => self.fill_gap(commits?),
+                }
             } else if self.mode.is_none() || self.cursors.is_empty() {
                 self.tail = None;
                 return Ok(None);
@@ -209,28 +207,20 @@ impl Session {
         event
     }
 
-    fn finish(&mut self, done: Result<Done, Error>) -> Result<(), Error> {
-        match done {
-            Ok(Done::Opened(Opened { snapshot, pages, connection })) => {
-                let is_direct = self.was_direct && connection.way == Way::Direct;
-                if is_direct && snapshot.statement().value.tenure == self.tenure {
-                    self.relocating = Some(Task::spawn(relocate(self.group.clone())));
-                }
-                self.tail = self.mode.map(|mode| Tail::new(connection, &snapshot, mode));
-                let previous = std::mem::replace(&mut self.snapshot, Arc::new(snapshot));
-                self.unread_since = Instant::now();
-                self.spot_checks.settle();
-                self.set_upstream_down(false);
-                // The group may have moved on since the snapshot, which must not look like going back.
-                self.announce_tenures(self.snapshot.statement().value.tenure);
-                self.absorb(pages, Some(&previous));
-                self.announce_tenures(u32::MAX);
-            }
-            Ok(Done::Read(commits)) => self.fill_gap(commits),
-            Err(Error::Refused(Refusal::NoAccess)) if !self.gaps.is_empty() => self.reopen(),
-            Err(error) => return Err(error),
+    fn take_opened(&mut self, Opened { snapshot, pages, connection }: Opened) {
+        let is_direct = self.was_direct && connection.way == Way::Direct;
+        if is_direct && snapshot.statement().value.tenure == self.tenure {
+            self.relocating = Some(Task::spawn(relocate(self.group.clone())));
         }
-        Ok(())
+        self.tail = self.mode.map(|mode| Tail::new(connection, &snapshot, mode));
+        let previous = std::mem::replace(&mut self.snapshot, Arc::new(snapshot));
+        self.unread_since = Instant::now();
+        self.spot_checks.settle();
+        self.set_upstream_down(false);
+        // The group may have moved on since the snapshot, which must not look like going back.
+        self.announce_tenures(self.snapshot.statement().value.tenure);
+        self.absorb(pages, Some(&previous));
+        self.announce_tenures(u32::MAX);
     }
 
     /// Turns a new snapshot into events and gaps.
@@ -288,7 +278,8 @@ impl Session {
             self.deliver(head, Vec::new(), origin);
         }
         if self.cursors[&id] < end {
-            self.gaps.push(head);
+            let statement = Arc::new(self.snapshot.statement().clone());
+            self.gaps.add(self.cursors[&id], SignedHead { head, statement });
         }
     }
 
@@ -299,30 +290,11 @@ impl Session {
         self.events.push_back(Queued { event, start: Some(start) });
     }
 
-    fn read_gap(&mut self, gap: Head) {
-        let (group, start) = (self.group.clone(), self.cursors[&gap.stream]);
-        let count = (gap.position + 1 - start).min(PAGE_SLOTS_MAX.into()) as u32;
-        self.work = Some(spawn(async move {
-            Ok(Done::Read(group.read(gap.stream, Window::From { start, count }).await?.page))
-        }));
-    }
-
     fn fill_gap(&mut self, commits: Vec<Commit>) {
-        let (Some(&gap), Some(first), Some(last)) =
-            (self.gaps.last(), commits.first(), commits.last())
-        else {
-            return self.reopen();
-        };
-        if first.position() != self.cursors[&gap.stream] {
-            // The user's floor has moved since the snapshot, so they left and came back.
-            return self.reopen();
-        }
-        let head = last.header().head();
-        self.deliver(head, commits, Origin::Gap);
-        if head.position == gap.position {
-            self.gaps.pop();
-            self.events.extend(self.gaps.is_empty().then_some(Event::CaughtUp.into()));
-        }
+        // With none, the user's floor has moved since the snapshot, so they left and came back.
+        let Some(last) = commits.last() else { return self.reopen() };
+        self.deliver(last.header().head(), commits, Origin::Gap);
+        self.events.extend(self.gaps.is_empty().then_some(Event::CaughtUp.into()));
     }
 
     fn removes_user(&self, commit: &Commit) -> bool {
@@ -384,7 +356,7 @@ impl Session {
     }
 
     fn reopen(&mut self) {
-        (self.tail, self.gaps) = (None, Vec::new());
+        (self.tail, self.gaps) = (None, Gaps::default());
         for (stream, position) in self.group.rewinds().into_iter().skip(self.rewinds) {
             self.cursors.entry(stream).and_modify(|next| *next = position.min(*next));
             self.rewinds += 1;
@@ -392,14 +364,8 @@ impl Session {
         let (group, pace) = (self.group.clone(), self.group.client().pace());
         let mut opener = Opener::resuming(&self.cursors, self.mode, pace);
         opener.routing = Routing::Reopen;
-        self.work = Some(spawn(async move { opener.run(group).await.map(Done::Opened) }));
+        self.opening = Some(spawn(opener.run(group)));
     }
-}
-
-fn spawn<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> RemoteHandle<T> {
-    let (work, outcome) = work.remote_handle();
-    tokio::spawn(work);
-    outcome
 }
 
 async fn until(moment: Option<Instant>) {

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use guildhall_client::Event;
 use guildhall_protocol::Policy;
-use guildhall_testhost::run;
-use tokio::time::timeout;
+use guildhall_testhost::{Uplink, run};
+use tokio::time::{Instant, timeout};
 
 use crate::federation::*;
 
@@ -24,6 +24,45 @@ fn the_snapshot_does_not_wait_for_a_backlog() {
         assert!(bytes < 160_000, "{bytes}");
         let events = reach(&mut session, world.stream, last).await;
         assert_eq!(positions(&events, world.stream), span(first..=last));
+    });
+}
+
+#[test]
+fn the_pages_of_all_gaps_are_read_at_once_while_the_streams_go_on() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (user, mut session) = world.member(false).await;
+        let mut streams = vec![world.stream];
+        for name in ["one", "two"] {
+            let circle = world.owner.create_circle(name, Policy::Full).await.unwrap();
+            world.owner.add(circle, user.client.user()).await.unwrap();
+            session.group().accept(circle).await.unwrap();
+            streams.push(circle);
+        }
+        session.reconnect();
+        catch_up(&mut session).await;
+        let firsts = Vec::from_iter(streams.iter().map(|it| head(&session, *it) + 1));
+        session.reconnect();
+        let mut lasts = Vec::new();
+        for (stream, count) in streams.iter().zip([9000, 3000, 300]) {
+            lasts.push(world.post_sized(*stream, count, 60).await);
+        }
+        let delay = Duration::from_millis(40);
+        world.world.set_uplink(&[user.node.address()], Uplink { delay, ..<_>::default() });
+        until(&mut session, |event| matches!(event, Event::Snapshot(_))).await;
+        let (began, before) = (Instant::now(), session.group().counts().round_trips);
+        let writing = async {
+            loop {
+                world.post(1).await;
+            }
+        };
+        let events = tokio::select! { biased; events = catch_up(&mut session) => events, () = writing => unreachable!() };
+        let pages = session.group().counts().round_trips - before;
+        println!("{pages} pages in {:?}", began.elapsed());
+        for (index, stream) in streams.into_iter().enumerate() {
+            assert_eq!(positions(&events, stream), span(firsts[index]..=lasts[index]));
+        }
+        assert!(began.elapsed() < 3 * delay && pages <= 8);
     });
 }
 
