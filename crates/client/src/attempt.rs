@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use crate::error::{Fault, Incident};
 use crate::group::Group;
 use crate::question::{Question, Routing, Setback};
-use crate::router::{Event, Id, Way};
+use crate::router::{Event, Id, News, Way};
 
 pub(crate) struct Attempt<'a> {
     group: &'a Group,
@@ -138,6 +138,11 @@ impl<'a> Attempt<'a> {
         Ok((answer, link, reply))
     }
 
+    fn tell(&self, news: News) {
+        let Some(request) = self.request else { return };
+        self.group.tell_router(Event::Call { request, way: self.way, news });
+    }
+
     /// Tells a home how long the user will wait, and hands it the chain if it may lack that.
     fn encode(&self, mut request: Request, deadline: Option<Instant>) -> Result<Bytes, Setback> {
         if let Request::ViaHome { time_left_ms, chain: handed, .. } = &mut request {
@@ -195,16 +200,12 @@ impl Observer for Attempt<'_> {
 
     fn silent(&self) {
         self.signs.lock().doubt = Some(Fault::Silent);
-        if let Some(request) = self.request {
-            self.group.tell_router(Event::Silent { request, way: self.way });
-        }
+        self.tell(News::Silent);
     }
 
     fn heard(&self, bytes: u64) {
         self.signs.lock().doubt.take_if(|fault| *fault == Fault::Silent);
-        if let Some(request) = self.request {
-            self.group.tell_router(Event::Heard { request, way: self.way, bytes });
-        }
+        self.tell(News::Heard(bytes));
     }
 }
 

@@ -13,7 +13,7 @@ use crate::dispatcher::Ticket;
 use crate::error::Fault;
 use crate::group::Group;
 use crate::parallel::spawn;
-use crate::router::{Decision, Event, Failure, Way};
+use crate::router::{Decision, Failure, News, Way};
 
 pub(crate) type Received = Result<Option<Bytes>, NetError>;
 
@@ -68,13 +68,10 @@ impl Connection {
     pub fn take_status(&mut self, group: &Group, status: Status) -> Result<(), Fault> {
         self.reply.expect_within(IDLE_STATUS_PERIOD);
         match (self.way, status) {
-            (Way::Direct, _) => return Ok(()),
-            (_, Status::CutOff) => return Err(Fault::CutOff),
-            (_, Status::Check(wanted)) => group.challenged(wanted, self.reply.replica),
+            (Way::Home, Status::CutOff) => return Err(Fault::CutOff),
+            (Way::Home, Status::Check(wanted)) => group.challenged(wanted, self.reply.replica),
             _ => {}
         }
-        let (request, is_down) = (self.ticket.request, status.is_down());
-        self.ticket.tell(Event::Upstream { request, is_down });
         Ok(())
     }
 
@@ -89,8 +86,6 @@ impl Connection {
         // Whether a problem is more than one replica's shows when the tail is opened again.
         let failure = fault.map(Fault::failure);
         let failure = failure.filter(|it| matches!(it, Failure::Lied | Failure::CutOff));
-        let (request, way) = (self.ticket.request, self.way);
-        let failure = failure.unwrap_or(Failure::Unavailable);
-        self.ticket.tell(Event::Failed { request, way, failure });
+        self.ticket.tell(self.way, News::Failed(failure.unwrap_or(Failure::Unavailable)));
     }
 }

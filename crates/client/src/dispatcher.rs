@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
-use crate::router::{Decision, Event, Id, Kind, Ms, Outcome, Router, Way};
+use crate::router::{Decision, Event, Id, Kind, Ms, News, Outcome, Router, Way};
 
 pub(crate) type Inbox = UnboundedReceiver<Decision>;
 
@@ -41,7 +41,7 @@ struct State {
 pub(crate) struct Ticket {
     dispatcher: Arc<Dispatcher>,
     group: Id,
-    pub request: Id,
+    request: Id,
     inbox: Inbox,
 }
 
@@ -75,12 +75,13 @@ impl Dispatcher {
 
     pub fn begin(
         self: &Arc<Self>,
-        (group, request): (Id, Id),
-        (kind, limit): (Kind, Option<Duration>),
-        is_located: bool,
+        group: Id,
+        request: Id,
+        kind: Kind,
+        limit: Option<Ms>,
     ) -> Ticket {
         let inbox = self.inbox(request).expect("the id is new");
-        self.tell(group, Event::Begin { request, kind, limit: limit.map(millis), is_located });
+        self.tell(group, Event::Begin { request, kind, limit });
         Ticket { dispatcher: self.clone(), group, request, inbox }
     }
 
@@ -89,7 +90,7 @@ impl Dispatcher {
         let (now, random) = (millis(self.epoch.elapsed()), u16::from_le_bytes(self.random.bytes()));
         let (decisions, wake) = state.router.handle((now, random), group, event);
         match event {
-            Event::Silent { way: Way::Home, .. } => state.is_home_silent = true,
+            Event::Call { way: Way::Home, news: News::Silent, .. } => state.is_home_silent = true,
             Event::Checked { outcome } => {
                 state.is_home_silent = outcome == Outcome::Silent;
                 self.heard_home(group);
@@ -171,8 +172,8 @@ impl Dispatcher {
 }
 
 impl Ticket {
-    pub fn tell(&self, event: Event) {
-        self.dispatcher.tell(self.group, event);
+    pub fn tell(&self, way: Way, news: News) {
+        self.dispatcher.tell(self.group, Event::Call { request: self.request, way, news });
     }
 
     /// Safe to cancel.
@@ -183,6 +184,6 @@ impl Ticket {
 
 impl Drop for Ticket {
     fn drop(&mut self) {
-        self.tell(Event::End { request: self.request });
+        self.dispatcher.tell(self.group, Event::End { request: self.request });
     }
 }

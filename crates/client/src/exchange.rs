@@ -10,10 +10,11 @@ use tokio::time::Instant;
 
 use crate::attempt::Attempt;
 use crate::connection::Connection;
+use crate::dispatcher::millis;
 use crate::error::{Error, Fault, Incident};
 use crate::group::{Group, Reports};
 use crate::question::{Question, Routing, Setback};
-use crate::router::{Decision, Event, Failure, Kind, Way};
+use crate::router::{Decision, Failure, Kind, News, Way};
 
 pub(crate) struct Exchange<'a> {
     group: &'a Group,
@@ -61,9 +62,9 @@ impl<'a> Exchange<'a> {
         let deadline = limit.and_then(|limit| Instant::now().checked_add(limit));
         let request = self.home.request.expect("it is no errand");
         group.run_errands();
-        let is_located = group.announce_change();
-        let mut ticket =
-            group.client().dispatcher().begin((group.route(), request), (kind, limit), is_located);
+        group.announce_change();
+        let dispatcher = group.client().dispatcher();
+        let mut ticket = dispatcher.begin(group.route(), request, kind, limit.map(millis));
         let (question, mut last) = (Mutex::new(question), &self.home);
         let call = |attempt| Box::pin(Attempt::run(attempt, &question, deadline)).fuse();
         let (mut home, mut direct) = (Fuse::terminated(), Fuse::terminated());
@@ -84,16 +85,16 @@ impl<'a> Exchange<'a> {
                 outcome = home => (&self.home, outcome),
                 outcome = direct => (&self.direct, outcome),
             };
-            let (way, failure) = match outcome {
+            let way = attempt.way;
+            match outcome {
                 Ok((answer, link, reply)) => {
                     group.knowledge().reports = Reports::default();
-                    ticket.tell(Event::Answered { request, way: attempt.way });
-                    return Ok((answer, Connection::new(reply, link, attempt.way, ticket)));
+                    ticket.tell(way, News::Answered);
+                    return Ok((answer, Connection::new(reply, link, way, ticket)));
                 }
                 Err(Setback::Final(error)) => return Err(error),
-                Err(setback) => (attempt.way, self.set_back(attempt, setback).await),
-            };
-            ticket.tell(Event::Failed { request, way, failure });
+                Err(other) => ticket.tell(way, News::Failed(self.set_back(attempt, other).await)),
+            }
         }
     }
 

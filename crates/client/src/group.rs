@@ -268,8 +268,8 @@ impl Group {
         Request::ViaHome { lookup: self.lookup(home), request, time_left_ms: u32::MAX, chain: None }
     }
 
-    /// Tells the router if the authority has moved. Returns whether it can be called.
-    pub(crate) fn announce_change(&self) -> bool {
+    /// Tells the router if the authority has moved.
+    pub(crate) fn announce_change(&self) {
         let knowledge = &mut *self.knowledge();
         let now = knowledge.location(self.client());
         let place = |it: &Option<(Tenure, Arc<Link>)>| {
@@ -280,7 +280,6 @@ impl Group {
             knowledge.announced = now;
             self.tell_router(Event::Moved { is_located });
         }
-        is_located
     }
 
     pub(crate) fn note_incident(&self, server: PublicKey, fault: &Fault) {

@@ -1,7 +1,7 @@
 // One request, and then its tail. It makes the calls that the router decides on, and tells it what came of them.
 
 import type { Lane } from "../net/transport.js";
-import type { Failure, Kind, Way } from "../routing/step.js";
+import type { Failure, Kind, News, Way } from "../routing/step.js";
 import type { Frame } from "../wire/frames.js";
 import type { Request } from "../wire/requests.js";
 import type { Key } from "../wire/state.js";
@@ -89,10 +89,10 @@ export class Exchange<T> {
         lane: terms.lane,
         signal,
         isInterim: (frame, address) => this.heed(way, frame, address),
-        heard: (bytes) => router.tell({ type: "Heard", request, way, bytes }),
+        heard: (bytes) => this.tell(way, { Heard: bytes }),
         silent: () => {
           terms.troubled?.();
-          router.tell({ type: "Silent", request, way });
+          this.tell(way, "Silent");
         },
       });
     } catch (error) {
@@ -114,12 +114,12 @@ export class Exchange<T> {
   }
 
   private win(way: Way, value: T, link: Link, { address, next }: Connection): void {
-    const { router, request } = this;
+    const { router } = this;
     const isHomeOutrun = way === "Direct" && this.calls.Home?.signal.aborted === false;
     this.drop(way === "Home" ? "Direct" : "Home");
     if (isHomeOutrun) router.user.home?.disconnect();
     [this.isAnswered, this.way] = [true, way];
-    router.tell({ type: "Answered", request, way });
+    this.tell(way, "Answered");
     this.caller.resolve({
       value,
       isViaHome: way === "Home",
@@ -151,12 +151,11 @@ export class Exchange<T> {
 
   /** Takes what the home says beside its answer. Returns whether the frame was its chain. */
   private heed(way: Way, frame: Frame, address: string): boolean {
-    const { router, request } = this;
+    const { router } = this;
     if (way === "Direct") return false;
     if (frame.kind === "Status") {
       const isDown = frame.value.kind !== "Waiting" && frame.value.kind !== "Idle";
-      if (this.isAnswered) router.tell({ type: "Upstream", request, is_down: isDown });
-      else if (isDown) this.terms.troubled?.();
+      if (isDown && !this.isAnswered) this.terms.troubled?.();
       if (isDown) this.errors.Home = [new CallFailed(address, "it cannot reach the group's authority")];
       // For a client that can call no address of the authority, the home is still the best place to wait.
       const isConfined = router.directory.usable && !router.authority;
@@ -168,6 +167,10 @@ export class Exchange<T> {
   private fail(way: Way, errors: readonly Error[], failure: Failure = failureOf(errors)): void {
     this.calls[way]?.abort(errors[0]);
     this.errors[way] = errors;
-    this.router.tell({ type: "Failed", request: this.request, way, failure });
+    this.tell(way, { Failed: failure });
+  }
+
+  private tell(way: Way, news: News): void {
+    this.router.tell({ type: "Call", request: this.request, way, news });
   }
 }

@@ -49,7 +49,7 @@ export class GroupRouter {
       this.exchanges.set(request, new Exchange(this, request, { ...terms, lane, attempt }, { resolve, reject }));
       // The router takes null for no limit, and would then never doubt a home that says to wait.
       const limit = Math.min(Math.max(Math.ceil(limitMs), 0), Number.MAX_SAFE_INTEGER);
-      this.tell({ type: "Begin", request, kind, limit, is_located: this.authority !== null });
+      this.tell({ type: "Begin", request, kind, limit });
     });
   }
 

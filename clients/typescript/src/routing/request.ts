@@ -1,6 +1,6 @@
 // One request or tail, as the router sees it. A moment that never comes is `Infinity`.
 
-import { errandLimit, FAILOVER, GRACE_MAX, type Kind, PAUSE_MAX, type Step, type Way } from "./step.js";
+import { errandLimit, FAILOVER, GRACE_MAX, type Kind, PAUSE_MAX, SPREAD, type Step, type Way } from "./step.js";
 
 /** A longer time limit does not make a user wait for one server any longer. */
 const HOLD_MAX = 60_000;
@@ -78,6 +78,10 @@ export class Request {
     [this.earned, this.silentAt] = [this.earned + time, Infinity];
     // A home that holds a request could otherwise end each search with a status.
     this.isLost &&= this.way === "Home";
+  }
+
+  fallSilent(step: Step): void {
+    if (this.silentAt === Infinity) this.silentAt = step.after([0, this.way === "Home" ? SPREAD.request : 0]);
   }
 
   isDoubted(step: Step): boolean {

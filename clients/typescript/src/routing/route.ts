@@ -14,6 +14,7 @@ import {
   type Span,
   type Step,
   share,
+  type Way,
 } from "./step.js";
 
 /** How long a home is left alone after a fault that waiting is unlikely to mend. */
@@ -25,14 +26,18 @@ export const STREAK = { brief: 1000, free: 3, most: 10_000 };
 export interface Detour {
   /** The home is not gone back to sooner, unless the authority cannot be reached without it. */
   readonly until: number;
-  /** A `Delay` is made up for by answering first. In a `Crowd`, each user waits their turn at the authority. */
-  readonly cause: "Delay" | "Crowd" | "Fault";
-  /** When it began, and the user's place in a crowd. */
-  began: Pick<Step, "now" | "random"> | null;
+  /** A `Delay` is made up for by answering first. In the crowd that a step has begun, each user waits their turn. */
+  readonly cause: "Delay" | "Fault" | Step;
 }
 
 export function detour(step: Step, rest: Span, cause: Detour["cause"]): Detour {
-  return { until: step.after(rest), cause, began: cause === "Crowd" ? step : null };
+  return { until: step.after(rest), cause };
+}
+
+export function afterAnswer(it: Detour | null, way: Way): Detour | null {
+  if (way === "Home") return it?.cause === "Delay" ? null : it;
+  // The connection is there, so the others need not wait their turn.
+  return typeof it?.cause === "object" ? { ...it, cause: "Fault" } : it;
 }
 
 export class Route {
@@ -61,6 +66,13 @@ export class Route {
     return [...this.requests.values()];
   }
 
+  answered(step: Step, request: Request, way: Way): void {
+    [request.way, request.state, request.at, request.isLost] = [way, "Open", step.now, false];
+    [request.heldAt, request.silentAt, request.leaveAt, this.failures] = [Infinity, Infinity, Infinity, 0];
+    if (way === "Home") [this.probes, this.vouched.count] = [{ failed: 0, silentDue: 0, heldDue: 0 }, 0];
+    if (!this.all.some(({ isLost }) => isLost)) this.restartSearch(step);
+  }
+
   fail(step: Step, id: number, request: Request, failure: Failure): void {
     const { way, state, at, pauseMax } = request;
     let due = step.now;
@@ -86,7 +98,7 @@ export class Route {
       this.streak = goesOn ? { count: count + 1, began } : { count: 1, began: step.now };
       if (goesOn && count >= STREAK.free && step.now > began + STREAK.most) rest ??= REST;
     }
-    if (way === "Home" && rest) this.detour = detour(step, rest, failure === "CutOff" ? "Crowd" : "Fault");
+    if (way === "Home" && rest) this.detour = detour(step, rest, failure === "CutOff" ? step : "Fault");
   }
 
   relocate(step: Step, isLocated: boolean): void {
@@ -118,7 +130,7 @@ export class Route {
   probeFailed(step: Step): void {
     const failed = this.probes.failed + 1;
     this.probes = { failed, silentDue: step.afterBackoff(failed), heldDue: step.after(PROBE_GAP) };
-    for (const request of this.all) if (request.state !== "Open" && request.isDoubted(step)) request.isLost = true;
+    for (const request of this.all) if (request.isDoubted(step)) request.isLost = true;
   }
 
   searched(step: Step, outcome: Outcome, isLast: boolean): void {
@@ -134,7 +146,7 @@ export class Route {
     }
   }
 
-  /** Whether the home is silent, and whether it has held a request or a tail for too long. */
+  /** Whether the home is silent, and whether it has held a request for too long. */
   doubts(step: Step): { isSilent: boolean; isHeld: boolean } {
     const atHome = this.all.filter(({ way }) => way === "Home");
     const haveCome = (moment: "silentAt" | "heldAt") => atHome.filter((it) => step.hasCome(it[moment])).length > 0;
@@ -157,7 +169,7 @@ export class Route {
       if (way !== request.way) request.turn(step, way);
       if (request.state === "Due") {
         const spread = request.kind === "Reopen" ? SPREAD.tail : SPREAD.request;
-        const turn = left?.began ? left.began.now + share(spread, left.began.random) : 0;
+        const turn = typeof left?.cause === "object" ? left.cause.now + share(spread, left.cause.random) : 0;
         const isBlocked = way === "Direct" && (!this.isLocated || request.barred.has(way));
         const isItsTurn = step.hasCome(turn);
         request.hope = Math.max(request.hope, turn);

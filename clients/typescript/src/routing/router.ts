@@ -3,8 +3,8 @@
 // `docs/protocol.md` has the rule, and `vectors/routes.json` holds both libraries to it.
 
 import { Request } from "./request.js";
-import { type Detour, detour, Route, STREAK } from "./route.js";
-import { type Event, errandLimit, type Outcome, PROBE_GAP, REST, SPREAD, Step } from "./step.js";
+import { afterAnswer, type Detour, detour, Route, STREAK } from "./route.js";
+import { type Event, errandLimit, type Outcome, REST, Step } from "./step.js";
 
 /** Requests that go direct have the home checked sooner, but no more often than this. */
 const CHECK_GAP = 1000;
@@ -28,10 +28,10 @@ export class Router {
   handle(now: number, random: number, group: number, event: Event): Pick<Step, "decisions" | "wake"> {
     const step = new Step(now, random, group);
     const wasAtHome = ![...this.routes.values()].some((route) => this.isAway(route));
+    if ((event.type === "Begin" || event.type === "Moved") && !this.routes.has(group))
+      this.routes = new Map([...this.routes.set(group, new Route())].sort(([a], [b]) => a - b));
     const route = this.routes.get(group);
-    if (event.type === "Begin") this.begin(step, event);
-    else if (route && "request" in event) this.takeOfRequest(step, route, event);
-    else if (route) this.take(step, route, event);
+    if (route) this.take(step, route, event);
     if (wasAtHome) this.putOffCheck(step);
     // Only what is still waited for after the event may wake the router.
     step.wake = Infinity;
@@ -47,10 +47,7 @@ export class Router {
     return (this.away ?? route.detour) !== null;
   }
 
-  private begin(step: Step, { request, kind, limit, is_located }: Extract<Event, { type: "Begin" }>): void {
-    const route = this.routes.get(step.group) ?? new Route();
-    if (!this.routes.has(step.group))
-      this.routes = new Map([...this.routes.set(step.group, route)].sort(([a], [b]) => a - b));
+  private begin(step: Step, route: Route, { request, kind, limit }: Extract<Event, { type: "Begin" }>): void {
     // With nothing under way the home was not checked, so it gets the benefit of the doubt.
     const hasLapsed = (it: Detour | null) => it && kind !== "Reopen" && step.now >= it.until;
     if (hasLapsed(this.away) && [...this.routes.values()].every((it) => it.requests.size === 0)) this.away = null;
@@ -59,44 +56,29 @@ export class Router {
     const due = kind === "Reopen" && over > 0 ? step.afterBackoff(over) : step.now;
     const way = this.hasHome && !this.isAway(route) && kind !== "Direct" ? "Home" : "Direct";
     route.requests.set(request, new Request(step, kind, limit ?? Infinity, way, due));
-    route.isLocated = is_located;
     // The server that is called may be a former authority, and the home may know.
     route.wantsCheck ||= kind !== "Reopen";
   }
 
-  /** Of a way that its request has left, only an answer counts. */
-  private takeOfRequest(step: Step, route: Route, event: Extract<Event, { request: number }>): void {
-    const request = route.requests.get(event.request);
-    if (!request) return;
-    const isCurrent = "way" in event && event.way === request.way && request.state !== "Due";
-    if (event.type === "End") route.requests.delete(event.request);
-    else if (event.type === "Heard" && isCurrent) request.hear(step.now, event.bytes);
-    else if (event.type === "Upstream") {
-      if (!event.is_down) request.leaveAt = Infinity;
-      if (!event.is_down || request.heldAt === Infinity)
-        request.heldAt = event.is_down ? step.after(PROBE_GAP) : Infinity;
-    } else if (event.type === "Silent" && isCurrent && request.silentAt === Infinity) {
-      request.silentAt = step.after([0, event.way === "Home" ? SPREAD.request : 0]);
-    } else if (event.type === "Failed" && isCurrent) {
-      route.fail(step, event.request, request, event.failure);
-      if (event.way === "Home" && event.failure === "Unreachable") this.leave(step, "Crowd");
-    } else if (event.type === "Answered") {
-      [request.way, request.state, request.at] = [event.way, "Open", step.now];
-      request.leaveAt = Infinity;
-      [request.heldAt, request.silentAt, request.isLost, route.failures] = [Infinity, Infinity, false, 0];
-      if (event.way === "Home") {
-        [route.probes, route.vouched.count] = [{ failed: 0, silentDue: 0, heldDue: 0 }, 0];
-        if (route.detour?.cause === "Delay") route.detour = null;
-        if (this.away?.cause === "Delay") this.away = null;
-      }
-      // The connection is there, so the others need not wait their turn.
-      else for (const it of [route.detour, this.away]) if (it) it.began = null;
-      if (!route.all.some(({ isLost }) => isLost)) route.restartSearch(step);
+  private called(step: Step, route: Route, { request: id, way, news }: Extract<Event, { type: "Call" }>): void {
+    const request = route.requests.get(id);
+    if (news === "Answered") {
+      if (request) route.answered(step, request, way);
+      [route.detour, this.away] = [afterAnswer(route.detour, way), afterAnswer(this.away, way)];
+    } else if (request?.way !== way || request.state === "Due") return;
+    else if (news === "Silent") request.fallSilent(step);
+    else if ("Heard" in news) request.hear(step.now, news.Heard);
+    else {
+      route.fail(step, id, request, news.Failed);
+      if (way === "Home" && news.Failed === "Unreachable") this.leave(step, step);
     }
   }
 
   private take(step: Step, route: Route, event: Event): void {
-    if (event.type === "Moved") route.relocate(step, event.is_located);
+    if (event.type === "Begin") this.begin(step, route, event);
+    else if (event.type === "Call") this.called(step, route, event);
+    else if (event.type === "End") route.requests.delete(event.request);
+    else if (event.type === "Moved") route.relocate(step, event.is_located);
     else if (event.type === "Hinted") route.restartSearch(step);
     else if (event.type === "Mended") route.detour = null;
     else if (event.type === "Checked" && this.checking === step.group) this.checked(step, route, event.outcome);

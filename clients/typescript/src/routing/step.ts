@@ -9,14 +9,14 @@ export type Failure =
 /** Of a probe, a check or a call to a source. */
 export type Outcome = "Answered" | "Waiting" | "Silent" | "Failed";
 
-/** News of one group. An answered request is an open tail until its `End`. */
+/** Of a call. An answered request is an open tail until its `End`. Of a way that it has left, only an answer counts. */
+export type News = "Silent" | { Heard: number } | { Failed: Failure } | "Answered";
+
+/** What has happened to one group. It is not located until it has `Moved`. */
 export type Event =
   | { type: "Tick" | "Challenged" | "Hinted" | "Mended" | "Forget" }
-  | { type: "Begin"; request: number; kind: Kind; limit: number | null; is_located: boolean }
-  | { type: "Silent" | "Answered"; request: number; way: Way }
-  | { type: "Heard"; request: number; way: Way; bytes: number }
-  | { type: "Failed"; request: number; way: Way; failure: Failure }
-  | { type: "Upstream"; request: number; is_down: boolean }
+  | { type: "Begin"; request: number; kind: Kind; limit: number | null }
+  | { type: "Call"; request: number; way: Way; news: News }
   | { type: "End"; request: number }
   | { type: "Moved"; is_located: boolean }
   | { type: "Probed" | "Checked"; outcome: Outcome }

@@ -57,51 +57,42 @@ pub(crate) enum Outcome {
     Failed,
 }
 
-/// News of one group. Of a way that its request has left, only an answer counts.
+/// What has become of a call. Of a way that its request has left, only an answer counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(test, derive(serde::Serialize))]
+pub(crate) enum News {
+    /// The server has given no sign of life for longer than a failover takes. The call goes on.
+    Silent,
+    /// It has given one, and so many more bytes of the reply.
+    Heard(u64),
+    Failed(Failure),
+    /// Until its end, the request is now an open tail.
+    Answered,
+}
+
+/// What has happened to one group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[cfg_attr(test, derive(serde::Serialize))]
 pub(crate) enum Event {
     /// Only time has passed.
     Tick,
-    /// `is_located` says that a usable chain and an address of its last server are known.
     Begin {
         request: Id,
         kind: Kind,
         limit: Option<Ms>,
-        is_located: bool,
     },
-    /// The server has given no sign of life for longer than a failover takes. The call goes on.
-    Silent {
+    Call {
         request: Id,
         way: Way,
-    },
-    /// It has given one, and so many more bytes of the reply.
-    Heard {
-        request: Id,
-        way: Way,
-        bytes: u64,
-    },
-    Failed {
-        request: Id,
-        way: Way,
-        failure: Failure,
-    },
-    /// Until its end, the request is now an open tail.
-    Answered {
-        request: Id,
-        way: Way,
-    },
-    /// The home has told a tail that it cannot reach the authority, or that it can again.
-    Upstream {
-        request: Id,
-        is_down: bool,
+        news: News,
     },
     End {
         request: Id,
     },
     /// The home asks for the authority's signature over a nonce.
     Challenged,
-    /// The group has a new authority, or the authority new addresses.
+    /// The group has a new authority, or the authority new addresses. `is_located` says that a
+    /// usable chain and an address of its last server are known, which at first they are not.
     Moved {
         is_located: bool,
     },

@@ -12,8 +12,8 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-pub(crate) use events::{Decision, Event, Failure, Id, Kind, Ms, Outcome, Way};
-use request::{Request, State};
+pub(crate) use events::{Decision, Event, Failure, Id, Kind, Ms, News, Outcome, Way};
+use request::Request;
 use route::{Cause, Detour, Errand, Route};
 use step::*;
 
@@ -61,54 +61,29 @@ impl Router {
     }
 
     fn take(&mut self, step: &mut Step, event: Event) {
-        if let Event::Begin { request, kind, limit, is_located } = event {
-            return self.begin(step, request, kind, limit, is_located);
+        if matches!(event, Event::Begin { .. } | Event::Moved { .. }) {
+            self.routes.entry(step.group).or_default();
         }
         let Some(route) = self.routes.get_mut(&step.group) else { return };
-        let is_on = |route: &Route, id, way| {
-            let request = route.requests.get(&id);
-            request.is_some_and(|it| it.way == way && !matches!(it.state, State::Due(_)))
-        };
         match event {
-            Event::Silent { request, way } if is_on(route, request, way) => {
-                let at = if way == Way::Home { step.after((0, SPREAD)) } else { step.now };
-                route.requests.entry(request).and_modify(|it| _ = it.silent_at.get_or_insert(at));
-            }
-            Event::Heard { request, way, bytes } if is_on(route, request, way) => {
-                let Some(request) = route.requests.get_mut(&request) else { return };
-                request.silent_at = None;
-                // A home that holds a request could otherwise end each search with a status.
-                request.is_lost &= way == Way::Home;
-                request.earn(step.now, bytes / BYTES_PER_MS);
-            }
-            Event::Failed { request, way, failure } if is_on(route, request, way) => {
-                route.fail(step, request, failure);
-                if (way, failure) == (Way::Home, Failure::Unreachable) {
-                    self.leave(step, Cause::Crowd);
+            Event::Begin { request, kind, limit } => self.begin(step, request, kind, limit),
+            Event::Call { request, way, news: News::Answered } => {
+                route.answered(step, request, way);
+                for detour in [&mut route.detour, &mut self.away] {
+                    *detour = detour.and_then(|it| it.after_answer(way));
                 }
             }
-            Event::Answered { request, way } => {
-                let Some(request) = route.requests.get_mut(&request) else { return };
-                (request.way, request.state) = (way, State::Open(step.now));
-                (request.held_at, request.silent_at, request.is_lost) = (None, None, false);
-                (request.leave_at, route.failures) = (None, 0);
-                if way == Way::Home {
-                    (route.probes, route.probe_due, route.vouched.0) = (0, (0, 0), 0);
-                    for detour in [&mut route.detour, &mut self.away] {
-                        detour.take_if(|it| it.cause == Cause::Delay);
-                    }
-                } else {
-                    // The connection is there, so the others need not wait their turn.
-                    route.detour.iter_mut().chain(&mut self.away).for_each(Detour::end_wait);
+            Event::Call { request: id, way, news } => {
+                let request = route.requests.get_mut(&id);
+                let Some(request) = request.filter(|it| it.is_on(way)) else { return };
+                match news {
+                    News::Failed(failure) => route.fail(step, id, failure),
+                    News::Heard(bytes) => request.hear(step.now, bytes),
+                    _ => request.fall_silent(step),
                 }
-                if !route.requests.values().any(|request| request.is_lost) {
-                    route.restart_search(step);
+                if (way, news) == (Way::Home, News::Failed(Failure::Unreachable)) {
+                    self.leave(step, Cause::Crowd(step.now, step.random));
                 }
-            }
-            Event::Upstream { request, is_down } => {
-                let Some(request) = route.requests.get_mut(&request) else { return };
-                request.held_at = is_down.then(|| request.held_at.unwrap_or(step.after(PROBE_GAP)));
-                request.leave_at = request.leave_at.filter(|_| is_down);
             }
             Event::End { request } => _ = route.requests.remove(&request),
             Event::Challenged if route.is_located && step.now >= route.vouched.1 => {
@@ -157,7 +132,7 @@ impl Router {
         }
     }
 
-    fn begin(&mut self, step: &Step, id: Id, kind: Kind, limit: Option<Ms>, is_located: bool) {
+    fn begin(&mut self, step: &Step, id: Id, kind: Kind, limit: Option<Ms>) {
         // With nothing under way the home was not checked, so it gets the benefit of the doubt.
         let has_lapsed = |detour: &mut Detour| kind != Kind::Reopen && step.now >= detour.until;
         if self.routes.values().all(|route| route.requests.is_empty()) {
@@ -174,7 +149,6 @@ impl Router {
         let is_at_home = self.has_home && self.away.or(route.detour).is_none();
         let way = if is_at_home && kind != Kind::Direct { Way::Home } else { Way::Direct };
         route.requests.insert(id, Request::new(step, kind, limit, way, due));
-        route.is_located = is_located;
         // The server that is called may be a former authority, and the home may know.
         route.wants_check |= kind != Kind::Reopen;
     }

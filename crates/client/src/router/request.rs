@@ -1,7 +1,7 @@
 //! One request or tail, as the router sees it.
 
 use super::events::{Kind, Ms, Way};
-use super::step::{FAILOVER, GRACE_MAX, HOLD_MAX, PAUSE_MAX, Step, errand_limit};
+use super::step::*;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum State {
@@ -64,6 +64,11 @@ impl Request {
         self.limit.filter(|_| !self.is_open()).map(|limit| self.began + limit + self.earned)
     }
 
+    /// Whether it has a call on `way`, and relies on that.
+    pub fn is_on(&self, way: Way) -> bool {
+        self.way == way && !matches!(self.state, State::Due(_))
+    }
+
     pub fn is_open(&self) -> bool {
         matches!(self.state, State::Open(_))
     }
@@ -96,13 +101,21 @@ impl Request {
         (self.held_at, self.leave_at) = (None, self.leave_at.or(Some(step.now + grace)));
     }
 
-    /// At most doubles the limit, so that a liar cannot buy time without end. A home that has held
+    /// Bytes at most double the limit, so that a liar cannot buy time without end. A home that has held
     /// the request too long stays in doubt, or a few bytes would end the probe that this began.
-    pub fn earn(&mut self, now: Ms, time: Ms) {
-        let time = time.min(self.limit.unwrap_or(0) - self.earned);
+    pub fn hear(&mut self, now: Ms, bytes: u64) {
+        self.silent_at = None;
+        // A home that holds a request could otherwise end each search with a status.
+        self.is_lost &= self.way == Way::Home;
+        let time = (bytes / BYTES_PER_MS).min(self.limit.unwrap_or(0) - self.earned);
         self.earned += time;
         let held_at = self.held_at.iter_mut().filter(|at| self.way == Way::Direct || **at > now);
         held_at.chain(&mut self.leave_at).for_each(|at| *at += time);
+    }
+
+    pub fn fall_silent(&mut self, step: &Step) {
+        let spread = if self.way == Way::Home { SPREAD } else { 0 };
+        self.silent_at.get_or_insert(step.after((0, spread)));
     }
 
     pub fn is_silent(&self, step: &mut Step) -> bool {

@@ -11,8 +11,8 @@ use super::step::*;
 pub(super) enum Cause {
     /// It was late, which it makes up for by answering first.
     Delay,
-    /// It has failed all its users at once, so each waits their turn at the authority.
-    Crowd,
+    /// It has failed all its users at this moment. The number draws each one's turn.
+    Crowd(Ms, u16),
     Fault,
 }
 
@@ -21,23 +21,26 @@ pub(super) enum Cause {
 pub(super) struct Detour {
     /// The home is not gone back to sooner, unless the authority cannot be reached without it.
     pub until: Ms,
-    pub cause: Cause,
-    /// When it began, and the user's place in a crowd.
-    began: (Ms, u16),
+    cause: Cause,
 }
 
 impl Detour {
     pub fn new(step: &Step, rest: Span, cause: Cause) -> Self {
-        Self { until: step.after(rest), cause, began: (step.now, step.random) }
+        Self { until: step.after(rest), cause }
     }
 
-    pub fn end_wait(&mut self) {
-        self.began = (0, 0);
+    pub fn after_answer(self, way: Way) -> Option<Self> {
+        match (way, self.cause) {
+            (Way::Home, Cause::Delay) => None,
+            // The connection is there, so the others need not wait their turn.
+            (Way::Direct, Cause::Crowd(..)) => Some(Self { cause: Cause::Fault, ..self }),
+            _ => Some(self),
+        }
     }
 
     fn turn_of(&self, kind: Kind) -> Ms {
-        let spread = if kind == Kind::Reopen { TAIL_SPREAD } else { SPREAD };
-        if self.cause == Cause::Crowd { self.began.0 + share(spread, self.began.1) } else { 0 }
+        let Cause::Crowd(began, random) = self.cause else { return 0 };
+        began + share(if kind == Kind::Reopen { TAIL_SPREAD } else { SPREAD }, random)
     }
 }
 
@@ -86,6 +89,19 @@ pub(super) struct Route {
 }
 
 impl Route {
+    pub fn answered(&mut self, step: &mut Step, id: Id, way: Way) {
+        let Some(request) = self.requests.get_mut(&id) else { return };
+        (request.way, request.state, request.is_lost) = (way, State::Open(step.now), false);
+        (request.held_at, request.silent_at, request.leave_at) = (None, None, None);
+        self.failures = 0;
+        if way == Way::Home {
+            (self.probes, self.probe_due, self.vouched.0) = (0, (0, 0), 0);
+        }
+        if !self.requests.values().any(|request| request.is_lost) {
+            self.restart_search(step);
+        }
+    }
+
     pub fn fail(&mut self, step: &Step, id: Id, failure: Failure) {
         let Some(request) = self.requests.get_mut(&id) else { return };
         let (way, opened) = (request.way, request.state);
@@ -129,7 +145,11 @@ impl Route {
             }
         }
         if let (Way::Home, Some(rest)) = (way, rest) {
-            let cause = if failure == Failure::CutOff { Cause::Crowd } else { Cause::Fault };
+            let cause = if failure == Failure::CutOff {
+                Cause::Crowd(step.now, step.random)
+            } else {
+                Cause::Fault
+            };
             self.detour = Some(Detour::new(step, rest, cause));
         }
     }
@@ -173,7 +193,7 @@ impl Route {
     pub fn probe_failed(&mut self, step: &mut Step) {
         self.probes += 1;
         self.probe_due = (step.after_backoff(self.probes, PAUSE_MAX), step.after(PROBE_GAP));
-        for request in self.requests.values_mut().filter(|it| !it.is_open()) {
+        for request in self.requests.values_mut() {
             request.is_lost |= request.is_silent(step) || request.is_held(step);
         }
     }
@@ -198,7 +218,7 @@ impl Route {
         }
     }
 
-    /// Whether the home is silent, and whether it has held a request or a tail for too long.
+    /// Whether the home is silent, and whether it has held a request for too long.
     pub fn doubts(&self, step: &mut Step) -> (bool, bool) {
         let at_home = self.requests.values().filter(|request| request.way == Way::Home);
         at_home.fold((false, false), |(is_silent, is_held), request| {

@@ -18,6 +18,10 @@ const SILENCE: Ms = 1850;
 const LIMIT: Option<Ms> = Some(20_000);
 const DEAD: Does = Does::Fail(Failure::Unreachable);
 
+fn call(request: Id, way: Way, news: News) -> Event {
+    Event::Call { request, way, news }
+}
+
 struct Model {
     router: Router,
     dice: u64,
@@ -61,8 +65,11 @@ impl Model {
 
     fn begin(&mut self, group: Id, kind: Kind, limit: Option<Ms>, is_tail: bool) -> Id {
         let (request, is_located) = (self.requests.len() as Id, self.is_located);
+        if is_located && !self.router.routes.contains_key(&group) {
+            self.tell(group, Event::Moved { is_located });
+        }
         self.requests.insert(request, is_tail);
-        self.tell(group, Event::Begin { request, kind, limit, is_located });
+        self.tell(group, Event::Begin { request, kind, limit });
         request
     }
 
@@ -88,7 +95,7 @@ impl Model {
             self.obey(group, decision);
         }
         match event {
-            Event::Answered { request, .. } if !self.requests[&request] => {
+            Event::Call { request, news: News::Answered, .. } if !self.requests[&request] => {
                 self.tell(group, Event::End { request })
             }
             _ => {}
@@ -105,9 +112,7 @@ impl Model {
         self.coming.retain(|&(_, of, event)| match (decision, event) {
             (
                 Decision::Send { request, .. } | Decision::Fail { request },
-                Event::Answered { request: it, way }
-                | Event::Silent { request: it, way }
-                | Event::Failed { request: it, way, .. },
+                Event::Call { request: it, way, .. },
             ) => {
                 request != it
                     || way == Way::Home && decision == Decision::Send { request, way: Way::Direct }
@@ -118,10 +123,10 @@ impl Model {
         let (wait, event) = match decision {
             Decision::Send { request, way } => {
                 match if way == Way::Home { self.home } else { self.authority } {
-                    Does::Answer => (ROUND_TRIP, Event::Answered { request, way }),
+                    Does::Answer => (ROUND_TRIP, call(request, way, News::Answered)),
                     Does::Wait => return,
-                    Does::Nothing => (SILENCE, Event::Silent { request, way }),
-                    Does::Fail(failure) => (ROUND_TRIP, Event::Failed { request, way, failure }),
+                    Does::Nothing => (SILENCE, call(request, way, News::Silent)),
+                    Does::Fail(failure) => (ROUND_TRIP, call(request, way, News::Failed(failure))),
                 }
             }
             Decision::Reopen { .. } => {
@@ -211,8 +216,8 @@ fn a_silent_home_that_answers_before_the_authority(it: &mut Model) {
         it.run(1);
     }
     it.coming.clear();
-    it.tell(1, Event::Heard { request, way: Way::Home, bytes: 200 });
-    it.tell(1, Event::Answered { request, way: Way::Home });
+    it.tell(1, call(request, Way::Home, News::Heard(200)));
+    it.tell(1, call(request, Way::Home, News::Answered));
     it.home = Does::Answer;
     it.write(1);
     it.run(5000);
@@ -224,8 +229,8 @@ fn a_silent_home_that_answers_before_the_authority(it: &mut Model) {
 fn a_liar_that_answers_before_the_authority(it: &mut Model) {
     it.home = Does::Wait;
     let [request, tail] = [false, true].map(|is_tail| it.begin(1, Kind::Plain, LIMIT, is_tail));
-    it.tell(1, Event::Failed { request, way: Way::Home, failure: Failure::Lied });
-    it.tell(1, Event::Answered { request: tail, way: Way::Home });
+    it.tell(1, call(request, Way::Home, News::Failed(Failure::Lied)));
+    it.tell(1, call(tail, Way::Home, News::Answered));
     it.run(5000);
     assert_eq!((it.sends(Way::Home).len(), times!(it, Decision::Reopen { .. }).len()), (2, 1));
 }
@@ -235,18 +240,17 @@ fn a_stalled_link(it: &mut Model) {
     let request = it.write(1);
     it.run(8000);
     for _ in 0..20 {
-        it.tell(1, Event::Heard { request, way: Way::Home, bytes: 18_000 });
+        it.tell(1, call(request, Way::Home, News::Heard(18_000)));
         it.run(1000);
     }
-    it.tell(1, Event::Answered { request, way: Way::Home });
+    it.tell(1, call(request, Way::Home, News::Answered));
     assert_eq!(times!(it, Decision::Send { .. } | Decision::Fail { .. }), [0]);
     assert!(times!(it, Decision::Probe { .. }).iter().all(|at| *at <= 8000));
 }
 
 fn an_outage_of_the_authority(it: &mut Model) {
-    let request = it.follow(1);
+    it.follow(1);
     (it.home, it.authority) = (Does::Wait, Does::Nothing);
-    it.tell(1, Event::Upstream { request, is_down: true });
     for _ in 0..15 {
         it.write(1);
         it.run(20_000);
@@ -272,7 +276,7 @@ fn an_outage_that_ends_as_a_request_probes(it: &mut Model) {
         it.run(100);
     }
     it.run(3000);
-    it.tell(1, Event::Answered { request, way: Way::Home });
+    it.tell(1, call(request, Way::Home, News::Answered));
     it.run(20_000);
     assert_eq!((it.sends(Way::Direct).len(), times!(it, Decision::Probe { .. }).len()), (0, 1));
 }
@@ -283,7 +287,7 @@ fn a_home_that_talks_during_a_search(it: &mut Model) {
     while times!(it, Decision::Search { .. }).is_empty() {
         it.run(10);
     }
-    it.tell(1, Event::Heard { request, way: Way::Home, bytes: 6 });
+    it.tell(1, call(request, Way::Home, News::Heard(6)));
     assert_eq!(times!(it, Decision::Cancel), [0; 0]);
 }
 
@@ -294,7 +298,7 @@ fn talk_as_a_probe_begins(it: &mut Model, home: Does) {
     while times!(it, Decision::Probe { .. }).is_empty() {
         it.run(10);
     }
-    it.tell(1, Event::Heard { request, way: Way::Home, bytes: 200 });
+    it.tell(1, call(request, Way::Home, News::Heard(200)));
     it.run(20_000);
     assert_eq!((it.sends(Way::Direct).len(), times!(it, Decision::Fail { .. }).len()), (1, 0));
 }
@@ -327,7 +331,7 @@ fn a_home_that_is_cut_off(it: &mut Model) {
     let (request, _) = (it.follow(1), it.follow(2));
     it.home = Does::Wait;
     (0..9).for_each(|_| it.tell(1, Event::Challenged));
-    it.tell(1, Event::Failed { request, way: Way::Home, failure: Failure::CutOff });
+    it.tell(1, call(request, Way::Home, News::Failed(Failure::CutOff)));
     it.begin(1, Kind::Reopen, LIMIT, true);
     it.run(200_000);
     assert!(matches!(it.sends(Way::Direct)[..], [2000..=4000]));
@@ -366,9 +370,9 @@ fn anything(it: &mut Model) {
             0..=4 => _ = it.begin(group, kind, LIMIT.filter(|_| a % 9 > 0), b % 3 == 0),
             5 | 6 => it.home = does,
             7 | 8 => it.authority = does,
-            9 => it.tell(group, Event::Failed { request, way, failure }),
-            10 => it.tell(group, Event::Heard { request, way, bytes: a as u64 }),
-            11 => it.tell(group, Event::Upstream { request, is_down: a % 3 > 0 }),
+            9 => it.tell(group, call(request, way, News::Failed(failure))),
+            10 => it.tell(group, call(request, way, News::Heard(a as u64))),
+            11 => it.tell(group, call(request, way, News::Silent)),
             12 => it.tell(group, Event::End { request }),
             13 => {
                 it.is_located = b % 2 == 0;
@@ -392,7 +396,7 @@ fn brief_tails(it: &mut Model) {
             it.run(100);
         }
         it.run(100);
-        it.tell(1, Event::Failed { request, way: Way::Home, failure: Failure::Unavailable });
+        it.tell(1, call(request, Way::Home, News::Failed(Failure::Unavailable)));
     }
     assert!(it.requests.len() < 30 && it.now > 10_000);
 }
