@@ -268,7 +268,8 @@ pub struct Record {
     pub added_above_tcp: Option<String>,
     pub requests: Vec<Requests>,
     /// The answers to joins and resumes that crossed the largest home's trunks, and their bytes.
-    pub trunk_opens: [u64; 2],
+    /// Then the same for the joins alone.
+    pub trunk_opens: [u64; 4],
     pub crashes: Vec<Crash>,
     /// The streams that the final reading did not get at first.
     pub read_again: Vec<StreamNumber>,
@@ -293,7 +294,7 @@ impl Record {
         }
     }
 
-    pub fn count_trunk_opens(&mut self, more: [u64; 2]) {
+    pub fn count_trunk_opens(&mut self, more: [u64; 4]) {
         self.trunk_opens.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
     }
 

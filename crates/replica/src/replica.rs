@@ -94,6 +94,8 @@ impl Replica {
             "trunk_openings",
             "trunk_open_answers",
             "trunk_open_answer_bytes",
+            "trunk_join_answers",
+            "trunk_join_answer_bytes",
             "trunk_asks_repeated",
         ] {
             metrics::counter!(format!("guildhall_{name}_total")).increment(0);

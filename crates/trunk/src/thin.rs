@@ -16,8 +16,10 @@ use serde::{Deserialize, Serialize};
 use crate::Dictionary;
 
 /// An answer waits for at most so many slots of a stream that are still on their way. A trunk
-/// with more has a backlog, and it is quicker to send a screen again.
-const AWAITED_SLOTS_MAX: u64 = 128;
+/// with more has a backlog, and it is quicker to send a screen again. The count includes all that
+/// was sent while the request was under way, so it must be far more than a slow join sees of a rush.
+/// Otherwise answers grow just when the link is full.
+const AWAITED_SLOTS_MAX: u64 = 1024;
 
 /// What a home has of one stream.
 #[derive(Clone, Debug, Default)]

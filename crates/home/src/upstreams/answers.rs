@@ -161,8 +161,10 @@ impl Upstreams {
             let is_fed = |hub: &&Arc<Hub>| open.tail.is_some() || hub.feed(stream).is_some();
             Some(hub.as_ref().filter(is_fed)?.guard(stream))
         };
-        let group_wide = Want { stream: group.stream(), known: None, window: Window::NONE };
-        let wants = [&group_wide].into_iter().chain(&open.wants);
+        // A stream that is joined brings its settings, even if nothing is wanted of it.
+        let joined = open.joins.iter().map(|join| join.stream).chain([group.stream()]);
+        let bare = joined.map(|stream| Want { stream, known: None, window: Window::NONE });
+        let wants = bare.chain(open.wants.iter().copied());
         let wants = BTreeMap::from_iter(wants.map(|want| (want.stream, want)));
         // Guarded first, so that no batch which the authority counts on can be dropped.
         let mut guards = Guards::from_iter(wants.keys().filter_map(|it| Some((*it, guard(*it)?))));
@@ -176,8 +178,7 @@ impl Upstreams {
             Held { trunk: passing.upstream.trunk(), streams: kept.iter().map(held).collect() };
         let answer = passing.send(held).await?;
         let Some(Down::Thin(thin)) = Down::from_prefixed(&answer) else { return Ok(Some(answer)) };
-        counter!("guildhall_trunk_open_answers_total").increment(u64::from(!passing.is_repeated));
-        counter!("guildhall_trunk_open_answer_bytes_total").increment(answer.len() as u64);
+        count_answer(open, u64::from(!passing.is_repeated), answer.len() as u64);
         let Some((statement, streams)) = fill(*thin, tenure, kept, &guards).await else {
             return Ok(None);
         };
@@ -195,6 +196,15 @@ impl Upstreams {
             self.hold(unfollowed, TAIL_EXPECTED_FOR);
         }
         Ok(Some(Frame::Snapshot { statement, streams }.to_bytes()))
+    }
+}
+
+fn count_answer(open: &Open, answers: u64, bytes: u64) {
+    counter!("guildhall_trunk_open_answers_total").increment(answers);
+    counter!("guildhall_trunk_open_answer_bytes_total").increment(bytes);
+    if !open.joins.is_empty() {
+        counter!("guildhall_trunk_join_answers_total").increment(answers);
+        counter!("guildhall_trunk_join_answer_bytes_total").increment(bytes);
     }
 }
 

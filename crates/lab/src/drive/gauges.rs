@@ -39,8 +39,12 @@ pub async fn read_counters(world: Arc<World>, cluster: Arc<Cluster>) {
         })
     });
     let opens = cluster.ids.iter().filter(|id| id.server == 0).map(|&id| {
-        let names =
-            ["guildhall_trunk_open_answers_total", "guildhall_trunk_open_answer_bytes_total"];
+        let names = [
+            "guildhall_trunk_open_answers_total",
+            "guildhall_trunk_open_answer_bytes_total",
+            "guildhall_trunk_join_answers_total",
+            "guildhall_trunk_join_answer_bytes_total",
+        ];
         follow(world, cluster, id, names, |more| world.recorder.part().count_trunk_opens(more))
     });
     tokio::join!(join_all(requests), join_all(opens));

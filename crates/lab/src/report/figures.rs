@@ -84,6 +84,7 @@ impl<'a> Measured<'a> {
         let rate = |events: &mut dyn Iterator<Item = (Micros, u64)>| {
             best_rate_per_s(events, self.plan.duration())
         };
+        let [per_open, per_join, per_resume] = self.trunk_bytes();
         let figures = [
             ("join_p99_switch_ms", switch.p99_ms()),
             ("join_max_switch_ms", switch.max_ms()),
@@ -102,7 +103,9 @@ impl<'a> Measured<'a> {
             ("authority_segments_per_s", authorities::segments_per_s(self)),
             ("authority_connections", authorities::connections(self)),
             ("amplification", authorities::amplification(self)),
-            ("trunk_bytes_per_open", self.trunk_bytes_per_open()),
+            ("trunk_bytes_per_open", per_open),
+            ("trunk_bytes_per_join", per_join),
+            ("trunk_bytes_per_resume", per_resume),
             ("joins_per_s", rate(&mut finished.map(|join| (join.ended, 1)))),
             ("commits_per_s", rate(&mut saved.map(|write| (write.answered, 1)))),
             ("deliveries_per_s", rate(&mut { delivered })),
@@ -123,9 +126,12 @@ impl<'a> Measured<'a> {
         Samples::from_iter(self.joins_where(wanted).map(latency)).p99_ms()
     }
 
-    fn trunk_bytes_per_open(&self) -> Option<f64> {
-        let [answers, bytes] = self.record.trunk_opens;
-        (answers > 0).then(|| bytes as f64 / answers as f64)
+    /// For all opens, for joins, and for resumes.
+    fn trunk_bytes(&self) -> [Option<f64>; 3] {
+        let [opens, bytes, joins, join_bytes] = self.record.trunk_opens;
+        let resumes = (opens.saturating_sub(joins), bytes.saturating_sub(join_bytes));
+        let mean = |(answers, bytes)| (answers > 0).then(|| bytes as f64 / answers as f64);
+        [(opens, bytes), (joins, join_bytes), resumes].map(mean)
     }
 
     fn pager_slowdown(&self) -> Option<f64> {

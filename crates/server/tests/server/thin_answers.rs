@@ -67,6 +67,24 @@ fn a_first_screen_and_the_settings_cross_once_for_all_of_a_homes_replicas_and_ov
 }
 
 #[test]
+fn the_settings_of_a_circle_cross_once_even_if_its_joiners_want_no_screen_of_it() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, circle) = (scene.home("home").await, scene.circle(&[]).await);
+        scene.owner.set(circle, Setting::Topic("TOPIC".into())).await.unwrap();
+        let link = scene.owner.invite(&[scene.stream, circle], HOUR, None).await.unwrap();
+        let view = View { streams: Some(vec![scene.stream]), ..View::default() };
+        let (meter, mut sessions) = (scene.first.meter(), Vec::new());
+        for _ in 0..3 {
+            let session = scene.resident(&home).await.group.join(&link, &view).await.unwrap();
+            assert_eq!(session.snapshot().streams()[1].settings().topic, "TOPIC");
+            sessions.push(session);
+        }
+        assert_eq!(meter.times_sent(home.key(), "TOPIC"), 1);
+    });
+}
+
+#[test]
 fn a_home_keeps_no_screen_of_a_stream_that_it_no_longer_follows() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
