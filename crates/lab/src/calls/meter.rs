@@ -61,6 +61,10 @@ impl Net for Meter {
         self.net.call(call).map(|reply| Ok(reply?.inspect_ok(note).boxed())).boxed()
     }
 
+    fn call_wide(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
+        self.call(call)
+    }
+
     fn forget_connections(&self) {
         self.net.forget_connections();
     }

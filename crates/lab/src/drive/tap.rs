@@ -101,6 +101,10 @@ impl Net for Tap {
         self.net.call(call).map(|reply| Ok(reply?.inspect_ok(watch).boxed())).boxed()
     }
 
+    fn call_wide(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
+        self.call(call)
+    }
+
     fn forget_connections(&self) {
         self.net.forget_connections();
     }
