@@ -24,6 +24,17 @@ pub trait Threads: Send + Sync + 'static {
 
     /// Runs a task on the history lane's low-priority threads, where it may read the disk.
     fn spawn_history(&self, task: BoxFuture<'static, ()>) -> JoinHandle<()>;
+
+    /// Runs a task on the log lane's one thread, as it does whatever the task spawns. A commit
+    /// passes through many short tasks, which there wake no other thread and wait behind no request.
+    fn spawn_log(&self, task: BoxFuture<'static, ()>) -> JoinHandle<()> {
+        tokio::spawn(task)
+    }
+
+    /// Runs a lasting task on a thread of its own. What it spawns runs on the live threads.
+    fn spawn_alone(&self, task: BoxFuture<'static, ()>) -> JoinHandle<()> {
+        tokio::spawn(task)
+    }
 }
 
 impl dyn Threads {

@@ -59,18 +59,23 @@ impl<M: Machine> Log<M> {
         let replica = Arc::new(Replica::new(host, config, wal, mark, time, orders));
         start::report_damage(&replica);
         let applier = Applier::new(replica.clone(), proposals.clone(), machine, mark);
-        let disk_tasks = Mutex::new(vec![writer, Task::spawn(applier.run(order_queue))]);
-        let tasks = Mutex::new(vec![
-            Task::spawn(start::run(replica.clone())),
-            Task::spawn(election_timer::run(replica.clone())),
-            Task::spawn(leader_watch::run(replica.clone())),
-            Task::spawn(proposals.clone().run(replica.clone())),
-            Task::spawn(reads::run(replica.clone(), reader_queue)),
-            Task::spawn(refill::run(replica.clone())),
-            Task::spawn(rtt_probe::run(replica.clone())),
-            Task::spawn(proposals::record_losses(replica.clone())),
-            Task::spawn(time_saver::run(replica.clone())),
-        ]);
+        let threads = &replica.host.threads;
+        let applier = Task(threads.spawn_alone(applier.run(order_queue).boxed()));
+        let disk_tasks = Mutex::new(vec![writer, applier]);
+        let consensus = [
+            start::run(replica.clone()).boxed(),
+            election_timer::run(replica.clone()).boxed(),
+            leader_watch::run(replica.clone()).boxed(),
+            proposals.clone().run(replica.clone()).boxed(),
+            reads::run(replica.clone(), reader_queue).boxed(),
+            rtt_probe::run(replica.clone()).boxed(),
+            proposals::record_losses(replica.clone()).boxed(),
+            time_saver::run(replica.clone()).boxed(),
+        ];
+        let mut tasks = Vec::from(consensus.map(|task| Task(threads.spawn_log(task))));
+        // A refill runs the machine's own work, which heartbeats must not wait behind.
+        tasks.push(Task::spawn(refill::run(replica.clone())));
+        let tasks = Mutex::new(tasks);
         Ok(Self(Arc::new(Inner { replica, proposals, readers, tasks, disk_tasks })))
     }
 

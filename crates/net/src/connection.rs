@@ -56,6 +56,7 @@ impl Connection {
         let lane = link.target.lane;
         let task = match (&options.threads, live) {
             (Some(threads), _) if lane == Lane::History => threads.spawn_history(task),
+            (Some(threads), _) if lane == Lane::Log => threads.spawn_log(task),
             (_, Some(live)) => live.spawn(task),
             (_, None) => tokio::spawn(task),
         };

@@ -57,7 +57,7 @@ struct Server {
 /// Answers calls until the future is dropped, which closes every connection. It never returns.
 ///
 /// On the history lane the handler runs on the history threads, and so does whatever it passes
-/// to `tokio::spawn`.
+/// to `tokio::spawn`. The same goes for a fellow replica's calls on the log lane.
 pub async fn serve(
     listener: TcpListener,
     identity: Identity,
@@ -134,16 +134,19 @@ impl Server {
             tcp::hold_backlog(&socket)?;
         }
         let peer = gate.peer(caller, seat);
-        if !is_history {
+        let is_log = claim == Claim::Log && gate.is_replica(caller);
+        if !is_history && !is_log {
             return Ok(Box::pin(converse(gate, peer, attach(session, socket))));
         }
         // The socket moves too, or live threads would still handle its readiness.
         let (socket, session) = (socket.into_std()?, Box::new(session));
-        let mut task = Task(self.threads.spawn_history(Box::pin(async move {
+        let moved = Box::pin(async move {
             if let Ok(socket) = TcpStream::from_std(socket) {
                 converse(gate, peer, attach(*session, socket)).await;
             }
-        })));
+        });
+        let spawn = if is_log { Threads::spawn_log } else { Threads::spawn_history };
+        let mut task = Task(spawn(&*self.threads, moved));
         Ok(Box::pin(async move { drop((&mut task.0).await) }))
     }
 }

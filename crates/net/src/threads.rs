@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::num::NonZero;
 use std::sync::{Arc, OnceLock};
 
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use guildhall_host::{OpenFiles, Threads};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -25,6 +26,7 @@ pub struct SystemThreads {
     live: Handle,
     cores: usize,
     history: OnceLock<Runtime>,
+    log: OnceLock<Runtime>,
     /// Threads that history tasks are lent to, if this is a server.
     idle: Option<OnceLock<(Runtime, Arc<Spare>)>>,
     /// Of these three, only the pools for blocking jobs are used.
@@ -45,8 +47,8 @@ impl SystemThreads {
 
     /// Like [`SystemThreads::new`], for a process that should use only `cores` cores.
     pub fn with_cores(cores: usize) -> Self {
-        let (history, reads, bulk, background) = Default::default();
-        Self { live: Handle::current(), cores, history, idle: None, reads, bulk, background }
+        let (history, log, reads, bulk, background) = Default::default();
+        Self { live: Handle::current(), cores, history, log, idle: None, reads, bulk, background }
     }
 
     /// For a server, whose pages must not slow its joins: on Linux, history tasks give way to any
@@ -112,6 +114,18 @@ impl Threads for SystemThreads {
         });
         pool.spawn(spare.clone().run(task))
     }
+
+    fn spawn_log(&self, task: BoxFuture<'static, ()>) -> JoinHandle<()> {
+        let start = || start(Builder::new_multi_thread().worker_threads(1).enable_all(), "log");
+        self.log.get_or_init(start).spawn(task)
+    }
+
+    fn spawn_alone(&self, task: BoxFuture<'static, ()>) -> JoinHandle<()> {
+        let (live, (task, result)) = (self.live.clone(), task.remote_handle());
+        let thread = std::thread::Builder::new().name("apply".into());
+        thread.spawn(move || live.block_on(task)).expect("the system has no room for a thread");
+        self.live.spawn(result)
+    }
 }
 
 impl Drop for SystemThreads {
@@ -120,6 +134,7 @@ impl Drop for SystemThreads {
         let idle = self.idle.take().and_then(OnceLock::into_inner).map(|(idle, _)| idle);
         let pools = [
             self.history.take(),
+            self.log.take(),
             idle,
             self.reads.take(),
             self.bulk.take(),

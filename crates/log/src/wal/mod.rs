@@ -108,7 +108,8 @@ impl Wal {
             work: Notify::new(),
         });
         wal.change(|_| ());
-        let writer = Task::spawn(writer::run(wal.clone(), files, config.is_alone()));
+        let writer = writer::run(wal.clone(), files, config.is_alone());
+        let writer = Task(host.threads.spawn_log(Box::pin(writer)));
         Ok(Opened { wal, writer, time })
     }
 
