@@ -12,11 +12,11 @@ use tokio::time::{Instant, timeout};
 use crate::entry::count_through;
 use crate::gate::Standing;
 use crate::orders::Order;
-use crate::replica::{Replica, Service};
+use crate::replica::Replica;
 use crate::timing::HEARTBEAT;
 use crate::wal::Progress;
 use crate::wire::{Answer, Append, Letter, Purpose, Request, frame_prefix};
-use crate::{proposals, reads, votes};
+use crate::{follower_commit, proposals, reads, votes};
 
 /// A replica with more entries than this left to apply would be a slow leader.
 const BACKLOG_ENTRIES_MAX: u64 = 256;
@@ -36,23 +36,17 @@ pub async fn respond(replica: Arc<Replica>, message: Bytes) -> Response {
     if !matches!(body, Request::Append(_) | Request::Ping | Request::Watch) {
         replica.wake();
     }
-    let (mut attachment, is_watch) = (Vec::new(), matches!(body, Request::Watch));
-    let answer = answer(&replica, peer, body, &mut attachment).await.unwrap_or(Answer::Refused);
-    let stays_open = is_watch && matches!(answer, Answer::Done);
-    let chunks =
-        stream::iter([vec![replica.letter(peer, nonce, answer).to_frame()], attachment].concat());
-    if !stays_open {
-        return chunks.boxed();
-    }
-    let stops = async move { replica.until_service(|service| service == Service::Refusing).await };
-    chunks.chain(stream::pending().take_until(stops)).boxed()
+    let mut rest = stream::empty().boxed();
+    let answer = answer(&replica, (peer, nonce), body, &mut rest).await.unwrap_or(Answer::Refused);
+    stream::iter([replica.letter(peer, nonce, answer).to_frame()]).chain(rest).boxed()
 }
 
+/// `rest` is set to what follows the answer, if anything does.
 async fn answer(
-    replica: &Replica,
-    peer: usize,
+    replica: &Arc<Replica>,
+    (peer, nonce): (usize, u64),
     request: Request,
-    attachment: &mut Vec<Bytes>,
+    rest: &mut Response,
 ) -> Option<Answer> {
     match request {
         Request::Standing => standing(replica, peer).await.map(Answer::Standing),
@@ -84,12 +78,15 @@ async fn answer(
             let (mark, build) = replica.order(Order::Manifest).await?;
             replica.state.lock().followers[peer].begin_refill(count_through(mark.position));
             let manifest = replica.host.threads.bulk(build).await;
-            *attachment = vec![frame_prefix(manifest.len()).to_vec().into(), manifest];
+            *rest = stream::iter([frame_prefix(manifest.len()).to_vec().into(), manifest]).boxed();
             Some(Answer::Manifest(mark))
         }
         Request::Ping => Some(Answer::Done),
         Request::Watch => {
-            (replica.service().route()?.leader == replica.config.replica).then_some(Answer::Done)
+            let route =
+                replica.service().route().filter(|it| it.leader == replica.config.replica)?;
+            *rest = follower_commit::reports(replica.clone(), route, peer, nonce);
+            Some(Answer::Done)
         }
     }
 }
@@ -101,6 +98,7 @@ async fn standing(replica: &Replica, peer: usize) -> Option<Standing> {
         return None;
     }
     replica.peer_started[peer].notify_one();
+    replica.state.lock().starts[peer] += 1;
     let standing = own_standing(replica);
     replica.wal.sync().await;
     Some(standing)

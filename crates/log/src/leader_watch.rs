@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use tokio::time::{Instant, sleep};
 
-use crate::replica::{Replica, Service};
+use crate::follower_commit;
+use crate::replica::{Replica, Route, Service};
 use crate::timing::HEARTBEAT;
 
 pub async fn run(replica: Arc<Replica>) {
@@ -20,18 +21,19 @@ pub async fn run(replica: Arc<Replica>) {
         tokio::select! {
             biased;
             _ = replica.until_service(|now| now != service) => {}
-            () = watch(&replica, other(service).expect("it was waited for").leader) => {}
+            () = watch(&replica, other(service).expect("it was waited for")) => {}
         }
     }
 }
 
-async fn watch(replica: &Replica, leader: usize) {
+async fn watch(replica: &Replica, route: Route) {
     let mut was_broken = false;
     loop {
-        match replica.open_watch(leader).await {
-            Ok(mut call) => {
+        let starts = replica.state.lock().starts[route.leader];
+        match replica.open_watch(route.leader).await {
+            Ok(call) => {
                 replica.state.lock().leader_gone_at = None;
-                was_broken = call.next().await.is_err();
+                was_broken = follower_commit::follow(replica, route, starts, call).await.is_err();
                 // A connection can also break by itself, so the leader is asked once more.
                 if was_broken {
                     continue;

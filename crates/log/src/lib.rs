@@ -8,6 +8,7 @@
 //! | Fewer than two replicas with data of their own | `loss` |
 //! | Durable entries and votes | `wal` |
 //! | Callers' writes and reads | `proposals`, `reads` |
+//! | A follower's own view of what is committed | `follower_commit`, over the call of `leader_watch` |
 //! | Driving the [`Machine`] | `applier`, `orders`, `refill` |
 //! | What these share, calls to peers, and resting | `replica` |
 //! | When to campaign, hand over, trim or refuse | `election_timer`, with the figures in `timing` |
@@ -23,6 +24,7 @@ mod config;
 mod delays;
 mod election_timer;
 mod entry;
+mod follower_commit;
 mod gate;
 mod leader_watch;
 mod log;

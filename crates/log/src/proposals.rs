@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use guildhall_flow::CALL_LIMIT;
 use openraft::ReadPolicy;
 use parking_lot::Mutex;
@@ -92,17 +92,20 @@ impl<Outcome> Proposals<Outcome> {
     }
 
     pub async fn run(self: Arc<Self>, replica: Arc<Replica>) {
-        let mut flights = FuturesUnordered::new();
+        // A follower has applied its batch before the leader answers, so the two end apart.
+        let (mut flights, mut submissions) = (FuturesUnordered::new(), FuturesUnordered::new());
         let mut sequence = 0;
         loop {
             while flights.len() < BATCHES_IN_FLIGHT_MAX
                 && let Some((batch, settled)) = self.seal(sequence)
             {
-                flights.push(self.see_through(&replica, batch, settled));
+                flights.push(self.see_through(&replica, sequence, settled));
+                submissions.push(self.submit(&replica, batch));
                 sequence += 1;
             }
             tokio::select! {
                 biased;
+                Some(()) = submissions.next() => {}
                 Some(()) = flights.next() => {}
                 () = self.queued.notified() => {}
             }
@@ -131,12 +134,13 @@ impl<Outcome> Proposals<Outcome> {
         Some((Arc::new(CommandBatch { origin: self.origin, sequence, commands }), settled))
     }
 
-    async fn see_through(
-        &self,
-        replica: &Replica,
-        batch: Arc<CommandBatch>,
-        settled: oneshot::Receiver<()>,
-    ) {
+    async fn see_through(&self, replica: &Replica, sequence: u64, settled: oneshot::Receiver<()>) {
+        replica.while_serving(async { settled.await.ok() }).await;
+        self.in_flight.lock().remove(&sequence);
+    }
+
+    /// Gives `batch` to each leader in turn, until one has committed it or nobody waits for it.
+    async fn submit(&self, replica: &Replica, batch: Arc<CommandBatch>) {
         let submit = async |route: Route| {
             if !self.in_flight.lock().contains_key(&batch.sequence) {
                 return Some(());
@@ -148,12 +152,7 @@ impl<Outcome> Proposals<Outcome> {
             let answer = replica.call(route.leader, request, CALL_LIMIT).await;
             matches!(answer, Ok(Answer::Done)).then_some(())
         };
-        let applied = async {
-            replica.through_leader(&submit).await;
-            settled.await.ok()
-        };
-        replica.while_serving(applied).await;
-        self.in_flight.lock().remove(&batch.sequence);
+        replica.while_serving(replica.through_leader(&submit).map(Some)).await;
     }
 }
 

@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use guildhall_flow::CALL_LIMIT;
 use openraft::ReadPolicy;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::sleep;
 
 use crate::entry::{Ballot, Position, count_through};
-use crate::replica::{Replica, Route};
+use crate::replica::{Replica, Route, Service};
 use crate::timing;
 use crate::wire::{Answer, Request};
 
@@ -27,39 +29,57 @@ pub async fn run(replica: Arc<Replica>, mut queue: mpsc::Receiver<Reader>) {
     loop {
         tokio::select! {
             biased;
-            Some(()) = waits.next() => {}
+            Some(again) = waits.next() => readers.extend(again),
             Some(confirmed) = rounds.next() => {
-                if let Some((count, readers)) = confirmed {
-                    waits.push(wake_when_applied(replica, count, readers));
+                if let Some(((route, count), readers)) = confirmed {
+                    waits.push(wake_when_applied(replica, route, count, readers));
                 }
             }
             count = queue.recv_many(&mut readers, READERS_MAX), if rounds.is_empty() => {
                 if count == 0 {
                     return;
                 }
-                let readers = std::mem::take(&mut readers);
-                rounds.push(replica.while_serving(async move {
-                    Some((replica.through_leader(|route| read_index(replica, route)).await, readers))
-                }));
             }
+        }
+        if rounds.is_empty() && !readers.is_empty() {
+            let readers = std::mem::take(&mut readers);
+            let ask = move |route| async move { Some((route, read_index(replica, route).await?)) };
+            rounds.push(
+                replica.while_serving(
+                    async move { Some((replica.through_leader(ask).await, readers)) },
+                ),
+            );
         }
     }
 }
 
-async fn wake_when_applied(replica: &Replica, count: u64, readers: Vec<Reader>) {
+/// Returns the readers if the leader changes first, since the next may never have `count` entries.
+async fn wake_when_applied(
+    replica: &Replica,
+    route: Route,
+    count: u64,
+    readers: Vec<Reader>,
+) -> Vec<Reader> {
     let mut applied = replica.applied.subscribe();
-    let reached = async { applied.wait_for(|applied| *applied >= count).await.ok().map(drop) };
-    if replica.while_serving(reached).await.is_some() {
-        readers.into_iter().for_each(|reader| _ = reader.send(()));
+    tokio::select! {
+        biased;
+        _ = applied.wait_for(|applied| *applied >= count) => {
+            readers.into_iter().for_each(|reader| _ = reader.send(()));
+        }
+        _ = replica.until_service(|service| service != Service::Through(route)) => return readers,
+        () = sleep(CALL_LIMIT) => {}
     }
+    Vec::new()
 }
 
-/// How many entries cover every command that was acknowledged anywhere before this call.
+/// How many entries cover every command that was acknowledged anywhere before this call. A
+/// follower may have acknowledged any that the leader has synced.
 async fn read_index(replica: &Replica, route: Route) -> Option<u64> {
     let raft = replica.raft()?;
     if route.leader == replica.config.replica {
+        let synced = count_through(replica.wal.progress().synced);
         let barrier = raft.get_read_linearizer(ReadPolicy::ReadIndex).await.ok()?;
-        return Some(barrier.read_log_id().index() + 1);
+        return Some(synced.max(barrier.read_log_id().index() + 1));
     }
     // Not the route's term, which lags while a newer ballot is being synced.
     let request = Request::ReadIndex { term: replica.wal.ballot().term };
@@ -72,11 +92,11 @@ async fn read_index(replica: &Replica, route: Route) -> Option<u64> {
 /// Answers a follower's read, if this replica leads `term`. The two of them are a quorum, and
 /// both were still in that term after the read began, so no later leader existed by then.
 pub async fn read_index_in(replica: &Replica, term: u64) -> Option<u64> {
-    let raft = replica.raft()?;
+    let (raft, synced) = (replica.raft()?, replica.wal.progress().synced);
     let known = raft.with_raft_state(|state| (*state.vote_ref(), state.local_committed().copied()));
     let (vote, committed) = known.await.ok()?;
     let (ballot, committed) = (Ballot::from(vote), Position::from(committed?));
     // Until it commits an entry of its own, a leader does not know all that its elders did.
     let leads = ballot.leader() == Some(replica.config.replica) && ballot.term == term;
-    (leads && committed.term == term).then(|| count_through(Some(committed)))
+    (leads && committed.term == term).then(|| count_through(synced.max(Some(committed))))
 }

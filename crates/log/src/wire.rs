@@ -1,7 +1,7 @@
 //! Messages between replicas.
 //!
 //! A request is the log's number, a format version and a [`Letter`]. A response is a frame with a
-//! [`Letter`], followed by a frame with the manifest if one was asked for.
+//! [`Letter`], followed by a frame with the manifest if one was asked for, or by more letters for a watch.
 
 use std::sync::Arc;
 
@@ -54,7 +54,7 @@ pub enum Request {
     },
     Manifest,
     Ping,
-    /// A leader answers, and then keeps the call open.
+    /// A leader answers, and then keeps the call open for each [`Answer::Synced`].
     Watch,
 }
 
@@ -98,6 +98,8 @@ pub enum Answer {
     Outvoted(Ballot),
     ReadIndex(u64),
     Manifest(Mark),
+    /// How far the leader's own disk has come.
+    Synced(Position),
 }
 
 impl Request {

@@ -23,7 +23,7 @@ use crate::replica::{CallError, Follower, Replica};
 use crate::timing::SHORT_CALL;
 use crate::wire::{Answer, Append, Purpose, Request};
 
-/// So that new entries and news of a commit need not wait for the last request's round trip.
+/// So that new entries need not wait for the last request's round trip.
 const REQUESTS_IN_FLIGHT_MAX: usize = 3;
 
 pub struct Network(pub Arc<Replica>);
@@ -55,13 +55,16 @@ impl From<CallError> for RPCError<Types> {
 }
 
 impl PeerClient {
+    fn starts_before_trim(&self, request: &AppendEntriesRequest<Types>) -> bool {
+        request.prev_log_id.map(Position::from) < self.replica.wal.progress().trimmed
+    }
+
     async fn replicate(
         &self,
         request: AppendEntriesRequest<Types>,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         // An error makes openraft drop its plan for this follower, and find that it needs a refill.
-        let previous = request.prev_log_id.map(Position::from);
-        if !self.is_for_heartbeats && previous < self.replica.wal.progress().trimmed {
+        if !self.is_for_heartbeats && self.starts_before_trim(&request) {
             return Err(CallError::NeedsRefill.into());
         }
         let rests = self.replica.state.lock().next_heartbeat_at.is_some();
@@ -164,7 +167,13 @@ impl RaftNetworkV2<Types> for PeerClient {
     {
         *self.in_flight.get_mut() = 0;
         let link = &*self;
-        let results = requests.map(|request| link.replicate(request));
+        // After each commit openraft makes a request with no entries, whose news `follower_commit`
+        // has brought already. Any other empty one opens the stream, or shows the need for a refill.
+        let is_needed = |(rank, request): &(usize, AppendEntriesRequest<Types>)| {
+            ready(*rank == 0 || !request.entries.is_empty() || link.starts_before_trim(request))
+        };
+        let results =
+            requests.enumerate().filter(is_needed).map(|(_, request)| link.replicate(request));
         Box::pin(ready(Ok(results.buffered(REQUESTS_IN_FLIGHT_MAX).boxed())))
     }
 

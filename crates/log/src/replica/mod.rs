@@ -110,6 +110,7 @@ impl Replica {
             refilling: false,
             stopped: false,
             followers: Default::default(),
+            starts: [0; 3],
             trims: VecDeque::new(),
             trim_through: None,
             elections: 0,

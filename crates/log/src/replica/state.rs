@@ -38,6 +38,8 @@ pub struct State {
     pub refilling: bool,
     pub stopped: bool,
     pub followers: [Follower; 3],
+    /// How often each peer has asked where this replica stands, as it does when it starts.
+    pub starts: [u64; 3],
     /// Saved checkpoints, and when the entries that they cover must go.
     pub trims: VecDeque<(Instant, Position)>,
     /// The last of those that fell due.

@@ -6,6 +6,7 @@ mod checkpoints;
 mod cluster;
 mod disks;
 mod failover;
+mod follower_commits;
 mod full_links;
 mod ledger;
 mod losses;
