@@ -7,7 +7,7 @@
 
 use openraft::raft::{TransferLeaderRequest, VoteRequest, VoteResponse};
 
-use crate::entry::Position;
+use crate::entry::{Ballot, Position};
 use crate::replica::{Raft, Replica, Types};
 use crate::timing::LEASE;
 use crate::wire::Answer;
@@ -35,6 +35,9 @@ pub async fn vote(
         let own = raft.with_raft_state(|state| *state.vote_ref()).await.ok()?;
         let own_last = replica.wal.progress().last;
         let granted = !is_leased && last >= own_last && request.vote >= own;
+        let (config, candidate) = (&replica.config, Ballot::from(request.vote).candidate.into());
+        let mut ahead = config.succession().take_while(|it| *it != config.replica);
+        replica.state.lock().deferrals += u64::from(granted && ahead.any(|it| it == candidate));
         VoteResponse::new(own, own_last.map(Into::into), granted)
     } else {
         if !is_leased {

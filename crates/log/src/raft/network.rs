@@ -135,8 +135,12 @@ impl PeerClient {
             is_trial,
         };
         let limit = if is_trial { SHORT_CALL } else { WAIT_LIMIT };
+        let deferrals = self.replica.state.lock().deferrals;
         match self.replica.call(self.peer, request, limit).await? {
             Answer::Vote { ballot, last, granted } => {
+                // Of two trials that cross, only the first in line's counts, or the vote would split.
+                let has_deferred = is_trial && self.replica.state.lock().deferrals != deferrals;
+                let granted = granted && !has_deferred;
                 Ok(VoteResponse::new(VoteOf::<Types>::from(ballot), last.map(Into::into), granted))
             }
             _ => Err(CallError::Unfitting.into()),

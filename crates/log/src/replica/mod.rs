@@ -102,6 +102,7 @@ impl Replica {
             wanted_at: Instant::now(),
             next_heartbeat_at: None,
             campaign_after: Instant::now(),
+            deferrals: 0,
             ballot_sync_time: Duration::ZERO,
             delays: Delays::default(),
             is_saving_ballot: false,

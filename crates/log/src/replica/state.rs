@@ -30,6 +30,8 @@ pub struct State {
     /// Set in a leader that rests.
     pub next_heartbeat_at: Option<Instant>,
     pub campaign_after: Instant,
+    /// How many trial votes it has granted to a replica that is ahead of it in line.
+    pub deferrals: u64,
     pub ballot_sync_time: Duration,
     pub delays: Delays,
     pub is_saving_ballot: bool,

@@ -290,3 +290,19 @@ fn a_leader_that_cannot_hear_does_not_put_off_the_election_with_late_writes() {
         assert!(took < ms(500), "{took:?}");
     });
 }
+
+#[test]
+fn followers_whose_trials_cross_do_not_split_the_vote() {
+    for seed in 0..20 {
+        run(async {
+            let cluster = Cluster::running(seed).await;
+            cluster.world.set_delay(ms(2), ms(2));
+            cluster.write(1, 1).await;
+            cluster.world.isolate("r1");
+            cluster.kill(0);
+            sleep(ms(1000 + cluster.world.random().below(1000))).await;
+            cluster.world.heal();
+            assert_eq!((cluster.leader().await, cluster.status(1).term), (1, 2), "seed {seed}");
+        });
+    }
+}
