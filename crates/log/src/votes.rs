@@ -30,10 +30,9 @@ pub async fn vote(
 ) -> Option<Answer> {
     let last = request.last_log_id.map(Position::from);
     let raft = replica.raft().filter(|_| replica.state.lock().gate.may_vote_for(last))?;
-    let is_leased = is_leased(replica);
+    let (is_leased, own_last) = (is_leased(replica), replica.wal.progress().last);
     let response = if is_trial {
         let own = raft.with_raft_state(|state| *state.vote_ref()).await.ok()?;
-        let own_last = replica.wal.progress().last;
         let granted = !is_leased && last >= own_last && request.vote >= own;
         let (config, candidate) = (&replica.config, Ballot::from(request.vote).candidate.into());
         let mut ahead = config.succession().take_while(|it| *it != config.replica);
@@ -42,6 +41,9 @@ pub async fn vote(
     } else {
         if !is_leased {
             request.leadership_transfer_from = Some(replica.state.lock().ballot.into());
+        }
+        if last < own_last {
+            replica.state.lock().outrun = Some(request.vote.into());
         }
         raft.vote(request).await.ok()?
     };

@@ -103,6 +103,7 @@ impl Replica {
             next_heartbeat_at: None,
             campaign_after: Instant::now(),
             deferrals: 0,
+            outrun: None,
             ballot_sync_time: Duration::ZERO,
             delays: Delays::default(),
             is_saving_ballot: false,
@@ -176,7 +177,10 @@ impl Replica {
             state.ballot_sync_time = began.elapsed().min(timing::DISK_STALL / 4);
             state.followers = Default::default();
             state.elections += u64::from(ballot.elected);
-            state.leave_time_for_election();
+            // It has only heard of that term, and would make the better leader.
+            if state.outrun != Some(ballot) {
+                state.leave_time_for_election();
+            }
         });
         if let Some(leader) = ballot.leader() {
             tracing::info!(

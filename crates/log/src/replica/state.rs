@@ -32,6 +32,8 @@ pub struct State {
     pub campaign_after: Instant,
     /// How many trial votes it has granted to a replica that is ahead of it in line.
     pub deferrals: u64,
+    /// The last candidacy that it refused for a shorter log than its own.
+    pub outrun: Option<Ballot>,
     pub ballot_sync_time: Duration,
     pub delays: Delays,
     pub is_saving_ballot: bool,
