@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::Hash;
+use crate::decoder::Decoder;
 use crate::sha256::Sha256;
 
 /// The format of new entries and streams. History is hashed, so every earlier one stays readable.
@@ -10,9 +11,6 @@ pub const FORMAT_VERSION: u8 = 2;
 
 /// The first format of entries and streams.
 pub const FORMAT_1: u8 = 1;
-
-/// No format nests deeper than this.
-const DEPTH_MAX: usize = 16;
 
 /// Bytes that are not the canonical encoding of the expected type.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -41,13 +39,15 @@ pub(crate) fn encode_into<T: Serialize + ?Sized>(bytes: &mut Vec<u8>, value: &T)
 
 /// Decodes all of `bytes`, refusing any encoding but the canonical one.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
-    bcs::from_bytes_with_limit(bytes, DEPTH_MAX)
-        .map_err(|error| DecodeError::Malformed(error.to_string()))
+    let mut decoder = Decoder::new(bytes);
+    let value = T::deserialize(&mut decoder).and_then(|value| decoder.end().map(|()| value));
+    value.map_err(|error| DecodeError::Malformed(error.to_string()))
 }
 
-/// Decodes a value from the start of `bytes`, ignoring what follows it.
-pub(crate) fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
-    T::deserialize(&mut bcs::Deserializer::new(bytes, DEPTH_MAX)).ok()
+/// The value at the start of `bytes`, and what follows it.
+pub(crate) fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<(T, &'a [u8])> {
+    let mut decoder = Decoder::new(bytes);
+    Some((T::deserialize(&mut decoder).ok()?, decoder.rest))
 }
 
 /// The first byte of every hashed input, which keeps different kinds of input apart.

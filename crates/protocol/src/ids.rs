@@ -50,6 +50,7 @@ macro_rules! fixed_bytes {
 
         // Sixteen bytes at a time: a little-endian u128 has the same encoding as its bytes.
         impl Serialize for $name {
+            #[inline]
             fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
                 if serializer.is_human_readable() {
                     return serializer.collect_str(self);
@@ -61,13 +62,15 @@ macro_rules! fixed_bytes {
         }
 
         impl<'de> Deserialize<'de> for $name {
+            #[inline]
             fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
                 if deserializer.is_human_readable() {
                     return String::deserialize(deserializer)?.parse().map_err(de::Error::custom);
                 }
-                let mut bytes = [0; $size];
-                let words = <$wire>::deserialize(deserializer)?;
-                bytes.copy_from_slice(words.map(u128::to_le_bytes).as_flattened());
+                let (mut bytes, words) = ([0; $size], <$wire>::deserialize(deserializer)?);
+                for (chunk, word) in bytes.as_chunks_mut().0.iter_mut().zip(&words) {
+                    *chunk = word.to_le_bytes();
+                }
                 Ok(Self(bytes))
             }
         }

@@ -9,6 +9,7 @@ pub mod bounded;
 mod branches;
 mod chain;
 mod codec;
+mod decoder;
 mod effects;
 mod entry;
 mod evidence;

@@ -78,22 +78,15 @@ where
     T: Serialize + Deserialize<'a>,
 {
     decode(bytes).or_else(|error| {
-        let value = split_value(bytes).filter(|(_, rest)| are_additions(rest));
+        let value = decode_prefix(bytes).filter(|(_, rest)| are_additions(rest));
         value.map(|(value, _)| value).ok_or(error)
     })
-}
-
-/// The value at the start of `bytes`, and what follows it. A value has one encoding, so one size.
-fn split_value<'a, T: Serialize + Deserialize<'a>>(bytes: &'a [u8]) -> Option<(T, &'a [u8])> {
-    let value = decode_prefix(bytes)?;
-    let rest = bytes.get(bcs::serialized_size(&value).ok()?..)?;
-    Some((value, rest))
 }
 
 /// Their numbers ascend, so there are at most 256.
 fn are_additions(mut bytes: &[u8]) -> bool {
     let mut last = None;
-    while let Some(((number, _), rest)) = split_value::<(u8, Bytes)>(bytes) {
+    while let Some(((number, _), rest)) = decode_prefix::<(u8, Bytes)>(bytes) {
         if last >= Some(number) {
             return false;
         }
