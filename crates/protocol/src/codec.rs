@@ -100,13 +100,20 @@ pub fn hash<T: Serialize + ?Sized>(tag: Tag, value: &T) -> Hash {
     hasher.finish()
 }
 
-/// The same as hashing the tuple `(left, right)`, for the inner nodes of trees.
-pub(crate) fn hash_pair(tag: Tag, left: &Hash, right: &Hash) -> Hash {
+/// As [`hash`], of a value whose encoding is these parts. Each commit takes eight such hashes.
+#[inline(always)]
+pub(crate) fn hash_parts<const COUNT: usize>(tag: Tag, parts: [&[u8]; COUNT]) -> Hash {
     let mut hasher = Sha256::new();
     hasher.add(&[tag as u8]);
-    hasher.add(&left.0);
-    hasher.add(&right.0);
+    for part in parts {
+        hasher.add(part);
+    }
     hasher.finish()
+}
+
+/// The same as hashing the tuple `(left, right)`, for the inner nodes of trees.
+pub(crate) fn hash_pair(tag: Tag, left: &Hash, right: &Hash) -> Hash {
+    hash_parts(tag, [&left.0, &right.0])
 }
 
 /// A type with a domain tag of its own, so that it can be signed.

@@ -136,7 +136,8 @@ impl<'de> de::Deserializer<'de> for &mut Decoder<'de> {
 
     #[inline]
     fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
-        visitor.visit_borrowed_str(str::from_utf8(self.bytes()?).or_else(|_| fail(bcs::Error::Utf8))?)
+        visitor
+            .visit_borrowed_str(str::from_utf8(self.bytes()?).or_else(|_| fail(bcs::Error::Utf8))?)
     }
 
     #[inline]
@@ -358,7 +359,8 @@ mod tests {
     struct Pair(bool, ());
 
     fn read_alike(bytes: &[u8]) -> bool {
-        let (mut ours, mut theirs) = (Decoder::new(bytes), bcs::Deserializer::new(bytes, DEPTH_MAX));
+        let (mut ours, mut theirs) =
+            (Decoder::new(bytes), bcs::Deserializer::new(bytes, DEPTH_MAX));
         let start = Any::deserialize(&mut ours).ok();
         assert_eq!(start, Any::deserialize(&mut theirs).ok(), "{bytes:?}");
         let whole = bcs::from_bytes_with_limit::<Any>(bytes, DEPTH_MAX).is_ok();

@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::codec::hash_parts;
 use crate::{
     Claim, Closing, CommitId, FORMAT_VERSION, GroupId, Hash, InviteTerms, OwnerChange, Policy,
     Profile, PublicKey, Role, SecretKey, Setting, Signature, Signed, StreamId, Tag, Time, hash,
@@ -224,11 +225,16 @@ impl Entry {
         entry
     }
 
-    /// What the author signs. A circle is named after its creation, so that entry names none.
-    fn digest(&self, group: GroupId, stream: StreamId) -> Hash {
+    /// A circle is named after its creation, so that entry is signed for no stream.
+    fn signed_for(&self, group: GroupId, stream: StreamId) -> StreamId {
         let creates_circle =
             matches!(self.content, Content::Create { .. }) && stream != group.stream();
-        let stream = if creates_circle { StreamId::ZERO } else { stream };
+        if creates_circle { StreamId::ZERO } else { stream }
+    }
+
+    /// What the author signs.
+    fn digest(&self, group: GroupId, stream: StreamId) -> Hash {
+        let stream = self.signed_for(group, stream);
         let Self { version, author, salt, deadline, content, .. } = self;
         // The same bytes, in one write instead of sixteen.
         let salt = u128::from_le_bytes(*salt);
@@ -237,19 +243,34 @@ impl Entry {
 
     /// The entry's hashes in `stream`.
     pub fn hashes(&self, group: GroupId, stream: StreamId) -> EntryHashes {
-        let digest = self.digest(group, stream);
-        let entry = hash(Tag::SignedEntry, &(digest, self.signature));
+        self.hashes_from(self.digest(group, stream))
+    }
+
+    /// As [`Self::hashes`], given the entry's own encoding.
+    pub(crate) fn hashes_of(
+        &self,
+        encoded: &[u8],
+        group: GroupId,
+        stream: StreamId,
+    ) -> EntryHashes {
+        let (stream, signed) =
+            (self.signed_for(group, stream), encoded.len() - size_of::<Signature>());
+        self.hashes_from(hash_parts(Tag::Entry, [&group.0, &stream.0, &encoded[..signed]]))
+    }
+
+    fn hashes_from(&self, digest: Hash) -> EntryHashes {
+        let entry = hash_parts(Tag::SignedEntry, [&digest.0, &self.signature.0]);
         EntryHashes { digest, entry, author: Self::author_hash(self.author, self.salt_hash()) }
     }
 
     /// What a [`Content::Retract`] of this entry reveals.
     pub fn salt_hash(&self) -> Hash {
-        hash(Tag::Salt, &u128::from_le_bytes(self.salt))
+        hash_parts(Tag::Salt, [&self.salt])
     }
 
     /// The author hash that `salt_hash` opens.
     pub fn author_hash(author: PublicKey, salt_hash: Hash) -> Hash {
-        hash(Tag::Author, &(author, salt_hash))
+        hash_parts(Tag::Author, [&author.0, &salt_hash.0])
     }
 
     /// The circle that this entry creates, if it is a [`Content::Create`].

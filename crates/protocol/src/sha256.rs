@@ -61,7 +61,9 @@ impl Sha256 {
         self.buffer[end - bits.len()..end].copy_from_slice(&bits);
         compress256(&mut self.state, self.buffer[..end].as_chunks().0);
         let mut digest = Hash::ZERO;
-        digest.0.copy_from_slice(self.state.map(u32::to_be_bytes).as_flattened());
+        for (bytes, word) in digest.0.as_chunks_mut().0.iter_mut().zip(&self.state) {
+            *bytes = word.to_be_bytes();
+        }
         digest
     }
 }

@@ -3,10 +3,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{encode_into, tagged};
+use crate::codec::{encode_into, hash_parts};
 use crate::{
     Class, CommitId, DecodeError, Entry, Facts, GroupId, Hash, Head, PublicKey, RootChange,
-    StreamId, Tagged, Time, decode,
+    StreamId, Tag, Tagged, Time, decode,
 };
 
 /// What cannot be recomputed of one position.
@@ -82,6 +82,12 @@ impl Slot {
         })
     }
 
+    /// The part of a full slot's encoding that is its entry, given the slot's `changes`.
+    pub(crate) fn entry_within<'a>(encoded: &'a [u8], changes: &[RootChange]) -> &'a [u8] {
+        let after = bcs::serialized_size(changes).expect("they were decoded");
+        &encoded[ENTRY_OFFSET..encoded.len() - after]
+    }
+
     /// The time of a well-formed encoded slot, if it holds a message or is withheld. Cheaper than
     /// decoding it.
     pub fn message_time(encoded: &[u8]) -> Option<Time> {
@@ -111,8 +117,10 @@ impl Slot {
     }
 }
 
-/// After the slot's variant and time, and the entry's version.
-const AUTHOR_OFFSET: usize = 1 + 4 + 1;
+/// After the slot's variant and time.
+const ENTRY_OFFSET: usize = 1 + 4;
+/// After the entry's version.
+const AUTHOR_OFFSET: usize = ENTRY_OFFSET + 1;
 /// After the author, the salt and the deadline.
 const CONTENT_OFFSET: usize = AUTHOR_OFFSET + 32 + 16 + 4;
 /// Variants of [`crate::Content`].
@@ -215,7 +223,26 @@ pub struct Header {
     pub entry: Hash,
 }
 
-tagged!(Header => Commit);
+impl Tagged for Header {
+    const TAG: Tag = Tag::Commit;
+
+    fn digest(&self) -> Hash {
+        let parts: [&[u8]; _] = [
+            &self.stream.0,
+            &self.position.to_le_bytes(),
+            &self.previous.0,
+            &self.tree.0,
+            &self.tenure.to_le_bytes(),
+            &self.time.to_le_bytes(),
+            &[self.class as u8],
+            &self.messages.to_le_bytes(),
+            &self.state.0,
+            &self.author.0,
+            &self.entry.0,
+        ];
+        hash_parts(Self::TAG, parts)
+    }
+}
 
 impl Header {
     /// The commit id.

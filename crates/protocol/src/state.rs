@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::codec::tagged;
-use crate::{FORMAT_1, Hash, Invite, Makers, Member, MerkleMap, PublicKey, Settings, Tagged, Time};
+use crate::codec::{hash_parts, tagged};
+use crate::{
+    FORMAT_1, Hash, Invite, Makers, Member, MerkleMap, PublicKey, Settings, Tag, Tagged, Time,
+};
 
 /// The parts of a state root.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,7 +24,16 @@ pub struct Roots {
     pub invites: Hash,
 }
 
-tagged!(Settings => Settings, Roots => State);
+tagged!(Settings => Settings);
+
+impl Tagged for Roots {
+    const TAG: Tag = Tag::State;
+
+    fn digest(&self) -> Hash {
+        let Self { settings, roster, members, bans, invites } = self;
+        hash_parts(Self::TAG, [&settings.0, &roster.0, &members.to_le_bytes(), &bans.0, &invites.0])
+    }
+}
 
 /// A part of [`Roots`] that a commit changed.
 #[allow(missing_docs)]
@@ -52,14 +63,22 @@ impl Roots {
 
     /// The one list of changes that turns `old` into these roots.
     pub fn changes_from(&self, old: &Self) -> Vec<RootChange> {
+        self.differences(old).into_iter().flatten().collect()
+    }
+
+    /// Whether `changes` are [that list](Self::changes_from) for the roots that they lead to.
+    pub(crate) fn can_change_by(&self, changes: &[RootChange]) -> bool {
+        self.with(changes).differences(self).iter().flatten().eq(changes)
+    }
+
+    fn differences(&self, old: &Self) -> [Option<RootChange>; 4] {
         let roster = RootChange::Roster { root: self.roster, members: self.members };
-        let changes = [
+        [
             (self.settings != old.settings).then_some(RootChange::Settings(self.settings)),
             ((self.roster, self.members) != (old.roster, old.members)).then_some(roster),
             (self.bans != old.bans).then_some(RootChange::Bans(self.bans)),
             (self.invites != old.invites).then_some(RootChange::Invites(self.invites)),
-        ];
-        changes.into_iter().flatten().collect()
+        ]
     }
 }
 

@@ -121,6 +121,15 @@ impl Tip {
 
     /// Moves past `slot`. Returns its header, and its entry's hashes unless it is withheld.
     pub fn append(&mut self, slot: &Slot) -> Result<(Header, Option<EntryHashes>), LinkFault> {
+        self.append_decoded(slot, None)
+    }
+
+    /// As [`Self::append`]. With the bytes that `slot` was decoded from, it is not encoded again.
+    pub(crate) fn append_decoded(
+        &mut self,
+        slot: &Slot,
+        encoded: Option<&[u8]>,
+    ) -> Result<(Header, Option<EntryHashes>), LinkFault> {
         if slot.time() < self.time {
             return Err(LinkFault::Time);
         }
@@ -130,11 +139,14 @@ impl Tip {
                 let class = entry.content.class();
                 let possible = changes.is_empty()
                     || matches!(class, Class::State | Class::Seal)
-                        && self.roots.with(changes).changes_from(&self.roots) == *changes;
+                        && self.roots.can_change_by(changes);
                 if !possible {
                     return Err(LinkFault::Roots);
                 }
-                let hashes = entry.hashes(self.group, self.stream);
+                let hashes = match encoded.map(|slot| Slot::entry_within(slot, changes)) {
+                    Some(encoded) => entry.hashes_of(encoded, self.group, self.stream),
+                    None => entry.hashes(self.group, self.stream),
+                };
                 let facts = Facts { class, time: *time, author: hashes.author };
                 Ok((self.push(facts, hashes.entry, changes), Some(hashes)))
             }

@@ -5,7 +5,7 @@ use crate::fold::ascending;
 use crate::limits::PAGE_SLOTS_MAX;
 use crate::{
     Claim, Class, CommitId, Content, Entry, FORMAT_1, FORMAT_VERSION, Header, Page, Slot, Slots,
-    Span, StreamId, Tenure, Tip,
+    Span, StreamId, Tenure, Tip, decode,
 };
 
 /// Checks the signatures of entries' authors.
@@ -128,9 +128,10 @@ impl Verifier<'_> {
             Lie::Range,
         )?;
         linked.commits.reserve(count as usize);
-        for slot in slots.iter() {
-            let slot = slot?;
-            let (header, hashes) = tip.append(&slot)?;
+        linked.claims.reserve(count as usize);
+        for encoded in slots.encoded() {
+            let slot = decode(encoded)?;
+            let (header, hashes) = tip.append_decoded(&slot, Some(encoded))?;
             let tenure = self.chain.tenure(header.tenure).ok_or(Lie::Tenure)?;
             if let (Some(entry), Some(hashes)) = (slot.entry(), hashes) {
                 self.check_entry(entry, &header, tenure)?;

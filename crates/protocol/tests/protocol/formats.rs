@@ -192,3 +192,19 @@ fn each_format_has_its_own_largest_message_and_it_fits_a_slot() {
         );
     }
 }
+
+#[test]
+fn hashes_that_are_laid_out_by_hand_are_those_of_the_encodings() {
+    let group = twice_handed_off();
+    for stream in group.streams.values() {
+        for ((header, slot), tip) in stream.headers.iter().zip(&stream.slots).zip(&stream.tips) {
+            assert_eq!(header.digest(), hash(Tag::Commit, header));
+            assert_eq!(tip.roots().digest(), hash(Tag::State, tip.roots()));
+            let entry = slot.entry().unwrap();
+            let hashes = entry.hashes(group.group(), header.stream);
+            assert_eq!(hashes.entry, hash(Tag::SignedEntry, &(hashes.digest, entry.signature)));
+            let salt = hash(Tag::Salt, &entry.salt);
+            assert_eq!(hashes.author, hash(Tag::Author, &(entry.author, salt)));
+        }
+    }
+}
