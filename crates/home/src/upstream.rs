@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use futures::channel::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use futures::stream::{self, BoxStream, StreamExt};
-use guildhall_flow::Turns;
+use guildhall_flow::{Turn, Turns};
 use guildhall_host::Net;
 use guildhall_protocol::{Card, Frame, GroupId, Problem, PublicKey, Signed, Status};
 use guildhall_trunk::{Change, Class, Dictionary, Event, RequestId, Up};
@@ -22,6 +22,9 @@ const HISTORY_WINDOW: usize = 128;
 /// Requests that wait for a place in one window, and those of one user.
 const WAITING_MAX: usize = 1 << 15;
 const WAITING_PER_USER_MAX: usize = 1024;
+
+/// A request's place in its window, if it needs one.
+pub(crate) type Place = Option<Turn<PublicKey>>;
 
 /// See the module. The trunk stays open for as long as anyone holds this, and a little longer.
 pub struct Upstream {
@@ -95,6 +98,11 @@ impl Upstream {
         (upstream, received)
     }
 
+    /// The authority's key.
+    pub fn authority(&self) -> PublicKey {
+        self.state.borrow().card.value.hint.server
+    }
+
     /// The authority's newest card.
     pub fn card(&self) -> Signed<Card> {
         self.state.borrow().card.clone()
@@ -148,12 +156,29 @@ impl Upstream {
     /// The authority's answer to `up`. It waits through an outage of any length, so the caller
     /// gives up by dropping it. Each send carries what is left of the time in `up`.
     pub async fn call(&self, class: Class, up: &Up) -> Result<Bytes, Problem> {
-        let (began, busy) = (Instant::now(), Problem::Busy { retry_after_ms: 1000 });
-        let _turn = match class {
-            Class::Live(user) | Class::Join(user) => Some(self.live.take(user).await.ok_or(busy)?),
-            Class::History(user) => Some(self.history.take(user).await.ok_or(busy)?),
-            Class::Control => None,
+        let began = Instant::now();
+        let turn = self.turn(class).await?;
+        self.call_in(turn, class, &up.after(began.elapsed())).await
+    }
+
+    /// Waits until the window has room for a request of `class`.
+    pub(crate) async fn turn(&self, class: Class) -> Result<Place, Problem> {
+        let turn = match class {
+            Class::Live(user) | Class::Join(user) => self.live.take(user).await,
+            Class::History(user) => self.history.take(user).await,
+            Class::Control => return Ok(None),
         };
+        turn.map(Some).ok_or(Problem::Busy { retry_after_ms: 1000 })
+    }
+
+    /// As [`Self::call`], for a request whose turn it is.
+    pub(crate) async fn call_in(
+        &self,
+        _turn: Place,
+        class: Class,
+        up: &Up,
+    ) -> Result<Bytes, Problem> {
+        let began = Instant::now();
         let id = self.requests_made.fetch_add(1, Ordering::Relaxed);
         let (sender, mut orders) = mpsc::unbounded();
         self.command(Command::Request(id, class, sender));

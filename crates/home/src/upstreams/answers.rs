@@ -18,7 +18,7 @@ use metrics::counter;
 use tokio::time::Instant;
 
 use super::Upstreams;
-use crate::upstream::Upstream;
+use crate::upstream::{Place, Upstream};
 
 /// How long the batches that follow an answer are taken in for a tail that has not begun.
 const TAIL_EXPECTED_FOR: Duration = Duration::from_secs(1);
@@ -27,30 +27,27 @@ type Snapshot = (Signed<Statement>, Vec<StreamSnapshot>);
 type Guards = BTreeMap<StreamId, FeedGuard>;
 
 /// One ask on its way up.
-struct Passing<'a> {
-    upstream: &'a Upstream,
-    class: Class,
+pub(super) struct Passing<'a> {
+    pub upstream: &'a Upstream,
+    pub class: Class,
     up: Up,
-    ask: Ask,
+    pub ask: Ask,
     /// The one that is asked.
-    tenure: u32,
+    pub tenure: u32,
     began: Instant,
     /// What the home held did not fit the first answer.
-    is_repeated: bool,
+    pub is_repeated: bool,
 }
 
 impl Passing<'_> {
-    async fn send(&self, held: Held) -> Result<Bytes, Problem> {
+    pub async fn send(&self, turn: Place, held: Held) -> Result<Bytes, Problem> {
         let mut up = self.up.after(self.began.elapsed());
         if let Up::Pass { held: named, .. } = &mut up {
             *named = Some(held);
         }
-        let answer = self.upstream.call(self.class, &up).await;
+        let answer = self.upstream.call_in(turn, self.class, &up).await;
         match answer.as_ref().map(|frame| Frame::problem(frame)) {
-            // `Busy` would say that nothing was done.
-            Ok(Some(Problem::Busy { .. })) | Err(_) if self.is_repeated => {
-                Err(Problem::Unavailable)
-            }
+            Ok(Some(busy @ Problem::Busy { .. })) if self.is_repeated => Err(busy),
             _ => answer,
         }
     }
@@ -72,14 +69,16 @@ impl Upstreams {
         let mut passing = Passing { upstream, class, up, ask, tenure, began, is_repeated: false };
         loop {
             let whole = match &passing.ask.operation {
-                Operation::Open(open) => self.open(&passing, open).await?,
-                Operation::Read(want) => self.read(&passing, *want).await?,
+                Operation::Open(open) => self.open(&passing, open).await,
+                Operation::Read(want) => self.read(&passing, *want).await,
                 _ => return upstream.call(class, &passing.up).await,
             };
             match whole {
-                Some(whole) => return Ok(whole),
-                None if passing.is_repeated => return Err(Problem::Unavailable),
-                None => passing.is_repeated = true,
+                Ok(Some(whole)) => return Ok(whole),
+                // Not `Busy`, which would say that nothing was done.
+                _ if passing.is_repeated => return Err(Problem::Unavailable),
+                Ok(None) => passing.is_repeated = true,
+                Err(problem) => return Err(problem),
             }
             counter!("guildhall_trunk_asks_repeated_total").increment(1);
         }
@@ -97,7 +96,7 @@ impl Upstreams {
 
     /// Whether the tenure that is asked is over, or on a branch that this replica has left. What the
     /// home holds may then be another's, so it is neither shown to that server nor changed on its word.
-    fn is_past(&self, Passing { ask, tenure, up, .. }: &Passing) -> bool {
+    pub(super) fn is_past(&self, Passing { ask, tenure, up, .. }: &Passing) -> bool {
         let Some(known) = self.replica.known(ask.group) else { return false };
         let current = known.chain.current();
         let is_rival = matches!(up, Up::Pass { record: Some(it), .. } if *it != current.record);
@@ -105,7 +104,7 @@ impl Upstreams {
     }
 
     /// What the home has for `want`. The last run is the stream's screen, if it has `settings`.
-    fn kept_for(&self, passing: &Passing, want: &Want) -> Kept {
+    pub(super) fn kept_for(&self, passing: &Passing, want: &Want) -> Kept {
         let group = passing.ask.group;
         if self.is_past(passing) {
             return Kept::default();
@@ -122,35 +121,12 @@ impl Upstreams {
     }
 
     /// `None` if the answer could not be made whole.
-    async fn read(
-        self: &Arc<Self>,
-        passing: &Passing<'_>,
-        want: Want,
-    ) -> Result<Option<Bytes>, Problem> {
-        let kept = self.kept_for(passing, &want);
-        let streams = [(want.stream, kept.held(false))].into();
-        let answer = passing.send(Held { trunk: None, streams }).await?;
-        let (this, ask) = (self.clone(), passing.ask.clone());
-        let fill = async move {
-            let Some(Down::Thin(thin)) = Down::from_prefixed(&answer) else { return Some(answer) };
-            let gaps = thin.gaps().flat_map(|(_, gaps)| gaps);
-            let hits = gaps.fold(0, |sum: u64, it| sum.wrapping_add(it.end.wrapping_sub(it.start)));
-            let (statement, streams) = thin.fill([(want.stream, kept)].into())?;
-            counter!("guildhall_cached_slots_served_total").increment(hits);
-            if let Some(known) = this.replica.known(ask.group) {
-                this.cache.keep(&known.chain, (&ask, want.stream), &statement, &streams);
-            }
-            Some(Frame::Snapshot { statement, streams }.to_bytes())
-        };
-        Ok(self.replica.host.threads.history(fill).await)
-    }
-
-    /// `None` if the answer could not be made whole.
     async fn open(
         self: &Arc<Self>,
         passing: &Passing<'_>,
         open: &Open,
     ) -> Result<Option<Bytes>, Problem> {
+        let turn = passing.upstream.turn(passing.class).await?;
         let (group, tenure) = (passing.ask.group, passing.tenure);
         let is_current = self.replica.known(group).is_some_and(|it| it.tenure().number == tenure);
         let hub = match open.tail {
@@ -176,7 +152,7 @@ impl Upstreams {
         };
         let held =
             Held { trunk: passing.upstream.trunk(), streams: kept.iter().map(held).collect() };
-        let answer = passing.send(held).await?;
+        let answer = passing.send(turn, held).await?;
         let Some(Down::Thin(thin)) = Down::from_prefixed(&answer) else { return Ok(Some(answer)) };
         count_answer(open, u64::from(!passing.is_repeated), answer.len() as u64);
         let Some((statement, streams)) = fill(*thin, tenure, kept, &guards).await else {

@@ -94,16 +94,17 @@ impl Default for Cache {
 }
 
 impl Cache {
+    pub fn block(&self, group: GroupId, stream: StreamId, index: u64) -> Option<Slots> {
+        self.0.get(&(group, stream, index)).map(|piece| piece.slots.clone())
+    }
+
     /// The slots before `end` that the answer to `want` may need, ascending.
     pub fn runs_for(&self, group: GroupId, want: &Want, end: u64) -> Vec<(Positions, Slots)> {
         let run = |index: u64| {
             let positions = index * BLOCK_SLOTS..end.min((index + 1) * BLOCK_SLOTS);
             let count = positions.end.checked_sub(positions.start).filter(|count| *count > 0)?;
-            let slots = &self.0.get(&(group, want.stream, index))?.slots;
-            Some((
-                positions,
-                if count < BLOCK_SLOTS { slots.slice(0, count) } else { slots.clone() },
-            ))
+            let slots = self.block(group, want.stream, index)?;
+            Some((positions, if count < BLOCK_SLOTS { slots.slice(0, count) } else { slots }))
         };
         blocks_of(want).filter_map(run).collect()
     }

@@ -40,6 +40,7 @@ mod retiring;
 mod rival_branches;
 mod rival_homes;
 mod sealed_history;
+mod shared_pages;
 mod slow_copies;
 mod slow_links;
 mod slowness;

@@ -1,0 +1,140 @@
+//! Passes a read up its trunk, so that a block crosses once however many users want it at once.
+//!
+//! A read names as held both what the home has and what earlier reads are bringing. It waits for
+//! those only once its own answer has left them out. So it takes one round trip, and a reader who
+//! is refused learns nothing of what others are reading.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use guildhall_machine::TenureId;
+use guildhall_machine::history::BLOCK_SLOTS;
+use guildhall_protocol::tree::SIZE_MAX;
+use guildhall_protocol::{Frame, Positions, Problem, Want};
+use guildhall_trunk::{Down, Held, Kept, Thin};
+use metrics::counter;
+
+use super::Upstreams;
+use super::answers::Passing;
+use super::coming::{Claim, Origin};
+
+enum Outcome {
+    Whole(Bytes),
+    /// Another read has not brought what this one counted on.
+    Short,
+    /// What the home held is not what the authority has.
+    Misfit,
+}
+
+fn positions_of(block: u64) -> Positions {
+    block * BLOCK_SLOTS..(block + 1) * BLOCK_SLOTS
+}
+
+/// The blocks that lie wholly within `want`, and that `kept` has nothing of.
+fn lacking(want: &Want, kept: &Kept) -> Vec<u64> {
+    let Positions { start, end } = want.window.within(0..SIZE_MAX);
+    let is_lacking = |block: &u64| {
+        let Positions { start, end } = positions_of(*block);
+        kept.runs.iter().all(|(run, _)| run.end <= start || end <= run.start)
+    };
+    (start.div_ceil(BLOCK_SLOTS)..end / BLOCK_SLOTS).filter(is_lacking).collect()
+}
+
+impl Passing<'_> {
+    fn origin(&self, want: &Want) -> Origin {
+        let tenure = TenureId { group: self.ask.group, number: self.tenure };
+        (self.upstream.authority(), tenure, want.stream)
+    }
+}
+
+impl Upstreams {
+    /// `None` if the answer could not be made whole.
+    pub(super) async fn read(
+        self: &Arc<Self>,
+        passing: &Passing<'_>,
+        want: Want,
+    ) -> Result<Option<Bytes>, Problem> {
+        let mut counts_on_others = !passing.is_repeated;
+        loop {
+            match self.ask_for_page(passing, want, counts_on_others).await? {
+                Outcome::Whole(answer) => return Ok(Some(answer)),
+                Outcome::Misfit => return Ok(None),
+                Outcome::Short => counts_on_others = false,
+            }
+            counter!("guildhall_trunk_asks_repeated_total").increment(1);
+            self.let_others_bring(passing, want).await;
+        }
+    }
+
+    /// Waits for as long as other reads keep bringing blocks of `want`.
+    async fn let_others_bring(&self, passing: &Passing<'_>, want: Want) {
+        let mut lacked = usize::MAX;
+        loop {
+            let blocks = lacking(&want, &self.kept_for(passing, &want));
+            if blocks.len() >= std::mem::replace(&mut lacked, blocks.len()) {
+                return;
+            }
+            join_all(self.coming.arrivals(passing.origin(&want), &blocks)).await;
+        }
+    }
+
+    async fn ask_for_page(
+        self: &Arc<Self>,
+        passing: &Passing<'_>,
+        want: Want,
+        counts_on_others: bool,
+    ) -> Result<Outcome, Problem> {
+        // What the home holds is looked at last, since the reads ahead of this one add to it.
+        let turn = passing.upstream.turn(passing.class).await?;
+        let mut kept = self.kept_for(passing, &want);
+        let (claim, mut awaited) = self.coming.claim(passing.origin(&want), lacking(&want, &kept));
+        if !counts_on_others || self.is_past(passing) {
+            awaited.clear();
+        }
+        let mut held = kept.held(false);
+        held.runs.extend(awaited.keys().copied().map(positions_of));
+        held.runs.sort_by_key(|run| run.start);
+        let held = Held { trunk: None, streams: BTreeMap::from([(want.stream, held)]) };
+        let answer = passing.send(turn, held).await?;
+        let Some(Down::Thin(thin)) = Down::from_prefixed(&answer) else {
+            return Ok(Outcome::Whole(answer));
+        };
+        for gap in Vec::from_iter(thin.gaps().flat_map(|(_, gaps)| gaps.to_vec())) {
+            let block = gap.start / BLOCK_SLOTS;
+            let Some(arrival) = awaited.remove(&block) else { continue };
+            let _ = arrival.await;
+            let slots = self.cache.block(passing.ask.group, want.stream, block);
+            match slots.filter(|_| !self.is_past(passing)) {
+                Some(slots) => kept.runs.push((positions_of(block), slots)),
+                None => return Ok(Outcome::Short),
+            }
+        }
+        let whole = self.fill_page(passing, (want, kept), *thin, claim).await;
+        Ok(whole.map_or(Outcome::Misfit, Outcome::Whole))
+    }
+
+    /// Makes the answer whole, and keeps its blocks before it gives up the `claim` on them.
+    async fn fill_page(
+        self: &Arc<Self>,
+        passing: &Passing<'_>,
+        (want, kept): (Want, Kept),
+        thin: Thin,
+        claim: Claim,
+    ) -> Option<Bytes> {
+        let (this, ask) = (self.clone(), passing.ask.clone());
+        let fill = async move {
+            let gaps = thin.gaps().flat_map(|(_, gaps)| gaps);
+            let hits = gaps.fold(0, |sum: u64, it| sum.wrapping_add(it.end.wrapping_sub(it.start)));
+            let (statement, streams) = thin.fill([(want.stream, kept)].into())?;
+            counter!("guildhall_cached_slots_served_total").increment(hits);
+            if let Some(known) = this.replica.known(ask.group) {
+                this.cache.keep(&known.chain, (&ask, want.stream), &statement, &streams);
+            }
+            drop(claim);
+            Some(Frame::Snapshot { statement, streams }.to_bytes())
+        };
+        self.replica.host.threads.history(fill).await
+    }
+}

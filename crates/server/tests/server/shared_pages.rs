@@ -1,0 +1,113 @@
+//! A block crosses to a home about once, however many of its users want it at the same time.
+
+use futures::future::join_all;
+use futures::{FutureExt, StreamExt, stream};
+use guildhall_client::{Error, View};
+use guildhall_protocol::{Operation, Policy, Refusal, Window};
+use guildhall_testhost::Uplink;
+
+use crate::harness::*;
+
+fn is_read(called: &Called) -> bool {
+    matches!(called.operation(), Some(Operation::Read(_)))
+}
+
+/// Members of a home 80 ms from the authority, none of whom is online.
+async fn absent(
+    scene: &Scene,
+    home: &Site,
+    count: usize,
+    mut between: impl AsyncFnMut(),
+) -> Vec<User> {
+    let mut users = Vec::new();
+    for _ in 0..count {
+        let user = scene.resident(home).await;
+        let view = View { tail: None, ..View::default() };
+        catch_up(&mut user.group.join(&scene.link, &view).await.unwrap()).await;
+        users.push(user);
+        between().await;
+    }
+    let far = Uplink { delay: ms(40), bits_per_s: Some(100_000_000), ..Uplink::default() };
+    scene.world.set_uplink(&scene.first.config.replicas, far);
+    users
+}
+
+/// Holds back by `lag` the answers to the next `count` reads.
+fn delay_reads(scene: &Scene, count: usize, lag: Duration) {
+    let left = parking_lot::Mutex::new(0..count);
+    scene.first.alter(move |called, response| {
+        let is_late = is_read(&called) && left.lock().next().is_some();
+        match is_late {
+            true => stream::once(sleep(lag).map(|()| response)).flatten().boxed(),
+            false => response,
+        }
+    });
+}
+
+#[test]
+fn a_gap_crosses_about_once_for_thirty_members_who_come_back_together() {
+    // The longer messages make each page stop short of what was asked for.
+    for (bytes, count) in [(60, 6000), (1000, 3000)] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let home = scene.site("home").await;
+            let users = absent(&scene, &home, 30, async || _ = scene.chatter(10).await).await;
+            let last = scene.repeat(scene.stream, &"x".repeat(bytes), count).await;
+            let (meter, began) = (scene.first.meter(), Instant::now());
+            let come_back = async |user: &User| {
+                let mut session = user.group.resume(&View::default()).await.unwrap();
+                let commits = delivered(&catch_up(&mut session).await, scene.stream);
+                assert_eq!(positions(&commits), span(commits[0].position()..=last));
+                assert!(commits.len() > count && user.group.take_incidents().is_empty());
+                assert!(session.is_via_home());
+            };
+            join_all(users.iter().map(come_back)).await;
+            let (sent, gap) = (meter.bytes_since(began, is_read), count * (bytes + 130));
+            let reads = meter.calls(is_read).len();
+            println!("{sent} bytes for a gap of {gap}, in {reads} reads and {:?}", began.elapsed());
+            assert!(sent < 3 * gap, "{sent} bytes for a gap of {gap}");
+        });
+    }
+}
+
+#[test]
+fn a_read_is_answered_though_the_one_that_it_counted_on_is_given_up() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        let users = absent(&scene, &home, 2, async || ()).await;
+        scene.chatter(600).await;
+        delay_reads(&scene, 1, seconds(60));
+        let window = Window::From { start: 0, count: 512 };
+        let first = tokio::time::timeout(ms(500), users[0].group.read(scene.stream, window));
+        let second = sleep(ms(100)).then(|()| users[1].group.read(scene.stream, window));
+        let began = Instant::now();
+        let (first, second) = tokio::join!(first, second);
+        assert!(first.is_err() && users[1].group.take_incidents().is_empty());
+        assert_eq!(positions(&second.unwrap().page), span(0..=511));
+        assert!(began.elapsed() < seconds(1), "{:?}", began.elapsed());
+    });
+}
+
+#[test]
+fn an_outsider_does_not_wait_for_an_insiders_read_of_a_circle() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        let users = absent(&scene, &home, 2, async || ()).await;
+        let circle = scene.circle(&[&users[0]]).await;
+        scene.repeat(circle, "hidden", 600).await;
+        let window = Window::From { start: 0, count: 512 };
+        let refusal_takes = async || {
+            let (began, read) = (Instant::now(), users[1].group.read(circle, window).await);
+            assert!(matches!(read, Err(Error::Refused(Refusal::NoAccess))));
+            began.elapsed()
+        };
+        refusal_takes().await;
+        let alone = refusal_takes().await;
+        delay_reads(&scene, 1, ms(900));
+        let beside = sleep(ms(100)).then(|()| refusal_takes());
+        let (read, beside) = tokio::join!(users[0].group.read(circle, window), beside);
+        assert!(read.is_ok() && beside < alone + ms(10), "{beside:?}, {alone:?}");
+    });
+}
