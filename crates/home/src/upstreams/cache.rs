@@ -79,7 +79,7 @@ fn whole_blocks(span: &Span) -> impl Iterator<Item = (u64, Slots)> {
     })
 }
 
-fn blocks_of(want: &Want) -> Positions {
+pub fn blocks_of(want: &Want) -> Positions {
     let positions = want.window.within(0..SIZE_MAX);
     positions.start / BLOCK_SLOTS..positions.end.div_ceil(BLOCK_SLOTS)
 }

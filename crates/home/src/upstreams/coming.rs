@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -31,15 +32,21 @@ pub(super) struct Claim {
 }
 
 impl Coming {
-    /// Claims those of `blocks` that nobody has, and returns the others. A read waits only for
-    /// claims that are older than its own, so no two wait for each other.
-    pub fn claim(&self, origin: Origin, blocks: Vec<u64>) -> (Claim, BTreeMap<u64, Arrival>) {
+    /// Returns the claims on `blocks`, and claims the rest as far as they are among `brought`. A
+    /// read waits only for claims that are older than its own, so no two wait for each other.
+    pub fn claim(
+        &self,
+        origin: Origin,
+        blocks: Vec<u64>,
+        brought: Range<u64>,
+    ) -> (Claim, BTreeMap<u64, Arrival>) {
         let (sender, arrival) = oneshot::channel();
         let (arrival, all) = (arrival.shared(), &mut *self.0.lock());
         let (mut own, mut others) = (Vec::new(), BTreeMap::new());
         for block in blocks {
             match all.entry((origin, block)) {
                 Entry::Occupied(other) => drop(others.insert(block, other.get().clone())),
+                Entry::Vacant(_) if !brought.contains(&block) => {}
                 Entry::Vacant(free) => {
                     free.insert(arrival.clone());
                     own.push(block);

@@ -18,6 +18,7 @@ use metrics::counter;
 
 use super::Upstreams;
 use super::answers::Passing;
+use super::cache::blocks_of;
 use super::coming::{Claim, Origin};
 
 enum Outcome {
@@ -32,14 +33,13 @@ fn positions_of(block: u64) -> Positions {
     block * BLOCK_SLOTS..(block + 1) * BLOCK_SLOTS
 }
 
-/// The blocks that lie wholly within `want`, and that `kept` has nothing of.
+/// The blocks that `want` touches, and that `kept` has nothing of.
 fn lacking(want: &Want, kept: &Kept) -> Vec<u64> {
-    let Positions { start, end } = want.window.within(0..SIZE_MAX);
     let is_lacking = |block: &u64| {
         let Positions { start, end } = positions_of(*block);
         kept.runs.iter().all(|(run, _)| run.end <= start || end <= run.start)
     };
-    (start.div_ceil(BLOCK_SLOTS)..end / BLOCK_SLOTS).filter(is_lacking).collect()
+    blocks_of(want).filter(is_lacking).collect()
 }
 
 impl Passing<'_> {
@@ -89,7 +89,10 @@ impl Upstreams {
         // What the home holds is looked at last, since the reads ahead of this one add to it.
         let turn = passing.upstream.turn(passing.class).await?;
         let mut kept = self.kept_for(passing, &want);
-        let (claim, mut awaited) = self.coming.claim(passing.origin(&want), lacking(&want, &kept));
+        let Positions { start, end } = want.window.within(0..SIZE_MAX);
+        let whole = start.div_ceil(BLOCK_SLOTS)..end / BLOCK_SLOTS;
+        let (claim, mut awaited) =
+            self.coming.claim(passing.origin(&want), lacking(&want, &kept), whole);
         if !counts_on_others || self.is_past(passing) {
             awaited.clear();
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use guildhall_protocol::{Page, Positions, Slot, Slots, Span, Window};
 
-use super::{ReadError, Reader};
+use super::{BLOCK_SLOTS, ReadError, Reader};
 
 /// A page stops short once its slots pass this size.
 pub const PAGE_BYTES_MAX: usize = 1 << 20;
@@ -14,7 +14,7 @@ const PURGES_MAX: usize = 32;
 const SCREEN_BYTES_MAX: usize = 64 << 10;
 
 /// What has been taken so far.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Taken {
     count: u64,
     bytes: usize,
@@ -74,10 +74,16 @@ impl Reader<'_> {
             let piece = piece?;
             let slots: Vec<_> = piece.encoded().collect();
             let (all, slots) = (slots.len() as u64, slots.into_iter());
+            let before = taken.clone();
             let count = match forwards {
                 true => taken.take(slots, bytes_max),
                 false => taken.take(slots.rev(), bytes_max),
             };
+            // A home keeps only whole blocks, so a long page does not stop within one.
+            if count < all && before.count >= BLOCK_SLOTS {
+                taken = before;
+                break;
+            }
             match forwards {
                 true => parts.push_back(piece.slice(0, count).0),
                 false => parts.push_front(piece.slice(all - count, count).0),

@@ -65,7 +65,7 @@ fn a_gap_crosses_about_once_for_thirty_members_who_come_back_together() {
             let (sent, gap) = (meter.bytes_since(began, is_read), count * (bytes + 130));
             let reads = meter.calls(is_read).len();
             println!("{sent} bytes for a gap of {gap}, in {reads} reads and {:?}", began.elapsed());
-            assert!(sent < 3 * gap, "{sent} bytes for a gap of {gap}");
+            assert!(sent < gap * 3 / 2, "{sent} bytes for a gap of {gap}");
         });
     }
 }
