@@ -1,6 +1,6 @@
 //! Cuts what the target lacks into requests.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use guildhall_machine::history::{Archive, Reach, ReadError, Reader};
@@ -15,7 +15,7 @@ pub const RUN_BYTES: usize = 64;
 const OPENING_BYTES: usize = 2 << 10;
 /// A run waits at the target until the one before it is applied. This many streams take turns,
 /// which keeps the target busy, and bounds what its other groups' writes can find ahead of them.
-const STREAMS_AT_ONCE: usize = 8;
+const STREAMS_AT_ONCE: u64 = 8;
 
 /// Roughly the bytes that `parts` take on the wire.
 pub fn weight(parts: &[Part]) -> usize {
@@ -35,19 +35,25 @@ pub struct Pass {
     /// Streams with more to send, by how many slots that is. The longest goes first, so that it
     /// is not left to finish alone.
     left: BTreeSet<(u64, StreamId)>,
-    /// Those that the last few requests broke off, and so would have to wait for.
-    resting: VecDeque<Option<(u64, StreamId)>>,
+    /// Those that the last few requests broke off, and so would have to wait for, by the number of
+    /// the request that may go on with each.
+    resting: BTreeSet<(u64, (u64, StreamId))>,
+    requests: u64,
 }
 
 impl Pass {
+    fn of(group: Arc<Group>, short_by: u64, mut left: BTreeSet<(u64, StreamId)>) -> Self {
+        left.retain(|(count, _)| *count > 0);
+        Self { group, short_by, left, resting: BTreeSet::new(), requests: 0 }
+    }
+
     pub fn new(group: Arc<Group>, sizes: &Sizes) -> Self {
         // What else a released group's target lacks has gone ahead, whatever it says now.
         let most = if matches!(group.tenure.phase, Phase::Released { .. }) { 1 } else { u64::MAX };
         let left = group.streams.iter().map(|(id, stream)| {
             (stream.size().saturating_sub(sizes.get(id).copied().unwrap_or(0)).min(most), *id)
         });
-        let left = left.filter(|(count, _)| *count > 0).collect();
-        Self { group, short_by: 0, left, resting: VecDeque::new() }
+        Self::of(group.clone(), 0, left.collect())
     }
 
     /// Of what a released group has between `sizes` and its seals.
@@ -55,8 +61,7 @@ impl Pass {
         let left = group.streams.iter().map(|(id, stream)| {
             ((stream.size() - 1).saturating_sub(sizes.get(id).copied().unwrap_or(0)), *id)
         });
-        let left = left.filter(|(count, _)| *count > 0).collect();
-        Self { group, short_by: 1, left, resting: VecDeque::new() }
+        Self::of(group.clone(), 1, left.collect())
     }
 
     /// Of what `group` has added since `sent`, an earlier view. It looks only at streams that differ.
@@ -64,21 +69,21 @@ impl Pass {
         let left = diff(&sent.streams, &group.streams).filter_map(|(id, old, new)| {
             Some((new?.size() - old.map_or(0, |old| old.size()), *id))
         });
-        let left = left.filter(|(count, _)| *count > 0).collect();
-        Self { group, short_by: 0, left, resting: VecDeque::new() }
+        Self::of(group.clone(), 0, left.collect())
     }
 
     pub fn is_done(&self) -> bool {
-        self.left.is_empty() && self.resting.iter().all(Option::is_none)
+        self.left.is_empty() && self.resting.is_empty()
     }
 
     /// The next request's runs, each of another stream, and the pass after them.
     pub fn next(&self, archive: &Archive, reach: Reach) -> Result<(Vec<Part>, Self), ReadError> {
         let (mut rest, mut parts, mut bytes) = (self.clone(), Vec::new(), 0);
-        while (rest.resting.len() >= STREAMS_AT_ONCE || rest.left.is_empty())
-            && let Some(rested) = rest.resting.pop_front()
+        while let Some(&(due, rested)) = rest.resting.first()
+            && (due <= rest.requests || rest.left.is_empty())
         {
-            rest.left.extend(rested);
+            rest.resting.pop_first();
+            rest.left.insert(rested);
         }
         let mut unfinished = None;
         while bytes < CHUNK_BYTES
@@ -94,7 +99,14 @@ impl Pass {
             unfinished = Some((count - part.0.slots.count(), id)).filter(|(count, _)| *count > 0);
             parts.push(part);
         }
-        rest.resting.push_back(unfinished);
+        if let Some(own @ (count, _)) = unfinished {
+            // Its share of the requests is at least its share of what is left. With less, the
+            // longest would finish alone, one run at a time.
+            let others = rest.left.iter().chain(rest.resting.iter().map(|(_, rested)| rested));
+            let turns = 1 + others.map(|(count, _)| count).sum::<u64>() / count;
+            rest.resting.insert((rest.requests + turns.min(STREAMS_AT_ONCE), own));
+        }
+        rest.requests += 1;
         Ok((parts, rest))
     }
 }

@@ -4,6 +4,7 @@
 //! cut into fragments, which go to one replica side by side. It is sent again, to another, only when
 //! that replica refuses it or stops moving.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,8 +26,8 @@ use super::window::{FRAGMENT_BYTES_MIN, Window};
 
 /// The pause between pings of one replica, while any request is under way.
 const PING_PAUSE: Duration = Duration::from_millis(50);
-/// A request that writers may wait for is cut into at most as many as a replica has connections.
-const URGENT_FRAGMENTS_MAX: usize = 16;
+/// With its parity, a request that writers may wait for takes no more than a replica's connections.
+const URGENT_FRAGMENTS_MAX: usize = 15;
 
 pub enum Failure {
     /// Worth another try. The cause is for the operator, if it turns out to be the last.
@@ -47,7 +48,8 @@ pub enum Pace {
     /// Within the window, on the lane for copies, to each replica in turn. So they share the
     /// checking, and the copy leaves none of them behind.
     Bulk(Turn),
-    /// At once, on the live lane, to the replica that leads the group's log.
+    /// At once, on the live lane, to the replica that leads the group's log. It has one fragment
+    /// to spare, so a lost packet does not hold it up.
     Urgent,
 }
 
@@ -214,20 +216,20 @@ impl Courier {
         }
         let (request, count) =
             (self.replica.host.random.below(u64::MAX), body.len().div_ceil(size));
-        let (mut calls, mut index) = (FuturesUnordered::new(), 0);
-        while index < count || !calls.is_empty() {
-            let bytes = index * body.len() / count..(index + 1) * body.len() / count;
+        let mut unsent = VecDeque::from(Fragment::cut(request, body, count as u8));
+        let parity = (lane == Lane::Live).then(|| Fragment::parity(unsent.make_contiguous()));
+        unsent.extend(parity);
+        let mut calls = FuturesUnordered::new();
+        while !unsent.is_empty() || !calls.is_empty() {
+            let next_bytes = unsent.front().map(|next| next.bytes.len());
             tokio::select! {
                 biased;
                 Some(ended) = calls.next() => if let Some(answer) = ended? {
                     return Ok(answer);
                 },
-                flight = self.enter_window(lane, bytes.len()), if index < count => {
-                    let bytes = body.slice(bytes);
-                    let fragment = Fragment { request, index: index as u8, count: count as u8, bytes };
-                    calls.push(self.send_fragment((replica, lane), fragment, flight));
-                    index += 1;
-                    turn.take_if(|_| index == count);
+                flight = self.enter_window(lane, next_bytes.unwrap_or(0)), if next_bytes.is_some() => {
+                    calls.extend(unsent.pop_front().map(|it| self.send_fragment((replica, lane), it, flight)));
+                    turn.take_if(|_| unsent.is_empty());
                 }
             }
         }

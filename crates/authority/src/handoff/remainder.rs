@@ -10,7 +10,7 @@ use super::copy::{CHUNK_BYTES, weight};
 /// It crosses in one request, which lands whole or not at all, so its room is charged once. A source
 /// leaves less, because what it sends again may be cut a little otherwise.
 pub const TAKEN_BYTES_MAX: usize = CHUNK_BYTES;
-const LEFT_BYTES_MAX: usize = CHUNK_BYTES / 4 * 3;
+pub const LEFT_BYTES_MAX: usize = CHUNK_BYTES / 4 * 3;
 /// With more, the seals would need several requests, and their own work outweighs a round trip.
 const STREAMS_MAX: usize = 1024;
 

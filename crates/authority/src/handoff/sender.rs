@@ -3,12 +3,14 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
-use guildhall_machine::{Group, NextStep, Refusals, Run};
+use guildhall_machine::{Group, NextStep, Phase, Refusals, Run};
 use guildhall_protocol::{HandoffOutcome, Slots, StreamId, Time};
 use guildhall_replica::COPY_PIECES_MAX;
 use guildhall_replica::peer::{Part, PeerFrame, PeerRequest};
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use super::copy::{CHUNK_BYTES, Pass, RUN_BYTES, Sizes, weight};
 use super::courier::{Courier, Failure, Pace, again};
@@ -28,6 +30,14 @@ struct Cargo {
     ends: Vec<(StreamId, u64)>,
     bytes: usize,
     has_step: bool,
+}
+
+/// What passes have waited for. The longest is the copy's limit.
+#[derive(Debug, Default)]
+pub struct Waits {
+    reads: Duration,
+    link: Duration,
+    target: Duration,
 }
 
 /// After a failure it must be dropped, which ends its requests.
@@ -52,6 +62,7 @@ pub struct Sender {
     unconfirmed_bytes: usize,
     /// To the request that carried the next step.
     answer: Option<PeerFrame>,
+    waits: Waits,
 }
 
 impl Sender {
@@ -76,6 +87,7 @@ impl Sender {
             unconfirmed,
             unconfirmed_bytes,
             answer,
+            waits: Waits::default(),
         }
     }
 
@@ -87,17 +99,20 @@ impl Sender {
         self.unconfirmed_bytes
     }
 
-    /// Sets off all of `group` that has not been sent, with `then` on the last request. Returns the
-    /// bytes of its slots, once that request has left.
+    pub fn take_waits(&mut self) -> Waits {
+        std::mem::take(&mut self.waits)
+    }
+
+    /// Sets off all of `group` that has not been sent. The last request has the step that `then`
+    /// gives for the bytes of all their slots. Returns those, once that request has left.
     pub async fn pass(
         &mut self,
         group: Arc<Group>,
-        then: NextStep,
+        then: impl Fn(usize) -> NextStep,
         is_bulk: bool,
     ) -> Result<usize, Failure> {
         let (tenure, attempt) = (self.local.id.next(), self.attempt);
-        let has_step = !matches!(then, NextStep::Wait);
-        if !matches!(then, NextStep::Activate(_)) {
+        if !matches!(group.tenure.phase, Phase::Released { .. }) {
             let none = Refusals::default();
             let sent = self.sent.as_ref().map_or(&none, |sent| &sent.tenure.refusals);
             for rows in Vec::from_iter(group.tenure.refusals.since(sent)).chunks(REFUSALS_MAX) {
@@ -110,20 +125,21 @@ impl Sender {
             Some(sent) => Pass::after(group.clone(), &sent),
             None => Pass::new(group.clone(), &std::mem::take(&mut self.held)),
         };
-        let (mut bytes, mut is_done) = (0, pass.is_done() && !has_step && is_bulk);
+        let (mut bytes, mut is_done) = (0, false);
         while !is_done {
             let next = move |archive: &_, reach| pass.next(archive, reach);
-            let state = &self.local.shard().state;
+            let (state, began) = (&self.local.shard().state, Instant::now());
             let read =
                 if is_bulk { state.read_for_copy(next).await } else { state.read(next).await };
+            self.waits.reads += began.elapsed();
             let mut runs: Vec<Part>;
             (runs, pass) = read.map_err(again)?;
             bytes += runs.iter().map(|(run, _)| run.slots.0.len()).sum::<usize>();
             is_done = pass.is_done();
             let ends = runs.iter().map(|(run, _)| (run.stream, run.start + run.slots.count()));
-            let cargo =
-                Cargo { ends: ends.collect(), bytes: weight(&runs), has_step: is_done && has_step };
-            let then = if is_done { then.clone() } else { NextStep::Wait };
+            let then = if is_done { then(bytes) } else { NextStep::Wait };
+            let has_step = !matches!(then, NextStep::Wait);
+            let cargo = Cargo { ends: ends.collect(), bytes: weight(&runs), has_step };
             if cargo.has_step {
                 self.follow_the_rest(&mut runs).await?;
             }
@@ -143,16 +159,6 @@ impl Sender {
         while self.is_confirmed(1) {
             self.views.pop_front();
         }
-    }
-
-    /// Sends `group`, and asks the target to promise that it will take it.
-    pub async fn ask_for_promise(&mut self, group: Arc<Group>) -> Result<(), Failure> {
-        self.pass(group.clone(), NextStep::Promise(group.heads_digest()), false).await?;
-        // Later runs would move the heads that it is about to check.
-        if let Some(PeerFrame::Promised { time_limit }) = self.finish().await? {
-            self.promise = Some(time_limit);
-        }
-        Ok(())
     }
 
     /// Whether the target's promise covers all of the frozen `group` that it has not confirmed, and
@@ -209,12 +215,16 @@ impl Sender {
         cargo: Cargo,
         is_bulk: bool,
     ) -> Result<(), Failure> {
+        let began = Instant::now();
         self.until_fewer_than(self.requests_max).await?;
+        let for_target = began.elapsed();
         let courier = self.courier.clone();
         let pace = match is_bulk {
             true => Pace::Bulk(self.meanwhile(courier.turn()).await?),
             false => Pace::Urgent,
         };
+        self.waits.target += for_target;
+        self.waits.link += began.elapsed() - for_target;
         self.unconfirmed.extend(cargo.ends.iter().copied());
         self.unconfirmed_bytes += cargo.bytes;
         let number = self.numbers.1;
@@ -256,7 +266,7 @@ impl Sender {
     }
 
     /// `false` if no request is under way.
-    async fn confirm_next(&mut self) -> Result<bool, Failure> {
+    pub async fn confirm_next(&mut self) -> Result<bool, Failure> {
         let Some(ended) = self.requests.join_next().await else { return Ok(false) };
         self.confirm(ended).map(|()| true)
     }
@@ -274,6 +284,9 @@ impl Sender {
             }
         }
         self.unconfirmed_bytes -= bytes;
+        if let PeerFrame::Promised { time_limit } = answer {
+            self.promise = Some(time_limit);
+        }
         self.answer = has_step.then_some(answer).or(self.answer.take());
         Ok(())
     }

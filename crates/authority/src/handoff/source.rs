@@ -12,10 +12,11 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::copy::CHUNK_BYTES;
 use super::courier::{Courier, Failure, Pace, again};
+use super::remainder::LEFT_BYTES_MAX;
 use super::sender::{REQUESTS_MAX, Sender};
 use crate::LocalTenure;
 
-/// The copy is level once a pass sends no more than this,
+/// The copy is level once a pass would take no longer than the notice, or sends no more than this,
 const LAG_BYTES: usize = 128 << 10;
 /// or, if passes have stopped shrinking, this.
 const LAG_BYTES_MAX: usize = 8 << 20;
@@ -45,7 +46,8 @@ struct Driver {
     /// Halved whenever the target says that it is busy.
     requests_max: usize,
     passes: u32,
-    last_pass_bytes: usize,
+    /// Its bytes, and how long they took.
+    last_pass: Option<(usize, Duration)>,
     is_announced: bool,
 }
 
@@ -59,7 +61,7 @@ pub async fn drive(local: LocalTenure, number: u64, attempt: Attempt) {
         courier: courier.clone(),
         requests_max: REQUESTS_MAX,
         passes: 0,
-        last_pass_bytes: usize::MAX,
+        last_pass: None,
         is_announced: false,
     };
     tokio::select! {
@@ -151,14 +153,21 @@ impl Driver {
                 let accepted = attempt.accepted.as_ref();
                 let key = accepted.ok_or_else(|| again("the target has not accepted"))?.0.value.key;
                 let heads = group.heads_digest();
-                sender.pass(group.clone(), NextStep::Ready(heads), false).await?;
-                if !sender.is_covered(&group, group.time(self.local.shard().log.now())).await? {
+                sender.pass(group.clone(), |_| NextStep::Ready(heads), false).await?;
+                // Writers wait until the promise covers what is left, or nothing is.
+                while !sender.is_covered(&group, group.time(self.local.shard().log.now())).await? {
+                    self.trace("the promise does not cover the rest");
+                    if sender.confirm_next().await? {
+                        continue;
+                    }
                     match sender.finish().await? {
                         Some(PeerFrame::Ready { heads: digest, signature })
-                            if digest == heads && (Claim { key, digest, signature }).holds() => {}
+                            if digest == heads && (Claim { key, digest, signature }).holds() =>
+                        {
+                            break;
+                        }
                         _ => return Err(Failure::Final(HandoffOutcome::CopyFailed)),
                     }
-                    self.trace("the target is ready");
                 }
                 let salt = self.local.replica().host.random.bytes();
                 self.propose(SourceStep::Release { heads, salt }).await?;
@@ -170,7 +179,7 @@ impl Driver {
                     return Err(again("the chain does not end with a handoff"));
                 };
                 sender.repeat_remainder(&group).await?;
-                sender.pass(group, NextStep::Activate(handoff), false).await?;
+                sender.pass(group, |_| NextStep::Activate(handoff.clone()), false).await?;
                 sender.finish().await?;
                 tracing::info!(group = %self.local.id.group, "handed off");
                 self.propose(SourceStep::Activated).await?;
@@ -233,29 +242,39 @@ impl Driver {
         if self.passes == 0 && sender.has_nothing() {
             self.ask_for_room(group.clone()).await?;
         }
-        let moved_at = self.courier.patience.moved_at();
+        let (moved_at, began) = (self.courier.patience.moved_at(), Instant::now());
+        let (last, notice) = (self.last_pass, self.notice());
+        let has_levelled =
+            |bytes| last.is_some_and(|(last, _)| (last / 4 * 3..=LAG_BYTES_MAX).contains(&bytes));
+        let brief = last.map_or(0.0, |(bytes, took)| bytes as f64 * notice.div_duration_f64(took));
+        let is_level = |bytes| {
+            bytes <= (brief as usize).clamp(LAG_BYTES, LAG_BYTES_MAX) || has_levelled(bytes)
+        };
+        let then = |bytes| match is_level(bytes) {
+            true => NextStep::Promise(group.heads_digest()),
+            false => NextStep::Wait,
+        };
         let sent: Result<_, Failure> = async {
-            let bytes = sender.pass(group.clone(), NextStep::Wait, true).await?;
+            let bytes = sender.pass(group.clone(), then, true).await?;
+            // Later runs would move the heads that a promise is about to check.
             sender.finish().await.map(|_| bytes)
         }
         .await;
         self.passes += u32::from(sent.is_ok() || self.courier.patience.moved_at() != moved_at);
-        let bytes = sent?;
-        tracing::debug!(group = %self.local.id.group, bytes, "a pass of a copy has ended");
-        let has_levelled = bytes >= self.last_pass_bytes / 4 * 3 && bytes <= LAG_BYTES_MAX;
-        self.last_pass_bytes = bytes;
-        if bytes > LAG_BYTES && !has_levelled {
+        let (bytes, took, waits) = (sent?, began.elapsed(), sender.take_waits());
+        tracing::debug!(group = %self.local.id.group, bytes, ?took, ?waits, "a pass of a copy has ended");
+        self.last_pass = Some((bytes, took));
+        self.courier.warm();
+        if !is_level(bytes) {
             return Ok(());
         }
         if !self.is_announced {
-            self.send_cards(&group).await?;
-            if let Some(group) = self.group() {
-                sender.ask_for_promise(group).await?;
-            }
+            self.announce();
             self.is_announced = true;
-            self.give_notice(sender).await?;
         }
-        if sender.unconfirmed_bytes() <= 2 * bytes.max(LAG_BYTES) {
+        let ((), is_close) =
+            tokio::try_join!(biased; self.send_cards(&group), self.follow(sender))?;
+        if is_close || has_levelled(bytes) && sender.unconfirmed_bytes() <= 2 * bytes {
             self.trace("freezing");
             self.propose(SourceStep::Freeze).await?;
         }
@@ -275,28 +294,38 @@ impl Driver {
         Ok(())
     }
 
-    /// Has every replica tell the homes whom to connect to, and gives them time for it. New commits
-    /// follow meanwhile, so that little is left at the freeze.
-    async fn give_notice(&self, sender: &mut Sender) -> Result<(), Failure> {
+    fn notice(&self) -> Duration {
+        (NOTICE_ROUND_TRIPS * self.courier.round_trip()).clamp(NOTICE_MIN, NOTICE_MAX)
+    }
+
+    /// Has every replica tell the homes whom to connect to.
+    fn announce(&self) {
         let accepted = self.group().and_then(|group| group.tenure.outgoing()?.accepted.clone());
-        let Some((_, successor)) = accepted else { return Ok(()) };
-        let notice = (NOTICE_ROUND_TRIPS * self.courier.round_trip()).clamp(NOTICE_MIN, NOTICE_MAX);
-        let (began, replica) = (Instant::now(), self.local.replica().clone());
+        let Some((_, successor)) = accepted else { return };
+        let replica = self.local.replica().clone();
         self.trace("giving notice");
-        self.courier.warm();
         replica.announce(self.local.id, &successor);
         let request = ReplicaRequest::Announce { tenure: self.local.id, successor };
         self.local.replica().spawn(async move {
             all_replicas_say(&replica.host, &replica.config, &request).await;
         });
-        for pass in 1..=NOTICE_PASSES {
+    }
+
+    /// Sends new commits as they are made, for the length of a notice. While the target is late with
+    /// them it goes on, for as long again at most, so that writers do not wait for what a lost packet
+    /// has held up. Returns whether the target has kept up.
+    async fn follow(&self, sender: &mut Sender) -> Result<bool, Failure> {
+        let (began, notice) = (Instant::now(), self.notice());
+        for pass in 1..=2 * NOTICE_PASSES {
             sender.until_fewer_than(NOTICE_REQUESTS_MAX).await?;
             let due = began + notice * pass / NOTICE_PASSES;
-            if let Some(group) = self.group().filter(|_| Instant::now() < due) {
-                sender.pass(group, NextStep::Wait, false).await?;
-            }
+            let Some(group) = self.group().filter(|_| Instant::now() < due) else { continue };
+            sender.pass(group, |_| NextStep::Wait, false).await?;
             sender.meanwhile(sleep_until(due)).await?;
+            if pass >= NOTICE_PASSES && sender.unconfirmed_bytes() <= LEFT_BYTES_MAX / 2 {
+                return Ok(true);
+            }
         }
-        Ok(())
+        Ok(false)
     }
 }

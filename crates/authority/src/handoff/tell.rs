@@ -107,7 +107,8 @@ fn is_owed(local: &LocalTenure, hint: &Hint) -> bool {
 }
 
 /// `None` if the call must be made again. It goes by the clients' route, on which the network
-/// refuses private addresses as it does for any hint.
+/// refuses private addresses as it does for any hint. The calls begin at the switch, when joins are
+/// waiting, so their handshakes go to the threads that give way.
 async fn tell(local: LocalTenure, hint: &Hint, link: &Link) -> Option<()> {
     let (authority, group) = (&local.authority, local.id.group);
     if !is_owed(&local, hint) {
@@ -115,7 +116,7 @@ async fn tell(local: LocalTenure, hint: &Hint, link: &Link) -> Option<()> {
     }
     let chain = local.glance()?.group.tenure.chain.part(0, Some(authority.replica.card()));
     let request = Request::Witness { group, chain, statement: None }.to_bytes();
-    let call = link.call(Route::Client, Lane::Live, request);
+    let call = link.call(Route::Client, Lane::History, request);
     let (frame, _) = timeout(CALL_LIMIT, call).await.ok()?.ok()?;
     authority.replica.versions.check_answer(hint.server, &frame).ok()?;
     let has_chain = match Heard::from_prefixed(&frame)? {

@@ -276,15 +276,10 @@ fn an_aborted_copy_and_its_key_are_erased() {
             let marked = mark(&scene, "copied in vain").await;
             scene.repeat(scene.stream, &"x".repeat(20_000), 100).await;
             let (second, target) = (scene.site("second").await, config("second", 3).hint());
-            let (member, wire) = (scene.member().await, scene.wire(None));
-            // A promise covers no refusal, so the source then waits until the target is ready.
-            let keep_refusing = async {
-                loop {
-                    let ban = Content::Ban { user: key_of("owner").public() };
-                    let request = wire.submit(vec![wire.entry(&member.key, scene.stream, ban)]);
-                    wire.call((&scene.first, 0), &request).await;
-                }
-            };
+            // No promise covers so many streams, so the source waits until the target is ready.
+            for _ in (0..4).filter(|_| phase == "ready") {
+                crate::many_circles::make(&scene, &scene.member().await, 256, &[]).await;
+            }
             // Slow enough that the cut falls between the target's step and its answer.
             scene.world.set_delay(ms(20), ms(20));
             let (handed, ()) = tokio::join!(scene.owner.hand_off(&target), async {
@@ -295,10 +290,7 @@ fn an_aborted_copy_and_its_key_are_erased() {
                         sleep(ms(1)).await;
                     }
                 };
-                tokio::select! {
-                    reached = timeout(seconds(5), watch) => reached.expect(phase),
-                    never = keep_refusing, if phase == "ready" => never,
-                }
+                timeout(seconds(5), watch).await.expect(phase);
                 let cut = |from: &str| second.each(|to| scene.world.cut(from, to.address()));
                 scene.first.each(|from| cut(from.address()));
             });
