@@ -1,10 +1,11 @@
 //! The calls that an authority takes, other than on trunks, and how it starts and stops.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use guildhall_machine::TenureId;
-use guildhall_protocol::{Ask, Operation, PublicKey, Signed, Submit};
+use guildhall_protocol::{Ask, Operation, PublicKey, Signed, StreamId, Submit};
 use guildhall_replica::peer::{PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, Shard, bad_request, one};
 use guildhall_trunk::Held;
@@ -43,6 +44,15 @@ impl Authority {
     /// Answers an ask that names this server as its home.
     pub async fn ask(self: Arc<Self>, id: TenureId, ask: Signed<Ask>) -> Answer {
         self.tenure(id).reached_by(1).answer(ask, None, None).await
+    }
+
+    /// Sends the streams in `starts` to the target of a handoff, for the leader of the group's log.
+    pub fn send_share(
+        self: &Arc<Self>,
+        (id, attempt): (TenureId, u64),
+        starts: BTreeMap<StreamId, u64>,
+    ) -> Answer {
+        handoff::send_share(self.tenure(id), attempt, starts)
     }
 
     /// Answers the other side of a handoff.

@@ -73,7 +73,8 @@ impl Config {
         self.replicas.len() == 3
     }
 
-    pub(crate) fn peers(&self) -> impl Iterator<Item = usize> + use<> {
+    /// The numbers of the other replicas.
+    pub fn peers(&self) -> impl Iterator<Item = usize> + use<> {
         let own = self.replica;
         (0..self.replicas.len()).filter(move |&replica| replica != own)
     }

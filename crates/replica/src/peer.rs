@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
 use guildhall_flow::CALL_LIMIT;
 use guildhall_host::{Call, Frames, Host, Lane, Route};
 use guildhall_machine::history::{Block, ReadError, Reader};
@@ -99,6 +101,8 @@ pub enum ReplicaRequest {
     Space { from: usize, reading: Reading },
     /// The same, of memory.
     Memory { from: usize, bytes: u64 },
+    /// Send these streams to a handoff's target, each from its start.
+    Share { tenure: TenureId, attempt: u64, starts: BTreeMap<StreamId, u64> },
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.
@@ -123,7 +127,7 @@ pub enum PeerFrame {
     Digests(Digests),
     Space(Reading),
     Memory(u64),
-    /// A fragment has come. The answer to its request may follow.
+    /// A fragment has come, or a share is still being sent. The answer may follow.
     Received,
     /// The copy is whole and will be kept. Its remainder is taken however full the target gets,
     /// if no commit in it is later than this.
@@ -173,21 +177,34 @@ pub async fn ask_replica(
     replica: usize,
     request: &ReplicaRequest,
 ) -> Option<PeerFrame> {
-    let call = Call {
-        server: config.key.public().0,
-        address: config.replicas.get(replica)?.as_str().into(),
-        lane: Lane::Copy,
-        route: Route::Replica,
-        body: encode(&(REPLICA_TAG, WIRE_VERSION, request)).into(),
+    let mut frames = call_replica(host, config, replica, request);
+    tokio::time::timeout(CALL_LIMIT, frames.next()).await.ok()?
+}
+
+/// A fellow replica's answers, up to the first failure.
+pub fn call_replica(
+    host: &Host,
+    config: &Config,
+    replica: usize,
+    request: &ReplicaRequest,
+) -> BoxStream<'static, PeerFrame> {
+    let call = config.replicas.get(replica).map(|address| {
+        host.net.call(Call {
+            server: config.key.public().0,
+            address: address.as_str().into(),
+            lane: Lane::Copy,
+            route: Route::Replica,
+            body: encode(&(REPLICA_TAG, WIRE_VERSION, request)).into(),
+        })
+    });
+    let next = async |mut frames: Frames| match Heard::from_prefixed(
+        &frames.next_prefixed().await.ok()??,
+    )? {
+        Heard::Peer(frame) => Some((frame, frames)),
+        Heard::Client(_) => None,
     };
-    let answer = async {
-        let mut frames = Frames::new(host.net.call(call).await.ok()?, FRAME_BYTES_MAX);
-        match Heard::from_prefixed(&frames.next_prefixed().await.ok()??)? {
-            Heard::Peer(frame) => Some(frame),
-            Heard::Client(_) => None,
-        }
-    };
-    tokio::time::timeout(CALL_LIMIT, answer).await.ok()?
+    let replies = stream::iter(call).filter_map(|call| async { call.await.ok() });
+    replies.flat_map(move |reply| stream::unfold(Frames::new(reply, FRAME_BYTES_MAX), next)).boxed()
 }
 
 /// Whether every fellow replica answers `request` with a yes.

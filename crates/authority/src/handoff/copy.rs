@@ -13,9 +13,6 @@ pub const CHUNK_BYTES: usize = 512 << 10;
 /// What a run costs beside its slots.
 pub const RUN_BYTES: usize = 64;
 const OPENING_BYTES: usize = 2 << 10;
-/// A run waits at the target until the one before it is applied. This many streams take turns,
-/// which keeps the target busy, and bounds what its other groups' writes can find ahead of them.
-const STREAMS_AT_ONCE: u64 = 8;
 
 /// Roughly the bytes that `parts` take on the wire.
 pub fn weight(parts: &[Part]) -> usize {
@@ -56,6 +53,14 @@ impl Pass {
         Self::of(group.clone(), 0, left.collect())
     }
 
+    /// Of the streams in `starts` alone.
+    pub fn of_streams(group: Arc<Group>, starts: &Sizes) -> Self {
+        let left = starts.iter().filter_map(|(id, start)| {
+            Some((group.streams.get(id)?.size().saturating_sub(*start), *id))
+        });
+        Self::of(group.clone(), 0, left.collect())
+    }
+
     /// Of what a released group has between `sizes` and its seals.
     pub fn before_seals(group: Arc<Group>, sizes: &Sizes) -> Self {
         let left = group.streams.iter().map(|(id, stream)| {
@@ -76,8 +81,14 @@ impl Pass {
         self.left.is_empty() && self.resting.is_empty()
     }
 
-    /// The next request's runs, each of another stream, and the pass after them.
-    pub fn next(&self, archive: &Archive, reach: Reach) -> Result<(Vec<Part>, Self), ReadError> {
+    /// The next request's runs, each of another stream, and the pass after them. Up to `streams`
+    /// long ones take turns.
+    pub fn next(
+        &self,
+        archive: &Archive,
+        reach: Reach,
+        streams: usize,
+    ) -> Result<(Vec<Part>, Self), ReadError> {
         let (mut rest, mut parts, mut bytes) = (self.clone(), Vec::new(), 0);
         while let Some(&(due, rested)) = rest.resting.first()
             && (due <= rest.requests || rest.left.is_empty())
@@ -104,7 +115,7 @@ impl Pass {
             // longest would finish alone, one run at a time.
             let others = rest.left.iter().chain(rest.resting.iter().map(|(_, rested)| rested));
             let turns = 1 + others.map(|(count, _)| count).sum::<u64>() / count;
-            rest.resting.insert((rest.requests + turns.min(STREAMS_AT_ONCE), own));
+            rest.resting.insert((rest.requests + turns.min(streams as u64), own));
         }
         rest.requests += 1;
         Ok((parts, rest))

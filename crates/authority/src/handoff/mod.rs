@@ -10,6 +10,7 @@ mod order;
 mod patience;
 mod remainder;
 mod sender;
+mod shares;
 mod source;
 mod target;
 mod tell;
@@ -24,6 +25,7 @@ use guildhall_replica::Shard;
 use crate::Authority;
 pub use fragments::fragment;
 pub use order::{fate, order};
+pub use shares::send as send_share;
 pub use target::{cards, copy, fits, offer, ping, refusals, settled};
 pub use tell::tell_homes;
 

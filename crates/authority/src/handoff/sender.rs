@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_machine::{Group, NextStep, Phase, Refusals, Run};
+use guildhall_machine::{Group, NextStep, Refusals, Run};
 use guildhall_protocol::{HandoffOutcome, Slots, StreamId, Time};
 use guildhall_replica::COPY_PIECES_MAX;
 use guildhall_replica::peer::{Part, PeerFrame, PeerRequest};
@@ -21,6 +21,9 @@ use crate::LocalTenure;
 /// long and lossy link full meanwhile.
 pub const REQUESTS_MAX: usize = 60;
 const _: () = assert!(REQUESTS_MAX < COPY_PIECES_MAX);
+/// A run waits at the target until the one before it is applied. This many streams take turns,
+/// which keeps the target busy, and bounds what its other groups' writes can find ahead of them.
+const STREAMS_AT_ONCE: usize = 8;
 /// Refusals in one request, which is then about 280 KiB.
 const REFUSALS_MAX: usize = 4096;
 
@@ -46,6 +49,8 @@ pub struct Sender {
     attempt: u64,
     courier: Arc<Courier>,
     requests_max: usize,
+    /// Other replicas send the rest of this pass.
+    is_shared: bool,
     /// What the target said that it has, and then the view that the last pass sent.
     held: Sizes,
     sent: Option<Arc<Group>>,
@@ -78,6 +83,7 @@ impl Sender {
             attempt,
             courier,
             requests_max,
+            is_shared: false,
             held,
             sent,
             requests,
@@ -91,8 +97,31 @@ impl Sender {
         }
     }
 
-    pub fn has_nothing(&self) -> bool {
-        self.held.is_empty() && self.sent.is_none()
+    /// What the target has said that it has, until the first pass.
+    pub fn held(&self) -> Option<&Sizes> {
+        self.sent.is_none().then_some(&self.held)
+    }
+
+    /// Leaves `streams` out of the first pass, since other replicas send them meanwhile.
+    pub fn leave_out(&mut self, streams: impl Iterator<Item = StreamId>) {
+        self.held.extend(streams.map(|stream| (stream, u64::MAX)));
+        self.is_shared = true;
+    }
+
+    /// Sends a fellow's share of a pass, which is the streams in `starts`, and waits for its end.
+    pub async fn send_share(&mut self, group: Arc<Group>, starts: &Sizes) -> Result<(), Failure> {
+        self.is_shared = true;
+        self.send(Pass::of_streams(group, starts), NextStep::Wait, true).await?;
+        self.finish().await.map(drop)
+    }
+
+    /// This sender's part of a limit that holds for a whole pass.
+    fn part_of(&self, limit: usize) -> usize {
+        if self.is_shared {
+            limit.div_ceil(self.local.replica().config.replicas.len())
+        } else {
+            limit
+        }
     }
 
     pub fn unconfirmed_bytes(&self) -> usize {
@@ -103,16 +132,16 @@ impl Sender {
         std::mem::take(&mut self.waits)
     }
 
-    /// Sets off all of `group` that has not been sent. The last request has the step that `then`
-    /// gives for the bytes of all their slots. Returns those, once that request has left.
+    /// Sets off all of `group` that has not been sent, with `then` on the last request. Returns the
+    /// bytes of its slots, once that request has left.
     pub async fn pass(
         &mut self,
         group: Arc<Group>,
-        then: impl Fn(usize) -> NextStep,
+        then: NextStep,
         is_bulk: bool,
     ) -> Result<usize, Failure> {
         let (tenure, attempt) = (self.local.id.next(), self.attempt);
-        if !matches!(group.tenure.phase, Phase::Released { .. }) {
+        if !matches!(then, NextStep::Activate(_)) {
             let none = Refusals::default();
             let sent = self.sent.as_ref().map_or(&none, |sent| &sent.tenure.refusals);
             for rows in Vec::from_iter(group.tenure.refusals.since(sent)).chunks(REFUSALS_MAX) {
@@ -121,13 +150,28 @@ impl Sender {
                 self.launch(request, cargo, is_bulk).await?;
             }
         }
-        let mut pass = match self.sent.replace(group.clone()) {
+        let pass = match self.sent.replace(group.clone()) {
             Some(sent) => Pass::after(group.clone(), &sent),
             None => Pass::new(group.clone(), &std::mem::take(&mut self.held)),
         };
-        let (mut bytes, mut is_done) = (0, false);
+        let bytes = self.send(pass, then, is_bulk).await?;
+        self.is_shared = false;
+        self.views.push_back((self.numbers.1, group));
+        self.forget_views();
+        Ok(bytes)
+    }
+
+    async fn send(
+        &mut self,
+        mut pass: Pass,
+        then: NextStep,
+        is_bulk: bool,
+    ) -> Result<usize, Failure> {
+        let (tenure, attempt) = (self.local.id.next(), self.attempt);
+        let (has_step, streams) = (!matches!(then, NextStep::Wait), self.part_of(STREAMS_AT_ONCE));
+        let (mut bytes, mut is_done) = (0, pass.is_done() && !has_step && is_bulk);
         while !is_done {
-            let next = move |archive: &_, reach| pass.next(archive, reach);
+            let next = move |archive: &_, reach| pass.next(archive, reach, streams);
             let (state, began) = (&self.local.shard().state, Instant::now());
             let read =
                 if is_bulk { state.read_for_copy(next).await } else { state.read(next).await };
@@ -137,16 +181,14 @@ impl Sender {
             bytes += runs.iter().map(|(run, _)| run.slots.0.len()).sum::<usize>();
             is_done = pass.is_done();
             let ends = runs.iter().map(|(run, _)| (run.stream, run.start + run.slots.count()));
-            let then = if is_done { then(bytes) } else { NextStep::Wait };
-            let has_step = !matches!(then, NextStep::Wait);
-            let cargo = Cargo { ends: ends.collect(), bytes: weight(&runs), has_step };
+            let cargo =
+                Cargo { ends: ends.collect(), bytes: weight(&runs), has_step: is_done && has_step };
+            let then = if is_done { then.clone() } else { NextStep::Wait };
             if cargo.has_step {
                 self.follow_the_rest(&mut runs).await?;
             }
             self.launch(PeerRequest::Copy { tenure, attempt, runs, then }, cargo, is_bulk).await?;
         }
-        self.views.push_back((self.numbers.1, group));
-        self.forget_views();
         Ok(bytes)
     }
 
@@ -174,7 +216,7 @@ impl Sender {
 
     /// All that `pass` has to send, if that fits in one request.
     async fn whole(&self, pass: Pass) -> Result<Option<Vec<Part>>, Failure> {
-        let next = move |archive: &_, reach| pass.next(archive, reach);
+        let next = move |archive: &_, reach| pass.next(archive, reach, 1);
         let (parts, rest) = self.local.shard().state.read(next).await.map_err(again)?;
         Ok(rest.is_done().then_some(parts))
     }
@@ -216,7 +258,7 @@ impl Sender {
         is_bulk: bool,
     ) -> Result<(), Failure> {
         let began = Instant::now();
-        self.until_fewer_than(self.requests_max).await?;
+        self.until_fewer_than(self.part_of(self.requests_max)).await?;
         let for_target = began.elapsed();
         let courier = self.courier.clone();
         let pace = match is_bulk {

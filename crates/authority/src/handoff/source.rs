@@ -14,6 +14,7 @@ use super::copy::CHUNK_BYTES;
 use super::courier::{Courier, Failure, Pace, again};
 use super::remainder::LEFT_BYTES_MAX;
 use super::sender::{REQUESTS_MAX, Sender};
+use super::shares;
 use crate::LocalTenure;
 
 /// The copy is level once a pass would take no longer than the notice, or sends no more than this,
@@ -45,6 +46,8 @@ struct Driver {
     courier: Arc<Courier>,
     /// Halved whenever the target says that it is busy.
     requests_max: usize,
+    /// The replicas that can be given a share of the copy: all that have not failed with one.
+    fellows: Vec<usize>,
     passes: u32,
     /// Its bytes, and how long they took.
     last_pass: Option<(usize, Duration)>,
@@ -55,6 +58,7 @@ pub async fn drive(local: LocalTenure, number: u64, attempt: Attempt) {
     let names = (local.id.next(), number);
     let courier = Arc::new(Courier::new(local.replica().clone(), &attempt.target, names));
     let mut driver = Driver {
+        fellows: local.replica().config.peers().collect(),
         local,
         number,
         attempt,
@@ -153,7 +157,7 @@ impl Driver {
                 let accepted = attempt.accepted.as_ref();
                 let key = accepted.ok_or_else(|| again("the target has not accepted"))?.0.value.key;
                 let heads = group.heads_digest();
-                sender.pass(group.clone(), |_| NextStep::Ready(heads), false).await?;
+                sender.pass(group.clone(), NextStep::Ready(heads), false).await?;
                 // Writers wait until the promise covers what is left, or nothing is.
                 while !sender.is_covered(&group, group.time(self.local.shard().log.now())).await? {
                     self.trace("the promise does not cover the rest");
@@ -179,7 +183,7 @@ impl Driver {
                     return Err(again("the chain does not end with a handoff"));
                 };
                 sender.repeat_remainder(&group).await?;
-                sender.pass(group, |_| NextStep::Activate(handoff.clone()), false).await?;
+                sender.pass(group, NextStep::Activate(handoff), false).await?;
                 sender.finish().await?;
                 tracing::info!(group = %self.local.id.group, "handed off");
                 self.propose(SourceStep::Activated).await?;
@@ -239,7 +243,7 @@ impl Driver {
         if self.passes >= PASSES_MAX {
             return Err(Failure::Final(HandoffOutcome::Stalled));
         }
-        if self.passes == 0 && sender.has_nothing() {
+        if self.passes == 0 && sender.held().is_some_and(|held| held.is_empty()) {
             self.ask_for_room(group.clone()).await?;
         }
         let (moved_at, began) = (self.courier.patience.moved_at(), Instant::now());
@@ -250,22 +254,23 @@ impl Driver {
         let is_level = |bytes| {
             bytes <= (brief as usize).clamp(LAG_BYTES, LAG_BYTES_MAX) || has_levelled(bytes)
         };
-        let then = |bytes| match is_level(bytes) {
-            true => NextStep::Promise(group.heads_digest()),
-            false => NextStep::Wait,
-        };
         let sent: Result<_, Failure> = async {
-            let bytes = sender.pass(group.clone(), then, true).await?;
+            let (bytes, is_shared) = self.send_bulk(group.clone(), sender).await?;
+            let is_level = !is_shared && is_level(bytes);
+            // The latest view has every purge that the store has applied to what was read.
+            if let Some(group) = self.group().filter(|_| is_level) {
+                sender.pass(group.clone(), NextStep::Promise(group.heads_digest()), true).await?;
+            }
             // Later runs would move the heads that a promise is about to check.
-            sender.finish().await.map(|_| bytes)
+            sender.finish().await.map(|_| (bytes, is_level))
         }
         .await;
         self.passes += u32::from(sent.is_ok() || self.courier.patience.moved_at() != moved_at);
-        let (bytes, took, waits) = (sent?, began.elapsed(), sender.take_waits());
+        let ((bytes, is_level), took, waits) = (sent?, began.elapsed(), sender.take_waits());
         tracing::debug!(group = %self.local.id.group, bytes, ?took, ?waits, "a pass of a copy has ended");
         self.last_pass = Some((bytes, took));
         self.courier.warm();
-        if !is_level(bytes) {
+        if !is_level {
             return Ok(());
         }
         if !self.is_announced {
@@ -279,6 +284,42 @@ impl Driver {
             self.propose(SourceStep::Freeze).await?;
         }
         Ok(())
+    }
+
+    /// Sets off a pass, and returns its bytes. One that is shared with fellow replicas has also ended.
+    async fn send_bulk(
+        &mut self,
+        group: Arc<Group>,
+        sender: &mut Sender,
+    ) -> Result<(usize, bool), Failure> {
+        let shares = match sender.held() {
+            Some(held) => shares::divide(&self.local, group.clone(), held, &self.fellows).await?,
+            None => Vec::new(),
+        };
+        if shares.is_empty() {
+            return Ok((sender.pass(group, NextStep::Wait, true).await?, false));
+        }
+        sender.leave_out(shares.iter().flat_map(|share| share.starts.keys().copied()));
+        let (local, attempt) = (&self.local, self.number);
+        let others = async {
+            let sent = shares.iter().map(|share| share.have_sent(local, attempt));
+            Ok(futures::future::join_all(sent).await)
+        };
+        let own = async {
+            let bytes = sender.pass(group, NextStep::Wait, true).await?;
+            sender.finish().await.map(|_| bytes)
+        };
+        let (sent, bytes) = tokio::try_join!(biased; others, own)?;
+        let failed = shares.iter().zip(&sent).filter(|(_, is_sent)| !**is_sent);
+        failed.for_each(|(share, _)| self.fellows.retain(|fellow| *fellow != share.fellow));
+        // It may have waited for the others for longer than a target may be silent.
+        self.courier.patience.note_progress();
+        if sent.contains(&false) {
+            return Err(again("a replica has not sent its share"));
+        }
+        // A fellow's view may have been ahead of this replica's.
+        self.local.shard().log.confirm().await.map_err(again)?;
+        Ok((bytes + shares.iter().map(|share| share.bytes).sum::<usize>(), true))
     }
 
     /// Sends the cards of the roster's homes, this server's included. The target keeps those that
@@ -320,7 +361,7 @@ impl Driver {
             sender.until_fewer_than(NOTICE_REQUESTS_MAX).await?;
             let due = began + notice * pass / NOTICE_PASSES;
             let Some(group) = self.group().filter(|_| Instant::now() < due) else { continue };
-            sender.pass(group, |_| NextStep::Wait, false).await?;
+            sender.pass(group, NextStep::Wait, false).await?;
             sender.meanwhile(sleep_until(due)).await?;
             if pass >= NOTICE_PASSES && sender.unconfirmed_bytes() <= LEFT_BYTES_MAX / 2 {
                 return Ok(true);

@@ -1,7 +1,7 @@
 //! Purged text, released copies and spent keys leave every disk, and stay gone.
 
 use guildhall_client::Error;
-use guildhall_protocol::{Content, HandoffOutcome, Operation, Policy, Salt, Setting, Slot};
+use guildhall_protocol::{HandoffOutcome, Operation, Policy, Salt, Setting, Slot};
 
 use crate::harness::*;
 

@@ -51,6 +51,45 @@ fn one_stream_is_carried_by_many_connections_that_loss_keeps_slow() {
     assert!(took < seconds(12) && cost < 1.1, "{took:?}, {cost}");
 }
 
+/// Hands over six circles of 5 MB, by connections that carry 100 kB/s each, while `fault` befalls
+/// a replica of the source that does not lead. Returns how long that took, and the bytes sent.
+async fn hand_off_circles(fault: impl AsyncFnOnce(&Scene, usize)) -> (Duration, u64) {
+    let scene = Scene::new(Policy::Full).await;
+    for _ in 0..6 {
+        scene.repeat(scene.circle(&[]).await, &"x".repeat(MESSAGE_BYTES), 250).await;
+    }
+    let target = scene.site("second").await;
+    let uplink = Uplink { connection_bytes_per_s: Some(100_000), ..far() };
+    scene.world.set_uplink(&target.config.replicas, uplink);
+    let (began, hint, follower) = (Instant::now(), target.hint(), (scene.first.leader() + 1) % 3);
+    let activation = within(seconds(60), "an activation", || target.status(0).groups == 1);
+    let (handed, _, ()) =
+        tokio::join!(scene.owner.hand_off(&hint), activation, fault(&scene, follower));
+    let figures = (began.elapsed(), scene.world.uplink_bytes("second:0")[1]);
+    println!("{figures:?}");
+    handed.unwrap();
+    scene.audit().await;
+    figures
+}
+
+#[test]
+fn all_of_the_sources_replicas_send_and_none_sends_what_another_does() {
+    let (took, bytes) = run(hand_off_circles(async |_, _| {}));
+    // One replica's connections would need 6.25 s for the bytes alone.
+    assert!(took < seconds(6) && bytes < 33_000_000, "{took:?}, {bytes}");
+}
+
+#[test]
+fn the_share_of_a_replica_that_dies_or_freezes_is_sent_by_the_others() {
+    for (after, dies) in [(0, true), (2, true), (0, false), (2, false)] {
+        let (took, _) = run(hand_off_circles(async |scene, follower| {
+            sleep(seconds(after)).await;
+            if dies { scene.first.crash(follower) } else { scene.first.node(follower).pause() }
+        }));
+        assert!(took < seconds(9), "{took:?}");
+    }
+}
+
 #[test]
 fn a_replica_that_falls_silent_during_the_copy_is_passed_over() {
     run(async {
