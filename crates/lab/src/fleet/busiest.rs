@@ -28,6 +28,7 @@ struct Machine {
     plays_clients: bool,
     mean_percent: f64,
     peak_percent: f64,
+    stolen_percent: f64,
     peak_memory_mib: u64,
     peak_sent_mbit_s: f64,
 }
@@ -62,6 +63,7 @@ fn machine(part: &Part) -> Machine {
         plays_clients: part.plays_clients(part.index),
         mean_percent: part.load.mean_permille as f64 / 10.0,
         peak_percent: part.load.peak_permille as f64 / 10.0,
+        stolen_percent: part.load.stolen_permille as f64 / 10.0,
         peak_memory_mib: part.load.peak_memory_mib,
         peak_sent_mbit_s: part.load.peak_sent_kbit_s as f64 / 1e3,
     }
@@ -84,10 +86,14 @@ fn processes(part: &Part) -> impl Iterator<Item = Process> {
 
 impl Display for Busiest {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        writeln!(out, "busiest machine  cores  mean %  peak %  peak MiB  peak Mbit/s  runs")?;
+        writeln!(
+            out,
+            "busiest machine  cores  mean %  peak %  stolen %  peak MiB  peak Mbit/s  runs"
+        )?;
         for one in self.machines.iter().take(SHOWN) {
             let Machine { machine, cores, mean_percent, peak_percent, .. } = one;
             write!(out, "{machine:>15}{cores:>7}{mean_percent:>8.0}{peak_percent:>8.0}")?;
+            write!(out, "{:>10.0}", one.stolen_percent)?;
             write!(out, "{:>10}{:>13.0}  ", one.peak_memory_mib, one.peak_sent_mbit_s)?;
             match &one.replicas[..] {
                 [] => writeln!(out, "clients")?,

@@ -14,6 +14,8 @@ pub struct Load {
     /// In thousandths of all its cores.
     pub mean_permille: u64,
     pub peak_permille: u64,
+    /// The part of the mean in which a virtual machine's host ran something else.
+    pub stolen_permille: u64,
     /// All that could not be reclaimed.
     pub peak_memory_mib: u64,
     /// By its busiest interface.
@@ -26,6 +28,7 @@ struct Totals {
     at: Instant,
     ticks: u64,
     idle_ticks: u64,
+    stolen_ticks: u64,
     sent_bytes: u64,
 }
 
@@ -44,6 +47,7 @@ impl Totals {
             at: Instant::now(),
             ticks: ticks.iter().take(8).sum(),
             idle_ticks: ticks.iter().skip(3).take(2).sum(),
+            stolen_ticks: ticks.get(7).copied().unwrap_or(0),
             sent_bytes: outward.filter_map(|one| numbers(one.1).get(8).copied()).max().unwrap_or(0),
         }
     }
@@ -52,6 +56,11 @@ impl Totals {
         let idle = self.idle_ticks.saturating_sub(earlier.idle_ticks);
         let all = self.ticks.saturating_sub(earlier.ticks);
         all.saturating_sub(idle) * 1_000 / all.max(1)
+    }
+
+    fn stolen_permille(self, earlier: Self) -> u64 {
+        let stolen = self.stolen_ticks.saturating_sub(earlier.stolen_ticks);
+        stolen * 1_000 / self.ticks.saturating_sub(earlier.ticks).max(1)
     }
 }
 
@@ -84,6 +93,7 @@ impl Meter {
         let sent_bits = now.sent_bytes.saturating_sub(before.sent_bytes) * 8;
         let sent_kbit_s = sent_bits / (now.at - before.at).as_millis() as u64;
         load.mean_permille = now.busy_permille(self.first);
+        load.stolen_permille = now.stolen_permille(self.first);
         load.peak_permille = load.peak_permille.max(now.busy_permille(before));
         load.peak_memory_mib = load.peak_memory_mib.max(memory_used_mib().unwrap_or(0));
         load.peak_sent_kbit_s = load.peak_sent_kbit_s.max(sent_kbit_s);
