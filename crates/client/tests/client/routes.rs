@@ -66,6 +66,27 @@ fn the_tails_and_writes_of_a_home_that_is_cut_off_are_going_again_in_five_second
 }
 
 #[test]
+fn so_are_the_tails_of_a_group_that_was_quiet_whenever_the_cut_comes() {
+    let times = Vec::from_iter((0..12).map(|step| {
+        run(async move {
+            let world = Federation::new(Policy::SinceJoin).await;
+            let mut members = Vec::new();
+            for _ in 0..20 {
+                members.push(world.member(true).await);
+            }
+            let quiet = Duration::from_millis(20_000 + 450 * step);
+            join_all(members.iter_mut().map(|it| read_for(&mut it.1, quiet))).await;
+            world.each_replica(&world.first, |it| world.world.cut(it.address(), "home:0"));
+            let (began, last) = (Instant::now(), world.post(1).await);
+            join_all(members.iter_mut().map(|it| reach(&mut it.1, world.stream, last))).await;
+            began.elapsed()
+        })
+    }));
+    println!("{times:?}");
+    assert!(times.iter().all(|time| *time < seconds(5)));
+}
+
+#[test]
 fn a_quiet_tail_moves_with_the_write_that_finds_its_home_or_its_replica_frozen() {
     for is_whole in [true, false] {
         run(async {
