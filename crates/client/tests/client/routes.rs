@@ -65,8 +65,9 @@ fn the_tails_and_writes_of_a_home_that_is_cut_off_are_going_again_in_five_second
     }
 }
 
+/// A quiet trunk is pinged every 5 s, and the cut may come just after a ping.
 #[test]
-fn so_are_the_tails_of_a_group_that_was_quiet_whenever_the_cut_comes() {
+fn the_tails_of_a_group_that_was_quiet_are_going_again_in_nine_seconds() {
     let times = Vec::from_iter((0..12).map(|step| {
         run(async move {
             let world = Federation::new(Policy::SinceJoin).await;
@@ -83,7 +84,7 @@ fn so_are_the_tails_of_a_group_that_was_quiet_whenever_the_cut_comes() {
         })
     }));
     println!("{times:?}");
-    assert!(times.iter().all(|time| *time < seconds(5)));
+    assert!(times.iter().all(|time| *time < seconds(9)));
 }
 
 #[test]

@@ -28,9 +28,7 @@ use crate::{CHANGES_MAX, Change, Up};
 
 /// A trunk that brought commits is pinged after this much silence, which doubles with each pong
 const BUSY_SILENCE: Duration = Duration::from_millis(500);
-/// up to this at the authority, so that the users of a home that is cut off go on within 5 s,
-const QUIET_SILENCE: Duration = Duration::from_secs(1);
-/// and up to this at a sibling. As often, a trunk that is not at its first choice tries a better one.
+/// up to this. As often, a trunk that is not at its first choice tries a better one.
 const IDLE_SILENCE: Duration = Duration::from_secs(5);
 /// Each pong doubles the wait for slow answers, this many times at most.
 const DOUBLINGS_MAX: u32 = 4;
@@ -346,8 +344,8 @@ impl HomeEnd {
         let peer = &mut self.peers[index];
         let is_awaited = !peer.requests.is_empty() || trunk.is_some_and(|it| it.changing.is_some());
         let for_answer = is_awaited.then(|| timeout * (1 << peer.pongs));
-        let most = if index < self.siblings { IDLE_SILENCE } else { QUIET_SILENCE };
-        let for_commits = trunk.map(|_| timeout + most.min(BUSY_SILENCE * (1 << self.quiet_pongs)));
+        let for_commits =
+            trunk.map(|_| timeout + IDLE_SILENCE.min(BUSY_SILENCE * (1 << self.quiet_pongs)));
         let for_held = (trunk.is_some() && !self.held.is_empty()).then_some(Duration::ZERO);
         peer.ping_at =
             [for_answer, for_commits, for_held].into_iter().flatten().min().map(|it| now + it);

@@ -170,15 +170,12 @@ fn only_a_probe_ends_an_outage_and_its_end_moves_the_trunk_once() {
 
 #[test]
 fn pings_thin_out_as_a_trunk_stays_idle() {
-    let at_authority = [680, 1180, 1180, 1180, 1180, 1180];
-    for (siblings, silences) in [(0, at_authority), (1, [680, 1180, 2180, 4180, 5180, 5180])] {
-        let mut rig = Rig::established(siblings);
-        assert!(rig.wait(silences[5] - 180).is_empty());
-        rig.tell(Event::Commits);
-        for silence in silences {
-            assert_eq!(rig.wait(silence), [format!("{silence} ping 0")]);
-            rig.pong(0);
-        }
+    let mut rig = Rig::established(0);
+    assert!(rig.wait(5000).is_empty());
+    rig.tell(Event::Commits);
+    for silence in [680, 1180, 2180, 4180, 5180, 5180] {
+        assert_eq!(rig.wait(silence), [format!("{silence} ping 0")]);
+        rig.pong(0);
     }
 }
 
