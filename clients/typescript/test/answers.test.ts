@@ -14,7 +14,7 @@ import type { Head } from "../src/wire/entries.js";
 import { Frame } from "../src/wire/frames.js";
 import { ChainRecord } from "../src/wire/records.js";
 import { type Ask, Request } from "../src/wire/requests.js";
-import { failureOf, type Json, read, shown, vectors } from "./vectors.js";
+import { type Json, nameOf, read, shown, vectors } from "./vectors.js";
 
 const { group, records, cases } = vectors("answers");
 const allRecords: ChainRecord[] = records.map((record: string) => read(ChainRecord, record));
@@ -41,7 +41,7 @@ class Exchange {
     this.held = new Map(vector.known.map((head: Json) => [head.stream, { ...head, position: BigInt(head.position) }]));
   }
 
-  take(hex: string): unknown {
+  async take(hex: string): Promise<unknown> {
     const frame = read(Frame, hex);
     if (frame.kind === "Chain") {
       this.chain = Chain.merge(group, this.chain, frame.value);
@@ -56,10 +56,10 @@ class Exchange {
     };
   }
 
-  private answer(ask: Ask, frame: Frame): unknown {
+  private async answer(ask: Ask, frame: Frame): Promise<unknown> {
     const { operation } = ask;
     if (this.followed && operation.kind === "Open" && operation.tail) {
-      const { statement, commits, state } = verifyTail(this.chain, operation.tail, this.followed, frame);
+      const { statement, commits, state } = await verifyTail(this.chain, operation.tail, this.followed, frame);
       this.followed.set(state.head.stream, state);
       return { time: statement.value.time, commits: commits.map(commitShown), ...stateShown(state) };
     }
@@ -79,7 +79,7 @@ class Exchange {
       const { head, rows, next } = verifyListing(this.chain, ask, operation.map, frame);
       return { head, rows, next };
     }
-    const { statement, refusals, streams } = verifySnapshot(this.chain, ask, this.held, frame);
+    const { statement, refusals, streams } = await verifySnapshot(this.chain, ask, this.held, frame);
     this.followed = new Map(streams.map(({ state }) => [state.head.stream, state]));
     return {
       time: statement.value.time,
@@ -95,28 +95,25 @@ class Exchange {
 }
 
 for (const vector of cases) {
-  test(`${vector.lie ?? "honest"}: ${vector.name}`, () => {
+  test(`${vector.lie ?? "honest"}: ${vector.name}`, async () => {
     const exchange = new Exchange(vector);
     const passing: string[] = vector.lie ? vector.frames.slice(0, -1) : vector.frames;
-    const proved = passing.map((frame) => shown(exchange.take(frame)));
-    if (vector.lie)
-      assert.equal(
-        failureOf(() => exchange.take(vector.frames.at(-1))),
-        vector.lie,
-      );
+    const proved: unknown[] = [];
+    for (const frame of passing) proved.push(shown(await exchange.take(frame)));
+    if (vector.lie) assert.equal(await exchange.take(vector.frames.at(-1)).then(() => null, nameOf), vector.lie);
     else assert.deepEqual(proved, vector.verified);
   });
 }
 
-test("a changed byte is a named lie, or changes nothing that is proved", () => {
+test("a changed byte is a named lie, or changes nothing that is proved", async () => {
   const honest = cases.filter((vector: Json) => !vector.lie && vector.frames.length === 1);
   let refused = 0;
   for (const vector of honest) {
     const bytes = hexToBytes(vector.frames[0]);
     for (let offset = 0; offset < bytes.length; offset += 151) {
       const changed = bytesToHex(bytes.map((byte, index) => (index === offset ? byte ^ 0xff : byte)));
-      let proved: unknown;
-      if (failureOf(() => (proved = shown(new Exchange(vector).take(changed))))) refused++;
+      const proved = await new Exchange(vector).take(changed).then(shown, nameOf);
+      if (typeof proved === "string") refused++;
       else assert.deepEqual(proved, vector.verified[0], `${vector.name} at ${offset}`);
     }
   }

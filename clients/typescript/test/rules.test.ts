@@ -49,11 +49,12 @@ test("no file of vectors is left out", () => {
 });
 
 /** Runs a test on each file, and on the one that release 0.1.0 made. Since then a value may have gained fields. */
-function inEachFormat(names: string[], run: (file: Json, same: (now: Json, then: Json) => void) => void): void {
-  for (const name of names) test(name, () => run(vectors(name), assert.deepEqual));
+function inEachFormat(names: string[], run: (file: Json, same: (now: Json, then: Json) => void) => unknown): void {
+  for (const name of names) test(name, async () => void (await run(vectors(name), assert.deepEqual)));
   const only = (now: Json, then: Json) => Object.fromEntries(Object.keys(then).map((name) => [name, now[name]]));
   const old = `format-1/${names[0]}`;
-  test(old, () => run(vectors(old), (now, then) => assert.deepEqual(now.format === 1 ? only(now, then) : now, then)));
+  const same = (now: Json, then: Json) => assert.deepEqual(now.format === 1 ? only(now, then) : now, then);
+  test(old, async () => void (await run(vectors(old), same)));
 }
 
 inEachFormat(["encodings"], ({ valid, invalid }, same) => {
@@ -166,7 +167,7 @@ test("chains and cards", () => {
   for (const { card, valid, name } of cards) assert.equal(verifyCard(read(signed(Card), card)) !== null, valid, name);
 });
 
-inEachFormat(["histories", "upgrades"], ({ group, records, streams }, same) => {
+inEachFormat(["histories", "upgrades"], async ({ group, records, streams }, same) => {
   const chain = Chain.verify(group, read(list(ChainRecord), records));
   for (const { stream, slots, ids, state } of streams) {
     let settings = read(Settings, "00".repeat(7));
@@ -182,7 +183,7 @@ inEachFormat(["histories", "upgrades"], ({ group, records, streams }, same) => {
     });
     const linker = new Linker(chain);
     const { tip, commits } = linker.link(start, hexToBytes(slots));
-    linker.finish();
+    await linker.finish();
     assert.deepEqual(
       commits.map((commit) => commit.id),
       ids,

@@ -35,7 +35,11 @@ export function failureOf(run: () => unknown): string | null {
     run();
     return null;
   } catch (error) {
-    if (error instanceof Lie || error instanceof LinkError) return error.failure;
-    throw error;
+    return nameOf(error);
   }
+}
+
+export function nameOf(error: unknown): string {
+  if (error instanceof Lie || error instanceof LinkError) return error.failure;
+  throw error;
 }

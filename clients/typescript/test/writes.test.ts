@@ -23,9 +23,9 @@ test("a write does not wait for the one before, and repeats it first", async (co
   );
 });
 
-test("an outage holds four requests at most, and each write fails at its own limit", async (context) => {
+test("an outage holds sixteen requests at most, and each write fails at its own limit", async (context) => {
   const { write, settled, asked } = await scene(context, () => WAITING);
-  const failedAt = [...Array(10).keys()].map(async (index) => {
+  const failedAt = [...Array(40).keys()].map(async (index) => {
     await assert.rejects(
       sleep(index * 100).then(() => write(index + 1)),
       OutcomeUnknown,
@@ -33,7 +33,7 @@ test("an outage holds four requests at most, and each write fails at its own lim
     return Date.now() - index * 100;
   });
   await settled(sleep(10_000));
-  assert.equal(asked.length, 4);
+  assert.equal(asked.length, 16);
   for (const ms of (await settled(Promise.all(failedAt))) as number[]) assert.ok(ms >= 20_000 && ms < 20_100, `${ms}`);
 });
 

@@ -77,7 +77,7 @@ export class Errands {
     if (!link) throw new Error("no address to call");
     const { request, accept } = this.router.askTime(home?.server ?? null, limitMs);
     const { first } = await link.call(request, options);
-    if (accept(first) !== null) return;
+    if ((await accept(first)) !== null) return;
     // A redirect has named the next authority.
     if (home || link === this.router.authority) throw new Error("its tenure has ended");
     return this.time(null, options, limitMs);

@@ -11,7 +11,10 @@ import type { Connection } from "./replica-call.js";
 import type { GroupRouter } from "./router.js";
 
 /** One try at a request. `accept` throws for a false answer, and gives null if the group has moved on meanwhile. */
-export type Attempt<T> = (via: Key | null, timeLeftMs: number) => { request: Request; accept(first: Frame): T | null };
+export type Attempt<T> = (
+  via: Key | null,
+  timeLeftMs: number,
+) => { request: Request; accept(first: Frame): Promise<T | null> };
 
 export interface Terms {
   readonly signal: AbortSignal;
@@ -105,7 +108,7 @@ export class Exchange<T> {
     // Another replica may know the group already.
     if (first.kind === "Problem" && first.value.kind === "UnknownGroup") link.avoid(address);
     try {
-      const value = sent.accept(first);
+      const value = await sent.accept(first);
       if (value === null) throw new Error("its tenure has ended");
       if (!signal.aborted) this.win(way, value, link, connection);
     } catch (cause) {

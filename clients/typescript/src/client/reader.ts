@@ -19,7 +19,7 @@ import type { Reply, Requester } from "./requester.js";
 import { type History, isAboutHeads, sealWithout } from "./seals.js";
 
 /** Small enough that checking a page's signatures does not hold up a browser for long. */
-export const PAGE_SLOTS = 200;
+const PAGE_SLOTS = 1000;
 const LISTING_ROWS = 1000;
 
 export const NO_SLOTS: Window = { kind: "From", start: 0n, count: 0 };
@@ -286,8 +286,8 @@ export class GroupReader {
   private async continuation(operation: Operation, terms: Terms): Promise<Won<Reply<Snapshot>>> {
     const { receipts } = this.requester.ledger;
     const [held, promised] = [new Map(this.heads), receipts.all()];
-    const verify = (chain: Chain, ask: Ask, frame: Frame) => {
-      const snapshot = verifySnapshot(chain, ask, held, frame);
+    const verify = async (chain: Chain, ask: Ask, frame: Frame) => {
+      const snapshot = await verifySnapshot(chain, ask, held, frame);
       checkNotBefore(promised, snapshot.statement.value.heads);
       return snapshot;
     };

@@ -33,7 +33,7 @@ export interface Reply<T> {
 interface Question<T> {
   /** As a home takes it. An authority gets it without the secret. */
   readonly request: Relayed;
-  verify(chain: Chain, frame: Frame): T;
+  verify(chain: Chain, frame: Frame): T | Promise<T>;
 }
 
 export function isAboutTime(refusal: Refusal | null): boolean {
@@ -72,7 +72,7 @@ export class Requester {
   /** Throws `Refused` if the whole request is. The caller hangs up. */
   async ask<T extends Answer>(
     operation: Operation,
-    verify: (chain: Chain, ask: Ask, frame: Frame) => T,
+    verify: (chain: Chain, ask: Ask, frame: Frame) => T | Promise<T>,
     terms: Terms,
   ): Promise<Won<Reply<T>>> {
     const lane = operation.kind === "Open" || operation.kind === "Heads" ? "live" : "history";
@@ -81,13 +81,13 @@ export class Requester {
         const { ask, request } = this.sign(operation, via, this.deadline());
         return {
           request,
-          verify(chain, frame) {
+          async verify(chain, frame) {
             if (
               frame.kind !== "Verdicts" ||
               holdsOffers(frame) ||
               (operation.kind === "Heads" && frame.value.value.verdicts.length === 0)
             ) {
-              const value = verify(chain, ask, frame);
+              const value = await verify(chain, ask, frame);
               return { statement: value.statement, value };
             }
             const { statement, verdict } = verifyVerdict(chain, ask, frame);
@@ -169,7 +169,7 @@ export class Requester {
   ): ReturnType<Attempt<Reply<T>>> {
     const { directory } = this;
     const { tenure: asked, chain: known } = directory;
-    const accept = (first: Frame) => {
+    const accept = async (first: Frame) => {
       const frame = unlessProblem(first);
       if (frame.kind === "Chain") directory.learn(frame.value, known?.current.server);
       // Whatever an ended tenure says is dropped, so that a client never goes back to it.
@@ -178,7 +178,7 @@ export class Requester {
       const chain = directory.usable;
       if (frame.kind === "Chain" && chain && chain.current.record !== known?.current.record) return null;
       if (!chain || frame.kind === "Chain") throw new Behind();
-      return { answer: verify(chain, frame), chain };
+      return { answer: await verify(chain, frame), chain };
     };
     if (!via) return { request: request.kind === "Ask" ? { kind: "Ask", value: request.ask } : request, accept };
     const isHanded = known && !directory.isKnownAtHome && known.records.length <= LIMITS.handedRecords;

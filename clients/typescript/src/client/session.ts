@@ -14,10 +14,13 @@ import { type Cursor, cursorAfter, cursorAt, isDue, raised } from "./cursors.js"
 import type { Directory, User } from "./directory.js";
 import { Declined, Forked, Full, Incompatible, Refused, Stopped } from "./errors.js";
 import type { Terms, Won } from "./exchange.js";
-import { type GroupReader, NO_SLOTS, newest, PAGE_SLOTS } from "./reader.js";
+import { type GroupReader, NO_SLOTS, newest } from "./reader.js";
 import type { Reply, Requester } from "./requester.js";
 import { SpotChecks } from "./spot-check.js";
 import { backoffMs, sleep, within } from "./timing.js";
+
+/** Of each stream's gap, with the snapshot. The rest is paged, since a snapshot is of no use until all of it has come. */
+const GAP_SLOTS = 200;
 
 export type Event =
   /** First, and after each reconnect: all of the user's streams. */
@@ -150,7 +153,7 @@ export class Follower {
     if (this.mode === "Heads") return NO_SLOTS;
     const cursor = this.parts.cursors.get(stream);
     if (!cursor) return this.screen;
-    return { kind: "From", start: this.mode === "Full" ? cursor.commits : cursor.messages, count: PAGE_SLOTS };
+    return { kind: "From", start: this.mode === "Full" ? cursor.commits : cursor.messages, count: GAP_SLOTS };
   }
 
   private async *events(first: Opened): AsyncGenerator<Event, void> {
@@ -332,7 +335,7 @@ export class Follower {
       // Such a frame may lie beyond a seal, and a direct tail would end at the seals anyway.
       if (!opened.isViaHome && frame.kind === "Tail" && frame.statement.value.tenure < chain.current.number) return;
 
-      const { statement, commits, state } = verifyTail(chain, this.mode, this.followed, frame);
+      const { statement, commits, state } = await verifyTail(chain, this.mode, this.followed, frame);
       const { stream } = state.head;
       requester.ledger.record(chain, statement, commits);
       const from = (this.followed.get(stream) ?? state).head;

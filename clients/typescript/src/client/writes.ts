@@ -13,7 +13,7 @@ import type { Refusal } from "../wire/frames.js";
 import { Full } from "./errors.js";
 
 /** Requests under way, which is also how often the authority may have to check one entry. */
-const REQUESTS_MAX = 4;
+const REQUESTS_MAX = 16;
 /** The bytes under way are what the link last carried in `ms`. The most leaves room in a request for the chain. */
 const WINDOW = { ms: 1000, leastBytes: 64 << 10, mostBytes: 960 << 10 };
 

@@ -1,10 +1,13 @@
+import type { KeyObject } from "node:crypto";
 import { ED25519_TORSION_SUBGROUP, ed25519 } from "@noble/curves/ed25519.js";
-import { bytesToHex, concatBytes, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
+import { abytes, bytesToHex, concatBytes, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import { type Hex, utf8 } from "../wire/bcs.js";
 import type { Hash, Key, Signed } from "../wire/state.js";
 import { native } from "./native.js";
 
 const CONTEXT = utf8("guildhall\0");
+/** What comes before a seed in its PKCS #8 form. */
+const PKCS8_PREFIX = hexToBytes("302e020100300506032b657004220420");
 
 /** A point's encoding without the sign of its x. */
 function yOf(key: Key): string {
@@ -14,7 +17,11 @@ function yOf(key: Key): string {
 /** Those of the eight torsion points, and p and p + 1, which also spell 0 and 1. */
 const SMALL_ORDER = new Set([...ED25519_TORSION_SUBGROUP, `ed${"ff".repeat(31)}`, `ee${"ff".repeat(31)}`].map(yOf));
 
-function message(digest: Hash): Uint8Array {
+function isSmall(key: Key): boolean {
+  return SMALL_ORDER.has(yOf(key));
+}
+
+function message(digest: Hash): Uint8Array<ArrayBuffer> {
   return concatBytes(CONTEXT, hexToBytes(digest));
 }
 
@@ -25,12 +32,16 @@ export function randomHex(size: number): Hex {
 /** A user's or an invite's key. The seed is a private field, so that logging the key does not show it. */
 export class SecretKey {
   readonly #seed: Uint8Array;
+  readonly #native: KeyObject | undefined;
   readonly public: Key;
 
   /** From a seed of 64 hexadecimal digits, or else a new key. */
   constructor(seed: Hex = randomHex(32)) {
     this.#seed = hexToBytes(seed.trim());
-    this.public = bytesToHex(ed25519.getPublicKey(this.#seed));
+    const key = concatBytes(PKCS8_PREFIX, abytes(this.#seed, 32)) as Buffer;
+    this.#native = native?.createPrivateKey({ key, format: "der", type: "pkcs8" });
+    const x = this.#native?.export({ format: "jwk" }).x;
+    this.public = bytesToHex(x ? Buffer.from(x, "base64url") : ed25519.getPublicKey(this.#seed));
   }
 
   /** What to store. Whoever has it is the user. */
@@ -39,7 +50,8 @@ export class SecretKey {
   }
 
   sign(digest: Hash): Hex {
-    return bytesToHex(ed25519.sign(message(digest), this.#seed));
+    const signed = message(digest);
+    return bytesToHex((this.#native && native?.sign(null, signed, this.#native)) ?? ed25519.sign(signed, this.#seed));
   }
 
   signed<T>(digestOf: (value: T) => Hash, value: T): Signed<T> {
@@ -49,7 +61,7 @@ export class SecretKey {
 
 /** ZIP-215, and no key of small order. */
 export function signatureHolds(key: Key, digest: Hash, signature: Hex): boolean {
-  if (SMALL_ORDER.has(yOf(key))) return false;
+  if (isSmall(key)) return false;
   const [keyBytes, signed, signatureBytes] = [hexToBytes(key), message(digest), hexToBytes(signature)];
   try {
     // Node accepts a subset of what ZIP-215 does, so only its yes counts.
@@ -59,6 +71,22 @@ export function signatureHolds(key: Key, digest: Hash, signature: Hex): boolean 
   } catch {
     return false;
   }
+}
+
+export type Claim = Readonly<Parameters<typeof signatureHolds>>;
+
+/** As `signatureHolds` of each. A browser's own Ed25519 is ten times faster, but only its yes counts. */
+export async function allHold(claims: readonly Claim[]): Promise<boolean> {
+  const keys = new Map<Key, Promise<CryptoKey>>();
+  const isVouchedFor = async ([key, digest, signature]: Claim) => {
+    const { subtle } = globalThis.crypto;
+    if (!keys.has(key)) keys.set(key, subtle.importKey("raw", hexToBytes(key), "Ed25519", false, ["verify"]));
+    const imported = await (keys.get(key) as Promise<CryptoKey>);
+    return !isSmall(key) && subtle.verify("Ed25519", imported, hexToBytes(signature), message(digest));
+  };
+  // An older browser, or a page without TLS, has no such verifier.
+  const vouched = native ? [] : await Promise.all(claims.map((claim) => isVouchedFor(claim).catch(() => false)));
+  return claims.every((claim, index) => vouched[index] || signatureHolds(...claim));
 }
 
 export function signedBy<T>(key: Key, digestOf: (value: T) => Hash, { value, signature }: Signed<T>): boolean {

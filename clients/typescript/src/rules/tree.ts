@@ -8,6 +8,8 @@ interface Subtree {
 
 interface Peak extends Subtree {
   readonly hash: Hash;
+  /** Of the tree that ends with this peak, once it has been asked for. */
+  root?: Hash;
 }
 
 function width(level: number): bigint {
@@ -42,7 +44,9 @@ export class Tree {
   }
 
   root(): Hash {
-    return this.peaks.reduce((root, peak) => hash.treeRoot([root, peak.hash]), ZERO);
+    let root = ZERO;
+    for (const peak of this.peaks) root = peak.root ??= hash.treeRoot([root, peak.hash]);
+    return root;
   }
 
   push(subtree: Hash, level = 0): Tree {

@@ -3,7 +3,7 @@
 import { check } from "../lie.js";
 import { entryDigest, isByAuthority, isWellFormed } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
-import { signatureHolds } from "../rules/keys.js";
+import { allHold, type Claim } from "../rules/keys.js";
 import { LIMITS } from "../rules/limits.js";
 import { append, headOf, openTip, type Tip } from "../rules/tip.js";
 import { decode, Reader } from "../wire/bcs.js";
@@ -92,11 +92,12 @@ export class Linker {
   }
 
   /** Checks the authors of all that was linked, and returns the function that marks those commits verified. */
-  finish(): (commit: Linked) => Commit {
+  async finish(): Promise<(commit: Linked) => Commit> {
     const { group } = this.chain;
-    for (const { stream, entry } of this.linked) {
-      if (entry) check(signatureHolds(entry.author, entryDigest(group, stream, entry), entry.signature), "Author");
-    }
+    const claims = this.linked.flatMap(({ stream, entry }): Claim[] =>
+      entry ? [[entry.author, entryDigest(group, stream, entry), entry.signature]] : [],
+    );
+    check(await allHold(claims), "Author");
     return verified;
   }
 }

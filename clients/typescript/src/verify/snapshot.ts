@@ -44,7 +44,12 @@ export function streamState(tip: Tip, settings: Settings): StreamState {
 }
 
 /** Checks the answer to an `Open` or a `Read`. `held` has the reader's heads as they were when it asked. */
-export function verifySnapshot(chain: Chain, ask: Ask, held: ReadonlyMap<Hash, Head>, frame: Frame): Snapshot {
+export async function verifySnapshot(
+  chain: Chain,
+  ask: Ask,
+  held: ReadonlyMap<Hash, Head>,
+  frame: Frame,
+): Promise<Snapshot> {
   const { operation } = ask;
   check(frame.kind === "Snapshot" && (operation.kind === "Open" || operation.kind === "Read"), "Shape");
   const statement = verifyAnswers(chain, hash.ask(ask), frame.statement);
@@ -83,7 +88,7 @@ export function verifySnapshot(chain: Chain, ask: Ask, held: ReadonlyMap<Hash, H
     return { tip, settings: claimed.settings, member, seal, page };
   });
   check(hashOfPages(checked.map(({ page }) => page)) === signedPages, "Pages");
-  const pass = linker.finish();
+  const pass = await linker.finish();
   const streams = checked.map(({ tip, settings, member, seal, page }) =>
     verified({ state: streamState(tip, settings), member, seal: seal && pass(seal), page: page.map(pass) }),
   );

@@ -15,12 +15,12 @@ import { type Verified, verified } from "./verified.js";
 export type TailUpdate = Verified<Answer & { readonly commits: readonly Commit[]; readonly state: StreamState }>;
 
 /** Checks a frame of a tail against the streams that are followed. The caller keeps the new state. */
-export function verifyTail(
+export async function verifyTail(
   chain: Chain,
   mode: TailMode,
   followed: ReadonlyMap<Hash, StreamState>,
   frame: Frame,
-): TailUpdate {
+): Promise<TailUpdate> {
   check(frame.kind === "Tail", "Shape");
   const { heads, request, tenure } = frame.statement.value;
   const before = heads[0] && followed.get(heads[0].stream);
@@ -51,7 +51,7 @@ export function verifyTail(
   check(heads.length === 1 && sameHead(headOf(tip), heads[0]), "Head");
   check(tenure >= lastTenure, "Tenure");
   checkWithheld(commits);
-  const pass = linker.finish();
+  const pass = await linker.finish();
   // A relay may join frames, and in mode `Heads` it could deliver a message and skip its purge.
   const delivered = applyPurges(commits).filter(({ header }) => mode !== "Heads" || header.class !== "Message");
   return verified({ statement, commits: delivered.map(pass), state: streamState(tip, settings) });

@@ -1,6 +1,6 @@
 // BCS with one encoding for each value. A value that was decoded can therefore be hashed by encoding it again.
 
-import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
 import { check, Lie } from "../lie.js";
 
 /** Lower-case hexadecimal. Hashes, keys and signatures are held so, to compare with `===` and to key maps. */
@@ -13,6 +13,10 @@ export interface Codec<T> {
 
 export type Infer<C> = C extends Codec<infer T> ? T : never;
 
+/** Each hexadecimal digit's character code, and its value by that code. */
+const DIGITS = Array.from("0123456789abcdef", (digit) => digit.charCodeAt(0));
+const NIBBLES = Float64Array.from({ length: 128 }, (_, code) => Number.parseInt(String.fromCharCode(code), 16));
+
 export class Reader {
   offset = 0;
 
@@ -22,15 +26,33 @@ export class Reader {
     return this.bytes.length - this.offset;
   }
 
-  take(count: number): Uint8Array {
+  /** Moves past `count` bytes, and gives the offset of the first. */
+  private skip(count: number): number {
     check(count <= this.left, "Malformed");
     this.offset += count;
-    return this.bytes.subarray(this.offset - count, this.offset);
+    return this.offset - count;
+  }
+
+  take(count: number): Uint8Array {
+    return this.bytes.subarray(this.skip(count), this.offset);
+  }
+
+  hex(count: number): Hex {
+    const codes: number[] = [];
+    for (let at = this.skip(count); at < this.offset; at++) {
+      const byte = this.bytes[at] as number;
+      codes.push(DIGITS[byte >> 4] as number, DIGITS[byte & 15] as number);
+    }
+    // One flat string, where adding up pairs would make a tree of them.
+    return String.fromCharCode(...codes);
   }
 
   /** A little-endian number of up to four bytes. */
   number(width: number): number {
-    return this.take(width).reduceRight((sum, byte) => sum * 256 + byte, 0);
+    let value = 0;
+    for (let first = this.skip(width), at = this.offset - 1; at >= first; at--)
+      value = value * 256 + (this.bytes[at] as number);
+    return value;
   }
 
   /** Every item takes a byte or more, so a length beyond the input is refused before anything is allocated. */
@@ -52,27 +74,41 @@ export class Writer {
   private buffer = new Uint8Array(64);
   private size = 0;
 
-  put(bytes: ArrayLike<number>): void {
-    if (this.size + bytes.length > this.buffer.length) {
-      const larger = new Uint8Array(2 * (this.size + bytes.length));
+  /** Makes room for `count` more bytes, and gives the offset of the first. */
+  private grow(count: number): number {
+    if (this.size + count > this.buffer.length) {
+      const larger = new Uint8Array(2 * (this.size + count));
       larger.set(this.buffer);
       this.buffer = larger;
     }
-    this.buffer.set(bytes, this.size);
-    this.size += bytes.length;
+    this.size += count;
+    return this.size - count;
+  }
+
+  put(bytes: ArrayLike<number>): void {
+    const at = this.grow(bytes.length);
+    this.buffer.set(bytes, at);
+  }
+
+  hex(text: Hex): void {
+    for (let at = this.grow(text.length / 2), index = 0; index < text.length; at++, index += 2) {
+      const byte = 16 * (NIBBLES[text.charCodeAt(index)] as number) + (NIBBLES[text.charCodeAt(index + 1)] as number);
+      if (Number.isNaN(byte)) throw new RangeError("expected hexadecimal digits");
+      this.buffer[at] = byte;
+    }
   }
 
   number(width: number, value: number): void {
     if (!Number.isInteger(value) || value < 0 || value >= 256 ** width) {
       throw new RangeError(`${value} does not fit in ${width} bytes`);
     }
-    this.put([value, value >>> 8, value >>> 16, value >>> 24].slice(0, width));
+    for (let at = this.grow(width), rest = value; at < this.size; at++, rest >>>= 8) this.buffer[at] = rest;
   }
 
   length(value: number): void {
     let rest = value;
-    for (; rest >= 0x80; rest >>>= 7) this.put([rest | 0x80]);
-    this.put([rest]);
+    for (; rest >= 0x80; rest >>>= 7) this.number(1, (rest & 0x7f) | 0x80);
+    this.number(1, rest);
   }
 
   clear(): void {
@@ -168,10 +204,10 @@ export const string: Codec<string> = {
 
 export function fixed(size: number): Codec<Hex> {
   return {
-    read: (reader) => bytesToHex(reader.take(size)),
+    read: (reader) => reader.hex(size),
     write(writer, value) {
       if (value.length !== 2 * size) throw new RangeError(`expected ${2 * size} hexadecimal digits`);
-      writer.put(hexToBytes(value));
+      writer.hex(value);
     },
   };
 }
@@ -237,11 +273,15 @@ type Struct<F extends Fields> = { readonly [Name in keyof F]: Infer<F[Name]> };
 
 /** The fields in the order in which they are written here. */
 export function struct<F extends Fields>(fields: F): Codec<Struct<F>> {
-  const entries = Object.entries(fields);
+  const entries = Object.entries(fields).map(([name, field]) => ({ name, field }));
   return {
-    read: (reader) => Object.fromEntries(entries.map(([name, field]) => [name, field.read(reader)])) as Struct<F>,
+    read(reader) {
+      const value: Record<string, unknown> = {};
+      for (const { name, field } of entries) value[name] = field.read(reader);
+      return value as Struct<F>;
+    },
     write(writer, value) {
-      for (const [name, field] of entries) field.write(writer, value[name]);
+      for (const { name, field } of entries) field.write(writer, value[name]);
     },
   };
 }
