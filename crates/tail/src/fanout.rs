@@ -19,6 +19,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::feed::RING_AGE;
 use crate::listener::Waker;
+use crate::sweep::Sweep;
 use crate::{Feed, Wakes};
 
 /// Busy feeds are filled once in each.
@@ -27,9 +28,6 @@ const BEATS_PER_TICK: u64 = 5;
 /// The first commit of a stream that has been quiet this long does not wait for a tick. Old
 /// batches are dropped with as much slack.
 const LULL: Duration = Duration::from_secs(1);
-/// Users' tails that are woken in one tick, for each core. At about 50 µs each, they take a
-/// quarter of it. Beyond that, each waits longer for its turn and gets more in it.
-const WAKES_PER_CORE: usize = 250;
 
 /// Whoever can fill a feed, or with none, find out whether its source has ended.
 pub(crate) trait Fill: Send + Sync {
@@ -46,7 +44,7 @@ fn next_tick(beat: u64, phase: u64) -> u64 {
 /// See the module. Its [task](Self::run) must be running.
 pub struct Fanout {
     began: Instant,
-    wakes_per_tick: usize,
+    sweep: Sweep,
     state: Mutex<State>,
     work: Notify,
     pub(crate) listeners_made: AtomicU64,
@@ -58,12 +56,10 @@ struct State {
     urgent: Vec<Queued>,
     queued: Vec<Queued>,
     trunks: Vec<Arc<Waker>>,
-    tails: VecDeque<Arc<Waker>>,
+    tails: Vec<Arc<Waker>>,
     /// When `queued` and `trunks` are next served, and when `tails` are. `None` while they are empty.
     beat_due: Option<Instant>,
     tick_due: Option<Instant>,
-    /// The latest tick in which a tail was woken, and how many were.
-    spent: (u64, usize),
     /// Feeds, each with the time at which it got a batch.
     aging: VecDeque<(Instant, Weak<Feed>)>,
 }
@@ -72,8 +68,8 @@ impl Fanout {
     /// For a replica with so many `cores`.
     pub fn new(cores: usize) -> Self {
         let (state, work, listeners_made, open_tails) = Default::default();
-        let (began, wakes_per_tick) = (Instant::now(), WAKES_PER_CORE * cores);
-        Self { began, wakes_per_tick, state, work, listeners_made, open_tails }
+        let (began, sweep) = (Instant::now(), Sweep::new(cores));
+        Self { began, sweep, state, work, listeners_made, open_tails }
     }
 
     /// How many users' tails are open.
@@ -123,44 +119,42 @@ impl Fanout {
         if wakers.is_empty() && filled.is_empty() {
             return;
         }
-        let (beat, now, mut woken) = (self.beat(), Instant::now(), Vec::new());
-        let tick = beat / BEATS_PER_TICK;
+        let (rested, resting): (Vec<_>, Vec<_>) =
+            wakers.into_iter().partition(|it| it.rests_until.load(Ordering::Relaxed) <= rested_by);
+        let now = Instant::now();
         let mut state = self.state.lock();
         if state.aging.is_empty() {
             self.work.notify_one();
         }
         state.aging.extend(filled.into_iter().map(|feed| (now, feed)));
-        if state.spent.0 != tick {
-            state.spent = (tick, 0);
-        }
-        // Those who were put off go before anyone new, from the moment that a tick begins.
-        let is_turn = state.tails.is_empty() || state.tick_due.is_some_and(|due| now < due);
-        for waker in wakers {
-            let has_room = is_turn && state.spent.1 < self.wakes_per_tick;
+        for waker in resting {
             let rests_until = waker.rests_until.load(Ordering::Relaxed);
-            if rests_until <= rested_by && (waker.is_trunk || has_room) {
-                state.spent.1 += usize::from(!waker.is_trunk);
-                woken.push(waker);
-                continue;
-            }
             if waker.is_trunk {
                 state.trunks.push(waker);
                 self.need(&mut state.beat_due, rests_until);
             } else {
-                state.tails.push_back(waker);
-                self.need(&mut state.tick_due, next_tick(beat, 0));
+                state.tails.push(waker);
+                self.need(&mut state.tick_due, rests_until);
             }
         }
         drop(state);
-        for waker in woken {
-            waker.rests_until.store(next_tick(beat, waker.phase), Ordering::Relaxed);
-            waker.is_due.store(false, Ordering::Release);
-            waker.woken.notify_one();
-        }
+        let (trunks, tails): (Vec<_>, _) = rested.into_iter().partition(|it| it.is_trunk);
+        self.wake_now(&trunks);
+        self.sweep.add(tails);
     }
 
-    /// Fills the feeds that were queued, and wakes the readers that were put off. Never returns.
+    fn wake_now(&self, wakers: &[Arc<Waker>]) {
+        let beat = self.beat();
+        wakers.iter().for_each(|waker| waker.wake(next_tick(beat, waker.phase)));
+    }
+
+    /// Fills feeds and wakes readers. Never returns.
     pub async fn run(self: Arc<Self>) {
+        tokio::join!(biased; self.keep_time(), self.sweep.run(|tails| self.wake_now(tails)));
+    }
+
+    /// Fills the feeds that were queued, and takes up the readers that were put off.
+    async fn keep_time(&self) {
         loop {
             let now = Instant::now();
             let (queued, (is_beat, is_tick), old) = {

@@ -1,7 +1,7 @@
 //! One stream's recent batches, and who is reading them.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering, fence};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -62,6 +62,8 @@ pub struct Feed {
     /// One of those two has changed.
     moved: Notify,
     state: RwLock<State>,
+    /// Apart from the ring, so that nobody who reads that waits while thousands are told.
+    listeners: Mutex<BTreeMap<u64, Arc<Listener>>>,
     joined: Mutex<VecDeque<Arc<Batch>>>,
 }
 
@@ -70,7 +72,6 @@ struct State {
     /// Consecutive, and ending at `end`.
     ring: VecDeque<(Instant, Arc<Batch>)>,
     ring_bytes: usize,
-    listeners: BTreeMap<u64, Arc<Listener>>,
 }
 
 impl State {
@@ -85,8 +86,18 @@ impl State {
 
 impl Feed {
     pub(crate) fn new(stream: StreamId, end: u64) -> Self {
-        let (tip, is_queued, flowing_from, moved, state, joined) = Default::default();
-        Self { stream, tip, is_queued, end: end.into(), flowing_from, moved, state, joined }
+        let (tip, is_queued, flowing_from, moved, state, listeners, joined) = Default::default();
+        Self {
+            stream,
+            tip,
+            is_queued,
+            end: end.into(),
+            flowing_from,
+            moved,
+            state,
+            listeners,
+            joined,
+        }
     }
 
     /// The position after the last batch.
@@ -148,9 +159,9 @@ impl Feed {
         state.ring_bytes += batch.size_bytes();
         self.end.store(batch.end, Ordering::Release);
         state.ring.push_back((Instant::now(), batch));
-        state.listeners.values().for_each(|listener| wakes.add(listener));
+        drop(state);
         wakes.filled.push(Arc::downgrade(self));
-        self.moved.notify_waiters();
+        self.tell(wakes);
     }
 
     /// Moves on to `end` without the batches between. Readers that need them will backfill.
@@ -158,8 +169,18 @@ impl Feed {
         let mut state = self.state.write();
         state.drop_while(|_, _| true);
         self.end.fetch_max(end, Ordering::AcqRel);
-        state.listeners.values().for_each(|listener| wakes.add(listener));
+        drop(state);
+        self.tell(wakes);
+    }
+
+    /// Tells everyone that the end has moved.
+    fn tell(&self, wakes: &mut Wakes) {
         self.moved.notify_waiters();
+        // With the fence in `Waker::wake`: a tail that is seen to be due will see the new end.
+        fence(Ordering::SeqCst);
+        let is_due = |waker: &Waker| !waker.is_trunk && waker.is_due.load(Ordering::Relaxed);
+        let listeners = self.listeners.lock();
+        listeners.values().filter(|it| !is_due(&it.waker)).for_each(|it| wakes.add(it));
     }
 
     /// When the last batch came, if it is still here.
@@ -203,15 +224,15 @@ impl Feed {
     }
 
     pub(crate) fn subscribe(&self, listener: &Arc<Listener>) {
-        self.state.write().listeners.insert(listener.number, listener.clone());
+        self.listeners.lock().insert(listener.number, listener.clone());
     }
 
     pub(crate) fn unsubscribe(&self, listener: &Listener) {
-        self.state.write().listeners.remove(&listener.number);
+        self.listeners.lock().remove(&listener.number);
     }
 
     /// Whether anyone reads it.
     pub fn is_followed(&self) -> bool {
-        !self.state.read().listeners.is_empty()
+        !self.listeners.lock().is_empty()
     }
 }

@@ -14,6 +14,7 @@ mod listener;
 mod rate_limit;
 mod source;
 mod subscriber;
+mod sweep;
 mod tail;
 mod trunk_end;
 mod trunk_group;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering, fence};
 
 use guildhall_protocol::{Attestation, Hash, PublicKey};
 use guildhall_trunk::{Ending, Grant};
@@ -31,6 +31,16 @@ pub(crate) struct Waker {
     pub phase: u64,
     /// The first beat in which it may be woken again.
     pub rests_until: AtomicU64,
+}
+
+impl Waker {
+    /// Wakes a reader that was due.
+    pub fn wake(&self, rests_until: u64) {
+        self.rests_until.store(rests_until, Ordering::Relaxed);
+        self.is_due.store(false, Ordering::Release);
+        fence(Ordering::SeqCst);
+        self.woken.notify_one();
+    }
 }
 
 /// One response's presence in one hub.

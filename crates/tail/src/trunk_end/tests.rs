@@ -59,8 +59,8 @@ impl Bench {
         let tip = Tip::start(TENURE.0, STREAM, 0);
         let history = Arc::new(Mutex::new(History { tip, batches: Vec::new(), has_ada: true }));
         let hub = Hub::publishing(history.clone(), Arc::new(Fanout::new(1)));
-        let bench =
-            Self { history, hub, end: TrunkEnd::new(Some(HOME), Arc::default()), serial: 0 };
+        let waker = Arc::new(Waker { is_trunk: true, ..Waker::default() });
+        let bench = Self { history, hub, end: TrunkEnd::new(Some(HOME), waker), serial: 0 };
         (0..count).for_each(|_| _ = bench.commit());
         bench
     }

@@ -1,0 +1,104 @@
+//! Wakes users' tails in turn, as fast as the replica has time for them.
+//!
+//! Thousands of tails woken at once would stand in the scheduler's queues, ahead of every join and
+//! write. So only a few are woken at a time, and the next few once the scheduler has run dry. The
+//! more tails there are, the longer each waits for its turn, and the more it gets in it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::task::yield_now;
+use tokio::time::{Instant, sleep_until};
+
+use crate::listener::Waker;
+
+/// Tails that are woken together, for each core. A request waits for about so many.
+const ROUND_PER_CORE: usize = 16;
+/// A sweep leaves a quarter of the time to other threads and to the kernel's sending.
+const WORK_PER_REST: u32 = 3;
+/// So much rest may be owed, which lets a short sweep go at full speed.
+const BURST: Duration = Duration::from_millis(5);
+
+pub(crate) struct Sweep {
+    round: usize,
+    waiting: Mutex<VecDeque<Arc<Waker>>>,
+    added: Notify,
+}
+
+impl Sweep {
+    pub fn new(cores: usize) -> Self {
+        let (waiting, added) = Default::default();
+        Self { round: ROUND_PER_CORE * cores, waiting, added }
+    }
+
+    pub fn add(&self, tails: Vec<Arc<Waker>>) {
+        if !tails.is_empty() {
+            self.waiting.lock().extend(tails);
+            self.added.notify_one();
+        }
+    }
+
+    /// Gives each tail to `wake` in its turn. Never returns.
+    pub async fn run(&self, wake: impl Fn(&[Arc<Waker>])) {
+        let (mut round, mut rested_at) = (Vec::new(), Instant::now());
+        loop {
+            round.clear();
+            {
+                let mut waiting = self.waiting.lock();
+                let count = waiting.len().min(self.round);
+                round.extend(waiting.drain(..count));
+            }
+            if round.is_empty() {
+                self.added.notified().await;
+                continue;
+            }
+            let began = Instant::now();
+            wake(&round);
+            yield_now().await;
+            let took = began.elapsed();
+            rested_at = rested_at.max(began) + took + took / WORK_PER_REST;
+            if rested_at > began + took + BURST {
+                sleep_until(rested_at - BURST).await;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use super::*;
+
+    #[test]
+    fn a_request_waits_for_one_round_of_tails_and_no_tail_waits_for_a_clock() {
+        guildhall_testhost::run(async {
+            let (sweep, served) = (Arc::new(Sweep::new(1)), Arc::new(AtomicUsize::new(0)));
+            let (began, (ask, asked)) = (Instant::now(), tokio::sync::watch::channel(()));
+            let wakers = Vec::from_iter((0..5000).map(|_| Arc::<Waker>::default()));
+            let tails = Vec::from_iter(wakers.iter().cloned().map(|waker| {
+                let (served, ask) = (served.clone(), ask.clone());
+                tokio::spawn(async move {
+                    waker.woken.notified().await;
+                    if served.fetch_add(1, Ordering::Relaxed) == 100 {
+                        ask.send_replace(());
+                    }
+                })
+            }));
+            let request = tokio::spawn(async move {
+                { asked }.changed().await.unwrap();
+                served.load(Ordering::Relaxed)
+            });
+            sweep.add(wakers);
+            tokio::spawn(async move {
+                sweep.run(|round| round.iter().for_each(|waker| waker.wake(0))).await;
+            });
+            assert!(request.await.unwrap() <= 100 + ROUND_PER_CORE);
+            futures::future::try_join_all(tails).await.unwrap();
+            assert_eq!(began.elapsed(), Duration::ZERO);
+        });
+    }
+}
