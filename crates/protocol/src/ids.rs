@@ -1,5 +1,6 @@
 //! Fixed-size values. They are raw bytes on the wire and hexadecimal in text.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::str::FromStr;
 
@@ -16,12 +17,30 @@ pub struct ParseIdError(usize);
 macro_rules! fixed_bytes {
     ($(#[$doc:meta] $name:ident($size:literal) as $wire:ty;)*) => {$(
         #[$doc]
-        #[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
+        #[derive(Clone, Copy, PartialEq, Eq, Hash)]
         pub struct $name(pub [u8; $size]);
 
         impl $name {
             /// All zeros, which stands for "none" where a format says so.
             pub const ZERO: Self = Self([0; $size]);
+        }
+
+        // The order of the bytes, without the call to `memcmp` that deriving it makes.
+        impl Ord for $name {
+            #[inline]
+            fn cmp(&self, other: &Self) -> Ordering {
+                let word = |bytes: &[u8; 8]| u64::from_be_bytes(*bytes);
+                let pairs = self.0.as_chunks().0.iter().zip(other.0.as_chunks().0);
+                let mut orders = pairs.map(|(left, right)| word(left).cmp(&word(right)));
+                orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+                Some(self.cmp(other))
+            }
         }
 
         impl fmt::Display for $name {
@@ -102,5 +121,20 @@ impl GroupId {
 impl From<CommitId> for Hash {
     fn from(id: CommitId) -> Self {
         Self(id.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn ids_are_in_the_order_of_their_bytes(left: [u8; 32], mut right: [u8; 32], shared in 0..=32_usize) {
+            right[..shared].copy_from_slice(&left[..shared]);
+            prop_assert_eq!(Hash(left).cmp(&Hash(right)), left.cmp(&right));
+        }
     }
 }

@@ -166,7 +166,8 @@ impl<V: Clone + Serialize> MerkleMap<V> {
 
     /// The value of `key`.
     pub fn get(&self, key: &PublicKey) -> Option<&V> {
-        let path = path_of(key);
+        // Most maps of bans and invites have one row or none, and need no path.
+        let path = if self.len > 1 { path_of(key) } else { Hash::ZERO };
         let (mut link, mut depth) = (&self.root, 0);
         loop {
             match link {
