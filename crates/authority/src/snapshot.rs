@@ -61,9 +61,9 @@ impl LocalTenure {
         let (user, admission) = (ask.value.user, &self.replica().admission);
         let _turn = self.turn_to_open((&ask, &open.joins), relay).await?;
         let _ticket = admission.admit(vec![Load::Replica])?;
-        let recent = self.recent().await?;
         let claim = ask.claim(user);
         let (joins, authentic) = self.check_signatures(open.joins.clone(), Some(claim)).await;
+        let recent = self.recent().await?;
         self.check_ask(&recent, &ask, claim.digest, authentic).await?;
 
         let tail = open.tail.filter(|_| relay.is_none());
@@ -71,7 +71,7 @@ impl LocalTenure {
             admission.check(&[Load::Tails(user)])?;
         }
 
-        let (cut, written) = self.commit(&recent, joins).await?;
+        let (cut, written) = self.commit(recent, joins).await?;
         cut.check_relay(user, relay).map_err(|refusal| cut.refuse(claim.digest, refusal))?;
 
         let grants = cut.grants(user);

@@ -20,8 +20,10 @@ impl LocalTenure {
     /// `home` is the one that passed it on.
     pub async fn submit(self, submit: Submit, home: Option<PublicKey>) -> Answer {
         let turn = self.turn_to_check(&submit.entries, home).await?;
-        let (cut, admission) = (self.recent().await?, &self.replica().admission);
+        let admission = &self.replica().admission;
+        let cut = self.recent().await?;
         self.check_room(&cut, submit.entries.iter())?;
+        drop(cut);
         let _ticket = admission.admit(vec![Load::Replica; submit.entries.len()])?;
         let digest = submit.digest();
         let streams: Vec<StreamId> =
@@ -29,9 +31,10 @@ impl LocalTenure {
         let (checked, _) = self.check_signatures(submit.entries, None).await;
         drop(turn);
         // Entries count against their streams only from here, so forgeries that wait fill none.
+        let cut = self.recent().await?;
         self.check_room(&cut, checked.0.iter().map(|(write, _)| &write.addressed))?;
         let _counted = admission.force(streams.iter().copied().map(Load::Entries).collect());
-        let (cut, written) = self.commit(&cut, checked).await?;
+        let (cut, written) = self.commit(cut, checked).await?;
         let group = cut.group.clone();
         let verdicts = self.shard().state.read(move |archive, reach| {
             let verdict = |(written, stream): (&Written, &StreamId)| match *written {
@@ -100,7 +103,7 @@ impl LocalTenure {
     /// The outcome of each entry, and a current cut that shows them all.
     pub async fn commit(
         &self,
-        recent: &Cut,
+        recent: Cut,
         CheckedWrites(checked): CheckedWrites,
     ) -> Answer<(ConfirmedCut, Vec<Written>)> {
         let unheard = |cut: &Cut| {
@@ -110,8 +113,8 @@ impl LocalTenure {
             checked.iter().map(outcome).collect::<Option<Vec<_>>>()
         };
         // Keys cost nothing, so a request from strangers alone must not cost a write to disk.
-        if unheard(recent).is_some()
-            && checked.iter().any(|(write, _)| judge_stranger(recent, write).is_some())
+        if unheard(&recent).is_some()
+            && checked.iter().any(|(write, _)| judge_stranger(&recent, write).is_some())
         {
             let cut = self.current().await?;
             if let Some(outcomes) = unheard(&cut) {
@@ -120,11 +123,13 @@ impl LocalTenure {
         }
         let (mut known, mut writes) = (Vec::new(), Vec::new());
         for (write, authentic) in checked {
-            let outcome = prejudge(recent, &write, authentic);
+            let outcome = prejudge(&recent, &write, authentic);
             writes.extend(outcome.is_none().then_some(write));
             known.push(outcome);
         }
         let _booking = self.replica().space.book_writes(&recent.group, &writes).await?;
+        // A cut that waits for the log keeps all that changes meanwhile from being freed and reused.
+        drop(recent);
         self.cite(&mut writes).await?;
         let mut written = Vec::with_capacity(writes.len());
         let cut = loop {
