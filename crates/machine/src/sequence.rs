@@ -18,14 +18,22 @@ use crate::history::Stream;
 /// So many of a command's writes are warmed at once. More would not stay in the cache.
 const WARM_WRITES: usize = 32;
 
-/// Most of the time that a message takes is spent waiting for memory, above all on its author's
+/// Most of the time that an entry takes is spent waiting for memory, above all on its author's
 /// way through a roster. Here many wait together.
-fn warm<'a>(group: &'a Group, writes: impl Iterator<Item = &'a Write>) {
-    let search = |Write { addressed: Addressed { stream, entry }, .. }: &'a Write| {
-        black_box(group.circles_of(&entry.author).first().copied());
-        Some((&group.streams.get(stream)?.state().roster, &entry.author))
+fn warm(group: &Group, writes: &[Write]) {
+    let searches = |admits: bool| {
+        let addressed = writes.iter().map(|write| &write.addressed);
+        addressed.filter(move |it| it.entry.admits().is_some() == admits).filter_map(
+            |Addressed { stream, entry }| {
+                black_box(group.circles_of(&entry.author).first().copied());
+                Some((&group.streams.get(stream)?.state().roster, &entry.author))
+            },
+        )
     };
-    black_box(MerkleMap::count_found(writes.filter_map(search)));
+    MerkleMap::warm_inserts(searches(true));
+    if writes.len() > 1 {
+        black_box(MerkleMap::count_found(searches(false)));
+    }
 }
 
 /// One command's work on one group.
@@ -65,12 +73,10 @@ impl View {
         let mut sequencer =
             self.sequencer(id, salt, changes).filter(|it| it.group.tenure.takes_writes())?;
         let records = sequencer.group.tenure.chain.records().len();
-        let (is_large, mut writes) = (writes.len() > WARM_WRITES, writes.into_iter());
+        let mut writes = writes.into_iter();
         let mut written = Vec::with_capacity(writes.len());
         while writes.len() > 0 {
-            if is_large {
-                warm(sequencer.group, writes.as_slice().iter().take(WARM_WRITES));
-            }
+            warm(sequencer.group, &writes.as_slice()[..writes.len().min(WARM_WRITES)]);
             written.extend(writes.by_ref().take(WARM_WRITES).map(|write| sequencer.write(write)));
         }
         if sequencer.group.tenure.chain.records().len() > records {

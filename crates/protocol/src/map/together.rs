@@ -1,5 +1,8 @@
 //! Searches for many keys at once, which wait for memory together.
 
+use std::hint::black_box;
+use std::sync::Arc;
+
 use serde::Serialize;
 
 use super::{Link, MerkleMap, bit, path_of};
@@ -12,6 +15,27 @@ impl<V: Clone + Serialize> MerkleMap<V> {
     where
         V: 'a,
     {
+        Self::descend(searches, |_| {})
+    }
+
+    /// Brings into the cache what inserting the keys will read: their paths, and the nodes beside
+    /// those. An insert alone waits for each in turn, because counting a reference is atomic.
+    pub fn warm_inserts<'a>(inserts: impl Iterator<Item = (&'a Self, &'a PublicKey)>)
+    where
+        V: 'a,
+    {
+        let mut sum = 0;
+        Self::descend(inserts, |beside| sum ^= beside.touch());
+        black_box(sum);
+    }
+
+    fn descend<'a>(
+        searches: impl Iterator<Item = (&'a Self, &'a PublicKey)>,
+        mut beside: impl FnMut(&Link<V>),
+    ) -> usize
+    where
+        V: 'a,
+    {
         let mut searches: Vec<_> =
             searches.map(|(map, key)| (&map.root, path_of(key), key)).collect();
         let (mut depth, mut found) = (0, 0);
@@ -21,7 +45,9 @@ impl<V: Clone + Serialize> MerkleMap<V> {
                     Link::Empty => {}
                     Link::Leaf(leaf) => found += usize::from(leaf.key == **key),
                     Link::Branch(branch) => {
-                        *link = &branch.children[bit(path, depth)];
+                        let side = bit(path, depth);
+                        beside(&branch.children[1 - side]);
+                        *link = &branch.children[side];
                         return true;
                     }
                 }
@@ -30,5 +56,16 @@ impl<V: Clone + Serialize> MerkleMap<V> {
             depth += 1;
         }
         found
+    }
+}
+
+impl<V> Link<V> {
+    /// Reads the node's count of references and its hash.
+    fn touch(&self) -> usize {
+        match self {
+            Self::Empty => 0,
+            Self::Leaf(leaf) => Arc::strong_count(leaf) ^ usize::from(leaf.hash.0[31]),
+            Self::Branch(branch) => Arc::strong_count(branch) ^ usize::from(branch.hash.0[31]),
+        }
     }
 }
