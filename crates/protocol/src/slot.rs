@@ -100,6 +100,16 @@ impl Slot {
         Self::message_time(encoded).or(time_of(encoded).filter(|_| holds(encoded, JOIN)))
     }
 
+    /// The time and the encoded changes of a well-formed slot, if it holds a join.
+    pub(crate) fn join_changes(encoded: &[u8]) -> Option<(Time, &[u8])> {
+        // After the invite and its proof come the name, the home if there is one, and the signature.
+        let profile =
+            encoded.get(CONTENT_OFFSET + 1 + 32 + 64..).filter(|_| holds(encoded, JOIN))?;
+        let name_bytes = *profile.first().filter(|length| **length < 0x80)?;
+        let (&has_home, rest) = profile.get(1 + usize::from(name_bytes)..)?.split_first()?;
+        Some((time_of(encoded)?, rest.get(32 * usize::from(has_home) + 64..)?))
+    }
+
     /// The author of a well-formed encoded slot, if it holds a message that is not withheld.
     #[inline]
     pub fn message_author(encoded: &[u8]) -> Option<Authorship> {

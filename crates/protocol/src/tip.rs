@@ -32,14 +32,14 @@ impl Opening {
     /// hashing it.
     pub fn pass(&mut self, encoded: &[u8], id: Hash) -> Result<(), crate::DecodeError> {
         let mut class = Class::Message;
-        match Slot::message_time(encoded) {
-            Some(time) => self.time = time,
-            None => {
-                if let Slot::Full { time, entry, changes } = crate::decode(encoded)? {
-                    (class, self.time) = (entry.content.class(), time);
-                    self.roots = self.roots.with(&changes);
-                }
-            }
+        if let Some(time) = Slot::message_time(encoded) {
+            self.time = time;
+        } else if let Some((time, changes)) = Slot::join_changes(encoded) {
+            (class, self.time) = (Class::State, time);
+            self.roots = self.roots.with(&crate::decode::<Vec<_>>(changes)?);
+        } else if let Slot::Full { time, entry, changes } = crate::decode(encoded)? {
+            (class, self.time) = (entry.content.class(), time);
+            self.roots = self.roots.with(&changes);
         }
         self.position += 1;
         self.messages += u64::from(class.is_counted());
@@ -228,5 +228,32 @@ impl Tip {
     /// The last commit's time.
     pub fn time(&self) -> Time {
         self.time
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Content, Entry, Profile, PublicKey, SecretKey, encode};
+
+    #[test]
+    fn passing_a_join_ends_where_hashing_it_does() {
+        let (key, group) = (SecretKey::from_seed([1; 32]), GroupId::ZERO);
+        let mut tip = Tip::start(group, group.stream(), 0);
+        let homes = [None, Some(PublicKey([7; 32]))];
+        let profiles =
+            [0, 5, 127, 128, 200].map(|bytes| homes.map(|home| ("n".repeat(bytes), home)));
+        for ((name, home), time) in profiles.into_iter().flatten().zip(1..) {
+            let join =
+                Content::join(group, group.stream(), &key, key.public(), Profile { name, home });
+            let entry = Entry::sign(&key, group, group.stream(), [0; 16], time, join);
+            let root = Hash([time as u8; 32]);
+            let mut changes = vec![RootChange::Roster { root, members: time.into() }];
+            changes.extend((time % 3 == 0).then_some(RootChange::Invites(root)));
+            let (slot, mut opening) = (Slot::Full { time, entry, changes }, tip.opening());
+            let id = tip.append(&slot).unwrap().0.id();
+            opening.pass(&encode(&slot), id.into()).unwrap();
+            assert_eq!(Opening { peaks: tip.tree.peaks(), ..opening }, tip.opening());
+        }
     }
 }

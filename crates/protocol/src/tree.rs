@@ -96,6 +96,13 @@ impl Frontier {
         self.peaks.iter().map(|peak| peak.hash).collect()
     }
 
+    /// The hash of `node`, if that is one of the peaks.
+    pub fn peak(&self, node: Node) -> Option<Hash> {
+        let is_peak = node.start >> node.level & 1 == 0
+            && node.end() >> node.level == self.size >> node.level;
+        is_peak.then(|| self.peaks[node.start.count_ones() as usize].hash)
+    }
+
     /// Appends one id.
     pub fn push(&mut self, id: impl Into<Hash>) {
         self.push_subtree(0, id.into());
@@ -128,5 +135,26 @@ impl Frontier {
     pub fn descends_from(&self, prefix: Self, closing: &[Hash]) -> bool {
         let end = closing_end(prefix.size, self.size);
         prefix.filled(end, closing).is_some_and(|grown| self.peaks.starts_with(&grown.peaks))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_peak_is_found_as_one() {
+        let (mut tree, mut ids) = (Frontier::default(), Vec::new());
+        for size in 1..=70 {
+            ids.push(Hash([size as u8; 32]));
+            tree.push(ids[size as usize - 1]);
+            for level in 0..8 {
+                for node in (0..128).step_by(1 << level).map(|start| Node { level, start }) {
+                    let is_peak = cover(0, size).any(|peak| peak == node);
+                    let hash = is_peak.then(|| subtree(&ids[node.start as usize..][..1 << level]));
+                    assert_eq!(tree.peak(node), hash, "{node:?} of {size}");
+                }
+            }
+        }
     }
 }

@@ -71,17 +71,21 @@ impl Block {
         Tip::open(group, stream, &self.opening).expect("a stored opening opens")
     }
 
-    /// The opening of `position`, which is in this block or just after it.
-    pub fn opening_at(&self, group: GroupId, stream: StreamId, position: u64) -> Opening {
+    /// The opening of `position`, which is in this block of the stream that ends at `tip`.
+    pub fn opening_at(&self, tip: &Tip, position: u64) -> Opening {
         let count = (position - self.start()) as usize;
         let mut opening = self.opening.clone();
         if count > 0 {
-            let ids = self.ids(group, stream);
+            let ids = self.ids(tip.group(), tip.stream());
             for (slot, id) in self.slots.encoded().zip(ids).take(count) {
                 opening.pass(slot, *id).expect("a stored slot decodes");
             }
-            let peak = |node: tree::Node| subtree(&ids[node.start as usize..node.end() as usize]);
-            opening.peaks.extend(tree::cover(0, count as u64).map(peak));
+            let under = |node: tree::Node| {
+                &ids[(node.start - self.start()) as usize..(node.end() - self.start()) as usize]
+            };
+            // Near the head, the large ones are still the tip's.
+            let peak = |node| tip.tree().peak(node).unwrap_or_else(|| subtree(under(node)));
+            opening.peaks.extend(tree::cover(self.start(), position).map(peak));
         }
         opening
     }

@@ -204,8 +204,7 @@ impl<'a> Reader<'a> {
         if position == self.stream.size() {
             return Ok(self.stream.tip().opening());
         }
-        let (group, id) = self.names();
-        Ok(self.block(position / BLOCK_SLOTS)?.opening_at(group, id, position))
+        Ok(self.block(position / BLOCK_SLOTS)?.opening_at(self.stream.tip(), position))
     }
 
     pub fn node(&self, node: Node) -> Result<Hash, ReadError> {
