@@ -13,7 +13,10 @@ const PIECE_BYTES: usize = 4 << 10;
 /// A checkpoint moves more than this to the store, so that an idle stream holds little memory.
 const HELD_BYTES_MAX: usize = 32 << 10;
 
-#[derive(Clone, Debug)]
+/// What a copy of the last piece has to spare, so that the next join or short message fits.
+const ROOM_BYTES: usize = 512;
+
+#[derive(Debug)]
 pub struct OpenBlock {
     opening: Arc<Opening>,
     /// How many of the first slots are only in the store.
@@ -22,6 +25,24 @@ pub struct OpenBlock {
     pieces: Vec<Bytes>,
     last_piece: Vec<u8>,
     pub ids: Vec<Hash>,
+}
+
+/// A clone is made in order to append, so it has room for that.
+impl Clone for OpenBlock {
+    fn clone(&self) -> Self {
+        fn with_room<T: Copy>(items: &[T], room: usize) -> Vec<T> {
+            let mut copy = Vec::with_capacity(items.len() + room);
+            copy.extend_from_slice(items);
+            copy
+        }
+        Self {
+            opening: self.opening.clone(),
+            left_out: self.left_out,
+            pieces: self.pieces.clone(),
+            last_piece: with_room(&self.last_piece, ROOM_BYTES),
+            ids: with_room(&self.ids, 2),
+        }
+    }
 }
 
 impl OpenBlock {
