@@ -194,7 +194,9 @@ fn prejudge(cut: &Cut, write: &Write, authentic: bool) -> Option<Written> {
 /// The refusal that the log would give an author who is outside the group and has no way in.
 fn judge_stranger(cut: &Cut, write: &Write) -> Option<Written> {
     let form = write.addressed.entry.check_form(cut.time);
-    if cut.group.member(&write.addressed.entry.author).is_some() {
+    // The invite first, since the search for a newcomer in the roster waits for memory.
+    if cut.is_invited(&write.addressed) || cut.group.member(&write.addressed.entry.author).is_some()
+    {
         return None;
     }
     let refusal = match Sender::of(cut.group.id().group, &write.addressed).finality(&cut.group) {

@@ -285,6 +285,7 @@ impl Sequencer<'_> {
         let mover = entry.admits().or(entry.removes()).or(is_profile.then_some(entry.author));
         let mover = mover.filter(|_| id == tenure.id.group.stream());
         let home_of_mover = |group: &Group| group.member(&mover?)?.profile.home;
+        let is_newcomer = entry.admits().is_some();
         // Only a live offer counts, or what a hidden circle does about a user would reach their home.
         let time = self.time;
         let offer = |group: &Group| {
@@ -292,7 +293,8 @@ impl Sequencer<'_> {
             invite.is_offer().then_some(*invite)
         };
         let former_offer = offer(self.group);
-        let former_home = home_of_mover(self.group);
+        // The fold refuses to admit a member.
+        let former_home = if is_newcomer { None } else { home_of_mover(self.group) };
         let commit =
             |stream: &mut Stream| stream.commit(&tenure.chain, entry, &hashes, self.time, cited);
         let header = match self.group.streams.get_mut(&id) {
