@@ -7,7 +7,7 @@ use guildhall_machine::history::{Archive, Reach, ReadError, Reader, Stream};
 use guildhall_protocol::limits::{OFFERS_MAX, SNAPSHOT_STREAMS_MAX};
 use guildhall_protocol::{
     Addressed, Content, Frame, Hash, Head, HeadProof, Invite, Listing, MapName, Offer, PublicKey,
-    Refusal, Settings, Signed, Statement, StreamId, StreamSnapshot, Tag, Time, Want, hash,
+    Refusal, Signed, Statement, StreamId, StreamSnapshot, Tag, Time, Want, hash,
 };
 
 /// One group at one moment, permissions included.
@@ -113,9 +113,12 @@ impl Grant {
     pub fn state_bytes_min(&self) -> usize {
         /// Its head, the user's row, and the roots in its header or page.
         const FIXED_BYTES: usize = 256;
-        let Settings { name, topic, keys, .. } = &*self.stream.state().settings;
-        let keys = keys.iter().map(|(name, value)| name.len() + value.len() + 3);
-        FIXED_BYTES + name.len() + topic.len() + keys.sum::<usize>()
+        FIXED_BYTES + self.stream.settings_bytes() + 3 * self.stream.state().settings.keys.len()
+    }
+
+    /// The hash of the stream's settings.
+    pub fn settings_digest(&self) -> Hash {
+        self.stream.tip().roots().settings
     }
 
     /// The stream, to a reader who starts at `position`, if that is readable or just past the head.

@@ -8,7 +8,7 @@ use guildhall_machine::Written;
 use guildhall_machine::history::{Archive, PAGE_BYTES_MAX, Reach, ReadError};
 use guildhall_protocol::limits::{LISTING_ROWS_MAX, SNAPSHOT_PAGES_WEIGHT};
 use guildhall_protocol::{
-    Ask, Frame, Operation, Page, Problem, PublicKey, Refusal, Signed, Statement, StreamId,
+    Ask, Frame, Hash, Operation, Page, Problem, PublicKey, Refusal, Signed, Statement, StreamId,
     StreamSnapshot, Verdict, Want, Window,
 };
 use guildhall_replica::{Answer, Load, Reader, SNAPSHOT_PART_BYTES, bad_request, one};
@@ -40,9 +40,15 @@ fn parts(
 }
 
 /// A snapshot, without what the home that asked has said that it holds.
-fn frame(statement: Signed<Statement>, streams: Vec<StreamSnapshot>, held: Option<&Held>) -> Bytes {
+fn frame(
+    statement: Signed<Statement>,
+    (streams, settings): (Vec<StreamSnapshot>, &[Hash]),
+    held: Option<&Held>,
+) -> Bytes {
     match held {
-        Some(held) => Down::Thin(Box::new(Thin::new(statement, streams, held))).to_bytes(),
+        Some(held) => {
+            Down::Thin(Box::new(Thin::new(statement, (streams, settings), held))).to_bytes()
+        }
         None => Frame::Snapshot { statement, streams }.to_bytes(),
     }
 }
@@ -87,6 +93,7 @@ impl LocalTenure {
         }
 
         let heads: Vec<_> = grants.iter().map(Grant::head).collect();
+        let settings = Vec::from_iter(grants.iter().map(Grant::settings_digest));
         let wants = open.wants.iter().map(|want| (want.stream, *want)).collect();
         let streams = self
             .shard()
@@ -103,7 +110,7 @@ impl LocalTenure {
         if let Some((home, held)) = relay.zip(held.as_mut()) {
             trunks.add_sent(home, tenure, held);
         }
-        let frame = frame(statement, streams, held.as_ref());
+        let frame = frame(statement, (streams, &settings), held.as_ref());
         let snapshot =
             one(admission.hold_snapshot(Reader { user, relay }, frame).map_err(no_room)?);
         metrics::counter!("guildhall_snapshots_total").increment(1);
@@ -171,7 +178,7 @@ impl LocalTenure {
                 let part =
                     grant.snapshot(archive, Reach::Bulk, Some(&want), false, PAGE_BYTES_MAX)?;
                 let statement = sign(&grant, Verdict::on_pages(std::slice::from_ref(&part)));
-                frame(statement, vec![part], held.as_ref())
+                frame(statement, (vec![part], &[grant.settings_digest()]), held.as_ref())
             }
             Operation::List { stream, map, from, rows } => {
                 let (grant, rows) = (grant(stream)?, rows.clamp(1, LISTING_ROWS_MAX));

@@ -25,12 +25,11 @@ impl Stream {
         let small_rows = keys.len() + self.owed.runs();
         let (retries, deadlines) = self.retry_counts();
         let indexed = retries + self.covered().len() + self.pending_ranges();
-        let values: usize = keys.iter().map(|(key, value)| key.len() + value.len()).sum();
         STREAM_BYTES
             + (state.rows() + deadlines as u64) * ROW_BYTES
             + small_rows as u64 * SMALL_ROW_BYTES
             + (indexed as u64 + self.size() / BLOCK_SLOTS) * INDEX_BYTES
-            + (values + state.settings.topic.len()) as u64
+            + self.settings_bytes() as u64
             + self.open_bytes() as u64
     }
 }

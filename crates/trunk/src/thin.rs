@@ -9,7 +9,7 @@ use std::sync::Arc;
 use guildhall_protocol::limits::{FRAME_BYTES_MAX, SNAPSHOT_STREAMS_MAX};
 use guildhall_protocol::{
     Hash, Opening, Positions, Settings, Signed, Slot, Slots, Span, Statement, StreamId,
-    StreamSnapshot, Tag, Tagged, bounded, hash,
+    StreamSnapshot, Tag, bounded, hash,
 };
 use serde::{Deserialize, Serialize};
 
@@ -108,17 +108,21 @@ struct Omitted {
 }
 
 impl Thin {
-    /// The authority's part.
-    pub fn new(statement: Signed<Statement>, parts: Vec<StreamSnapshot>, held: &Held) -> Self {
+    /// The authority's part. `settings` are the digests of the parts' settings.
+    pub fn new(
+        statement: Signed<Statement>,
+        (parts, settings): (Vec<StreamSnapshot>, &[Hash]),
+        held: &Held,
+    ) -> Self {
         let (mut dictionary, nothing) = (Dictionary::default(), HeldStream::default());
-        let thin = |(mut part, stream): (StreamSnapshot, &StreamId)| {
+        let thin = |(mut part, (stream, settings)): (StreamSnapshot, (&StreamId, &Hash))| {
             let held = held.streams.get(stream).unwrap_or(&nothing);
             let (mut gaps, mut omitted) = (Gaps::default(), Omitted::default());
             if let Some(page) = &mut part.page {
                 (gaps.slots, omitted.slots) = cut(&mut page.span, &held.runs);
                 dictionary.pack_slots(&mut page.span.slots);
             }
-            omitted.settings = held.settings.filter(|digest| *digest == part.settings.digest());
+            omitted.settings = held.settings.filter(|digest| digest == settings);
             if omitted.settings.is_some() {
                 (part.settings, gaps.settings) = (Arc::default(), true);
             }
@@ -127,7 +131,7 @@ impl Thin {
             }
             ((part, gaps), omitted)
         };
-        let streams = statement.value.heads.iter().map(|head| &head.stream);
+        let streams = statement.value.heads.iter().map(|head| &head.stream).zip(settings);
         let (parts, omitted): (_, Vec<_>) = parts.into_iter().zip(streams).map(thin).unzip();
         Self { statement, parts, digest: hash(Tag::Server, &omitted) }
     }

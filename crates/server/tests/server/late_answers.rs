@@ -34,7 +34,11 @@ fn leaving_out(scene: &Scene, head: Head) -> Down {
     let runs = Vec::from_iter(Some(head.position..head.position + 1));
     let streams = [(head.stream, HeldStream { runs, ..HeldStream::default() })].into();
     let statement = key.sign(Statement::of_tail(group, 0, 0, head));
-    Down::Thin(Box::new(Thin::new(statement, vec![part], &Held { trunk: None, streams })))
+    Down::Thin(Box::new(Thin::new(
+        statement,
+        (vec![part], &[Hash::ZERO]),
+        &Held { trunk: None, streams },
+    )))
 }
 
 #[test]

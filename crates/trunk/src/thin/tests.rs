@@ -1,5 +1,5 @@
 use guildhall_protocol::{
-    CommitId, Content, Entry, GroupId, Head, MapProof, Page, SecretKey, Tip, encode,
+    CommitId, Content, Entry, GroupId, Head, MapProof, Page, SecretKey, Tagged, Tip, encode,
 };
 
 use super::*;
@@ -50,7 +50,12 @@ fn kept(slots: &[Slot], runs: &[Positions]) -> Kept {
 
 fn thin(slots: &[Slot], kept: &Kept) -> Thin {
     let (statement, parts) = answer(slots);
-    Thin::new(statement, parts, &Held { trunk: None, streams: [(STREAM, kept.held(false))].into() })
+    let settings = [parts[0].settings.digest()];
+    Thin::new(
+        statement,
+        (parts, &settings),
+        &Held { trunk: None, streams: [(STREAM, kept.held(false))].into() },
+    )
 }
 
 #[test]

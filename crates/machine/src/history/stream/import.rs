@@ -6,7 +6,7 @@ use bytes::Buf;
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{Chain, Entry, Facts, Owed, ReplayError, Slot, Slots, Time, Tip, decode};
 
-use super::{Memo, Stream, entry_hash, note_purge};
+use super::{Stream, entry_hash, note_purge};
 use crate::history::links::{BlockLink, Links};
 use crate::history::{BLOCK_SLOTS, Block};
 
@@ -91,7 +91,7 @@ impl Stream {
             note_purge(&slot, position, &mut self.purges, &mut self.expired);
         }
         refold.finish(end)?;
-        (self.head, self.memo) = (Some(link.head), Memo::default());
+        self.move_head(link.head);
         self.close_block(block);
         Ok(())
     }

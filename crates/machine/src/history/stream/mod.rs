@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{
     Chain, Content, Entry, EntryHashes, Facts, GroupId, Hash, Header, Ledger, LinkFault, Owed,
-    Page, Positions, Refusal, Slot, Slots, State, StreamId, Time, Tip,
+    Page, Positions, Refusal, Settings, Slot, Slots, State, StreamId, Time, Tip,
 };
 use guildhall_store::{Key, Space};
 use imbl::OrdMap;
@@ -41,6 +41,8 @@ pub struct Stream {
     /// Purges that imported slots name, and that have not come yet.
     pub owed: Owed,
     retries: Retries,
+    /// See [`Self::settings_bytes`], and the hash of the settings that it was counted for.
+    settings_bytes: (usize, Hash),
     pub(super) memo: Memo,
 }
 
@@ -93,6 +95,7 @@ impl Stream {
             space,
             head: None,
             open: OpenBlock::new(ledger.tip().opening()),
+            settings_bytes: settings_bytes(&ledger),
             ledger,
             unsaved: OrdMap::new(),
             purges: Purges::default(),
@@ -118,6 +121,11 @@ impl Stream {
 
     pub fn head(&self) -> &Header {
         self.head.as_ref().expect("a stream in a view has a commit")
+    }
+
+    /// The size of the name, the topic and the application's keys and values.
+    pub fn settings_bytes(&self) -> usize {
+        self.settings_bytes.0
     }
 
     pub fn expired(&self) -> u64 {
@@ -151,8 +159,7 @@ impl Stream {
     }
 
     fn push(&mut self, slot: &Slot, packed: &[u8], header: Header, now: Time) {
-        self.memo = Memo::default();
-        self.head = Some(header);
+        self.move_head(header);
         self.open.push(packed, self.ledger.tip().previous().into());
         // A restore checks the same of what was stored.
         let held = self.open.ids.len() as u64;
@@ -168,6 +175,14 @@ impl Stream {
         }
         if self.open.ids.len() as u64 == BLOCK_SLOTS {
             self.close_block(self.open.block());
+        }
+    }
+
+    /// Follows the ledger, which now ends with `head`.
+    fn move_head(&mut self, head: Header) {
+        (self.head, self.memo) = (Some(head), Memo::default());
+        if self.settings_bytes.1 != self.tip().roots().settings {
+            self.settings_bytes = settings_bytes(&self.ledger);
         }
     }
 
@@ -298,6 +313,12 @@ impl Stream {
         self.retries = retries;
         Ok(())
     }
+}
+
+fn settings_bytes(ledger: &Ledger) -> (usize, Hash) {
+    let Settings { name, topic, keys, .. } = &*ledger.state().settings;
+    let keys: usize = keys.iter().map(|(name, value)| name.len() + value.len()).sum();
+    (name.len() + topic.len() + keys, ledger.tip().roots().settings)
 }
 
 /// Notes what the slot at `position` purges, if anything.
