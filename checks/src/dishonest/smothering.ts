@@ -38,6 +38,7 @@ export async function smothering({ root, keep, den, dice, note }: Stage): Promis
       time_left_ms: 0xffff_ffff,
       request: bare(ask),
       held: null,
+      opening: null,
     });
     for (let left = COPIES; left > 0; left--, await sleep(20))
       for (const address of parseHint(keep.hint).addresses)

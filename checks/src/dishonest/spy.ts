@@ -61,13 +61,13 @@ export class Spy {
   }
 
   pass(tenure: number, request: Uint8Array): Promise<string> {
-    return this.ask({ kind: "Pass", tenure, record: null, time_left_ms: 0xffff_ffff, request, held: null });
+    return this.ask({ kind: "Pass", tenure, record: null, time_left_ms: 0xffff_ffff, request, held: null, opening: null });
   }
 
   /** Passes on an open as a home that holds `streams` would. The snapshot's streams then start unasked. */
   async passThin(tenure: number, request: Uint8Array, streams: Held["streams"]): Promise<string> {
     const held = { trunk: await this.open(), streams };
-    return this.ask({ kind: "Pass", tenure, record: null, time_left_ms: 0xffff_ffff, request, held });
+    return this.ask({ kind: "Pass", tenure, record: null, time_left_ms: 0xffff_ffff, request, held, opening: null });
   }
 
   /** Gives the first frame in hex, or nothing if the call failed. */

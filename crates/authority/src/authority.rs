@@ -11,6 +11,7 @@ use guildhall_tail::RateLimit;
 use parking_lot::Mutex;
 
 use crate::assemblies::Assemblies;
+use crate::openings::Openings;
 
 type Windows = HashMap<(GroupId, Load), Turns<Source>>;
 
@@ -21,16 +22,17 @@ pub struct Authority {
     /// For the tails that no home carries.
     pub(crate) direct_tails: RateLimit,
     pub(crate) trunk_cards: TrunkCards,
+    pub(crate) openings: Openings,
     pub(crate) assemblies: Assemblies,
 }
 
 impl Authority {
     /// It does nothing of its own accord until [`Self::start`].
     pub fn new(replica: Arc<Replica>) -> Arc<Self> {
-        let (queues, trunk_cards, assemblies) = Default::default();
+        let (queues, trunk_cards, openings, assemblies) = Default::default();
         let direct_tails =
             RateLimit::new(tokio::runtime::Handle::current().metrics().num_workers());
-        Arc::new(Self { replica, queues, direct_tails, trunk_cards, assemblies })
+        Arc::new(Self { replica, queues, direct_tails, trunk_cards, openings, assemblies })
     }
 }
 

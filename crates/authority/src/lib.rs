@@ -11,6 +11,7 @@ mod dispatch;
 mod founding;
 mod handoff;
 mod local_tenure;
+mod openings;
 #[cfg(feature = "planted")]
 mod planted;
 mod publish;

@@ -125,7 +125,7 @@ impl Home {
             let time_left_ms = deadline.duration_since(Instant::now()).as_millis() as u32;
             let (tenure, request) = (known.tenure().number, request.to_bytes());
             let record = Some(known.chain.current().record);
-            let up = Up::Pass { tenure, record, time_left_ms, request, held: None };
+            let up = Up::Pass { tenure, record, time_left_ms, request, held: None, opening: None };
             let answer = self.upstreams.call(upstream, class, up).await?;
             let version = self.replica.versions.check_answer(known.chain.current().server, &answer);
             if version.is_err() || is_elsewhere(&answer) { Err(Reply(answer)) } else { Ok(answer) }

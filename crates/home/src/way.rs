@@ -30,6 +30,7 @@ pub(crate) struct Way {
     address: Arc<str>,
     /// For a sibling: the authority that it passes the call on to, and its card if need be.
     beyond: Option<(PublicKey, Option<Arc<Signed<Card>>>)>,
+    opening: Option<u64>,
 }
 
 impl Ways {
@@ -66,7 +67,7 @@ impl Ways {
             true => (self.authority(), None),
             false => (self.home, Some((self.authority(), (!has_trunk).then(|| self.card.clone())))),
         };
-        Way { server: server.0, address: self.address(peer), beyond }
+        Way { server: server.0, address: self.address(peer), beyond, opening: None }
     }
 
     /// Makes one of the trunk's own calls.
@@ -91,13 +92,21 @@ impl Links for Ways {
 }
 
 impl Way {
+    /// Has the authority hold a user's request until it has accepted that opening.
+    pub fn behind(self, opening: Option<u64>) -> Self {
+        Self { opening, ..self }
+    }
+
     /// Sends `up`. Returns the first frame with its prefix, and the rest of the reply.
     pub fn call(
         self,
         net: &dyn Net,
         class: Class,
-        up: Up,
+        mut up: Up,
     ) -> impl Future<Output = Result<(Bytes, Frames), NetError>> + use<> {
+        if let Up::Pass { opening, .. } = &mut up {
+            *opening = self.opening;
+        }
         let lane = if matches!(class, Class::History(_)) { Lane::History } else { Lane::Live };
         let bytes_max = match up {
             Up::Pass { .. } => FRAME_BYTES_MAX,

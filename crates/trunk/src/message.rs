@@ -38,13 +38,14 @@ pub enum Up {
     /// Answered once the replica has shown, with a quorum, that it is current.
     Ping,
     /// A user's request, for `tenure` to answer as it would the user. With `held`, a snapshot
-    /// comes as a [`Down::Thin`].
+    /// comes as a [`Down::Thin`]. With `opening`, it waits until that trunk has been accepted.
     Pass {
         tenure: u32,
         record: Option<Hash>,
         time_left_ms: u32,
         request: Bytes,
         held: Option<Held>,
+        opening: Option<u64>,
     },
     /// One batch from `from`, for a reader who is behind what the home still holds.
     Backfill { group: GroupId, tenure: u32, stream: StreamId, user: PublicKey, from: u64 },

@@ -208,8 +208,8 @@ impl Connection {
     fn act(&mut self, action: Action, upstream: &Arc<Upstream>) {
         let order = |id, order| self.requests.get(&id).map(|orders| orders.unbounded_send(order));
         match action {
-            Action::Send { id, send, peer, is_trunk } => {
-                order(id, Order::Send(self.ways.to(peer, is_trunk), send));
+            Action::Send { id, send, peer, is_trunk, opening } => {
+                order(id, Order::Send(self.ways.to(peer, is_trunk).behind(opening), send));
             }
             Action::Fail(id, refusal) => drop(order(id, Order::Fail(refusal))),
             Action::Ping(peer) => {

@@ -61,6 +61,7 @@ fn large_requests_that_wait_are_capped_and_hold_up_no_small_one() {
             time_left_ms: u32::MAX,
             request: large,
             held: None,
+            opening: None,
         });
         // With no quorum, a request for a group that this replica does not hold waits.
         let mut unknown = scene.wire(None);

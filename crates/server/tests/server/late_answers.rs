@@ -103,7 +103,14 @@ fn a_sibling_that_lags_shows_neither_a_former_authority_nor_a_rival_what_the_hom
             [(&second, 1, present), (&scene.first, 0, past), (&second, 1, Hash([7; 32]))]
         {
             let (meter, record, request) = (site.meter(), Some(record), request.clone());
-            let up = Up::Pass { tenure, record, time_left_ms: u32::MAX, request, held: None };
+            let up = Up::Pass {
+                tenure,
+                record,
+                time_left_ms: u32::MAX,
+                request,
+                held: None,
+                opening: None,
+            };
             let via =
                 ViaReplica { authority: site.key(), card: None, class: Class::Join(user.id), up };
             let body = [&[REPLICA_TAG], &encode_versioned(&via)[..]].concat();

@@ -10,6 +10,7 @@ mod circles;
 mod divergence;
 mod erasure;
 mod failed_checks;
+mod failover;
 mod false_peers;
 mod false_removals;
 mod former_authority;

@@ -65,12 +65,13 @@ pub enum Event {
 #[allow(missing_docs)]
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
-    /// Send the request to `peer`, in place of any earlier send.
+    /// Send the request to `peer`, in place of any earlier send. It may ride with an `opening`.
     Send {
         id: RequestId,
         send: u32,
         peer: usize,
         is_trunk: bool,
+        opening: Option<u64>,
     },
     /// No replica answers the request. It gets this frame, or else is unavailable.
     Fail(RequestId, Option<Bytes>),

@@ -302,6 +302,7 @@ impl HomeEnd {
         // A trunk whose bytes move again keeps its place.
         self.observe(now, links);
         let is_new_trunk = self.take_trunk(index, probe.purpose);
+        self.end_ride(index, is_new_trunk);
         let (is_ping, peer) = (probe.purpose == Purpose::Ping, &mut self.peers[index]);
         // Any other probe may have waited for a handshake, which is no measure of the path.
         if peer.rtt.is_unknown() || is_ping && peer.health == Health::Working {
@@ -318,6 +319,7 @@ impl HomeEnd {
     }
 
     fn probe_failed(&mut self, index: usize, now: Instant) {
+        self.end_ride(index, false);
         let peer = &mut self.peers[index];
         (peer.probe, peer.health) = (None, Health::Failed);
         if self.trunk().is_some_and(|(_, peer)| peer == index) {

@@ -30,11 +30,15 @@ pub(super) struct Request {
     peer: Option<usize>,
     /// Replicas that have refused it since the trunk last moved.
     refused_by: Vec<usize>,
+    /// It waits there for an opening that has not been answered.
+    is_riding: bool,
 }
 
 impl HomeEnd {
     pub(super) fn add_request(&mut self, id: RequestId, class: Class) {
-        self.requests.insert(id, Request { class, sends: 0, peer: None, refused_by: Vec::new() });
+        let refused_by = Vec::new();
+        self.requests
+            .insert(id, Request { class, sends: 0, peer: None, refused_by, is_riding: false });
         self.queued.insert(id);
     }
 
@@ -58,9 +62,11 @@ impl HomeEnd {
         };
         let Some(index) = request.peer.take() else { return };
         request.refused_by.extend(is_refused.then_some(index));
-        let (trunk, peer) = (self.trunk.as_ref().map(|it| it.peer), &mut self.peers[index]);
+        let trunk = self.trunk.as_ref().map(|it| it.peer);
+        let way = trunk.or(self.ride().filter(|_| !is_refused).map(|(peer, _)| peer));
+        let peer = &mut self.peers[index];
         peer.requests.remove(&id);
-        if trunk.is_some_and(|trunk| trunk != index) {
+        if way.is_some_and(|way| way != index) {
             peer.health =
                 if peer.health == Health::Failed { Health::Failed } else { Health::Unknown };
             self.queued.insert(id);
@@ -88,6 +94,26 @@ impl HomeEnd {
         }
     }
 
+    /// Lets those go with a new opening whose calls broke. A refusal hints at an outage instead.
+    pub(super) fn begin_ride(&mut self) {
+        let Some((peer, _)) = self.ride() else { return };
+        // An earlier failure there would have its riders taken back at once.
+        self.peers[peer].health = Health::Unknown;
+        self.queued.extend(self.held.extract_if(.., |id| self.requests[id].refused_by.is_empty()));
+    }
+
+    /// The opening at `peer` has ended. If it failed, what rode with it would wait there in vain.
+    pub(super) fn end_ride(&mut self, peer: usize, is_accepted: bool) {
+        for id in self.peers[peer].requests.clone() {
+            let Some(request) = self.requests.get_mut(&id) else { continue };
+            if std::mem::take(&mut request.is_riding) && !is_accepted {
+                request.peer = None;
+                self.peers[peer].requests.remove(&id);
+                self.held.insert(id);
+            }
+        }
+    }
+
     /// Sends what waits, if there is a way. A request leaves a replica only if that is lost and
     /// another works, so nothing that is still arriving is sent again.
     pub(super) fn dispatch(&mut self, now: Instant, links: &impl Links) {
@@ -105,6 +131,7 @@ impl HomeEnd {
                 self.recall(peer);
             }
         }
+        let opening = self.ride().map(|(_, opening)| opening);
         while let Some(id) = self.queued.pop_first() {
             let request = &self.requests[&id];
             let Some(peer) = self.choose(request, target).filter(|_| request.sends < SENDS_MAX)
@@ -115,8 +142,15 @@ impl HomeEnd {
             };
             let Some(request) = self.requests.get_mut(&id) else { continue };
             (request.sends, request.peer) = (request.sends + 1, Some(peer));
+            request.is_riding = opening.is_some();
             let is_trunk = self.trunk.as_ref().is_some_and(|trunk| trunk.peer == peer);
-            self.actions.push_back(Action::Send { id, send: request.sends, peer, is_trunk });
+            self.actions.push_back(Action::Send {
+                id,
+                send: request.sends,
+                peer,
+                is_trunk,
+                opening,
+            });
             self.peers[peer].requests.insert(id);
             let is_busy = self.peers[peer].requests.len() > margin(request.class);
             self.expect_answer(peer, now);
@@ -126,12 +160,26 @@ impl HomeEnd {
         }
     }
 
-    /// The replica that has the trunk, unless that is in doubt. The very first requests ride with
-    /// the first opening. Later ones wait for the authority to check the heads that it is shown.
+    /// The replica that has the trunk, unless that is in doubt. The very first requests go with the
+    /// first opening, and need not wait for it. Later ones may [ride](Self::ride).
     fn target(&self) -> Option<usize> {
         let is_first = !self.has_opened && self.tries == 1 && self.peers[0].is_opening();
         let trunk = self.trunk.as_ref().filter(|_| !self.is_searching());
-        trunk.map(|trunk| trunk.peer).or(is_first.then_some(0))
+        trunk.map(|trunk| trunk.peer).or(is_first.then_some(0)).or(self.ride().map(|it| it.0))
+    }
+
+    /// The peer and id of the opening that requests ride with, which saves them a round trip. That
+    /// is only the first after one replica has failed: more failures look like an outage.
+    pub(super) fn ride(&self) -> Option<(usize, u64)> {
+        let is_due = self.tries == if self.has_opened { 1 } else { 2 };
+        if !is_due || self.trunk.is_some() || self.outage.is_some() {
+            return None;
+        }
+        let peer = self.turn.checked_sub(1).filter(|peer| *peer >= self.siblings)?;
+        match self.peers[peer].probe.as_ref()?.purpose {
+            Purpose::Replace(id) if self.peers[peer].is_opening() => Some((peer, id)),
+            _ => None,
+        }
     }
 
     /// A sibling is only a pipe. The replica at its other end chooses, and tries again.

@@ -73,6 +73,7 @@ impl HomeEnd {
             (self.tries, self.turn) = (self.tries.saturating_add(1), peer + 1);
             let purpose = Purpose::Replace(self.random());
             self.probe(peer, purpose, now, links);
+            self.begin_ride();
         }
         if self.outage().is_none() {
             (self.remind_at, self.reminders) = (None, 0);

@@ -52,6 +52,7 @@ impl Rig {
     fn poll(&mut self) -> Vec<String> {
         let actions = std::iter::from_fn(|| self.end.poll(self.now, &self.paths));
         let words = actions.filter_map(|action| match action {
+            Action::Send { id, peer, opening: Some(_), .. } => Some(format!("ride {id} to {peer}")),
             Action::Send { id, peer, .. } => Some(format!("send {id} to {peer}")),
             Action::Fail(id, _) => Some(format!("fail {id}")),
             Action::Ping(peer) => Some(format!("ping {peer}")),
@@ -238,12 +239,28 @@ fn the_hop_to_a_sibling_neither_spreads_nor_tries_again() {
 }
 
 #[test]
-fn requests_ride_with_the_first_opening_and_with_no_later_one() {
+fn requests_go_unheld_with_the_first_opening_and_with_no_later_one() {
     let mut rig = Rig::new(0);
     assert_eq!(rig.request(JOIN), ["send 0 to 0"]);
     rig.tell(Event::Confirmed(0));
-    assert_eq!(rig.tell(Event::Moved { siblings: 0, replicas: 3 }), ["open 0"]);
-    assert_eq!(rig.tell(Event::Confirmed(0)), ["send 0 to 0"]);
+    assert_eq!(rig.tell(Event::Moved { siblings: 0, replicas: 3 }), ["open 0", "ride 0 to 0"]);
+    assert!(rig.tell(Event::Confirmed(0)).is_empty());
+}
+
+#[test]
+fn requests_ride_with_one_opening_after_a_replica_has_gone_and_then_wait() {
+    for mut rig in [Rig::new(0), Rig::established(0)] {
+        rig.request(WRITE);
+        let mut actions = rig.tell(Event::ProbeFailed { peer: 0, refusal: None });
+        actions.extend(rig.tell(Event::RequestFailed { id: 0, send: 1, is_refused: false }));
+        rig.now += Duration::from_millis(20);
+        actions.extend(rig.poll());
+        assert_eq!(actions, ["open 1", "ride 0 to 1"]);
+        assert_eq!(rig.request(WRITE), ["ride 1 to 1"]);
+        rig.tell(Event::ProbeFailed { peer: 1, refusal: None });
+        assert_eq!((rig.wait(20).len(), rig.loads()), (1, vec![0, 0, 0]));
+        assert_eq!(rig.tell(Event::Confirmed(2)), ["send 0 to 2", "send 1 to 2"]);
+    }
 }
 
 #[test]

@@ -152,6 +152,7 @@ impl Wire {
             time_left_ms: u32::MAX,
             request,
             held,
+            opening: None,
         })
     }
 
@@ -227,6 +228,7 @@ impl Wire {
                     time_left_ms: u32::MAX,
                     request: request.to_bytes(),
                     held: None,
+                    opening: None,
                 };
                 self.raw(at, Route::Trunk, encode_versioned(&up)).await
             }
