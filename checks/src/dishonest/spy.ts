@@ -61,7 +61,15 @@ export class Spy {
   }
 
   pass(tenure: number, request: Uint8Array): Promise<string> {
-    return this.ask({ kind: "Pass", tenure, record: null, time_left_ms: 0xffff_ffff, request, held: null, opening: null });
+    return this.ask({
+      kind: "Pass",
+      tenure,
+      record: null,
+      time_left_ms: 0xffff_ffff,
+      request,
+      held: null,
+      opening: null,
+    });
   }
 
   /** Passes on an open as a home that holds `streams` would. The snapshot's streams then start unasked. */

@@ -62,7 +62,14 @@ export const Up = variants({
   Change: { trunk: fixed(8), serial: u64, changes: list(struct({ group: Hash, tenure: u32, change: Change })) },
   Ping: {},
   // With no `held`, the answer is whole.
-  Pass: { tenure: u32, record: option(Hash), time_left_ms: u32, request: bytes, held: option(Held), opening: option(u64) },
+  Pass: {
+    tenure: u32,
+    record: option(Hash),
+    time_left_ms: u32,
+    request: bytes,
+    held: option(Held),
+    opening: option(u64),
+  },
   Backfill: { group: Hash, tenure: u32, stream: Hash, user: Key, from: u64 },
 });
 export type Up = Infer<typeof Up>;

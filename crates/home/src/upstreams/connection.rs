@@ -206,12 +206,13 @@ impl Connection {
     }
 
     fn act(&mut self, action: Action, upstream: &Arc<Upstream>) {
-        let order = |id, order| self.requests.get(&id).map(|orders| orders.unbounded_send(order));
+        let order =
+            |id, order| _ = self.requests.get(&id).and_then(|it| it.unbounded_send(order).ok());
         match action {
             Action::Send { id, send, peer, is_trunk, opening } => {
                 order(id, Order::Send(self.ways.to(peer, is_trunk).behind(opening), send));
             }
-            Action::Fail(id, refusal) => drop(order(id, Order::Fail(refusal))),
+            Action::Fail(id, refusal) => order(id, Order::Fail(refusal)),
             Action::Ping(peer) => {
                 drop(self.probes.insert(peer, self.ways.control(peer, true, Up::Ping)))
             }
