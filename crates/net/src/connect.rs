@@ -145,6 +145,8 @@ async fn dial_any(
         if options.identity.is_some() && !is_replica {
             tcp::keep_alive(&socket)?;
             tcp::hold_backlog(&socket)?;
+            // A frozen peer's kernel would keep each connection that is given up, for it to answer.
+            socket.set_zero_linger()?;
         }
         if lane == Lane::Copy {
             tcp::ask_for_bbr(&socket);

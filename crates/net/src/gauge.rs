@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use parking_lot::Mutex;
 
+use crate::demand::FIRST_WINDOW_BYTES;
 use crate::tcp::{Descriptor, Sending};
 
 /// A read this small may be only a pong, which shows nothing of the process behind the transport.
@@ -62,6 +63,10 @@ impl Gauge {
     pub fn window(&self) -> Window {
         let Some(Sending { window, room, .. }) = self.sending() else { return Window::OPEN };
         Window { size: window, room: room - self.queued.load(Relaxed) as i64 }
+    }
+
+    pub fn first_window(&self) -> f64 {
+        self.sending().map_or(FIRST_WINDOW_BYTES, |it| it.first_window as f64)
     }
 
     pub fn handed(&self, bytes: usize) {

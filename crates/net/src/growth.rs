@@ -4,8 +4,6 @@
 
 use std::time::{Duration, Instant};
 
-use crate::demand::FIRST_WINDOW_BYTES;
-
 /// A doubling that raised the rate by less found the path full, not the connections' windows.
 const GAIN_MIN: f64 = 1.25;
 
@@ -25,8 +23,8 @@ pub(crate) struct Backlog {
 
 /// A connection starts with a whole first window. If those that there are cannot keep half of one
 /// under way, they are starving each other, or the path is too short for windows to matter.
-pub(crate) fn crowded_below(connections: usize, round_trip: Duration) -> f64 {
-    connections as f64 * FIRST_WINDOW_BYTES / 2.0 / round_trip.as_secs_f64()
+pub(crate) fn crowded_below(connections: usize, first_window: f64, round_trip: Duration) -> f64 {
+    connections as f64 * first_window / 2.0 / round_trip.as_secs_f64()
 }
 
 #[derive(Debug, Default)]
@@ -41,13 +39,18 @@ pub(crate) struct Growth {
 }
 
 impl Growth {
-    /// Whether to double a set that is at its least. That needs no measurement.
-    pub fn begins(&mut self, Backlog { now, period, .. }: Backlog) -> bool {
+    /// Whether to give an empty set its first connection. That needs no measurement.
+    pub fn separates(&mut self, Backlog { now, period, .. }: Backlog) -> bool {
         let is_due = self.grown.is_none_or(|grown| now >= grown + period);
         if is_due {
             *self = Self { grown: Some(now), ..Self::default() };
         }
         is_due
+    }
+
+    /// Whether to double a set that is at its least, on a link that has lately carried `rate`.
+    pub fn begins(&mut self, backlog: Backlog, rate: f64) -> bool {
+        rate > backlog.crowded_below && self.separates(backlog)
     }
 
     /// Whether to double a set that has grown before, and all of whose connections are open.
@@ -72,6 +75,7 @@ impl Growth {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::demand::FIRST_WINDOW_BYTES;
 
     const PERIOD: Duration = Duration::from_millis(360);
 
@@ -82,9 +86,14 @@ mod tests {
         for ms in (0..60_000).step_by(gap_ms as usize) {
             moved += rate(ms, size) * gap_ms;
             let now = began + Duration::from_millis(ms);
-            let crowded_below = crowded_below(size as usize, Duration::from_millis(80));
+            let crowded_below =
+                crowded_below(size as usize, FIRST_WINDOW_BYTES, Duration::from_millis(80));
             let backlog = Backlog { since: now, now, moved, period: PERIOD, crowded_below };
-            if if size == 1 { growth.begins(backlog) } else { growth.continues(backlog) } {
+            if if size == 1 {
+                growth.begins(backlog, rate(ms, size) as f64 * 1e3)
+            } else {
+                growth.continues(backlog)
+            } {
                 size *= 2;
             }
         }
@@ -108,8 +117,8 @@ mod tests {
     }
 
     #[test]
-    fn a_backlog_that_does_not_move_earns_only_the_first_doubling() {
-        assert_eq!(size_after(50, |_, _| 0), 2);
+    fn a_backlog_that_hardly_moves_earns_no_connection() {
+        assert_eq!([0, 80].map(|rate| size_after(50, |_, _| rate)), [1, 1]);
     }
 
     #[test]
@@ -129,6 +138,6 @@ mod tests {
             period: PERIOD,
             crowded_below: 0.0,
         });
-        assert_eq!(backlogs.filter(|backlog| growth.begins(*backlog)).count(), 10);
+        assert_eq!(backlogs.filter(|backlog| growth.begins(*backlog, 1.0)).count(), 10);
     }
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
+use guildhall_host::Lane;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
@@ -107,25 +108,29 @@ impl Link {
 
     /// Bytes have just come from the peer, and show that there has been a backlog `since` then.
     pub fn saw_backlog(self: &Arc<Self>, kind: Kind, since: Instant) {
-        let Set { connections, growth, .. } = &mut self.sets.lock()[kind as usize];
+        let (sets, now) = (&mut *self.sets.lock(), Instant::now().into_std());
+        let Some(first) = sets.iter().flat_map(|set| &set.connections).next() else { return };
+        let (first_window, round_trip) =
+            (first.gauge.first_window(), self.path.shortest_round_trip());
+        let rate = sets.iter().map(|set| set.demand.rate(now)).sum();
+        let Set { connections, growth, .. } = &mut sets[kind as usize];
         if connections.len() >= CONNECTIONS_MAX || !connections.iter().all(|it| it.is_open()) {
             return;
         }
         let backlog = Backlog {
             since: since.into_std(),
-            now: Instant::now().into_std(),
+            now,
             moved: connections.iter().map(|it| it.gauge.moved()).sum(),
             period: self.path.period(),
-            crowded_below: crowded_below(connections.len(), self.path.shortest_round_trip()),
+            crowded_below: crowded_below(connections.len().max(1), first_window, round_trip),
         };
-        let grows = match connections.len() {
-            0 | 1 => growth.begins(backlog),
-            _ => growth.continues(backlog),
+        let size = match connections.len() {
+            // However slow the link is, answers must not wait behind a backlog of batches.
+            0 if self.target.lane == Lane::Live => growth.separates(backlog).then_some(1),
+            0 | 1 => growth.begins(backlog, rate).then_some(2),
+            size => growth.continues(backlog).then_some(2 * size),
         };
-        if grows {
-            let size = 2 * connections.len().max(1);
-            self.grow(connections, size);
-        }
+        size.inspect(|size| self.grow(connections, *size));
     }
 
     fn grow(self: &Arc<Self>, connections: &mut Vec<Arc<Connection>>, size: usize) {
@@ -159,7 +164,7 @@ impl Link {
             let link = link.upgrade()?;
             let round_trip = link.path.round_trip()?;
             for (set, rate) in link.sets.lock().iter_mut().zip(load) {
-                let size = connections_for(rate, round_trip);
+                let size = connections_for(rate, first.connection.gauge.first_window(), round_trip);
                 if size > 1 {
                     link.grow(&mut set.connections, size);
                 }

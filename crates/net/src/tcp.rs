@@ -19,6 +19,8 @@ pub(crate) struct Sending {
     pub window: i64,
     /// What is left of those, less what is still unsent.
     pub room: i64,
+    /// What it sends before its first acknowledgement, and again after each idle spell.
+    pub first_window: i64,
     pub has_backlog: bool,
     pub is_delivered: bool,
     pub acknowledged: u64,
@@ -78,6 +80,7 @@ mod linux {
             Some(Sending {
                 window: bytes(congestion).min(peers),
                 room: room - i64::from(info.tcpi_notsent_bytes),
+                first_window: bytes(FIRST_WINDOW),
                 has_backlog: info.tcpi_notsent_bytes > 0,
                 is_delivered: info.tcpi_unacked == 0,
                 acknowledged: info.tcpi_bytes_acked,

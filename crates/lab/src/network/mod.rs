@@ -227,7 +227,8 @@ async fn connect(address: SocketAddr, wire: &Wire, slow: bool) -> io::Result<Tcp
     let socket = TcpSocket::new_v4()?;
     socket.set_nodelay(true)?;
     // Users have machines of their own. Here their closed connections would use up the ports.
-    if wire.from.is_none() {
+    // A server resets its connections to other servers, and a relay passes that on.
+    if wire.from.is_none_or(|from| wire.to.is_none_or(|to| to.server != from.server)) {
         socket.set_zero_linger()?;
     }
     if slow {

@@ -179,3 +179,15 @@ async fn a_connection_that_is_busy_either_way_is_not_taken_for_dead() {
     let call = Call { lane: Lane::Log, route: Route::Replica, ..server.call(vec![5; 3 << 20]) };
     assert_eq!(fetch(&net, call).await.map(|echo| echo.len()), Ok(3 << 20));
 }
+
+#[tokio::test]
+async fn a_server_leaves_no_open_connection_at_a_frozen_peer() {
+    let frozen = listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let connect_timeout = Duration::from_millis(500);
+    let net = HttpNet::new(NetOptions { connect_timeout, ..peer([2; 32]) });
+    let address = frozen.local_addr().unwrap().to_string().into();
+    let call = Call { address, ..Server::start(Limits::default()).call("anyone?") };
+    assert!(matches!(fetch(&net, call).await, Err(NetError::Unreachable(_))));
+    let (left, _) = frozen.accept().await.unwrap();
+    until(|| left.peer_addr().is_err()).await;
+}

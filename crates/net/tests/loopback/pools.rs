@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use guildhall_host::{Call, Expected, Net, NetError, Reply, Route};
+use guildhall_host::{Call, Expected, Lane, Net, NetError, Reply, Route};
 use guildhall_net::{HttpNet, Limits, NetOptions};
 use tokio::time::sleep;
 
@@ -177,5 +177,18 @@ async fn the_stripe_of_a_wide_call_ends_with_it_whichever_arrives_first() {
     for size in [0, 10, 100_000].into_iter().cycle().take(300) {
         let body = counting(0, size);
         assert!(fetch_wide(&net, trunk(&server, body.clone())).await == body);
+    }
+}
+
+#[tokio::test]
+async fn a_near_link_that_is_slow_only_parts_its_calls_from_a_lasting_reply() {
+    for (lane, connections) in [(Lane::Live, 2), (Lane::History, 1)] {
+        let server = Server::start(Limits::default());
+        // At most 0.3 MB/s on each connection, which no window of so short a path explains.
+        let tap = Tap(Arc::new(Traffic { pause: Duration::from_millis(50), ..Traffic::default() }));
+        let net = tap.net(peer([2; 32]));
+        let reply = &mut net.call(Call { lane, ..trunk(&server, "count") }).await.unwrap();
+        read_until(reply, &mut 0, |at| at > 400 << 10 && tap.dialled() >= connections).await;
+        assert_eq!(tap.dialled(), connections);
     }
 }
