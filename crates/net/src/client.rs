@@ -19,7 +19,7 @@ use tokio::time::Instant;
 
 use crate::connect::{Dial, Target};
 use crate::connection::{Body, Unsent, broken};
-use crate::gather::{EarlyStripe, Gathering};
+use crate::gather::{EarlyStripes, Gathering};
 use crate::link::{Dialler, Kind, Link};
 use crate::path::Path;
 use crate::pieces::{BACKLOG, PIECES};
@@ -168,7 +168,8 @@ impl Links {
             let link = self.link(&target)?;
             let (mut open, was_queued) =
                 if is_pooled { link.least_busy(body.len()) } else { (link.first(), false) };
-            let early = (is_pooled && is_wide).then(|| EarlyStripe::beside(&link, &open)).flatten();
+            let early =
+                (is_pooled && is_wide).then(|| EarlyStripes::beside(&link, &open)).flatten();
             // A link that has been closed or forgotten must not live on in its calls.
             let link = Arc::downgrade(&{ link });
             let name = early.as_ref().map_or(HeaderValue::from_static("0"), |it| it.name.clone());
@@ -183,7 +184,7 @@ impl Links {
                 Unsent::Closing(error) | Unsent::Unopened(error) => return Err(error),
             }
         };
-        let early = OptionFuture::from(early.map(EarlyStripe::send)).await;
+        let early = OptionFuture::from(early.map(EarlyStripes::send)).await;
         let (mut head, stream) = response.await.map_err(broken)?.into_parts();
         if head.status != StatusCode::OK {
             return Err(broken(format!("the server refused the call: {}", head.status)));

@@ -17,6 +17,9 @@ use crate::connection::{Body, Connection, Open, broken};
 use crate::link::{Kind, Link};
 use crate::pieces::{EARLY, FRAME_BYTES_MAX, PIECES, Piece, STRIPE_PATH, draw_number};
 
+/// With the reply's own, three first windows: a snapshot with two whole screens, and room to spare.
+const EARLY_STRIPES_MAX: usize = 2;
+
 /// One piece is taken from each stream, so a sender that is ahead is held by HTTP/2's windows.
 pub(crate) struct Inlet {
     frames: Frames,
@@ -40,22 +43,28 @@ impl Inlet {
 /// A stripe's call, unless it could not be sent.
 type Sent = Option<(Open, ResponseFuture)>;
 
-/// A stripe that leaves with its reply's request.
-pub(crate) struct EarlyStripe {
+/// Stripes that leave with their reply's request.
+pub(crate) struct EarlyStripes {
     pub name: HeaderValue,
-    connection: Arc<Connection>,
+    connections: Vec<Arc<Connection>>,
 }
 
-impl EarlyStripe {
+impl EarlyStripes {
     /// For a request that goes by `own`, if the link has another connection.
     pub fn beside(link: &Link, own: &Open) -> Option<Self> {
-        Some(Self { connection: link.least_used(&own.connection)?, name: draw_number().into() })
+        let mut connections = link.least_used(&own.connection);
+        connections.truncate(EARLY_STRIPES_MAX);
+        (!connections.is_empty()).then(|| Self { connections, name: draw_number().into() })
     }
 
-    pub async fn send(self) -> Inlet {
-        let headers = vec![(PIECES, self.name), (EARLY, HeaderValue::from_static("1"))];
-        let sent = send(Open::new(self.connection.clone()), headers).await;
-        Inlet::of_stripe(&self.connection, ready(sent))
+    pub async fn send(self) -> Vec<Inlet> {
+        let mut inlets = Vec::new();
+        for connection in self.connections {
+            let headers = vec![(PIECES, self.name.clone()), (EARLY, HeaderValue::from_static("1"))];
+            let sent = send(Open::new(connection.clone()), headers).await;
+            inlets.push(Inlet::of_stripe(&connection, ready(sent)));
+        }
+        inlets
     }
 }
 
@@ -72,15 +81,21 @@ pub(crate) struct Gathering {
 }
 
 impl Gathering {
-    pub fn new(link: Weak<Link>, name: HeaderValue, own: Reply, early: Option<Inlet>) -> Self {
+    pub fn new(link: Weak<Link>, name: HeaderValue, own: Reply, early: Option<Vec<Inlet>>) -> Self {
         let warmings = link.upgrade().map(|link| link.warmings());
-        // With an early stripe, the rest are opened only for a backlog.
+        // With early stripes, the rest are opened only for a backlog.
         let invitations = stream::iter(early.is_none().then_some(()))
             .chain(stream::iter(warmings).flatten())
             .fuse()
             .boxed();
         let own = Inlet { frames: Frames::new(own, FRAME_BYTES_MAX), first: None, stripe: None };
-        Self { link, name, inlets: [own].into_iter().chain(early).collect(), next: 0, invitations }
+        Self {
+            link,
+            name,
+            inlets: [own].into_iter().chain(early.into_iter().flatten()).collect(),
+            next: 0,
+            invitations,
+        }
     }
 
     /// Opens a stripe on each of the link's connections for them that has none.

@@ -98,12 +98,15 @@ impl Link {
         self.sets.lock()[Kind::Stripes as usize].connections.clone()
     }
 
-    /// The open connection, other than `taken`, that is likely to have most room for a reply.
+    /// The open connections, other than `taken`, in the order of their likely room for a reply.
     /// Calls and lasting replies both fill the first of their connections before the last.
-    pub fn least_used(&self, taken: &Arc<Connection>) -> Option<Arc<Connection>> {
+    pub fn least_used(&self, taken: &Arc<Connection>) -> Vec<Arc<Connection>> {
         let sets = self.sets.lock();
-        let mut all = sets.iter().flat_map(|set| &set.connections);
-        all.rfind(|it| it.is_open() && !Arc::ptr_eq(it, taken)).cloned()
+        let all = sets.iter().flat_map(|set| set.connections.iter().rev());
+        let mut others =
+            Vec::from_iter(all.filter(|it| it.is_open() && !Arc::ptr_eq(it, taken)).cloned());
+        others.sort_by_cached_key(|it| it.awaiting());
+        others
     }
 
     /// Bytes have just come from the peer, and show that there has been a backlog `since` then.
@@ -163,8 +166,12 @@ impl Link {
             first.connection.until_opened().await.then_some(())?;
             let link = link.upgrade()?;
             let round_trip = link.path.round_trip()?;
-            for (set, rate) in link.sets.lock().iter_mut().zip(load) {
-                let size = connections_for(rate, first.connection.gauge.first_window(), round_trip);
+            let first_window = first.connection.gauge.first_window();
+            let [calls, stripes] = load.map(|rate| connections_for(rate, first_window, round_trip));
+            // After a pause every first screen is new, so even a lone answer needs two windows, and
+            // the stripes' are taken.
+            let sizes = [calls.max(1) + usize::from(stripes > 1), stripes];
+            for (set, size) in link.sets.lock().iter_mut().zip(sizes) {
                 if size > 1 {
                     link.grow(&mut set.connections, size);
                 }

@@ -5,7 +5,7 @@
 //! the same header. The reply's own stream and each stripe carry some of its pieces, in rising order.
 //!
 //! A stripe takes a round trip to open, which is all that it would save a reply of two windows. So a
-//! caller may instead choose the number itself, and send one [`EARLY`] stripe beside the request.
+//! caller may instead choose the number itself, and send [`EARLY`] stripes beside the request.
 
 use std::time::Duration;
 

@@ -158,18 +158,18 @@ async fn fetch_wide(net: &HttpNet, call: Call) -> Vec<u8> {
 }
 
 #[tokio::test]
-async fn a_wide_reply_takes_a_second_connection_that_it_has_not_had_to_ask_for() {
+async fn a_wide_reply_takes_two_more_connections_that_it_has_not_had_to_ask_for() {
     let connect_time = Duration::from_millis(80);
     let tap = Tap(Arc::new(Traffic { connect_time, ..Traffic::default() }));
     let server = Server::start(Limits::default());
     let net = link_for_calls(&server, &tap).await;
     let (received, body) = (tap.0.received.lock().clone(), counting(0, 1_000_000));
     assert!(fetch_wide(&net, trunk(&server, body.clone())).await == body);
-    assert_eq!(received.iter().filter(|count| count.load(SeqCst) > 8000).count(), 2);
+    assert_eq!(received.iter().filter(|count| count.load(SeqCst) > 8000).count(), 3);
 }
 
 #[tokio::test]
-async fn the_stripe_of_a_wide_call_ends_with_it_whichever_arrives_first() {
+async fn the_stripes_of_a_wide_call_end_with_it_whichever_arrives_first() {
     let connect_time = Duration::from_millis(80);
     let tap = Tap(Arc::new(Traffic { connect_time, ..Traffic::default() }));
     let server = Server::start(Limits { key_calls_max: 64, ..Limits::default() });
