@@ -109,6 +109,8 @@ pub enum Expected<'a> {
     Like(&'a str),
     /// So much in answers, and as much in lasting replies.
     BytesPerSecond(u64),
+    /// So many bytes a second in requests, on this lane.
+    Requests(Lane, u64),
 }
 
 /// Makes calls, over connections that it opens on demand and keeps warm.
@@ -138,7 +140,7 @@ pub trait Net: Send + Sync + 'static {
         None
     }
 
-    /// Readies the live link to `address` for traffic that is about to begin.
+    /// Readies a link to `address` for traffic that is about to begin: the live one, unless it says.
     fn warm(&self, _server: ServerKey, _address: &str, _expected: Expected) {}
 }
 

@@ -135,12 +135,12 @@ impl Net for HttpNet {
     }
 
     fn warm(&self, server: ServerKey, address: &str, expected: Expected) {
-        let load = match expected {
-            Expected::Like(other) => self.0.load_of(other),
-            Expected::BytesPerSecond(rate) => [rate as f64; 2],
+        let (lane, load) = match expected {
+            Expected::Like(other) => (Lane::Live, self.0.load_of(other)),
+            Expected::BytesPerSecond(rate) => (Lane::Live, [rate as f64; 2]),
+            Expected::Requests(lane, rate) => (lane, [rate as f64, 0.0]),
         };
-        let target =
-            Target { server, address: address.into(), lane: Lane::Live, is_replica: false };
+        let target = Target { server, address: address.into(), lane, is_replica: false };
         if let Ok(link) = self.0.link(&target) {
             link.warm(load);
         }

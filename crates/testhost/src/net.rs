@@ -68,9 +68,10 @@ impl Net for Process {
         is_known.then(|| self.node.world.round_trip(self.node.address(), address))
     }
 
-    fn warm(&self, _server: ServerKey, address: &str, _expected: Expected) {
+    fn warm(&self, _server: ServerKey, address: &str, expected: Expected) {
+        let lane = if let Expected::Requests(lane, _) = expected { lane } else { Lane::Live };
         let (process, to) = (self.clone(), address.into());
-        tokio::spawn(async move { process.node.world.connect(&process, (&to, Lane::Live)).await });
+        tokio::spawn(async move { process.node.world.connect(&process, (&to, lane)).await });
     }
 }
 

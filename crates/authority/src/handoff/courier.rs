@@ -28,6 +28,8 @@ use super::window::{FRAGMENT_BYTES_MIN, Window};
 const PING_PAUSE: Duration = Duration::from_millis(50);
 /// With its parity, a request that writers may wait for takes no more than a replica's connections.
 const URGENT_FRAGMENTS_MAX: usize = 15;
+/// One that is longer has at least two, so that it can have a parity.
+const PACKET_BYTES: usize = 1400;
 
 pub enum Failure {
     /// Worth another try. The cause is for the operator, if it turns out to be the last.
@@ -97,12 +99,13 @@ impl Courier {
         self.window.borrow().round_trip()
     }
 
-    /// Gives urgent requests as many connections as the bulk has, so that each fragment fits the
-    /// window of one and all cross in one flight.
-    pub fn warm(&self) {
-        let health = self.health.borrow();
+    /// Readies connections for urgent requests of so many bytes a second, so that each fragment fits
+    /// the window of one and all cross in one flight.
+    pub fn warm(&self, bytes_per_s: u64) {
+        let (health, expected) =
+            (self.health.borrow(), Expected::Requests(Lane::Live, bytes_per_s));
         for (address, _) in self.addresses.iter().zip(&*health).filter(|(_, it)| it.leads) {
-            self.replica.host.net.warm(self.target.0, address, Expected::Like(address));
+            self.replica.host.net.warm(self.target.0, address, expected);
         }
     }
 
@@ -140,6 +143,11 @@ impl Courier {
                 rtt.sample(sent.elapsed());
                 self.window.send_modify(|window| window.pinged(sent, Instant::now()));
                 let (took, window_bytes) = (sent.elapsed(), self.window.borrow().bytes());
+                // A pool that must measure each doubling would hold the window back for seconds.
+                let rate = self.window.borrow().bytes_per_s() / self.addresses.len() as u64;
+                if rate > 0 {
+                    net.warm(self.target.0, address, Expected::Requests(Lane::Copy, rate));
+                }
                 tracing::trace!(replica, ?took, window_bytes, "pinged a handoff's target");
             }
             sleep(if answer.is_some() { PING_PAUSE } else { RETRY_MAX }).await;
@@ -203,7 +211,8 @@ impl Courier {
         let (lane, size, mut turn) = match pace {
             Pace::Bulk(turn) => (Lane::Copy, self.window.borrow().fragment_bytes(), Some(turn)),
             Pace::Urgent => {
-                (Lane::Live, FRAGMENT_BYTES_MIN.max(body.len() / URGENT_FRAGMENTS_MAX + 1), None)
+                let halved = body.len().div_ceil(2).clamp(PACKET_BYTES, FRAGMENT_BYTES_MIN);
+                (Lane::Live, halved.max(body.len() / URGENT_FRAGMENTS_MAX + 1), None)
             }
         };
         let no_answer = || again("the target gave no answer");

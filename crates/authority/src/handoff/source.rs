@@ -36,6 +36,9 @@ const NOTICE_MAX: Duration = Duration::from_secs(3);
 const NOTICE_PASSES: u32 = 2 * NOTICE_ROUND_TRIPS;
 const NOTICE_REQUESTS_MAX: usize = 3;
 
+/// Roughly what one takes on the wire.
+const SEAL_BYTES: usize = 300;
+
 /// Cards in one request, which is then at most about 700 KiB.
 pub(super) const CARDS_AT_ONCE: usize = 256;
 
@@ -269,7 +272,9 @@ impl Driver {
         let ((bytes, is_level), took, waits) = (sent?, began.elapsed(), sender.take_waits());
         tracing::debug!(group = %self.local.id.group, bytes, ?took, ?waits, "a pass of a copy has ended");
         self.last_pass = Some((bytes, took));
-        self.courier.warm();
+        // As if the seals and a pass like this one had to cross within the shortest notice.
+        let urgent_bytes = bytes + SEAL_BYTES * group.streams.len();
+        self.courier.warm((urgent_bytes as f64 / NOTICE_MIN.as_secs_f64()) as u64);
         if !is_level {
             return Ok(());
         }

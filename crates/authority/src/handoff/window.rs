@@ -39,6 +39,8 @@ pub struct Window {
     /// A ping that left before this belongs to a round that has been judged.
     round_began: Instant,
     acknowledged_bytes: usize,
+    /// In the last round that was judged.
+    bytes_per_s: u64,
     /// The best rate since the window last shrank, in bytes a second, and the window that had it.
     knee: (f64, usize),
     rounds_since_full: usize,
@@ -53,6 +55,7 @@ impl Window {
             is_crowded: false,
             round_began: now,
             acknowledged_bytes: 0,
+            bytes_per_s: 0,
             knee: (0.0, BYTES_MIN),
             rounds_since_full: GENTLE_ROUNDS,
         }
@@ -65,6 +68,10 @@ impl Window {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    pub fn bytes_per_s(&self) -> u64 {
+        self.bytes_per_s
     }
 
     pub fn fragment_bytes(&self) -> usize {
@@ -105,6 +112,7 @@ impl Window {
         }
         let length = now - std::mem::replace(&mut self.round_began, now);
         let rate = std::mem::take(&mut self.acknowledged_bytes) as f64 / length.as_secs_f64();
+        self.bytes_per_s = rate as u64;
         let base = self.round_trip();
         self.is_crowded = took > base + QUEUE_MAX;
         self.rounds_since_full += 1;

@@ -109,7 +109,7 @@ async fn crash_during(phase: &str, source_crashes: bool, outage: Option<Duration
     scene.audit().await;
 }
 
-const PHASES: [&str; 7] =
+pub const PHASES: [&str; 7] =
     ["sending", "receiving", "promised", "frozen", "ready", "released, waiting", "released, kept"];
 const OUTAGES: [Option<Duration>; 3] = [None, Some(seconds(1)), Some(seconds(40))];
 

@@ -47,6 +47,7 @@ mod slow_links;
 mod slowness;
 mod spoilt_requests;
 mod spot_checks;
+mod switch_faults;
 mod thin_answers;
 mod timing;
 mod trunk_bytes;

@@ -4,8 +4,12 @@ use std::cell::{Cell, RefCell};
 
 use futures::future::join_all;
 use guildhall_host::Random;
-use guildhall_protocol::{Addressed, Content, Policy, SecretKey, StreamId, Verdict};
-use guildhall_testhost::{SeededRandom, Uplink};
+use guildhall_protocol::{
+    Addressed, Chain, Content, Entry, FORMAT_1, Policy, SecretKey, StreamId, Verdict,
+};
+use guildhall_server::Config;
+use guildhall_server::seed::Seed;
+use guildhall_testhost::{Image, SeededRandom, Uplink};
 
 use crate::harness::*;
 
@@ -22,6 +26,39 @@ fn exhaust(target: &Site) {
     });
 }
 
+/// Starts the scene's server again on data that also has `count` circles of `elder` in format 1.
+async fn plant_old_circles(scene: &Scene, elder: &SecretKey, count: u8) -> Vec<StreamId> {
+    let (site, chain) = (&scene.first, Chain::clone(&scene.owner.chain().unwrap()));
+    let tenure = site.secrets().into_iter().find(|it| it.public() == chain.current().key).unwrap();
+    let (commits, now) = (history(&scene.owner, scene.stream).await, scene.wire(None).now());
+    let creations = Vec::from_iter((0..count).map(|salt| {
+        let (name, history, profile) = ("old".into(), Policy::Full, <_>::default());
+        let create = Content::Create { name, history, profile };
+        Entry::sign_in(FORMAT_1, elder, chain.group(), StreamId::ZERO, [salt; 16], now, create)
+    }));
+    site.crash_all();
+    for replica in site.replicas() {
+        let (disk, config) =
+            (site.node(replica).disk().clone(), Config { replica, ..site.config.clone() });
+        disk.restore(&Image::default());
+        let seed = Seed::create(disk.mount(), &config).unwrap();
+        let group = seed.group(chain.clone(), tenure.clone());
+        let mut stream = group.stream(scene.stream, 0);
+        for commit in &commits {
+            stream.commit(commit.entry().unwrap().clone(), commit.header().time).unwrap();
+        }
+        stream.finish().unwrap();
+        for creation in &creations {
+            let mut circle = group.stream(creation.circle(chain.group()), 0);
+            circle.commit(creation.clone(), now).unwrap();
+            circle.finish().unwrap();
+        }
+        seed.finish().unwrap();
+    }
+    site.start_all().await;
+    creations.iter().map(|creation| creation.circle(chain.group())).collect()
+}
+
 /// Members write at random through a handoff. At the release the target loses all that is on its
 /// way, and comes back full. Returns whether it had only promised by then.
 async fn play(seed: u64, circle_makers: usize) -> bool {
@@ -31,6 +68,8 @@ async fn play(seed: u64, circle_makers: usize) -> bool {
     let (target, member) = (scene.site_with(config).await, scene.member().await);
     scene.world.set_uplink(&target.config.replicas, Uplink { delay: ms(40), ..Uplink::default() });
     let (wire, owner, last) = (scene.wire(None), key_of("owner"), scene.chatter(100).await);
+    let elder = scene.member().await;
+    let mut old_circles = plant_old_circles(&scene, &elder.key, 200).await.into_iter();
     let (outcomes, is_released) = (RefCell::new(Vec::new()), Cell::new(false));
     let circle_of = |key: &SecretKey| {
         let (name, history, profile) = ("new".into(), Policy::Full, <_>::default());
@@ -53,7 +92,12 @@ async fn play(seed: u64, circle_makers: usize) -> bool {
     };
     let write = async {
         while !is_released.get() {
-            let entries = Vec::from_iter((0..=dice.below(6)).map(|_| entry()));
+            let mut entries = Vec::from_iter((0..=dice.below(6)).map(|_| entry()));
+            // Each request from the promise on brings the upgrade of a circle.
+            if target.is_in_phase("promised") {
+                let first = |circle| wire.entry(&elder.key, circle, text("in format 2"));
+                entries.push(first(old_circles.next().expect("one for each request")));
+            }
             let frame = wire.call((&scene.first, 0), &wire.submit(entries.clone())).await;
             if matches!(frame, guildhall_protocol::Frame::Verdicts(_)) {
                 outcomes.borrow_mut().extend(entries.into_iter().zip(verdicts(&frame).to_vec()));
@@ -102,6 +146,11 @@ async fn play(seed: u64, circle_makers: usize) -> bool {
     target.start_all().await;
     let mut wire = scene.wire(None);
     wire.tenure = 1;
+    let is_upgrade = |(sent, verdict): &(Addressed, Verdict)| {
+        sent.entry.author == elder.id
+            && matches!(verdict, Verdict::Committed(it) if it.position == 2)
+    };
+    assert!(outcomes.borrow().iter().rev().take(8).any(is_upgrade));
     for some in outcomes.into_inner().chunks(8) {
         let (entries, expected): (Vec<_>, Vec<Verdict>) = some.iter().cloned().unzip();
         assert_eq!(verdicts(&wire.call((&target, 0), &wire.submit(entries)).await), expected);

@@ -17,7 +17,7 @@ use crate::harness::*;
 const LATER: u8 = WIRE_VERSION + 1;
 
 /// A replica, as a later release would run it.
-enum Later {
+pub enum Later {
     /// It answers only its fellows.
     Incompatible(Arc<Server>),
     /// It and its callers put an addition of this number after each message.
@@ -51,7 +51,7 @@ impl Handler for Later {
     }
 }
 
-fn upgrade(site: &Site, to: impl Fn(Arc<Server>) -> Later) {
+pub fn upgrade(site: &Site, to: impl Fn(Arc<Server>) -> Later) {
     for replica in site.replicas() {
         site.node(replica).serve(Arc::new(to(site.server(replica))));
     }
