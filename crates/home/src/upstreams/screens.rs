@@ -83,6 +83,24 @@ struct Screen {
     vouched: Instant,
 }
 
+/// The settings and the seal to keep after `part`, unless its settings are too large.
+fn state_after(old: Option<&Arc<Kept>>, part: &StreamSnapshot) -> Option<Arc<Kept>> {
+    let seal = part.seal.as_ref().map(|it| (it.opening.clone(), it.slots.clone()));
+    // Most answers were filled in from here, and need not be weighed and hashed again.
+    let is_same = |old: &&Arc<Kept>| {
+        old.settings.as_ref().is_some_and(|(_, settings)| Arc::ptr_eq(settings, &part.settings))
+            && (seal.is_none() || seal == old.seal)
+    };
+    if let Some(same) = old.filter(is_same) {
+        return Some(same.clone());
+    }
+    let seal = seal.filter(|it| encode(it).len() <= SEAL_BYTES_MAX).or_else(|| old?.seal.clone());
+    (encode(&part.settings).len() <= SETTINGS_BYTES_MAX).then(|| {
+        let settings = Some((part.settings.digest(), part.settings.clone()));
+        Arc::new(Kept { runs: Vec::new(), settings, seal })
+    })
+}
+
 #[derive(Clone)]
 struct BySize;
 
@@ -122,13 +140,7 @@ impl Screens {
             let Some(since) = feed.slots(run.end..feed.end()) else { return };
             run = run.clone().merged(Run::new(run.end, since));
         }
-        let seal = part.seal.as_ref().map(|it| (it.opening.clone(), it.slots.clone()));
-        let seal = seal
-            .filter(|it| encode(it).len() <= SEAL_BYTES_MAX)
-            .or_else(|| old.as_ref()?.state.seal.clone());
-        if encode(&part.settings).len() <= SETTINGS_BYTES_MAX {
-            let settings = Some((part.settings.digest(), part.settings.clone()));
-            let state = Arc::new(Kept { runs: Vec::new(), settings, seal });
+        if let Some(state) = state_after(old.as_ref().map(|old| &old.state), part) {
             let (followed, vouched) = (old.and_then(|old| old.followed), Instant::now());
             self.put(key, Screen { run, state, followed, vouched });
         }
