@@ -193,6 +193,6 @@ impl LocalTenure {
         };
         metrics::counter!("guildhall_pages_total").increment(1);
         // The share is held until the response is gone, so a reader who stalls uses up only their own.
-        Ok(share.keep_with(one(frame)))
+        Ok(share.keep_with(one(frame)).boxed())
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use guildhall_host::Response;
 use guildhall_link::decode_frame;
 use guildhall_machine::Known;
@@ -173,15 +173,19 @@ impl Home {
 
     /// A change of branch ends the tails that have begun. One that begins later, from a snapshot
     /// made under `known`, would take it for the word of the new branch's tenure of that number.
-    fn unless_branch_is_left(self: Arc<Self>, known: Arc<Known>, tail: Response) -> Response {
+    fn unless_branch_is_left(
+        self: Arc<Self>,
+        known: Arc<Known>,
+        tail: Response,
+    ) -> impl Stream<Item = Bytes> {
         let checked = move |(first, rest): (Option<Bytes>, Response)| match self
             .upstreams
             .is_on_branch(known.chain.group(), known.chain.current().record)
         {
-            true => stream::iter(first).chain(rest).boxed(),
-            false => one(Frame::Renew.to_bytes()),
+            true => stream::iter(first).chain(rest).left_stream(),
+            false => one(Frame::Renew.to_bytes()).right_stream(),
         };
-        tail.into_future().map(checked).flatten_stream().boxed()
+        tail.into_future().map(checked).flatten_stream()
     }
 }
 

@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::StreamExt;
-use guildhall_host::Response;
+use futures::{Stream, StreamExt};
 use guildhall_protocol::limits::READS_MAX;
 use guildhall_protocol::{Problem, PublicKey, StreamId};
 use parking_lot::Mutex;
@@ -197,12 +196,10 @@ impl Admission {
 
 impl Ticket {
     /// The same response, which keeps the ticket until it is dropped.
-    pub fn keep_with(self, response: Response) -> Response {
-        response
-            .inspect(move |_| {
-                let _held = &self;
-            })
-            .boxed()
+    pub fn keep_with(self, response: impl Stream<Item = Bytes>) -> impl Stream<Item = Bytes> {
+        response.inspect(move |_| {
+            let _held = &self;
+        })
     }
 
     /// The same bytes, which keep the ticket until the transport has let go of the last of them.

@@ -1,9 +1,11 @@
 //! Sends each call to the part that answers it.
 
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use bytes::Bytes;
 use guildhall_home::Inquiry;
 use guildhall_host::{Handler, Incoming, Response, Route, ServerKey};
 use guildhall_machine::TenureId;
@@ -59,7 +61,7 @@ impl Handler for Server {
             },
             (Route::Trunk, Some(home)) => respond(self.holding(body.len(), async move |it| {
                 let up: Up = decode_versioned(&body)?;
-                in_time(up.time_left(), it.authority.clone().answer_home(home, up)).await
+                in_time(up.time_left(), pin!(it.authority.clone().answer_home(home, up))).await
             })),
             (Route::Server, Some(caller)) => {
                 respond(self.authority.clone().answer_peer(caller, body))
@@ -67,7 +69,7 @@ impl Handler for Server {
             (Route::Replica, _) if body.first() == Some(&guildhall_trunk::REPLICA_TAG) => {
                 respond(async move {
                     let via: ViaReplica = decode_versioned(&body[1..])?;
-                    in_time(via.up.time_left(), self.home.clone().answer_sibling(via)).await
+                    in_time(via.up.time_left(), pin!(self.home.clone().answer_sibling(via))).await
                 })
             }
             (Route::Replica, _) if body.first() == Some(&Inquiry::REPLICA_TAG) => {
@@ -92,7 +94,7 @@ impl Server {
         answer(self).await
     }
 
-    async fn client(self: Arc<Self>, request: Request, ahead: UnboundedSender<Frame>) -> Answer {
+    async fn client(self: Arc<Self>, request: Request, ahead: UnboundedSender<Bytes>) -> Answer {
         let frame = match request {
             Request::Submit(submit) => {
                 let id = TenureId { group: submit.group, number: submit.tenure };
@@ -102,15 +104,15 @@ impl Server {
             Request::ViaHome { lookup, request, time_left_ms, chain } => {
                 let time_left = Duration::from_millis(time_left_ms.into());
                 let deadline = Instant::now() + time_left;
-                let carry = async {
+                let carry = pin!(async {
                     if let Some(chain) = chain {
-                        self.home.take_chain(&lookup, chain).await?;
+                        Box::pin(self.home.take_chain(&lookup, chain)).await?;
                     }
                     self.home
                         .clone()
-                        .carry(lookup, request, deadline, |frame| drop(ahead.send(frame)))
+                        .carry(lookup, request, deadline, |it| drop(ahead.send(it.to_bytes())))
                         .await
-                };
+                });
                 return in_time(Some(time_left), carry).await;
             }
             Request::Attest(nonce) => {
@@ -134,7 +136,11 @@ impl Server {
 }
 
 /// Drops a request whose user no longer waits. One that comes with no time left is not begun.
-async fn in_time(time_left: Option<Duration>, answer: impl Future<Output = Answer>) -> Answer {
+/// The answer is pinned by the caller, since a future that is moved here takes its room thrice.
+async fn in_time(
+    time_left: Option<Duration>,
+    answer: Pin<&mut impl Future<Output = Answer>>,
+) -> Answer {
     match time_left {
         None => answer.await,
         Some(Duration::ZERO) => Err(Problem::Unavailable.into()),

@@ -3,6 +3,7 @@
 use std::iter;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use guildhall_host::Response;
@@ -20,19 +21,20 @@ impl Server {
     pub(crate) fn with_status(
         self: Arc<Self>,
         group: GroupId,
-        ahead: UnboundedReceiver<Frame>,
+        ahead: UnboundedReceiver<Bytes>,
         answer: impl Future<Output = Answer> + Send + 'static,
     ) -> Response {
         let next = move |waiting: Option<(BoxFuture<'static, Answer>, UnboundedReceiver<_>, _)>| {
             let server = self.clone();
-            async move {
+            // Boxed, so that a tail does not keep the room for it.
+            Box::pin(async move {
                 let (mut answer, mut ahead, due) = waiting?;
                 let status = sleep_until(due).then(|()| Box::pin(server.request_status(group)));
                 let answer = tokio::select! {
                     biased;
                     answer = &mut answer => answer,
                     Some(frame) = ahead.recv() => {
-                        return Some((one(Frame::to_bytes(&frame)), Some((answer, ahead, due))));
+                        return Some((one(frame), Some((answer, ahead, due))));
                     }
                     status = status => match status {
                         Ok(status) => {
@@ -43,10 +45,13 @@ impl Server {
                         Err(problem) => Err(problem.into()),
                     },
                 };
-                let ahead = iter::from_fn(move || Some(ahead.try_recv().ok()?.to_bytes()));
                 let answer = answer.unwrap_or_else(|reply| one(reply.0));
+                if ahead.is_empty() {
+                    return Some((answer, None));
+                }
+                let ahead = iter::from_fn(move || ahead.try_recv().ok());
                 Some((stream::iter(ahead).chain(answer).boxed(), None))
-            }
+            })
         };
         let waiting = (answer.boxed(), ahead, Instant::now() + FIRST_STATUS);
         stream::unfold(Some(waiting), next).flatten().boxed()
