@@ -72,44 +72,17 @@ pub async fn serve(
     let run = |socket, seat| {
         let (server, arrival) = (server.clone(), Arrival::now());
         async move {
-            let life = async move |socket| {
-                let limit = server.gate.limits.handshake_timeout;
-                let accepted =
-                    Box::pin(timeout(limit, server.accept(socket, seat, arrival.is_prompt())))
-                        .await;
-                match accepted.unwrap_or_else(|late| Err(late.into())) {
-                    Ok(connection) => connection.await,
-                    Err(error) => tracing::debug!(%error, "a handshake failed"),
-                }
-            };
-            let Some(thread) = own_thread() else { return Box::pin(life(socket)).await };
-            let Ok(socket) = TcpStream::into_std(socket) else { return };
-            let moved = async move { life(TcpStream::from_std(socket).expect("a runtime")).await };
-            drop((&mut Task(thread.spawn(moved)).0).await);
+            let limit = server.gate.limits.handshake_timeout;
+            let accepted =
+                Box::pin(timeout(limit, server.accept(socket, seat, arrival.is_prompt()))).await;
+            match accepted.unwrap_or_else(|late| Err(late.into())) {
+                Ok(connection) => connection.await,
+                Err(error) => tracing::debug!(%error, "a handshake failed"),
+            }
         }
     };
     let fits = async |seat| server.make_room(&seat, 0).await;
     match accept_all(listener, options.connections, fits, run).await {}
-}
-
-/// With `GH_PIN` set, the next of the threads that each keep their connections.
-fn own_thread() -> Option<&'static tokio::runtime::Handle> {
-    use std::sync::atomic::{AtomicUsize, Ordering};
-    static NEXT: AtomicUsize = AtomicUsize::new(0);
-    static THREADS: std::sync::LazyLock<Vec<tokio::runtime::Handle>> =
-        std::sync::LazyLock::new(|| {
-            let start = |_| {
-                let mut builder = tokio::runtime::Builder::new_current_thread();
-                let runtime = crate::threads::start(builder.enable_all(), "own");
-                let handle = runtime.handle().clone();
-                std::thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
-                handle
-            };
-            (0..std::env::var("GH_PIN").map_or(0, |it| it.parse().unwrap_or(0)))
-                .map(start)
-                .collect()
-        });
-    THREADS.get(NEXT.fetch_add(1, Ordering::Relaxed).checked_rem(THREADS.len())?)
 }
 
 impl Server {
