@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use guildhall_client::Event;
+use guildhall_client::{Client, Environment, Event, View};
 use guildhall_protocol::Policy;
 use guildhall_testhost::{Uplink, run};
 use tokio::time::{Instant, timeout};
@@ -63,6 +63,31 @@ fn the_pages_of_all_gaps_are_read_at_once_while_the_streams_go_on() {
             assert_eq!(positions(&events, stream), span(firsts[index]..=lasts[index]));
         }
         assert!(began.elapsed() < 3 * delay && pages <= 8);
+    });
+}
+
+#[test]
+fn a_slow_link_whose_pace_is_not_known_yet_is_not_swamped_with_pages() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (user, session) = world.member(true).await;
+        let (state, first) = (session.group().state(), head(&session, world.stream) + 1);
+        drop(session);
+        let last = world.post_sized(world.stream, 10_000, 60).await;
+        // An answer that had to wait at the home says nothing of the user's link.
+        let delay = Duration::from_millis(100);
+        world.world.set_uplink(&["home:0"], Uplink { delay, ..<_>::default() });
+        let (phone, bits_per_s) = ("phone:0", Some(150_000));
+        let environment = Environment::from(&world.world.node(phone).start(None));
+        world.world.set_uplink(&[phone], Uplink { bits_per_s, ..<_>::default() });
+        let client = Client::new(user.key, environment, user.client.options().clone());
+        let mut session = client.restore(state).resume(&View::default()).await.unwrap();
+        let events = catch_up(&mut session).await;
+        assert_eq!(positions(&events, world.stream), span(first..=last));
+        let [_, carried] = world.world.uplink_bytes(phone);
+        let used = session.group().counts().received_bytes;
+        println!("{carried} bytes for {used}");
+        assert!(session.is_via_home() && carried < used * 5 / 4);
     });
 }
 
