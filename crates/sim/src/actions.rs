@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use guildhall_client::{Error, Group};
-use guildhall_protocol::limits::ENTRIES_MAX;
+use guildhall_protocol::limits::{ENTRIES_MAX, MESSAGE_BYTES_MAX};
 use guildhall_protocol::{
     Addressed, Content, Entry, Positions, Profile, Refusal, Role, Setting, StreamId, Window,
 };
@@ -263,6 +263,18 @@ impl<'a> Actor<'a> {
             entries.push(signed);
         }
         self.submit(entries).await
+    }
+
+    /// Many circles at once, and more of the largest messages than a promise covers.
+    pub async fn surge(&mut self) -> Result<(), Error> {
+        let mut circles = Vec::new();
+        for _ in 0..self.cast.stage.dice.weighted(&[(12, 15), (ENTRIES_MAX, 1)]) {
+            circles.push(self.cast.sign_circle(self.guild, self.user).await?);
+        }
+        let mut other = Self { streams: Vec::new(), posted: Vec::new(), ..*self };
+        let messages = other.send(self.guild.id.stream(), 8, MESSAGE_BYTES_MAX - 16);
+        let (made, sent) = futures::future::join(self.submit(circles), messages).await;
+        self.cast.stage.vet(self.handle, made.and(sent))
     }
 
     async fn submit(&mut self, entries: Vec<Addressed>) -> Result<(), Error> {

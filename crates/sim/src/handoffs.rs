@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use futures::future::join3;
+use futures::future::{join, join3};
 use guildhall_client::Error;
-use guildhall_protocol::{GroupId, Hint};
+use guildhall_protocol::Hint;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::actions::Actor;
+use crate::cast::KEEPERS;
 use crate::dice::{ms, seconds};
 use crate::faults::{self, Fault};
 use crate::operator::Operator;
@@ -33,7 +35,7 @@ pub async fn run(cast: Arc<Cast>, group: usize, gap_ms: u64) {
         };
         let target = pick_target(&cast);
         let ambush = async {
-            if !dice.one_in(4) && ambush(&cast, cast.groups[group].id, &target, step).await {
+            if !dice.one_in(4) && ambush(&cast, group, &target, step).await {
                 step = dice.pick(&STEPS);
             }
         };
@@ -64,13 +66,13 @@ async fn order(cast: &Cast, group: usize, target: &Hint) {
 }
 
 /// Returns whether the handoff came to `step`.
-async fn ambush(cast: &Cast, group: GroupId, target: &Hint, step: &str) -> bool {
+async fn ambush(cast: &Cast, group: usize, target: &Hint, step: &str) -> bool {
     let Stage { dice, record, .. } = &*cast.stage;
-    let at_target = dice.one_in(2);
+    let (id, at_target) = (cast.groups[group].id, dice.one_in(2));
     let witness = || {
         cast.replicas().find_map(|(operator, replica)| {
             let mut groups = operator.status(replica)?.unsettled.into_iter();
-            let found = groups.find(|it| it.group == group && it.phase.starts_with(step))?;
+            let found = groups.find(|it| it.group == id && it.phase.starts_with(step))?;
             Some((operator, replica, found.other_server?))
         })
     };
@@ -89,21 +91,41 @@ async fn ambush(cast: &Cast, group: GroupId, target: &Hint, step: &str) -> bool 
         true => operator,
         false => cast.operator(other),
     };
+    let replica = if dice.one_in(2) { replica } else { dice.index(3) } % victim.replicas().end;
+    tracing::info!("ambush at \"{step}\"");
+    record.count(&format!("ambush: {step}: {}", if at_target { "target" } else { "source" }));
+    let surge = async {
+        if dice.one_in(6) {
+            record.count("ambush: with a surge");
+            let _ = Actor::new(cast, group, dice.index(KEEPERS)).surge().await;
+        }
+    };
+    join(surge, strike(cast, victim, replica)).await;
+    true
+}
+
+async fn strike(cast: &Cast, victim: &Arc<Operator>, replica: usize) {
     use Fault::*;
+    let Stage { dice, record, .. } = &*cast.stage;
+    if dice.one_in(10) {
+        record.count("ambush: an upgrade");
+        return victim.upgrade(ms(dice.within(0..12_000)));
+    }
     let fault = dice.weighted(&[
         (Blackout, 4),
         (PowerLoss, 3),
-        (Kill, 1),
-        (Pause, 1),
+        (Kill, 2),
+        (Pause, 2),
         (CutServers, 2),
-        (FullDisk, 1),
+        (FullDisk, 2),
         (EmptyDisk, 3),
         (OldDisk, 1),
     ]);
-    let replica = if dice.one_in(2) { replica } else { dice.index(3) } % victim.replicas().end;
-    tracing::info!("ambush at \"{step}\": {fault:?} at {}", victim.node(replica).address());
-    record.count(&format!("ambush: {step}: {}", if at_target { "target" } else { "source" }));
-    faults::inflict(cast, victim, replica, fault);
+    let is_whole = matches!(fault, Kill | Pause | FullDisk) && dice.one_in(2);
+    record.add("ambush: of a whole server", is_whole.into());
+    for replica in victim.replicas().filter(|other| is_whole || *other == replica) {
+        faults::inflict(cast, victim, replica, fault);
+    }
     if dice.one_in(3) {
         // Long enough, at times, for the other side to give up.
         let length = ms(dice.within(1000..12_000));
@@ -112,5 +134,4 @@ async fn ambush(cast: &Cast, group: GroupId, target: &Hint, step: &str) -> bool 
         sleep(length).await;
         faults::mend(cast);
     }
-    true
 }

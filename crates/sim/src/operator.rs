@@ -1,13 +1,15 @@
 //! One server's machines, run as an operator would: a process that fails to start is tried again.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use guildhall_host::{Handler, Task};
-use guildhall_protocol::{Hint, SecretKey};
+use futures::{StreamExt, stream};
+use guildhall_host::{Handler, Incoming, Response, Route, ServerKey, Task};
+use guildhall_protocol::{Frame, Hint, Mismatch, Problem, SecretKey, WIRE_VERSION};
 use guildhall_server::{Allow, Config, Server, Status};
 use guildhall_testhost::Node;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::dice::ms;
 use crate::dishonest::{Adversary, Liar};
@@ -24,6 +26,25 @@ pub struct Operator {
     logs: u8,
     sealed_apart: bool,
     machines: Mutex<Vec<Machine>>,
+    /// Until then it runs a release whose handoffs no other server understands.
+    ahead_until: Arc<Mutex<Instant>>,
+}
+
+/// A replica's answers, with those that it gives while it is [ahead](Operator::upgrade).
+struct Release(Arc<dyn Handler>, Arc<Mutex<Instant>>);
+
+impl Handler for Release {
+    fn knows(&self, server: ServerKey) -> bool {
+        self.0.knows(server)
+    }
+
+    fn handle(self: Arc<Self>, request: Incoming) -> Response {
+        if request.route != Route::Server || Instant::now() >= *self.1.lock() {
+            return self.0.clone().handle(request);
+        }
+        let text = Mismatch { caller: WIRE_VERSION, called: WIRE_VERSION + 1 }.to_string();
+        stream::iter([Frame::Problem(Problem::BadRequest(text)).to_bytes()]).boxed()
+    }
 }
 
 struct Machine {
@@ -54,6 +75,7 @@ impl Operator {
             logs: stage.plan.logs,
             sealed_apart: stage.dice.one_in(2),
             machines: Mutex::new(addresses.iter().map(machine).collect()),
+            ahead_until: Arc::new(Mutex::new(Instant::now())),
         })
     }
 
@@ -125,7 +147,8 @@ impl Operator {
             let host = self.liar.iter().fold(host, |host, liar| liar.wrap_host(host));
             match Server::open(host, self.config(replica)).await {
                 Ok(server) => {
-                    let real: Arc<dyn Handler> = server.clone();
+                    let real: Arc<dyn Handler> =
+                        Arc::new(Release(server.clone(), self.ahead_until.clone()));
                     node.serve(self.liar.iter().fold(real, |real, liar| liar.wrap_handler(real)));
                     return self.machines.lock()[replica].server = Some(server);
                 }
@@ -174,6 +197,12 @@ impl Operator {
             operator.machines.lock()[replica].server = None;
             operator.open(replica).await;
         }));
+    }
+
+    /// Restarts every replica on a later release, which the other servers take up after `lead`.
+    pub fn upgrade(self: &Arc<Self>, lead: Duration) {
+        *self.ahead_until.lock() = Instant::now() + lead;
+        self.replicas().for_each(|replica| self.restart_gently(replica));
     }
 
     /// Puts a new machine at a new address in the replica's place. The other replicas learn of it

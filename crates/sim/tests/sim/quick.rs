@@ -4,13 +4,16 @@ use guildhall_sim::{Coverage, sweep};
 
 /// If one of these stops happening, the simulation has gone blind to it.
 const MUST_HAPPEN: &[&str] = &[
+    "ambush: an upgrade",
     "ambush: frozen",
+    "ambush: of a whole server",
     "ambush: promised",
     "ambush: ready",
     "ambush: receiving",
     "ambush: released, kept",
     "ambush: released, waiting",
     "ambush: sending",
+    "ambush: with a surge",
     "dupe: accepted a false head",
     "fault: EmptyDisk",
     "fault: Flicker",
