@@ -28,8 +28,6 @@ use super::window::{FRAGMENT_BYTES_MIN, Window};
 const PING_PAUSE: Duration = Duration::from_millis(50);
 /// With its parity, a request that writers may wait for takes no more than a replica's connections.
 const URGENT_FRAGMENTS_MAX: usize = 15;
-/// One that is longer has at least two, so that it can have a parity.
-const PACKET_BYTES: usize = 1400;
 
 pub enum Failure {
     /// Worth another try. The cause is for the operator, if it turns out to be the last.
@@ -50,8 +48,8 @@ pub enum Pace {
     /// Within the window, on the lane for copies, to each replica in turn. So they share the
     /// checking, and the copy leaves none of them behind.
     Bulk(Turn),
-    /// At once, on the live lane, to the replica that leads the group's log. It has one fragment
-    /// to spare, so a lost packet does not hold it up.
+    /// At once, on the live lane, to the replica that leads the group's log. If it is cut, it has
+    /// one fragment to spare, so a lost packet does not hold it up.
     Urgent,
 }
 
@@ -211,8 +209,7 @@ impl Courier {
         let (lane, size, mut turn) = match pace {
             Pace::Bulk(turn) => (Lane::Copy, self.window.borrow().fragment_bytes(), Some(turn)),
             Pace::Urgent => {
-                let halved = body.len().div_ceil(2).clamp(PACKET_BYTES, FRAGMENT_BYTES_MIN);
-                (Lane::Live, halved.max(body.len() / URGENT_FRAGMENTS_MAX + 1), None)
+                (Lane::Live, FRAGMENT_BYTES_MIN.max(body.len() / URGENT_FRAGMENTS_MAX + 1), None)
             }
         };
         let no_answer = || again("the target gave no answer");
