@@ -37,11 +37,11 @@ impl Clock for SystemClock {
     }
 }
 
-/// A cryptographic generator seeded by the operating system.
+/// The operating system's cryptographic generator.
 pub struct SystemRandom;
 
 impl Random for SystemRandom {
     fn fill(&self, bytes: &mut [u8]) {
-        aws_lc_rs::rand::fill(bytes).expect("the system has no source of randomness");
+        getrandom::fill(bytes).expect("the system has no source of randomness");
     }
 }

@@ -16,6 +16,8 @@ use rustls::{
     PeerIncompatible, ServerConfig, SignatureScheme,
 };
 
+use crate::entropy::{HandshakeRandom, X25519};
+
 /// The DER that precedes an Ed25519 seed in PKCS #8, and a public key in a certificate (RFC 8410).
 const PRIVATE_KEY_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
@@ -27,7 +29,8 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
             backend::cipher_suite::TLS13_AES_128_GCM_SHA256,
             backend::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
         ],
-        kx_groups: vec![backend::kx_group::X25519],
+        kx_groups: vec![&X25519],
+        secure_random: &HandshakeRandom,
         ..backend::default_provider()
     })
 });

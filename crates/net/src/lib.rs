@@ -17,6 +17,7 @@ mod connection;
 mod deal;
 mod demand;
 mod drive;
+mod entropy;
 mod gate;
 mod gather;
 mod gauge;
