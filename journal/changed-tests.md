@@ -10,13 +10,9 @@ with release `65ece1e`: by reading every change, and by putting the old workload
 |---|---|---|
 | `an_aborted_copy_and_its_key_are_erased` | "promised" took the place of "ready", but a copy can still be aborted when ready | Both. Refusals force the source to wait. It passes. |
 | `a_replica_that_catches_up_across_an_activation_keeps_the_group` | Held at "promised" in place of "frozen" | Both. It passes. |
-| `a_join_that_changes_its_way_is_signed_anew_only_for_a_refusal` | The authority's delay of 15 s was dropped | 0 and 7 s. **At 15 s the client fails.** |
+| `a_join_that_changes_its_way_is_signed_anew_only_for_a_refusal` | The authority's delay of 15 s was dropped | Its old name, `a_late_refusal…`, at 0, 1.5, 7 and 15 s. It passes. |
 
-In that last workload the home sends no byte for 4 s on each call, and the authority answers its first call at once and each later one
-after 15 s. The earlier client kept both ways open, and joined through the home. Now the probe takes the quick answer, so the client
-leaves its home. It needs two direct calls, its checks of the home give up before they are answered, and the join fails at 20 s.
-That is a cost of sending a request on one way at a time. A real server that is merely slow sends a status each second, so it takes
-two silent ones. Nothing was changed for it.
+The client failed that last workload until it [kept its call to the home open](client-routing.md#a-request-has-a-call-on-each-way).
 
 ## Looser by design
 
@@ -24,6 +20,7 @@ two silent ones. Nothing was changed for it.
 |---|---|---|
 | A home's calls in an outage | One at each replica, for ever | One at a time at each, at most one in 10 s |
 | TypeScript's tries in a lasting outage | 12 in the first 20 s, then one in 5 s | 15, then one in 2.5 s |
+| TypeScript's requests for one user's writes in an outage | 4 | 16, as in Rust |
 | The longest `Busy` that is obeyed | 10 s | 5 s, which is the most that a server asks for |
 | A home that says to wait holds a request of 20 s for | 14.5 s | 17.2 s |
 | A user's calls to an authority with no quorum | None | Up to two, and only `Attest` |

@@ -37,7 +37,7 @@ two handshakes. A client with a home is part of a crowd wherever else it calls, 
 ## One router
 
 `crates/client/src/router` takes events, the time and one random number, and returns decisions and when to wake it. After each event it
-works out everything anew from its state, so no decision depends on remembering which event came last. A request is on one way at a time.
+works out everything anew from its state, so no decision depends on remembering which event came last.
 [The TypeScript port](routing-in-typescript.md) runs the same vectors. The alternatives were weighed on paper:
 
 | Choice | Alternative | Why not |
@@ -50,9 +50,40 @@ works out everything anew from its state, so no decision depends on remembering 
 
 The last row leaves a window: checks are a second apart, and under a home that was last silent one answer may come first.
 
-**It is more code, not less.** The three files that it replaces had 638 lines. The router has 885, what runs it 874, and `link` went
-from 320 to about 640. The old code did not close connections, probe, check, vouch or watch progress, and `select!` held state
-that now has names. The aim of less code was missed.
+### A request has a call on each way
+
+At first a request was on one way at a time. If the home was silent for 4 s and the authority took 15 s a call, the client dropped a call that
+would have been answered, and a join that 0.2.0 made failed at 20 s. Checks could not bring it back, since their limit starts at 2 s.
+
+Longer checks were weighed on paper: the client would be back at 8 s and join at 16, and the next slower home would fail it again. The fault was
+dropping a call that may still be answered. So the call to the home stays open beside the direct one, and the first answer wins. A home that was
+only late is then gone back to, and a liar is not. The join succeeds again, through the home. It removed the decision `Recall`, and the simulated crowds hold as before.
+
+### It is more code, not less
+
+Lines in all, and without comments and blank lines. The order of writes is in neither count, since 0.2.0 had none.
+
+| | 0.2.0 | First router | Now |
+|---|---|---|---|
+| Rust: choosing ways (`exchange`, `progress`, `search`; now `router/`) | 638, 532 | 891, 698 | 902, 699 |
+| Carrying that out (`dispatcher`, `attempt`, `exchange`, `errands`, `connection`) | in the above | 874, 742 | 873, 737 |
+| Choosing replicas (the crate `link`, with `Pulse`; servers use it too) | 320, 248 | 641, 485 | 641, 485 |
+| Parts of `group`, `session`, `tail` and `error`, by reading | about 130 | about 110 | about 110 |
+| **Rust** | **1,090** | **2,520** | **2,530** |
+| TypeScript: choosing ways (`router.ts`; now `routing/`) | 236, 189 | 575, 439 | 579, 436 |
+| Carrying that out (`dispatcher`, `router`, `exchange`, `errands`) | in the above | 472, 383 | 481, 391 |
+| Choosing replicas (`link`, `replica-call`, `timing`) | 255, 196 | 397, 307 | 397, 307 |
+| **TypeScript** | **491** | **1,444** | **1,457** |
+
+The second design has 12 events where the first had 16, and one decision fewer. Four events about a call became one. A tail no longer times a home's
+"down": its spot checks are requests, which are held and probe as often. That paid for the second call, and no more. **The aim of less code is missed.**
+
+- Part of the excess is the form. Ways that were branches of a `select!` are now data, with an event, a decision and code on both sides of each.
+- The rest is rules that 0.2.0 lacked, each with a test: probing before leaving, the grace after a probe, checking the home, signatures for a home
+  that is cut off, closing connections, time earned by bytes, and one source at a time.
+
+A third design was weighed and not built. With two calls, a request could be its own probe and its own check, which leaves only searches and signatures as errands.
+But a held request would then be answered direct, so an authority that wakes would get whole joins and their tails from the crowd that the grace keeps away.
 
 ### What it gained
 
@@ -88,6 +119,22 @@ probed, and about 18,000 clients went direct although their homes were back a se
 own `CutOff` may have had a part in that, and was changed too. Now the probe comes at 60 to 70% of the limit and is closed, and the home gets 3/5 of
 what is left. That first left a request that had also searched too little to go direct, so 2 s are kept back.
 
+### Connections at a paused authority
+
+`blackout-small.toml`, with the lab counting its clients' connections apart. One run each. Both were void, since the machine was busy, so only the split is of use.
+
+| At the fullest replica | Before the pause | 2 s into it | At its end |
+|---|---|---|---|
+| `0a8178e`: all clients + other servers | 34 + 179 | 141 + 216 | 157 + 392 |
+| With servers that reset what they give up: own users + other clients + servers | 46 + 0 + 223 | 65 + 71 + 225 | 95 + 41 + 214 |
+
+- A server's own users find their home silent, and wait at all three replicas. Waiting at two in turn would save a third of them, at the price of a handshake every few seconds from each.
+- Other clients hold none before the pause. They come for 2 s each: three from each home to fetch a signature, and later the probes of held requests.
+- So clients that are not the server's own are a fifth of the peak at most. Second sources are never the authority.
+
+In `fanout.toml` it is the design, by reading. The largest of 100 homes has an eighth of 100,000 tails, and when it dies each goes direct to one replica:
+4,100 at each. The second has 7,000 tails, and its machine was at 95% of its cores. If it falls silent too, that makes 6,500. The rest of the 9,841 was not traced.
+
 ### Slow phones
 
 Missed deadlines in `slow-phones.toml`, one run each on a busy machine, with each change on top of the last:
@@ -104,6 +151,27 @@ A stall of 5 s ended a busy tail. The new snapshot, up to 170 kB with its gaps, 
 also gave none, but costs every fast client a page and a second connection after a failover. The first measure of pace, from chunk to chunk,
 saw an endless rate before 221 of 224 reopenings, because short or stalled answers come in one burst. It is now taken over the whole call.
 Stalls still send some phones direct, when a probe wins the race as the link returns: 78 in one run.
+
+## Gaps
+
+In `lanternfall.toml` reconnects had a p99 of 4,135 ms, which was put down to the killed leader. In a copy with 30 servers and as long a backlog, the slow ones were members
+who return. Their snapshots took 0.1 s and their gaps, of 1.4 MB at the median and 5 MB at p99, took the rest: up to nine pages, one after the other.
+
+Pages could not simply be asked for together. Each answer has a head of its own, and two heads that nothing links cost another read. So a page of a gap is now
+checked against the snapshot's head, which fixes every commit in it, and its own head is not kept.
+
+| | One at a time | 12 at once |
+|---|---|---|
+| 12,300 commits in three streams, 80 ms away, simulated | 436 ms | 89 ms |
+| The copy's 600 returns: p50, p90, p99, one run each on a busy machine | 389, 1,503, 3,626 ms | 240, 614, 2,853 ms |
+| Those of its first 39 s, which hold the kill | 445, 1,760, 3,626 ms | 192, 364, 589 ms |
+
+All returns of over a second in the last column began between 40 and 46 s, when snapshots were slow too. That was not traced.
+
+The number under way first followed the link's measured pace. That was wrong: an answer that waited at the home gives no pace, so a phone at 150 kbit/s asked for all
+its pages at once, and all missed their limit. Now the first page that takes 3 s ends the others, which wasted 1% of the bytes in that test.
+
+`recover_s` was 37 in that run for another reason. Commits had a p99 over their calm budget of 150 ms before the faults too, so the run seldom counted as calm.
 
 ## The order of writes
 

@@ -28,8 +28,16 @@ On real processes of a debug build, on a busy machine. The tests are in `clients
 | 50 messages at once, 80 ms from the home, ten runs and five | 196 to 290 ms; 1 to 22 land before the one called before | 151 to 202 ms; none |
 | 50 messages 10 ms apart, the same | 672 to 714 ms; up to 2 | 707 to 736 ms; none |
 
-The last row is the price of having four requests under way at most. With sixteen it was 695 to 785 ms, so what is saved in waiting is spent on
-checking repeats, and the authority would check each entry up to sixteen times.
+The last row was the price of having four requests under way at most. With release servers, 80 ms from the home, medians of 13 bursts of 50 messages 10 ms apart:
+
+| | The burst, ms | One message, ms | kB sent |
+|---|---|---|---|
+| 0.2.0, which lands some out of order; six runs | 578 to 582 | 88 to 92 | 28 |
+| Four requests | 592 | 108 | 40 |
+| Sixteen, as in Rust | 586 | 102 | 95 |
+| Sixteen, with the faster encoding and signing below; five runs | 580 to 585 | 91 to 98 | 90 to 99 |
+
+The last was kept. It is 2 to 5 ms behind, and each request carries about nine entries.
 
 ## Choices
 
@@ -48,7 +56,7 @@ checking repeats, and the authority would check each entry up to sixteen times.
   the last tick before an outage away from an honest home for ten minutes.
 - **One queue of writes for a group, of entries.** A queue of calls could not split a `submit` of 3 MiB, nor let an entry that is submitted
   again keep its place. Sending each write after the answer to the last, as the page did, costs a round trip a message.
-  Repeating all that is unanswered with no bound is quadratic in an outage, hence four requests and a window of bytes.
+  Repeating all that is unanswered with no bound is quadratic in an outage, hence 16 requests and a window of bytes.
 
 ## Connections
 
@@ -62,6 +70,29 @@ On real packets, 1,500 bytes, from a new transport to the first byte of an answe
 
 Raising Node's `autoSelectFamilyAttemptTimeout` would have made every dead first address cost that long. `dial.ts` keeps the attempts open.
 
+## Speed
+
+On a busy machine, with old and new in turn. The history has 5,000 short messages, and the server is on loopback.
+
+| Commits checked a second in Chromium 156, three passes | |
+|---|---|
+| All in JavaScript; two runs | 1,255 to 1,977 |
+| The browser's Ed25519, an encoder that makes no arrays, and each peak of the tree keeping its root | 4,333 to 4,781 |
+| Pages of 1,000 in place of 200 | 5,749, 8,458, 9,027 |
+
+The browser's verifier only answers later, so checking a snapshot or a tail's frame is now asynchronous. Its rule is not the protocol's: only its yes counts, and only for a key
+that is not of small order. A test runs every signature of the vectors in Chromium. The guess that it would use other threads was wrong: it takes 70 µs of the page's own.
+
+| A join in a new Node 20 process: the best and the median of 11, ms | |
+|---|---|
+| Before | 82, 103 |
+| Node's own signing, and the encoder and roots above | 58, 85 |
+| Also with signatures checked on Node's other threads, which was not kept | 60, 79 |
+| One bare call over TLS and HTTP/2, with none of this library | 20, 23 |
+
+Making the key, which those figures leave out, fell from about 40 ms to 4. **The aim of 30 ms is missed.** The bare call and some 55 signatures take 28 ms. The rest is
+code that runs for the first time, and is spread over the whole profile. The other threads nearly doubled the rate of history, which is left for later.
+
 ## The page
 
 - **A double click.** Disabling a button while its write runs was already there for offers, and did not help: the write ends between
@@ -72,9 +103,7 @@ Raising Node's `autoSelectFamilyAttemptTimeout` would have made every dead first
 
 ## Wrong guesses
 
-- That the client would end with less routing code. It has more: 1,436 lines in the files above, without `writes.ts`, where the router, the link
-  and their timers were 491. The machine alone is longer than what it replaced, and it does
-  much that the old code did not: probes, checks, signatures for the home, closing connections, and time earned by bytes.
+- That the client would end with less routing code. It has [three times as much](client-routing.md#it-is-more-code-not-less).
 - That an empty `Submit` is the cheapest signed time. A home refuses it. An ask that has expired is answered.
 - That a home which says only `Unavailable` was covered by silence. The machine first held its users for 14.5 s, where 0.2.0 took 1.85.
   An old test caught it, and both libraries got the rule.

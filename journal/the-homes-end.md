@@ -64,9 +64,23 @@ It took three tries to say "a few" and "still".
 With fewer checks the simulated crowd left one connection at the authority. The first guess was the home's backoff after a probe is given up. That wait was
 needless and is gone, but the cause was in the client: a probe that was called off in the same instant dialled after its hang-up.
 
+### A cut under a quiet group
+
+Only a ping shows that a quiet trunk is cut, and it is sent every 5 s. The times are the last of 20 tails, simulated, with the cut at 12 moments. The processor time is
+that of 20 idle servers with 1,254 tails, over 20 s, in separate runs on a busy machine.
+
+| | Tails go on after | Processor time, s |
+|---|---|---|
+| A ping every 5 s, which was kept | 3.8 to 8.5 s | 32, 34, 40 |
+| Every second | 3.8 to 4.7 s | 42 |
+| Every second, only at the authority (`8d44961`) | 3.8 to 4.7 s | 47, 38 |
+| The same, with four in five an empty `Change`, which needs no quorum | 3.8 to 4.8 s | 40, 39 |
+
+The third meets the aim. But an idle trunk's replies then come to 617 kB a day, and a test holds them to 200 kB, which allows no more than a ping in 3 s. That bound was left as it is.
+
 ## Left
 
-- An idle trunk is pinged every 5 s, so a cut under a quiet group is noticed up to 5 s later than these figures say.
+- A cut under a quiet group takes up to 8.5 s to mend, where the aim is 5: see below.
 - Life is counted for a replica, not for a connection. A request on the one dead connection of a pool waits for the transport to notice, or for its deadline.
 - A replica that sends headers but is stuck keeps its trunk until it refuses the ping.
 - Only the trunk's replica has the home's card, so a group learns it from the next request that goes there.
