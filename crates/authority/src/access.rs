@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use guildhall_machine::Group;
-use guildhall_machine::history::{Archive, Reach, ReadError, Reader, Stream};
+use guildhall_machine::history::{Archive, Blanks, Reach, ReadError, Reader, Stream};
 use guildhall_protocol::limits::{OFFERS_MAX, SNAPSHOT_STREAMS_MAX};
 use guildhall_protocol::{
-    Addressed, Content, Frame, Hash, Head, HeadProof, Invite, Listing, MapName, Offer, PublicKey,
-    Refusal, Signed, Statement, StreamId, StreamSnapshot, Tag, Time, Want, hash,
+    Addressed, Content, Frame, Hash, Head, HeadProof, Invite, Listing, MapName, Offer, Positions,
+    PublicKey, Refusal, Signed, Statement, StreamId, StreamSnapshot, Tag, Time, Want, Window, hash,
 };
 
 /// One group at one moment, permissions included.
@@ -159,6 +159,20 @@ impl Grant {
             known: known.map(|known| reader.inclusion(known)).transpose()?,
             page,
         })
+    }
+
+    /// The answer to a read, for a home that holds `runs`. See [`Reader::page_with_blanks`].
+    pub fn page(
+        &self,
+        archive: &Archive,
+        want: Want,
+        runs: &[Positions],
+    ) -> Result<(StreamSnapshot, Blanks), ReadError> {
+        let bare = Want { window: Window::NONE, ..want };
+        let part = self.snapshot(archive, Reach::Bulk, Some(&bare), false, 0)?;
+        let reader = Reader::new(&self.stream, archive, Reach::Bulk);
+        let (page, blanks) = reader.page_with_blanks(want.window, self.floor, runs)?.unzip();
+        Ok((StreamSnapshot { page, ..part }, blanks.unwrap_or_default()))
     }
 
     pub fn listing(

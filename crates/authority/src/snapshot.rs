@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use futures::StreamExt;
 use guildhall_machine::Written;
-use guildhall_machine::history::{Archive, PAGE_BYTES_MAX, Reach, ReadError};
+use guildhall_machine::history::{Archive, Blanks, PAGE_BYTES_MAX, Reach, ReadError};
 use guildhall_protocol::limits::{LISTING_ROWS_MAX, SNAPSHOT_PAGES_WEIGHT};
 use guildhall_protocol::{
     Ask, Frame, Hash, Operation, Page, Problem, PublicKey, Refusal, Signed, Statement, StreamId,
@@ -13,7 +13,7 @@ use guildhall_protocol::{
 };
 use guildhall_replica::{Answer, Load, Reader, SNAPSHOT_PART_BYTES, bad_request, one};
 use guildhall_tail::Tail;
-use guildhall_trunk::{Down, Held, Thin};
+use guildhall_trunk::{Down, Held, HeldStream, Thin};
 
 use crate::LocalTenure;
 use crate::access::Grant;
@@ -44,10 +44,12 @@ fn frame(
     statement: Signed<Statement>,
     (streams, settings): (Vec<StreamSnapshot>, &[Hash]),
     held: Option<&Held>,
+    blanks: &Blanks,
 ) -> Bytes {
     match held {
         Some(held) => {
-            Down::Thin(Box::new(Thin::new(statement, (streams, settings), held))).to_bytes()
+            Down::Thin(Box::new(Thin::with_blanks(statement, (streams, settings), held, blanks)))
+                .to_bytes()
         }
         None => Frame::Snapshot { statement, streams }.to_bytes(),
     }
@@ -110,7 +112,7 @@ impl LocalTenure {
         if let Some((home, held)) = relay.zip(held.as_mut()) {
             trunks.add_sent(home, tenure, held);
         }
-        let frame = frame(statement, (streams, &settings), held.as_ref());
+        let frame = frame(statement, (streams, &settings), held.as_ref(), &Blanks::new());
         let snapshot =
             one(admission.hold_snapshot(Reader { user, relay }, frame).map_err(no_room)?);
         metrics::counter!("guildhall_snapshots_total").increment(1);
@@ -175,10 +177,11 @@ impl LocalTenure {
         let frame = match ask.value.operation {
             Operation::Read(want) => {
                 let (grant, archive) = (grant(want.stream)?, &self.shard().state.archive);
-                let part =
-                    grant.snapshot(archive, Reach::Bulk, Some(&want), false, PAGE_BYTES_MAX)?;
+                let runs = held.as_ref().and_then(|held| held.streams.get(&want.stream));
+                let (part, blanks) =
+                    grant.page(archive, want, runs.map_or(&[], HeldStream::whole_runs))?;
                 let statement = sign(&grant, Verdict::on_pages(std::slice::from_ref(&part)));
-                frame(statement, (vec![part], &[grant.settings_digest()]), held.as_ref())
+                frame(statement, (vec![part], &[grant.settings_digest()]), held.as_ref(), &blanks)
             }
             Operation::List { stream, map, from, rows } => {
                 let (grant, rows) = (grant(stream)?, rows.clamp(1, LISTING_ROWS_MAX));

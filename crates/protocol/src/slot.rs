@@ -182,6 +182,11 @@ impl Slots {
         self.encoded().map(decode)
     }
 
+    /// Stands for these bytes between servers.
+    pub fn digest(&self) -> Hash {
+        crate::hash(crate::Tag::Server, self)
+    }
+
     /// How many slots there are.
     pub fn count(&self) -> u64 {
         self.encoded().count() as u64

@@ -1,6 +1,6 @@
 //! Leaves out of an answer what its home has, and puts that back at the home.
 //!
-//! The authority builds the whole answer first, so floors and purges are applied as for any
+//! The authority decides the whole answer first, so floors and purges are applied as for any
 //! reader. A slot that is withheld now is always sent.
 
 use std::collections::BTreeMap;
@@ -64,6 +64,14 @@ pub struct HeldStream {
     pub seal: Option<u64>,
 }
 
+impl HeldStream {
+    /// The runs, if each that lies within a page is sure to become one gap. Otherwise none.
+    pub fn whole_runs(&self) -> &[Positions] {
+        let are_apart = self.runs.is_sorted_by(|left, right| left.end <= right.start);
+        if are_apart && self.runs.iter().all(|run| !run.is_empty()) { &self.runs } else { &[] }
+    }
+}
+
 impl Held {
     /// Adds what follows the runs and has been `sent` already, unless the trunk has a backlog.
     pub fn add_sent(&mut self, sent: impl Fn(StreamId) -> Option<Positions>) {
@@ -102,7 +110,7 @@ struct Gaps {
 /// The contents of one part's [`Gaps`].
 #[derive(Default, Serialize)]
 struct Omitted {
-    slots: Vec<Slots>,
+    slots: Vec<Hash>,
     settings: Option<Hash>,
     seal: Option<(Opening, Slots)>,
 }
@@ -114,12 +122,27 @@ impl Thin {
         (parts, settings): (Vec<StreamSnapshot>, &[Hash]),
         held: &Held,
     ) -> Self {
+        Self::with_blanks(statement, (parts, settings), held, &BTreeMap::new())
+    }
+
+    /// As [`Self::new`], for a page in which some [whole runs](HeldStream::whole_runs) are blank.
+    /// `blanks` has the digest of each, by its first position.
+    pub fn with_blanks(
+        statement: Signed<Statement>,
+        (parts, settings): (Vec<StreamSnapshot>, &[Hash]),
+        held: &Held,
+        blanks: &BTreeMap<u64, Hash>,
+    ) -> Self {
         let (mut dictionary, nothing) = (Dictionary::default(), HeldStream::default());
         let thin = |(mut part, (stream, settings)): (StreamSnapshot, (&StreamId, &Hash))| {
             let held = held.streams.get(stream).unwrap_or(&nothing);
             let (mut gaps, mut omitted) = (Gaps::default(), Omitted::default());
             if let Some(page) = &mut part.page {
-                (gaps.slots, omitted.slots) = cut(&mut page.span, &held.runs);
+                let digest = |(gap, slots): (Positions, Slots)| {
+                    let digest = blanks.get(&gap.start).copied().unwrap_or_else(|| slots.digest());
+                    (gap, digest)
+                };
+                (gaps.slots, omitted.slots) = cut(&mut page.span, &held.runs).map(digest).unzip();
                 dictionary.pack_slots(&mut page.span.slots);
             }
             omitted.settings = held.settings.filter(|digest| digest == settings);
@@ -174,7 +197,7 @@ impl Thin {
 
 /// Takes out of `span` what `runs` cover, unless it is now withheld. Returns the positions and the
 /// slots of each gap, in order. No gap spans two runs.
-fn cut(span: &mut Span, runs: &[Positions]) -> (Vec<Positions>, Vec<Slots>) {
+fn cut(span: &mut Span, runs: &[Positions]) -> impl Iterator<Item = (Positions, Slots)> + use<> {
     let (mut runs, mut gaps) = (runs.iter().peekable(), Vec::<(Positions, _)>::new());
     let (mut rest, mut end) = (Vec::new(), 0);
     for (position, slot) in (span.opening.position..).zip(span.slots.encoded()) {
@@ -192,22 +215,23 @@ fn cut(span: &mut Span, runs: &[Positions]) -> (Vec<Positions>, Vec<Slots>) {
         }
     }
     let whole = std::mem::replace(&mut span.slots, Slots(rest.into()));
-    gaps.into_iter().map(|(gap, bytes)| (gap, Slots(whole.0.slice(bytes)))).unzip()
+    gaps.into_iter().map(move |(gap, bytes)| (gap, Slots(whole.0.slice(bytes))))
 }
 
-/// Undoes [`cut`], and returns the slots of each gap. `None` if one is not within a run.
-fn splice(span: &mut Span, gaps: &[Positions], runs: &[(Positions, Slots)]) -> Option<Vec<Slots>> {
+/// Undoes [`cut`], and returns the digest of each gap. `None` if one is not within a run.
+fn splice(span: &mut Span, gaps: &[Positions], runs: &[(Positions, Slots)]) -> Option<Vec<Hash>> {
     let (mut parts, mut position, mut sent) =
         (Vec::new(), span.opening.position, span.slots.clone());
     let fill = |gap: &Positions| {
         let count = gap.end.checked_sub(gap.start).filter(|count| *count > 0)?;
         let (run, slots) = runs.iter().find(|it| it.0.start <= gap.start && gap.end <= it.0.end)?;
         let before = sent.slice(0, gap.start.checked_sub(position)?);
-        let held = slots.slice(gap.start - run.start, count);
+        let held =
+            if gap == run { slots.clone() } else { slots.slice(gap.start - run.start, count) };
         sent = Slots(sent.0.slice(before.0.len()..));
         parts.extend([before.0, held.0.clone()]);
         position = gap.end;
-        Some(held)
+        Some(held.digest())
     };
     let filled = gaps.iter().map(fill).collect::<Option<Vec<_>>>()?;
     if !filled.is_empty() {

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_machine::history::BLOCK_SLOTS;
+use guildhall_machine::history::{BLOCK_SLOTS, block_positions, blocks_of};
 use guildhall_protocol::tree::SIZE_MAX;
 use guildhall_protocol::verify::{AuthorCheck, Verifier};
 use guildhall_protocol::{
@@ -79,9 +79,8 @@ fn whole_blocks(span: &Span) -> impl Iterator<Item = (u64, Slots)> {
     })
 }
 
-pub fn blocks_of(want: &Want) -> Positions {
-    let positions = want.window.within(0..SIZE_MAX);
-    positions.start / BLOCK_SLOTS..positions.end.div_ceil(BLOCK_SLOTS)
+pub fn blocks_wanted(want: &Want) -> Positions {
+    blocks_of(&want.window.within(0..SIZE_MAX))
 }
 
 /// By the stream and the block.
@@ -106,18 +105,18 @@ impl Cache {
             let slots = self.block(group, want.stream, index)?;
             Some((positions, if count < BLOCK_SLOTS { slots.slice(0, count) } else { slots }))
         };
-        blocks_of(want).filter_map(run).collect()
+        blocks_wanted(want).filter_map(run).collect()
     }
 
     /// Drops what [`Self::runs_for`] would give.
     pub fn forget(&self, group: GroupId, want: &Want) {
-        blocks_of(want).for_each(|index| drop(self.0.remove(&(group, want.stream, index))));
+        blocks_wanted(want).for_each(|index| drop(self.0.remove(&(group, want.stream, index))));
     }
 
     /// Keeps the blocks that lie within `positions` of `feed`, for as long as `lease` is renewed.
     pub fn keep_followed(&self, group: GroupId, feed: &Feed, positions: Positions, lease: &Lease) {
         for index in positions.start.div_ceil(BLOCK_SLOTS)..positions.end / BLOCK_SLOTS {
-            if let Some(slots) = feed.slots(index * BLOCK_SLOTS..(index + 1) * BLOCK_SLOTS) {
+            if let Some(slots) = feed.slots(block_positions(index)) {
                 let piece = Piece { slots, vouched: Instant::now(), lease: Some(lease.clone()) };
                 self.0.insert((group, feed.stream, index), Arc::new(piece));
             }

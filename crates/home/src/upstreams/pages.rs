@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::join_all;
 use guildhall_machine::TenureId;
-use guildhall_machine::history::BLOCK_SLOTS;
+use guildhall_machine::history::{BLOCK_SLOTS, block_positions};
 use guildhall_protocol::tree::SIZE_MAX;
 use guildhall_protocol::{Frame, Positions, Problem, Want};
 use guildhall_trunk::{Down, Held, Kept, Thin};
@@ -18,7 +18,7 @@ use metrics::counter;
 
 use super::Upstreams;
 use super::answers::Passing;
-use super::cache::blocks_of;
+use super::cache::blocks_wanted;
 use super::coming::{Claim, Origin};
 
 enum Outcome {
@@ -29,17 +29,13 @@ enum Outcome {
     Misfit,
 }
 
-fn positions_of(block: u64) -> Positions {
-    block * BLOCK_SLOTS..(block + 1) * BLOCK_SLOTS
-}
-
 /// The blocks that `want` touches, and that `kept` has nothing of.
 fn lacking(want: &Want, kept: &Kept) -> Vec<u64> {
     let is_lacking = |block: &u64| {
-        let Positions { start, end } = positions_of(*block);
+        let Positions { start, end } = block_positions(*block);
         kept.runs.iter().all(|(run, _)| run.end <= start || end <= run.start)
     };
-    blocks_of(want).filter(is_lacking).collect()
+    blocks_wanted(want).filter(is_lacking).collect()
 }
 
 impl Passing<'_> {
@@ -97,7 +93,7 @@ impl Upstreams {
             awaited.clear();
         }
         let mut held = kept.held(false);
-        held.runs.extend(awaited.keys().copied().map(positions_of));
+        held.runs.extend(awaited.keys().copied().map(block_positions));
         held.runs.sort_by_key(|run| run.start);
         let held = Held { trunk: None, streams: BTreeMap::from([(want.stream, held)]) };
         let answer = passing.send(turn, held).await?;
@@ -110,7 +106,7 @@ impl Upstreams {
             let _ = arrival.await;
             let slots = self.cache.block(passing.ask.group, want.stream, block);
             match slots.filter(|_| !self.is_past(passing)) {
-                Some(slots) => kept.runs.push((positions_of(block), slots)),
+                Some(slots) => kept.runs.push((block_positions(block), slots)),
                 None => return Ok(Outcome::Short),
             }
         }

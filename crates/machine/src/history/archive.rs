@@ -19,6 +19,7 @@ use super::{BLOCK_SLOTS, Block, Stream};
 
 const BLOCK_CACHE_BYTES: u64 = 32 << 20;
 const SPAN_CACHE_BYTES: u64 = 16 << 20;
+const SUMMARY_CACHE_ITEMS: usize = 20_000;
 const NODE_CACHE_ITEMS: usize = 100_000;
 /// Adjacent blocks are read together only up to this size, since a reader may want just one.
 const RUN_BYTES_MAX: u64 = 2 << 20;
@@ -70,6 +71,8 @@ pub struct Archive {
     /// before a purge or from before it grew.
     pub(super) blocks: Cache<(Key, u64, u64), Arc<Block>, BySize>,
     pub(super) nodes: Cache<(Space, Node), Hash>,
+    /// The size and the digest of full blocks with nothing withheld, as of the stream's last purge.
+    pub(super) summaries: Cache<(Key, u64), (usize, Hash)>,
     /// Seals and purges, by position and the end of their closing.
     pub(super) spans: Cache<(Space, u64, u64), Span, BySize>,
     /// Held by whoever writes blocks, so that an older copy never replaces a purged one.
@@ -85,6 +88,7 @@ impl Archive {
             volumes: None,
             blocks: Cache::with_weighter(256, BLOCK_CACHE_BYTES, BySize),
             nodes: Cache::new(NODE_CACHE_ITEMS),
+            summaries: Cache::new(SUMMARY_CACHE_ITEMS),
             spans: Cache::with_weighter(256, SPAN_CACHE_BYTES, BySize),
             writing: Mutex::default(),
             damaged: Mutex::default(),

@@ -14,6 +14,11 @@ use super::Purges;
 pub const BLOCK_LEVEL: u32 = 6;
 pub const BLOCK_SLOTS: u64 = 1 << BLOCK_LEVEL;
 
+/// The positions in the block with this index.
+pub fn block_positions(index: u64) -> std::ops::Range<u64> {
+    index * BLOCK_SLOTS..(index + 1) * BLOCK_SLOTS
+}
+
 /// Slots from a multiple of [`BLOCK_SLOTS`]. With its opening and its root, a block yields every
 /// tree node that ends in it, so the tree needs no storage of its own.
 #[derive(Clone, Debug, Serialize, Deserialize)]

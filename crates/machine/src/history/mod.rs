@@ -11,9 +11,9 @@ mod retries;
 mod stream;
 
 pub use archive::{Archive, BlockWriter, ReadError, Room};
-pub use block::{BLOCK_SLOTS, Block, stored_slot};
+pub use block::{BLOCK_SLOTS, Block, block_positions, stored_slot};
 pub use links::Links;
-pub use page::PAGE_BYTES_MAX;
+pub use page::{Blanks, PAGE_BYTES_MAX};
 pub use purges::Purges;
-pub use reader::{Reach, Reader};
+pub use reader::{Reach, Reader, blocks_of};
 pub use stream::{SavedStream, Stream};

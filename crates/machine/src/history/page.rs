@@ -1,10 +1,12 @@
 //! Builds a page: slots with the proofs that let them be checked alone.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use guildhall_protocol::{Page, Positions, Slot, Slots, Span, Window};
+use bytes::Bytes;
+use guildhall_protocol::{Hash, Page, Positions, Slot, Slots, Span, Window};
+use guildhall_store::Key;
 
-use super::{BLOCK_SLOTS, ReadError, Reader};
+use super::{BLOCK_SLOTS, ReadError, Reader, block_positions, blocks_of};
 
 /// A page stops short once its slots pass this size.
 pub const PAGE_BYTES_MAX: usize = 1 << 20;
@@ -12,6 +14,12 @@ pub const PAGE_BYTES_MAX: usize = 1 << 20;
 const PURGES_MAX: usize = 32;
 /// A page this small is kept with its head for the next reader.
 const SCREEN_BYTES_MAX: usize = 64 << 10;
+
+/// A block's worth of slots that have no bytes.
+const BLANK: Bytes = Bytes::from_static(&[0; 2 * BLOCK_SLOTS as usize]);
+
+/// The digest of each block that is blank in a page, by its first position.
+pub type Blanks = BTreeMap<u64, Hash>;
 
 /// What has been taken so far.
 #[derive(Clone, Default)]
@@ -54,7 +62,7 @@ impl Reader<'_> {
             return Ok(Some(page.clone()));
         }
         let forwards = matches!(window, Window::From { .. });
-        let (page, positions) = self.build(wanted.clone(), forwards, bytes_max)?;
+        let (page, positions, _) = self.build(wanted.clone(), forwards, bytes_max, &[])?;
         let is_screen = positions == wanted && wanted.end == self.stream.size() && !forwards;
         if is_screen && wanted.start > floor && page.weight() <= SCREEN_BYTES_MAX {
             screen.get_or_init(|| (wanted, page.clone()));
@@ -62,16 +70,62 @@ impl Reader<'_> {
         Ok(Some(page))
     }
 
+    /// The same page, for a home that holds some ascending runs. A block that is one of them may be
+    /// blank, if none of it is withheld. It is then not even read, so a page that the home has
+    /// costs little however long it is.
+    pub fn page_with_blanks(
+        &self,
+        window: Window,
+        floor: u64,
+        held: &[Positions],
+    ) -> Result<Option<(Page, Blanks)>, ReadError> {
+        let wanted = window.within(floor..self.stream.size());
+        let forwards = matches!(window, Window::From { .. });
+        let built =
+            (!wanted.is_empty()).then(|| self.build(wanted, forwards, PAGE_BYTES_MAX, held));
+        Ok(built.transpose()?.map(|(page, _, blanks)| (page, blanks)))
+    }
+
     fn build(
         &self,
         wanted: Positions,
         forwards: bool,
         bytes_max: usize,
-    ) -> Result<(Page, Positions), ReadError> {
-        let (mut taken, mut parts) = (Taken::default(), VecDeque::new());
-        let mut pieces = self.pieces(wanted.clone());
-        while let Some(piece) = if forwards { pieces.next() } else { pieces.next_back() } {
-            let piece = piece?;
+        held: &[Positions],
+    ) -> Result<(Page, Positions, Blanks), ReadError> {
+        let is_held = |index: u64| {
+            let block = block_positions(index);
+            let found = held.binary_search_by_key(&block.start, |run| run.start);
+            found.is_ok_and(|at| held[at] == block)
+                && wanted.start <= block.start
+                && block.end <= wanted.end
+        };
+        let key = |index| (Key { space: self.stream.space, index }, self.stream.purges.latest());
+        let summary = |index| is_held(index).then(|| self.archive.summaries.get(&key(index)))?;
+        let mut blocks =
+            VecDeque::from_iter(blocks_of(&wanted).map(|index| (index, summary(index))));
+        let mut unknown = blocks.iter().filter(|it| it.1.is_none()).map(|it| it.0);
+        let first = unknown.next().unwrap_or_default();
+        self.expect(first..unknown.next_back().unwrap_or(first) + 1);
+
+        let (mut taken, mut parts, mut blanks) = (Taken::default(), VecDeque::new(), Blanks::new());
+        let mut add = |part| if forwards { parts.push_back(part) } else { parts.push_front(part) };
+        while let Some((index, summary)) =
+            if forwards { blocks.pop_front() } else { blocks.pop_back() }
+        {
+            if let Some((bytes, digest)) = summary
+                && taken.bytes + bytes <= bytes_max
+                && taken.purges.len() < PURGES_MAX
+            {
+                (taken.count, taken.bytes) = (taken.count + BLOCK_SLOTS, taken.bytes + bytes);
+                blanks.insert(index * BLOCK_SLOTS, digest);
+                add(BLANK);
+                continue;
+            }
+            let piece = self.piece(index, &wanted)?;
+            if is_held(index) && piece.encoded().all(|slot| Slot::purge_of(slot).is_none()) {
+                self.archive.summaries.insert(key(index), (piece.0.len(), piece.digest()));
+            }
             let slots: Vec<_> = piece.encoded().collect();
             let (all, slots) = (slots.len() as u64, slots.into_iter());
             let before = taken.clone();
@@ -84,10 +138,7 @@ impl Reader<'_> {
                 taken = before;
                 break;
             }
-            match forwards {
-                true => parts.push_back(piece.slice(0, count).0),
-                false => parts.push_front(piece.slice(all - count, count).0),
-            }
+            add(piece.slice(if forwards { 0 } else { all - count }, count).0);
             if count < all {
                 break;
             }
@@ -100,6 +151,6 @@ impl Reader<'_> {
         let slots = Slots(parts.make_contiguous().concat().into());
         let span = Span { opening: self.opening(start)?, slots, closing: self.closing(end)? };
         let purges = taken.purges.range(end..).map(|&purge| self.landmark(purge));
-        Ok((Page { span, purges: purges.collect::<Result<_, _>>()? }, start..end))
+        Ok((Page { span, purges: purges.collect::<Result<_, _>>()? }, start..end, blanks))
     }
 }

@@ -42,6 +42,11 @@ const HELD_BYTES_MAX: usize = 8 << 20;
 /// Blocks in one disk read: enough for a page of 1,000 slots.
 const RUN_BLOCKS: u64 = 17;
 
+/// The indices of the blocks that `positions` touch.
+pub fn blocks_of(&Positions { start, end }: &Positions) -> Range<u64> {
+    if start < end { start / BLOCK_SLOTS..end.div_ceil(BLOCK_SLOTS) } else { 0..0 }
+}
+
 impl<'a> Reader<'a> {
     pub fn new(stream: &'a Stream, archive: &'a Archive, reach: Reach) -> Self {
         Self { stream, archive, reach, held: RefCell::default(), ahead: RefCell::default() }
@@ -114,15 +119,21 @@ impl<'a> Reader<'a> {
         &self,
         positions: Positions,
     ) -> impl DoubleEndedIterator<Item = Result<Slots, ReadError>> {
-        let Positions { start, end } = positions;
-        let blocks =
-            if start < end { start / BLOCK_SLOTS..end.div_ceil(BLOCK_SLOTS) } else { 0..0 };
-        self.ahead.borrow_mut().0 = blocks.clone();
-        blocks.map(move |index| {
-            let block = self.block(index)?;
-            let first = start.max(block.start());
-            Ok(block.slots.slice(first - block.start(), end - first))
-        })
+        let blocks = blocks_of(&positions);
+        self.expect(blocks.clone());
+        blocks.map(move |index| self.piece(index, &positions))
+    }
+
+    /// Notes that `blocks` are about to be read through.
+    pub(super) fn expect(&self, blocks: Range<u64>) {
+        self.ahead.borrow_mut().0 = blocks;
+    }
+
+    /// The part of `positions` that lies in one block.
+    pub(super) fn piece(&self, index: u64, positions: &Positions) -> Result<Slots, ReadError> {
+        let block = self.block(index)?;
+        let first = positions.start.max(block.start());
+        Ok(block.slots.slice(first - block.start(), positions.end - first))
     }
 
     /// The first slots of `positions`: at least one, and then as many as fit in `bytes_max`.

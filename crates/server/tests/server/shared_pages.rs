@@ -71,6 +71,38 @@ fn a_gap_crosses_about_once_for_thirty_members_who_come_back_together() {
 }
 
 #[test]
+fn a_block_that_the_authority_no_longer_reads_for_a_home_still_obeys_a_purge() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        let user = absent(&scene, &home, 1, async || ()).await.remove(0);
+        scene.chatter(200).await;
+        let position = scene.say("PURGED").await;
+        scene.chatter(400).await;
+        let is_shown = async || {
+            let windows =
+                [Window::From { start: 10, count: 500 }, Window::Before { end: 512, count: 500 }];
+            let mut shown = Vec::new();
+            for window in windows.repeat(3) {
+                let page = user.group.read(scene.stream, window).await.unwrap().page;
+                assert!(page.len() == 500 && user.group.take_incidents().is_empty());
+                shown.push(texts(&page).contains(&"PURGED".into()));
+            }
+            shown
+        };
+        let meter = scene.first.meter();
+        assert_eq!(is_shown().await, [true; 6]);
+        assert_eq!(meter.times_sent(home.key(), "PURGED"), 1);
+        scene.owner.purge(scene.stream, vec![0..1, position..position + 1]).await.unwrap();
+        assert_eq!(is_shown().await, [false; 6]);
+        // The store has the purge by now.
+        sleep(seconds(35)).await;
+        assert_eq!(is_shown().await, [false; 6]);
+        assert_eq!(meter.calls(is_read).len(), 18);
+    });
+}
+
+#[test]
 fn a_read_is_answered_though_the_one_that_it_counted_on_is_given_up() {
     run(async {
         let scene = Scene::new(Policy::Full).await;

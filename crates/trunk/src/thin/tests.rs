@@ -103,3 +103,15 @@ fn what_is_on_its_way_counts_only_if_it_follows_what_is_held_and_the_trunk_has_n
     assert_eq!(awaited(true, 30..40, 0..0), None);
     assert_eq!(awaited(false, 30..90, 0..0), None);
 }
+
+#[test]
+fn no_run_may_be_blank_if_a_home_names_them_out_of_order() {
+    let inverted = Positions { start: 1000, end: 0 };
+    let whole = |runs: &[Positions]| {
+        HeldStream { runs: runs.to_vec(), ..HeldStream::default() }.whole_runs().len()
+    };
+    assert_eq!(whole(&[0..64, 64..128, 200..210]), 3);
+    assert_eq!(whole(&[64..128, 0..64]), 0);
+    assert_eq!(whole(&[0..100, 64..128]), 0);
+    assert_eq!(whole(&[500..1000, inverted, 64..128]), 0);
+}
