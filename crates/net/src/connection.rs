@@ -1,10 +1,12 @@
 //! One outgoing connection, and the calls on it.
 
+use std::future::pending;
 use std::pin::Pin;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::Shared;
@@ -15,6 +17,7 @@ use h2::client::{ResponseFuture, SendRequest};
 use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{HeaderName, HeaderValue, Request, Uri, header};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::time::sleep;
 
 use crate::connect::connect;
 use crate::drive::{Endpoint, drive};
@@ -70,6 +73,15 @@ impl Connection {
     /// Whether it could be opened.
     pub async fn until_opened(&self) -> bool {
         matches!(self.opened.clone().await, Ok(Ok(_)))
+    }
+
+    /// Ends if, after `patience`, the peer's host owes an acknowledgement and has given no more
+    /// than `signs`. A firewall that has forgotten a connection does that, and a starved process does not.
+    pub async fn until_lost(&self, signs: Option<u64>, patience: Duration) {
+        sleep(patience).await;
+        if self.gauge.signs() != signs || self.gauge.is_delivered() {
+            pending().await
+        }
     }
 
     pub fn is_unused(&self) -> bool {

@@ -103,6 +103,11 @@ impl Gauge {
         now.max(before)
     }
 
+    /// Changes with any sign of the peer's host. `None` if the kernel cannot be asked.
+    pub fn signs(&self) -> Option<u64> {
+        self.sending().map(|it| it.acknowledged + it.received)
+    }
+
     /// Whether the peer's host has acknowledged all that was sent, as far as is known.
     pub fn is_delivered(&self) -> bool {
         self.sending().is_none_or(|it| it.is_delivered)

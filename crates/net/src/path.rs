@@ -64,9 +64,14 @@ impl Path {
         }
     }
 
+    /// How long the peer's host may take to acknowledge a packet.
+    pub fn timeout(&self) -> Duration {
+        self.0.rtt.lock().timeout()
+    }
+
     /// Long enough for a connection's rate to show: about four round trips of a long path.
     pub fn period(&self) -> Duration {
-        2 * self.0.rtt.lock().timeout()
+        2 * self.timeout()
     }
 
     /// For a new connection on this path.

@@ -24,6 +24,7 @@ pub(crate) struct Sending {
     pub has_backlog: bool,
     pub is_delivered: bool,
     pub acknowledged: u64,
+    pub received: u64,
 }
 
 /// For a connection that a server makes to another.
@@ -84,6 +85,7 @@ mod linux {
                 has_backlog: info.tcpi_notsent_bytes > 0,
                 is_delivered: info.tcpi_unacked == 0,
                 acknowledged: info.tcpi_bytes_acked,
+                received: info.tcpi_bytes_received,
             })
         }
     }

@@ -5,8 +5,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt};
-use guildhall_host::{Call, Lane, Net, NetError, Route};
+use guildhall_host::{Call, Lane, Net, NetError, Route, Task};
 use guildhall_net::{HttpNet, Limits, NetOptions, listen};
+use tokio::io::copy_bidirectional;
 use tokio::time::sleep;
 
 use crate::fixture::*;
@@ -190,4 +191,30 @@ async fn a_server_leaves_no_open_connection_at_a_frozen_peer() {
     assert!(matches!(fetch(&net, call).await, Err(NetError::Unreachable(_))));
     let (left, _) = frozen.accept().await.unwrap();
     until(|| left.peer_addr().is_err()).await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_read_takes_a_new_connection_when_a_firewall_has_forgotten_the_idle_one() {
+    use socket2::{SockFilter, SockRef};
+    const RETURN: u16 = 6;
+
+    let (server, firewall) =
+        (Server::start(Limits::default()), listen(([127, 0, 0, 1], 0).into()).unwrap());
+    let address = firewall.local_addr().unwrap().to_string().into();
+    let call = Call { address, lane: Lane::History, route: Route::Trunk, ..server.call("page") };
+    let ((sender, mut passed), beyond) = (tokio::sync::mpsc::unbounded_channel(), server.address);
+    let _relay = Task::spawn(async move {
+        while let Ok((mut caller, _)) = firewall.accept().await {
+            sender.send(SockRef::from(&caller).try_clone().unwrap()).unwrap();
+            let mut callee = guildhall_net::connect_tcp(beyond).await.unwrap();
+            tokio::spawn(async move { copy_bidirectional(&mut caller, &mut callee).await });
+        }
+    });
+    // No connection is taken for dead while the test runs.
+    let net = HttpNet::new(NetOptions { dead_after: Duration::from_secs(600), ..peer([2; 32]) });
+    assert_eq!(fetch(&net, call.clone()).await.unwrap(), b"page");
+    // Its kernel now drops each packet that arrives.
+    passed.recv().await.unwrap().attach_filter(&[SockFilter::new(RETURN, 0, 0, 0)]).unwrap();
+    assert_eq!(fetch(&net, call).await.unwrap(), b"page");
 }
