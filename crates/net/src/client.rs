@@ -170,21 +170,27 @@ impl Links {
                 if is_pooled { link.least_busy(body.len()) } else { (link.first(), false) };
             let early =
                 (is_pooled && is_wide).then(|| EarlyStripes::beside(&link, &open)).flatten();
-            let (signs, patience) = (is_pooled && lane == Lane::History && !retried)
-                .then(|| (open.connection.gauge.signs(), link.path.timeout()))
-                .unwrap_or_default();
+            // A read can be sent twice, and nothing else watches an idle connection for pages.
+            let is_watched = is_pooled && lane == Lane::History && !retried;
+            let signs = is_watched.then(|| open.connection.gauge.signs()).flatten();
+            let watch = signs.map(|signs| (signs, link.path.timeout()));
             // A link that has been closed or forgotten must not live on in its calls.
             let link = Arc::downgrade(&{ link });
             let name = early.as_ref().map_or(HeaderValue::from_static("0"), |it| it.name.clone());
             let pieces = is_pooled.then_some((PIECES, name));
             let unsent = match open.send(path(route), pieces, body.clone()).await {
-                // A read can be sent twice, and nothing else watches an idle connection for pages.
-                Ok(response) if signs.is_some() => tokio::select! {
-                    biased;
-                    head = response => break (Either::Left(ready(head)), open, link, was_queued, early),
-                    () = open.connection.until_lost(signs, patience) => Unsent::Closing(broken("nothing is acknowledged")),
+                Ok(response) => match watch {
+                    None => break (Either::Right(response), open, link, was_queued, early),
+                    Some((signs, patience)) => tokio::select! {
+                        biased;
+                        head = response => {
+                            break (Either::Left(ready(head)), open, link, was_queued, early);
+                        }
+                        () = open.connection.until_lost(signs, patience) => {
+                            Unsent::Closing(broken("nothing is acknowledged"))
+                        }
+                    },
                 },
-                Ok(response) => break (Either::Right(response), open, link, was_queued, early),
                 Err(unsent) => unsent,
             };
             link.upgrade().inspect(|link| link.remove(&open.connection.gauge));

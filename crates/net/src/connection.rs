@@ -77,9 +77,9 @@ impl Connection {
 
     /// Ends if, after `patience`, the peer's host owes an acknowledgement and has given no more
     /// than `signs`. A firewall that has forgotten a connection does that, and a starved process does not.
-    pub async fn until_lost(&self, signs: Option<u64>, patience: Duration) {
+    pub async fn until_lost(&self, signs: u64, patience: Duration) {
         sleep(patience).await;
-        if self.gauge.signs() != signs || self.gauge.is_delivered() {
+        if self.gauge.signs() != Some(signs) || self.gauge.is_delivered() {
             pending().await
         }
     }
