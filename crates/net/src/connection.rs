@@ -1,6 +1,5 @@
 //! One outgoing connection, and the calls on it.
 
-use std::future::pending;
 use std::pin::Pin;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -75,12 +74,18 @@ impl Connection {
         matches!(self.opened.clone().await, Ok(Ok(_)))
     }
 
-    /// Ends if, after `patience`, the peer's host owes an acknowledgement and has given no more
-    /// than `signs`. A firewall that has forgotten a connection does that, and a starved process does not.
+    /// Ends once the peer's host has owed an acknowledgement for all of `patience`, and given no
+    /// sign. A firewall that has forgotten a connection does that, and a starved process does not.
+    /// The host had given `signs` when a request was sent.
     pub async fn until_lost(&self, signs: u64, patience: Duration) {
-        sleep(patience).await;
-        if self.gauge.signs() != Some(signs) || self.gauge.is_delivered() {
-            pending().await
+        let mut owing_since = Some(signs);
+        loop {
+            sleep(patience).await;
+            let now = self.gauge.signs().filter(|_| !self.gauge.is_delivered());
+            if now.is_some() && now == owing_since {
+                return;
+            }
+            owing_since = now;
         }
     }
 
