@@ -19,7 +19,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::feed::RING_AGE;
 use crate::listener::Waker;
-use crate::sweep::Sweep;
+use crate::sweep::{Sweep, TAILS, TRUNKS};
 use crate::{Feed, Wakes};
 
 /// Busy feeds are filled once in each.
@@ -44,7 +44,8 @@ fn next_tick(beat: u64, phase: u64) -> u64 {
 /// See the module. Its [task](Self::run) must be running.
 pub struct Fanout {
     began: Instant,
-    sweep: Sweep,
+    tail_sweep: Sweep,
+    trunk_sweep: Sweep,
     state: Mutex<State>,
     work: Notify,
     pub(crate) listeners_made: AtomicU64,
@@ -68,8 +69,16 @@ impl Fanout {
     /// For a replica with so many `cores`.
     pub fn new(cores: usize) -> Self {
         let (state, work, listeners_made, open_tails) = Default::default();
-        let (began, sweep) = (Instant::now(), Sweep::new(cores));
-        Self { began, sweep, state, work, listeners_made, open_tails }
+        let [tail_sweep, trunk_sweep] = [TAILS, TRUNKS].map(|pace| Sweep::new(pace, cores));
+        Self {
+            began: Instant::now(),
+            tail_sweep,
+            trunk_sweep,
+            state,
+            work,
+            listeners_made,
+            open_tails,
+        }
     }
 
     /// How many users' tails are open.
@@ -107,17 +116,19 @@ impl Fanout {
 
     /// Wakes readers for what a trunk brought. Its sender has paced that already.
     pub fn wake(&self, wakes: Wakes) {
-        self.wake_rested(wakes, u64::MAX);
+        let trunks = self.wake_rested(wakes, u64::MAX);
+        self.wake_now(&trunks);
     }
 
     /// Wakes each reader at most once a tick.
     pub fn wake_paced(&self, wakes: Wakes) {
-        self.wake_rested(wakes, self.beat());
+        self.trunk_sweep.add(self.wake_rested(wakes, self.beat()));
     }
 
-    fn wake_rested(&self, Wakes { wakers, filled }: Wakes, rested_by: u64) {
+    /// Returns the trunks among those, for the caller to wake.
+    fn wake_rested(&self, Wakes { wakers, filled }: Wakes, rested_by: u64) -> Vec<Arc<Waker>> {
         if wakers.is_empty() && filled.is_empty() {
-            return;
+            return Vec::new();
         }
         let (rested, resting): (Vec<_>, Vec<_>) =
             wakers.into_iter().partition(|it| it.rests_until.load(Ordering::Relaxed) <= rested_by);
@@ -139,8 +150,8 @@ impl Fanout {
         }
         drop(state);
         let (trunks, tails): (Vec<_>, _) = rested.into_iter().partition(|it| it.is_trunk);
-        self.wake_now(&trunks);
-        self.sweep.add(tails);
+        self.tail_sweep.add(tails);
+        trunks
     }
 
     fn wake_now(&self, wakers: &[Arc<Waker>]) {
@@ -150,7 +161,9 @@ impl Fanout {
 
     /// Fills feeds and wakes readers. Never returns.
     pub async fn run(self: Arc<Self>) {
-        tokio::join!(biased; self.keep_time(), self.sweep.run(|tails| self.wake_now(tails)));
+        let [trunks, tails] =
+            [&self.trunk_sweep, &self.tail_sweep].map(|it| it.run(|round| self.wake_now(round)));
+        tokio::join!(biased; self.keep_time(), trunks, tails);
     }
 
     /// Fills the feeds that were queued, and takes up the readers that were put off.

@@ -18,6 +18,8 @@ pub(crate) const RING_AGE: Duration = Duration::from_secs(8);
 const RING_BYTES: usize = 8 << 20;
 /// Readers that wait their turn fall behind alike, so a few joined batches serve them all.
 const JOINED_MAX: usize = 8;
+/// A search of the ring first walks back so far from its end.
+const NEAR_BATCHES: usize = 16;
 
 /// Those to wake after some change to hubs or feeds.
 #[derive(Default)]
@@ -84,6 +86,16 @@ impl State {
     }
 }
 
+/// The index of the first batch that ends after `position`. Most readers are a tick from the end,
+/// and each probe of an old batch misses the processor's cache.
+fn index_of(ring: &VecDeque<(Instant, Arc<Batch>)>, position: u64) -> usize {
+    let is_before = |(_, batch): &(Instant, Arc<Batch>)| batch.end <= position;
+    match ring.iter().rev().take(NEAR_BATCHES).position(is_before) {
+        Some(later) => ring.len() - later,
+        None => ring.partition_point(is_before),
+    }
+}
+
 impl Feed {
     pub(crate) fn new(stream: StreamId, end: u64) -> Self {
         let (tip, is_queued, flowing_from, moved, state, listeners, joined) = Default::default();
@@ -137,7 +149,7 @@ impl Feed {
     /// The slots at `positions`, if they are all here.
     pub fn slots(&self, positions: Positions) -> Option<Slots> {
         let (ring, Positions { start, end }) = (&self.state.read().ring, positions);
-        let index = ring.partition_point(|(_, batch)| batch.end <= start);
+        let index = index_of(ring, start);
         (ring.get(index)?.1.start <= start && end <= self.end()).then_some(())?;
         let batches = ring.range(index..).map(|(_, batch)| batch).take_while(|it| it.start < end);
         let within = |batch: &Arc<Batch>| {
@@ -200,7 +212,7 @@ impl Feed {
             return Next::Idle;
         }
         let ring = &self.state.read().ring;
-        let index = ring.partition_point(|(_, batch)| batch.end <= position);
+        let index = index_of(ring, position);
         let batches = ring.range(index..).map(|(_, batch)| batch);
         let count = Batch::joinable(batches.clone());
         let batch = match ring.get(index) {

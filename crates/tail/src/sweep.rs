@@ -1,8 +1,8 @@
-//! Wakes users' tails in turn, as fast as the replica has time for them.
+//! Wakes readers in turn, as fast as the replica has time for them.
 //!
-//! Thousands of tails woken at once would stand in the scheduler's queues, ahead of every join and
+//! Thousands of tails, or hundreds of trunks, woken at once would stand in the scheduler's queues, ahead of every join and
 //! write. So only a few are woken at a time, and the next few once the scheduler has run dry. The
-//! more tails there are, the longer each waits for its turn, and the more it gets in it.
+//! more readers there are, the longer each waits for its turn, and the more it gets in it.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,33 +15,44 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::listener::Waker;
 
-/// Tails that are woken together, for each core. A request waits for about so many.
-const ROUND_PER_CORE: usize = 16;
-/// A sweep leaves a quarter of the time to other threads and to the kernel's sending.
-const WORK_PER_REST: u32 = 3;
+/// How much of a replica one kind of reader may take.
+#[derive(Clone, Copy)]
+pub(crate) struct Pace {
+    /// Those that are woken together, for each core. A request waits for about so many.
+    round_per_core: usize,
+    /// The time that is left to other threads and to the kernel's sending, for each unit of work.
+    rest_per_work: f64,
+}
+
+pub(crate) const TAILS: Pace = Pace { round_per_core: 16, rest_per_work: 1.0 / 3.0 };
+/// A flush costs several times a tail's frame, and most of that whatever its size. Its replica also
+/// has the log to run, and each join passes through the scheduler there several times.
+pub(crate) const TRUNKS: Pace = Pace { round_per_core: 4, rest_per_work: 2.0 };
+
 /// So much rest may be owed, which lets a short sweep go at full speed.
 const BURST: Duration = Duration::from_millis(5);
 
 pub(crate) struct Sweep {
     round: usize,
+    rest_per_work: f64,
     waiting: Mutex<VecDeque<Arc<Waker>>>,
     added: Notify,
 }
 
 impl Sweep {
-    pub fn new(cores: usize) -> Self {
+    pub fn new(Pace { round_per_core, rest_per_work }: Pace, cores: usize) -> Self {
         let (waiting, added) = Default::default();
-        Self { round: ROUND_PER_CORE * cores, waiting, added }
+        Self { round: round_per_core * cores, rest_per_work, waiting, added }
     }
 
-    pub fn add(&self, tails: Vec<Arc<Waker>>) {
-        if !tails.is_empty() {
-            self.waiting.lock().extend(tails);
+    pub fn add(&self, readers: Vec<Arc<Waker>>) {
+        if !readers.is_empty() {
+            self.waiting.lock().extend(readers);
             self.added.notify_one();
         }
     }
 
-    /// Gives each tail to `wake` in its turn. Never returns.
+    /// Gives each reader to `wake` in its turn. Never returns.
     pub async fn run(&self, wake: impl Fn(&[Arc<Waker>])) {
         let (mut round, mut rested_at) = (Vec::new(), Instant::now());
         loop {
@@ -59,7 +70,7 @@ impl Sweep {
             wake(&round);
             yield_now().await;
             let took = began.elapsed();
-            rested_at = rested_at.max(began) + took + took / WORK_PER_REST;
+            rested_at = rested_at.max(began) + took + took.mul_f64(self.rest_per_work);
             if rested_at > began + took + BURST {
                 sleep_until(rested_at - BURST).await;
             }
@@ -76,7 +87,7 @@ mod tests {
     #[test]
     fn a_request_waits_for_one_round_of_tails_and_no_tail_waits_for_a_clock() {
         guildhall_testhost::run(async {
-            let (sweep, served) = (Arc::new(Sweep::new(1)), Arc::new(AtomicUsize::new(0)));
+            let (sweep, served) = (Arc::new(Sweep::new(TAILS, 1)), Arc::new(AtomicUsize::new(0)));
             let (began, (ask, asked)) = (Instant::now(), tokio::sync::watch::channel(()));
             let wakers = Vec::from_iter((0..5000).map(|_| Arc::<Waker>::default()));
             let tails = Vec::from_iter(wakers.iter().cloned().map(|waker| {
@@ -96,7 +107,7 @@ mod tests {
             tokio::spawn(async move {
                 sweep.run(|round| round.iter().for_each(|waker| waker.wake(0))).await;
             });
-            assert!(request.await.unwrap() <= 100 + ROUND_PER_CORE);
+            assert!(request.await.unwrap() <= 100 + TAILS.round_per_core);
             futures::future::try_join_all(tails).await.unwrap();
             assert_eq!(began.elapsed(), Duration::ZERO);
         });

@@ -40,10 +40,17 @@ impl PackedBatch {
 /// See the module. It holds at most 144 KiB for keys and 32 KiB of shorter values.
 #[derive(Default)]
 pub struct Dictionary {
-    /// For each place, the index of its key, so that a quiet trunk holds only what it has used.
-    places: Vec<Option<u16>>,
+    /// For each place, where its key is, so that a quiet trunk holds only what it has used.
+    places: Vec<Option<Place>>,
     keys: Vec<[u8; KEY_BYTES]>,
     words: Vec<Vec<u8>>,
+}
+
+#[derive(Clone, Copy)]
+struct Place {
+    index: u16,
+    /// The key's last byte. Most keys are new, and this shows that without a miss of the cache.
+    last: u8,
 }
 
 impl Dictionary {
@@ -179,7 +186,7 @@ impl<'a> Coder<'a> {
         if self.is_packing {
             let value = self.input.get(..count)?;
             let place = place_of(value);
-            if self.dictionary.get(place, count) == Some(value) {
+            if self.dictionary.has(place, value) {
                 self.output.extend_from_slice(&place.to_be_bytes()[2 - width..]);
                 (self.left, self.last) = (self.left - count, value[count - 1]);
                 return self.read(count).map(drop);
@@ -210,9 +217,21 @@ fn place_of(value: &[u8]) -> u16 {
 }
 
 impl Dictionary {
+    fn has(&self, place: u16, value: &[u8]) -> bool {
+        let place = usize::from(place);
+        match <&[u8; KEY_BYTES]>::try_from(value) {
+            Ok(key) => self.places.get(place).copied().flatten().is_some_and(|it| {
+                it.last == key[KEY_BYTES - 1] && self.keys[usize::from(it.index)] == *key
+            }),
+            Err(_) => self.words.get(place).is_some_and(|word| word.iter().eq(value)),
+        }
+    }
+
     fn get(&self, place: u16, count: usize) -> Option<&[u8]> {
         let value = match count {
-            KEY_BYTES => &self.keys[usize::from((*self.places.get(usize::from(place))?)?)][..],
+            KEY_BYTES => {
+                &self.keys[usize::from((*self.places.get(usize::from(place))?)?.index)][..]
+            }
             _ => self.words.get(usize::from(place))?,
         };
         (value.len() == count).then_some(value)
@@ -220,13 +239,13 @@ impl Dictionary {
 
     fn set(&mut self, value: &[u8]) {
         let place = place_of(value);
-        if let Ok(key) = value.try_into() {
+        if let Ok(key) = <[u8; KEY_BYTES]>::try_from(value) {
             self.places.resize(KEYS.into(), None);
-            let index = *self.places[usize::from(place)].get_or_insert_with(|| {
+            let place = self.places[usize::from(place)].get_or_insert_with(|| {
                 self.keys.push(key);
-                self.keys.len() as u16 - 1
+                Place { index: self.keys.len() as u16 - 1, last: 0 }
             });
-            self.keys[usize::from(index)] = key;
+            (self.keys[usize::from(place.index)], place.last) = (key, key[KEY_BYTES - 1]);
         } else {
             self.words.resize(WORDS.into(), Vec::new());
             value.clone_into(&mut self.words[usize::from(place)]);

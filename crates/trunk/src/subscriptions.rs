@@ -147,6 +147,12 @@ impl Subscriptions {
         })
     }
 
+    /// Whether `stream` flows, and its cursor is before `end`. Quick for one that is up to date.
+    pub fn is_behind(&self, stream: StreamId, end: u64) -> bool {
+        self.flows.get(&stream).is_some_and(|flow| flow.sent.end < end)
+            && self.cursor(stream).is_some_and(|cursor| cursor.position < end)
+    }
+
     /// The readers of `stream`. The first may read it from its cursor on.
     pub fn readers_of(&self, stream: StreamId) -> impl Iterator<Item = PublicKey> {
         self.floors.get(&stream).into_iter().flatten().map(|(_, user)| *user)
