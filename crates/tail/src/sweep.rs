@@ -29,7 +29,8 @@ pub(crate) const TAILS: Pace = Pace { round_per_core: 16, rest_per_work: 1.0 / 3
 /// has the log to run, and each join passes through the scheduler there several times.
 pub(crate) const TRUNKS: Pace = Pace { round_per_core: 4, rest_per_work: 2.0 };
 
-/// So much rest may be owed, which lets a short sweep go at full speed.
+/// So much rest may be owed, which lets a short sweep go at full speed. No round earns more,
+/// since a long one shows only that the process was held up.
 const BURST: Duration = Duration::from_millis(5);
 
 pub(crate) struct Sweep {
@@ -70,7 +71,7 @@ impl Sweep {
             wake(&round);
             yield_now().await;
             let took = began.elapsed();
-            rested_at = rested_at.max(began) + took + took.mul_f64(self.rest_per_work);
+            rested_at = rested_at.max(began) + took + took.mul_f64(self.rest_per_work).min(BURST);
             if rested_at > began + took + BURST {
                 sleep_until(rested_at - BURST).await;
             }
@@ -83,6 +84,31 @@ mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering};
 
     use super::*;
+
+    /// When the last of 10 rounds of trunks is woken, if each takes `work`.
+    fn last_woken(work: Duration) -> Duration {
+        guildhall_testhost::run(async move {
+            let (sweep, began) = (Sweep::new(TRUNKS, 1), Instant::now());
+            sweep.add(Vec::from_iter((0..10 * TRUNKS.round_per_core).map(|_| Arc::default())));
+            let rounds = AtomicUsize::new(0);
+            let mut run = std::pin::pin!(sweep.run(|_| _ = rounds.fetch_add(1, Ordering::Relaxed)));
+            loop {
+                let before = rounds.load(Ordering::Relaxed);
+                assert!(futures::poll!(&mut run).is_pending());
+                match rounds.load(Ordering::Relaxed) {
+                    10 => return began.elapsed(),
+                    now if now > before => tokio::time::sleep(work).await,
+                    _ => tokio::time::sleep(Duration::from_millis(1)).await,
+                }
+            }
+        })
+    }
+
+    #[test]
+    fn trunks_take_a_third_of_the_time_and_a_held_up_round_earns_no_long_rest() {
+        let [busy, held_up] = [2, 1000].map(Duration::from_millis).map(last_woken);
+        assert_eq!((busy.as_millis(), held_up.as_millis()), (9 * 6 - 5, 9 * 1005 - 5));
+    }
 
     #[test]
     fn a_request_waits_for_one_round_of_tails_and_no_tail_waits_for_a_clock() {
