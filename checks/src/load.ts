@@ -12,7 +12,7 @@ import { noteEveryLie, slotOf } from "./observe.js";
 import { must, run } from "./program.js";
 import { type Note, now, recorder, type Slot } from "./record.js";
 import { shellUser } from "./shell-user.js";
-import { message, User, type World } from "./user.js";
+import { message, TIME_LIMIT_MS, User, type World } from "./user.js";
 
 export interface Orders {
   seed: string;
@@ -33,6 +33,10 @@ const PLAIN_MS = 1000;
 const SETTLE_MS = 42_000;
 /** Longer than an idle tail may be silent. */
 const CALM_MS = 33_000;
+/** Lodgers check their tails after one to two times this. */
+const SPOT_CHECK_MS = 2000;
+/** Until a muted tail must be caught: the next check, the way around a home that holds it, and the check's grace. */
+const MUTED_MS = 2 * SPOT_CHECK_MS + 0.88 * TIME_LIMIT_MS + 10_000;
 
 async function found({ profile, first, mayBeFull = false }: Orders, note: Note) {
   const command = async (...words: string[]) => JSON.parse(await must("--json", "--profile", profile, ...words));
@@ -78,7 +82,7 @@ for (const home of [orders.home, orders.home, orders.first, undefined, undefined
 }
 const besieger = orders.dishonest && (await Besieger.of(orders.dishonest, world, orders.seed));
 const lodgerKeys = besieger ? [0, 1, 2].map(() => new SecretKey()) : [];
-const lodgers = lodgerKeys.map((key) => new User(world, { key, home: besieger?.liar.hint, spotCheckAfterMs: 2000 }));
+const lodgers = lodgerKeys.map((key) => new User(world, { key, home: besieger?.liar.hint, spotCheckAfterMs: SPOT_CHECK_MS }));
 const twins = lodgerKeys.map((key) => new User(world, { key }));
 for (const lodger of lodgers) await lodger.client.register(lodger.id.slice(0, 12));
 members.push(...lodgers);
@@ -138,8 +142,17 @@ for (let left = 5; left > 0; left--) {
   await owner.write(world.group, message());
   await sleep(400);
 }
+const lastSent = now();
 await sleep(2000);
 for (const member of members) if (member.isFollowing) member.noteLastReader();
 for (const witness of witnesses) await witness.snapshot();
 await readEverything(world, owner, orders.profile);
+// The liar has not stopped, so a lodger may have a muted tail. Nobody else is given more time.
+for (const member of members) if (!lodgers.includes(member)) await member.hangUp();
+const last = witnesses[0]?.heads.get(world.group) ?? 0;
+const isMuted = (lodger: User) => lodger.isFollowing && (lodger.heads.get(world.group) ?? last) < last;
+if (lodgers.some(isMuted)) {
+  while (lodgers.some(isMuted) && now() < lastSent + MUTED_MS) await sleep(100);
+  await sleep(2000);
+}
 process.exit(0);

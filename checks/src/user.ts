@@ -31,6 +31,7 @@ export interface World {
 }
 
 const SCREEN = 10;
+export const TIME_LIMIT_MS = 8000;
 
 export function newMark(): string {
   return `mark-${randomBytes(8).toString("hex")}`;
@@ -65,7 +66,7 @@ export class User {
     this.client = new Client({
       key,
       transport,
-      timeLimitMs: 8000,
+      timeLimitMs: TIME_LIMIT_MS,
       spotCheckAfterMs,
       ...(home ? { home: parseHint(home) } : {}),
     });

@@ -21,7 +21,7 @@ use tokio::time::timeout;
 use super::memory::Memory;
 use super::visitor::LIFETIME_S;
 use super::{Liar, Move, Role};
-use crate::cast::NO_TAIL;
+use crate::cast::{FOR_GOOD, NO_TAIL};
 use crate::dice::{ms, seconds};
 use crate::{Cast, Rule};
 
@@ -159,7 +159,8 @@ pub async fn run(cast: Arc<Cast>, group: usize) {
 /// Joins by a new link. Being told of the two branches once is no failure.
 async fn come_back(cast: &Cast, group: usize, device: &Group) -> Result<(), Error> {
     let guild = &cast.groups[group];
-    let link = guild.handles[0].link(guild.link.invites.clone());
+    let maker = &guild.handles[0];
+    let link = cast.stage.vet(maker, maker.invite(&[guild.id.stream()], FOR_GOOD, None).await)?;
     let mut joined = device.join(&link, &NO_TAIL).await.map(drop);
     if let Err(Error::Forked(evidence)) = &joined
         && evidence.check().is_ok()
