@@ -64,8 +64,14 @@ Two cases cannot be decided from what a client stores, and Rust says `Disputed` 
 - A tail's head at the seal's own position may *be* that seal, which the successor has put in a slot with another time. Nothing before it
   differs, so the client goes on. Storing the commit before each seal as a receipt would decide it, at one more read in every
   resume after a handoff.
-- If the tenure is said to have ended below the floor, and no snapshot brings its seal, nothing is given up. Going on would let an authority
+- If the tenure is said to have ended before the first readable commit, and the authority shows no seal of it, nothing is given up. Going on would let an authority
   void any older head by forging one header.
+
+The second case at first took only the seal that a snapshot brings, which is the latest. A member who had rejoined, in a group that had moved again, was stuck for good.
+A request now gets any tenure's seal. It gives the entry alone: the commit would show the number of members and messages of a time below the floor.
+
+What is left is a circle that truly began later, which has no such seal. The client sees the same bytes whether the former authority made up the circle's past or the
+present one erased it. Only a list of all circles, signed at the handoff, could tell, and that would show the hidden ones. So nothing is given up, and leaving the circle frees the rest.
 
 ## Two more ways around a held head
 
@@ -88,7 +94,11 @@ another past" verified. The proof now carries the held commit's header, whose tr
 not now gets no proof at all. Storing the root with each head would cost no bytes, but stored state has no room for it, and old state no root.
 
 The simulation's `RebuildHistory` now tells both lies, and names each with its mend planted out. The first version of the removal proved nothing: a client
-that has forgotten its heads names no stream in its open, and the liar had no answer for that.
+that has forgotten its heads names no stream in its open, and the liar had no answer for that. With both lies, seeds 2000000..2010000 pass.
+
+One of the kind is left, found by reading. A receipt that the next one names as `previous` is dropped, and only the last of such a run is read. An authority that
+issues the next with a tree that lacks it can later show another commit there. It must lie as it issues the receipt, a tail or an audit sees it, and a successor cannot do it.
+Keeping them all would make a lone writer with no tail read back all that it sends. Keeping the run's subtrees would not, but stored state has no room for them. Neither was built.
 
 ## A rejoin between a cursor's two positions
 
@@ -134,10 +144,11 @@ More came with the liars that release twice:
 - **A new link might not name the true branch** (1 seed in each of two sweeps of 10,000; traced in the first), when that went on with a new owner's record which the
   inviter lacks. No answer tells of such a record. Having `invite` ask for the chain mends it, but sends a homed user to the authority, so it was taken out again.
   The answer to `Homes` now names the last record, and only an inviter who lacks it fetches the chain.
-  **A sweep of 1300000..1310000 at `045d712` still failed seed 1304142** in this way. The simulation makes its new link with `Group::link`, which asks nobody,
-  from a handle that lacked the record. It should make one with `invite`.
+  Seed 1304142 still failed at `045d712`, and there the test was wrong. It made its new link with `Group::link`, which asks nobody, from a handle that lacked the
+  record. Such a link is as old as its maker's chain. It now makes one with `invite`, and a failure of that fails the run too.
 - **`Once`**, in 1 of 3,000 seeds: a dishonest source had altered its own refusal on the way to its successor, which then saved the entry. No design can stop
-  that, so the rule now leaves out exactly the refusals that a liar altered. The same trace passes.
+  that: only the source and the author know of the refusal, and the source could as well commit the entry itself before it seals. A successor that refused every entry signed before
+  the handoff would end the retries that cross one. So the rule leaves out exactly the refusals that a liar altered. The same trace passes.
 - **`NoGaps` after a rejoin** was the simulation's app, which forgot what it had been given and expected it again. It now holds the client to "each once".
 
 One failure in the sweeps needed no liar. A home's guarded feed ended at 391, its first reader was at 392, and the stream was followed from there. A second reader

@@ -418,7 +418,9 @@ Release builds, on 32 cores that other work kept at a load average of 20 to 300.
 The stories of `npm test` took 29 s on two cores.
 
 One siege of an earlier build, seed 3 for 30 s, broke `tailsHaveNoGaps`: a user had gone back to the lying home, whose tail was silent when the
-run ended. The rule waits 2 s, and a spot check allows 10. Whether the rule or the client is wrong has not been settled.
+run ended. The rule was wrong. The liar goes on to the end, and a muted tail looks idle until a spot check, so no client can meet 2 s. The way back
+was no fault either: only a proven lie or a failed check earns ten minutes, and a client returns sooner if the authority is out of reach. The liar's own users
+now get what is promised to them, 21 s with their settings. The other sessions of the library are closed before that wait.
 
 ### Wrong guesses
 

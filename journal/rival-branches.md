@@ -85,3 +85,16 @@ With the record's check planted out, the simulation named a leak within 18 focus
 within 3. In 600 focused seeds a member took a rival 873 times. In ordinary runs that is rare, 8 seeds of 200, so the quick set
 requires only the lie, and the planted tests cover the rest. The simulation shows rivals to one member and to no home: homes have
 only the tests in `rival_branches` and `rival_homes`.
+
+## Two things that are the stated limit
+
+A former authority can fool a client for as long as that client hears from no source that knows better. Both of these were weighed against that, by reasoning.
+
+**The second after a home comes back.** A client goes direct only once its home has failed it, and then asks the home beside its requests, at most once a second.
+TypeScript also waits for the home's first frame, up to 150 ms and a timeout. A home that is back, or slower than that, knows better and has not been heard.
+No wait tells a slow home from a dead one, so closing the window means never going direct, and a home could then stop its users. Any shorter gap leaves a shorter window. The next answer
+of the home ends it, and each false receipt is then reported.
+
+**A dead branch that a user hands to their home.** A home that has not heard of the true handoff cannot tell a signed release from it, whoever brings it. The source can send it
+the same record itself, so the user adds no power. A home that has the true chain does not move. Nobody serves a dead branch, so it costs time and gives no answer, and its server
+disowns it at the first request. If that server is the home itself, the first `Witness` of the true chain does. Refusing such a chain from users alone would leave the source's own way open.

@@ -115,5 +115,3 @@ code that runs for the first time, and is spread over the whole profile. The oth
 
 - A request that a lying home holds has little of its time limit left to go direct. With a limit of 12 s and a load average of 300 on 32 cores,
   30 of 210 cases of the check's stalling stories ran out of time. That was before the grace was made to leave 2 s, and was not tried again at that load.
-- In one siege, a user went back to a lying home after their rest, six seconds before the last five messages, and got a muted tail. The
-  rule `tailsHaveNoGaps` looks 2 s after those messages, and a spot check has 10 s of grace, so it failed. The rule was left as it is.

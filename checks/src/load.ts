@@ -82,7 +82,9 @@ for (const home of [orders.home, orders.home, orders.first, undefined, undefined
 }
 const besieger = orders.dishonest && (await Besieger.of(orders.dishonest, world, orders.seed));
 const lodgerKeys = besieger ? [0, 1, 2].map(() => new SecretKey()) : [];
-const lodgers = lodgerKeys.map((key) => new User(world, { key, home: besieger?.liar.hint, spotCheckAfterMs: SPOT_CHECK_MS }));
+const lodgers = lodgerKeys.map(
+  (key) => new User(world, { key, home: besieger?.liar.hint, spotCheckAfterMs: SPOT_CHECK_MS }),
+);
 const twins = lodgerKeys.map((key) => new User(world, { key }));
 for (const lodger of lodgers) await lodger.client.register(lodger.id.slice(0, 12));
 members.push(...lodgers);

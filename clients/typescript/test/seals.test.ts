@@ -61,21 +61,26 @@ test("a seal that is set on another tree shows nothing against its signer", limi
     const page = view.page.map((it) => (it.header.class === "Message" ? { ...it, id: falsified(former).id } : it));
     return { ...view, page } as StreamView;
   };
-  const latestSeal = async () => null;
-  assert.equal((await sealWithout(falsified(former), { readAt, latestSeal }))?.position, former.position + 2n);
-  assert.equal(await sealWithout(former, { readAt: rebuilt, latestSeal }), null);
+  const sealOf = async () => null;
+  assert.equal((await sealWithout(falsified(former), { readAt, sealOf }))?.position, former.position + 2n);
+  assert.equal(await sealWithout(former, { readAt: rebuilt, sealOf }), null);
 });
 
-test("a false head is given up also if the member has come back since the seal", limit, async ({ signal }) => {
-  const { former, holding, owner, key, client } = await handedOff("Late", signal);
-  await owner("kick", "Late", key.public);
-  const { group, session } = await client.join((await owner("invite", "create", "Late")).link);
-  session.close();
-  const { position } = await group.sendText(group.id, "back");
-  const duped = holding(falsified({ ...former, position }));
-  await assert.rejects(duped.snapshot(), Forked);
-  await duped.snapshot();
-});
+test(
+  "a false head is given up also if the member has come back since a seal that is not the latest",
+  limit,
+  async ({ signal }) => {
+    const { former, holding, owner, key, client } = await handedOff("Late", signal);
+    await owner("kick", "Late", key.public);
+    const { group, session } = await client.join((await owner("invite", "create", "Late")).link);
+    session.close();
+    const { position } = await group.sendText(group.id, "back");
+    await owner("handoff", "Late", cluster.ember);
+    const duped = holding(falsified({ ...former, position }));
+    await assert.rejects(duped.snapshot(), Forked);
+    await duped.snapshot();
+  },
+);
 
 test("nobody is blamed while the sealed history cannot be read", limit, async ({ signal }) => {
   const { former, holding, reads, client } = await handedOff("Unread", signal);

@@ -6,7 +6,7 @@ use guildhall_machine::Group;
 use guildhall_machine::history::{Archive, Blanks, Reach, ReadError, Reader, Stream};
 use guildhall_protocol::limits::{OFFERS_MAX, SNAPSHOT_STREAMS_MAX};
 use guildhall_protocol::{
-    Addressed, Content, Frame, Hash, Head, HeadProof, Invite, Listing, MapName, Offer, Positions,
+    Addressed, Content, Entry, Frame, Hash, Head, HeadProof, Invite, Listing, MapName, Offer, Positions,
     PublicKey, Refusal, Signed, Statement, StreamId, StreamSnapshot, Tag, Time, Want, Window, hash,
 };
 
@@ -173,6 +173,23 @@ impl Grant {
         let reader = Reader::new(&self.stream, archive, Reach::Bulk);
         let (page, blanks) = reader.page_with_blanks(want.window, self.floor, runs)?.unzip();
         Ok((StreamSnapshot { page, ..part }, blanks.unwrap_or_default()))
+    }
+
+    /// The entry that ended `tenure`. Its commit, with the state of that time, may be below the floor.
+    pub fn seal(&self, archive: &Archive, tenure: u32) -> Result<Option<Entry>, ReadError> {
+        let reader = Reader::new(&self.stream, archive, Reach::Bulk);
+        if !(reader.born(0)?..self.stream.tip().tenure()).contains(&tenure) {
+            return Ok(None);
+        }
+        let (mut within, mut after) = (0, self.stream.size());
+        while within + 1 < after {
+            let middle = within.midpoint(after);
+            match reader.opening(middle)?.tenure > tenure {
+                true => after = middle,
+                false => within = middle,
+            }
+        }
+        Ok(reader.slot(within)?.entry().cloned())
     }
 
     pub fn listing(

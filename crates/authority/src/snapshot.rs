@@ -192,6 +192,11 @@ impl LocalTenure {
                 let offers = vec![Verdict::Offers(cut.offers(user, after))];
                 Frame::Verdicts(cut.sign(Some(claim.digest), Vec::new(), offers)).to_bytes()
             }
+            Operation::Seal { stream, tenure } => {
+                let seal = grant(stream)?.seal(&self.shard().state.archive, tenure)?;
+                let verdicts = vec![Verdict::Seal(seal.map(Box::new))];
+                Frame::Verdicts(cut.sign(Some(claim.digest), Vec::new(), verdicts)).to_bytes()
+            }
             _ => return Err(bad_request("not a read")),
         };
         metrics::counter!("guildhall_pages_total").increment(1);

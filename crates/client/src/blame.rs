@@ -15,10 +15,12 @@ use guildhall_protocol::limits::READS_MAX;
 use guildhall_protocol::verify::planted;
 use guildhall_protocol::verify::{Commit, Lie};
 use guildhall_protocol::{
-    Addressed, Chain, Content, Entry, Evidence, Head, Refusal, StreamId, Window,
+    Addressed, Chain, Content, Entry, Evidence, Head, Operation, Refusal, StreamId, Window,
 };
 
 use crate::heads::{Heads, SignedHead};
+use crate::query::Query;
+use crate::question::Routing;
 use crate::{Error, Fault, Group, GroupState, Incident};
 
 /// A head that its own tenure's sealed history lacks.
@@ -75,7 +77,7 @@ impl Group {
         let mut inquiries = Vec::new();
         for (stream, heads) in earlier {
             let reader = self.client().restore(blank.clone());
-            inquiries.push(Inquiry { reader, chain, stream, evidence }.run(heads));
+            inquiries.push(Inquiry { reader, chain, stream }.run(heads));
         }
         let mut findings = stream::iter(inquiries).buffered(READS_MAX);
         while let Some(finding) = findings.next().await {
@@ -115,7 +117,6 @@ struct Inquiry<'a> {
     reader: Group,
     chain: &'a Chain,
     stream: StreamId,
-    evidence: Option<&'a Evidence>,
 }
 
 impl Inquiry<'_> {
@@ -138,7 +139,7 @@ impl Inquiry<'_> {
         let reading = self.reader.read(stream, Window::From { start: position, count: 1 }).await?;
         let readable = reading.stream.readable();
         if position < readable.start {
-            return Ok(self.sealed_below(readable.start, old).ok());
+            return self.sealed_below(readable.start, old).await;
         }
         if reading.page.iter().any(|it| it.id() == id) {
             return Ok(None);
@@ -152,7 +153,8 @@ impl Inquiry<'_> {
             }
         }
         if low == readable.start {
-            return self.sealed_below(low, old).map(Some);
+            let disputed = Error::Disputed { stream, position };
+            return self.sealed_below(low, old).await?.ok_or(disputed).map(Some);
         }
         // The verifier has held a seal's entry to its place, and to its header's tenure.
         let seal = self.commit_at(low).await?;
@@ -171,9 +173,7 @@ impl Inquiry<'_> {
             return Err(self.forked());
         }
         let error = if position > low {
-            let (chain, statement) = (self.chain.clone(), (*old.statement).clone());
-            let seal = Addressed { stream, entry };
-            Error::Forked(Box::new(Evidence::BeyondSeal { chain, statement, seal }))
+            self.beyond_seal(old, entry)
         } else if position == low && old.statement.value.request.is_none() {
             // A tail's head may be this very seal, in a slot that the authority has changed.
             Error::Disputed { stream, position }
@@ -183,18 +183,28 @@ impl Inquiry<'_> {
         Ok(Some((position.min(low), error)))
     }
 
-    /// The tenure of `old` is said to have ended below the user's `floor`. Nothing there can be
-    /// read, so only evidence settles it.
-    fn sealed_below(&self, floor: u64, old: &SignedHead) -> Result<(u64, Error), Error> {
-        match self.evidence {
-            Some(evidence @ Evidence::BeyondSeal { statement, seal, .. })
-                if statement.value.tenure == old.tenure()
-                    && matches!(seal.entry.content, Content::Seal { position, .. } if position < floor) =>
-            {
-                Ok((floor, Error::Forked(Box::new(evidence.clone()))))
-            }
-            _ => Err(Error::Disputed { stream: self.stream, position: old.head.position }),
-        }
+    /// Nothing below the user's `floor` can be read, so a tenure that ended there is at fault only
+    /// if `old` lies past its seal.
+    async fn sealed_below(
+        &self,
+        floor: u64,
+        old: &SignedHead,
+    ) -> Result<Option<(u64, Error)>, Error> {
+        let (stream, tenure) = (self.stream, old.tenure());
+        let mut query = Query::new(
+            Operation::Seal { stream, tenure },
+            Routing::History,
+            |verifier, ask, signed| verifier.seal_entry(ask, signed),
+        );
+        let is_before = |entry: &Entry| matches!(entry.content, Content::Seal { position, .. } if position < floor.min(old.head.position));
+        let entry = self.reader.exchange(&mut query).await?.filter(is_before);
+        Ok(entry.map(|entry| (floor, self.beyond_seal(old, entry))))
+    }
+
+    fn beyond_seal(&self, old: &SignedHead, entry: Entry) -> Error {
+        let (chain, statement) = (self.chain.clone(), (*old.statement).clone());
+        let seal = Addressed { stream: self.stream, entry };
+        Error::Forked(Box::new(Evidence::BeyondSeal { chain, statement, seal }))
     }
 
     async fn commit_at(&self, start: u64) -> Result<Commit, Error> {

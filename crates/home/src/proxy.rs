@@ -165,9 +165,10 @@ impl Home {
             }
             Operation::Heads | Operation::Homes => pass(Class::Live(user), request).await.map(one),
             Operation::HandOff { .. } => pass(Class::Control, request).await.map(one),
-            Operation::Read(_) | Operation::List { .. } | Operation::Offers { .. } => {
-                pass(Class::History(user), request).await.map(one)
-            }
+            Operation::Read(_)
+            | Operation::List { .. }
+            | Operation::Offers { .. }
+            | Operation::Seal { .. } => pass(Class::History(user), request).await.map(one),
         }
     }
 

@@ -10,8 +10,9 @@ use crate::limits::{
     ENTRIES_MAX, LINK_HOMES_MAX, OFFERS_MAX, SNAPSHOT_STREAMS_MAX, TAIL_STEPS_MAX,
 };
 use crate::{
-    ChainPart, CommitId, GroupId, Hash, Header, Hint, Invite, MapProof, Member, Nonce, Opening,
-    PublicKey, Refusal, Roots, Settings, Signed, Slot, Slots, StreamId, Tag, Time, bounded, hash,
+    ChainPart, CommitId, Entry, GroupId, Hash, Header, Hint, Invite, MapProof, Member, Nonce,
+    Opening, PublicKey, Refusal, Roots, Settings, Signed, Slot, Slots, StreamId, Tag, Time,
+    bounded, hash,
 };
 
 const CHAIN_TAG: u8 = 0;
@@ -257,6 +258,8 @@ pub enum Verdict {
     },
     /// The attempt that an order to hand off must name: the one under way, or else the next.
     Attempt(u64),
+    /// The answer to [`crate::Operation::Seal`]. A stream has none of a tenure that it began after.
+    Seal(Option<Box<Entry>>),
 }
 
 /// A place in a circle, which the member can accept or decline.

@@ -152,6 +152,9 @@ pub enum Operation {
     Offers { after: StreamId },
     /// A few members' homes that have the chain, for a link's hints.
     Homes,
+    /// The entry with which `tenure` sealed a stream, also below the user's floor. Served in the
+    /// history lane.
+    Seal { stream: StreamId, tenure: u32 },
 }
 
 /// See [`Operation::Open`].

@@ -2,6 +2,7 @@
 
 import { headNamedBy } from "../rules/tip.js";
 import type { Chain } from "../verify/chain.js";
+import type { Seal } from "../verify/seal.js";
 import type { Commit } from "../verify/slots.js";
 import { type VerifiedStatement, vouched } from "../verify/statement.js";
 import { encode } from "../wire/bcs.js";
@@ -34,7 +35,7 @@ export class Ledger {
   }
 
   /** Evidence that `head` lies beyond `seal`, if it does and its statement is still here. */
-  beyondSeal({ group, records }: Chain, head: Head, { stream, position, entry }: Commit): Uint8Array | null {
+  beyondSeal({ group, records }: Chain, head: Head, { stream, position, entry }: Seal): Uint8Array | null {
     const statement = this.heads.get(`${stream} ${head.position}`)?.statement;
     if (!statement || !entry || head.stream !== stream || head.position <= position) return null;
     return encode(Evidence, { kind: "BeyondSeal", group, records, statement, seal: { stream, entry } });

@@ -5,6 +5,7 @@ import type { Row } from "../rules/map.js";
 import type { Chain } from "../verify/chain.js";
 import { type Listing, type MapValues, verifyListing } from "../verify/listing.js";
 import { type Offers, verifyOffers } from "../verify/offers.js";
+import { verifySeal } from "../verify/seal.js";
 import type { Commit } from "../verify/slots.js";
 import { type Snapshot, type StreamView, verifySnapshot } from "../verify/snapshot.js";
 import type { Head } from "../wire/entries.js";
@@ -244,8 +245,11 @@ export class GroupReader {
     for (const stream of new Set(earlier.map(({ stream }) => stream))) {
       const history: History = {
         readAt: (start) => reader.readPage(stream, { kind: "From", start, count: 1 }, signal),
-        latestSeal: async () =>
-          (await reader.probe(signal)).streams.find(({ state }) => state.head.stream === stream)?.seal ?? null,
+        sealOf: async (tenure) => {
+          const { value, hangUp } = await this.requester.ask({ kind: "Seal", stream, tenure }, verifySeal, { signal });
+          hangUp();
+          return value.answer.seal;
+        },
       };
       try {
         for (const old of earlier.filter((old) => old.stream === stream)) {

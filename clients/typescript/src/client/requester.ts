@@ -85,6 +85,7 @@ export class Requester {
             if (
               frame.kind !== "Verdicts" ||
               holdsOffers(frame) ||
+              frame.value.value.verdicts[0]?.kind === "Seal" ||
               (operation.kind === "Heads" && frame.value.value.verdicts.length === 0)
             ) {
               const value = await verify(chain, ask, frame);

@@ -7,7 +7,7 @@
 
 import { Lie } from "../lie.js";
 import { nextTenure } from "../rules/tip.js";
-import type { Commit } from "../verify/slots.js";
+import type { Seal } from "../verify/seal.js";
 import type { StreamView } from "../verify/snapshot.js";
 import { causes, Forked, Unreachable } from "./errors.js";
 import type { Held } from "./receipts.js";
@@ -21,12 +21,12 @@ export function isAboutHeads(error: unknown): boolean {
 /** One stream as the authority tells it now. Each answer is held to those before it. */
 export interface History {
   readAt(position: bigint): Promise<StreamView>;
-  /** It comes with a snapshot, also from below the reader's floor. */
-  latestSeal(): Promise<Commit | null>;
+  /** Also from below the reader's floor. */
+  sealOf(tenure: number): Promise<Seal | null>;
 }
 
 /** The seal of the tenure that signed `old`, if the authority's history is proven to be the sealed one and lacks it. */
-export async function sealWithout(old: Held, { readAt, latestSeal }: History): Promise<Commit | null> {
+export async function sealWithout(old: Held, { readAt, sealOf }: History): Promise<Seal | null> {
   const { state, member, page } = await readAt(old.position);
   if (old.position < member.floor || page.some(({ id }) => id === old.id)) return null;
   const commitAt = async (start: bigint) => (await readAt(start)).page.find(({ position }) => position === start);
@@ -38,10 +38,13 @@ export async function sealWithout(old: Held, { readAt, latestSeal }: History): P
     if (nextTenure(commit.header) > old.tenure) high = middle;
     else low = middle + 1n;
   }
+  if (low === member.floor) {
+    const below = await sealOf(old.tenure);
+    return below && below.position < member.floor ? below : null;
+  }
   // A verified seal has its own tenure's signature, over its position and the id before it.
-  const seal = low === member.floor ? await latestSeal() : await commitAt(low);
+  const seal = await commitAt(low);
   if (seal?.entry?.content.kind !== "Seal" || seal.header.tenure !== old.tenure) return null;
-  if (seal.position < member.floor) return seal;
   // A true seal can be set on any tree. Only the commit that it names ties the two together, so the disputed position
   // is read again under a head that is proven to hold that commit.
   if ((await commitAt(seal.position - 1n))?.id !== seal.header.previous) return null;

@@ -1,7 +1,7 @@
 // The formats of what a server answers. A value of these types is only a claim until `verify/` has passed it.
 
 import { bytes, choice, type Infer, list, option, string, struct, u8, u32, u64, variants } from "./bcs.js";
-import { Addressed, Head, Header, Opening } from "./entries.js";
+import { Addressed, Entry, Head, Header, Opening } from "./entries.js";
 import { ChainPart, ChainRecord, Hint } from "./records.js";
 import { Hash, Invite, Key, Member, Roots, Salt, Settings, signed, token } from "./state.js";
 
@@ -39,6 +39,7 @@ export const Verdict = variants({
   Offers: { value: list(Offer, 256) },
   Homes: { homes: list(Hint, 3), last: Hash },
   Attempt: { value: u64 },
+  Seal: { value: option(Entry) },
 });
 export type Verdict = Infer<typeof Verdict>;
 

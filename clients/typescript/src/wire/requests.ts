@@ -42,6 +42,7 @@ export const Operation = variants({
   Heads: {},
   Offers: { after: Hash },
   Homes: {},
+  Seal: { stream: Hash, tenure: u32 },
 });
 export type Operation = Infer<typeof Operation>;
 

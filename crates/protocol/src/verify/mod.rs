@@ -8,6 +8,7 @@ mod listing;
 mod offers;
 #[cfg(feature = "planted")]
 pub mod planted;
+mod seal;
 mod snapshot;
 mod statement;
 mod tail;

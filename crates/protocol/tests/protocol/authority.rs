@@ -339,6 +339,13 @@ impl Authority {
                 let offers = self.streams.iter().filter_map(offer).collect();
                 return Frame::Verdicts(sign(vec![], vec![Verdict::Offers(offers)]));
             }
+            &Operation::Seal { stream, tenure } => {
+                let Stream { headers, slots, .. } = &self.streams[&stream];
+                let at =
+                    headers.iter().position(|it| it.class == Class::Seal && it.tenure == tenure);
+                let entry = at.and_then(|at| slots[at].entry().cloned().map(Box::new));
+                return Frame::Verdicts(sign(vec![], vec![Verdict::Seal(entry)]));
+            }
             Operation::Homes => {
                 return Frame::Verdicts(sign(
                     vec![],

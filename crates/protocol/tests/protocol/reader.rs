@@ -58,6 +58,11 @@ impl Reader {
                 Ok(json!({ "offers": page.offers(), "next": page.next() }))
             }
             (Request::Ask(ask), Frame::Verdicts(statement))
+                if matches!(statement.value.verdicts[..], [Verdict::Seal(_), ..]) =>
+            {
+                Ok(json!({ "sealed": verifier.seal_entry(&ask.value, &statement)?.is_some() }))
+            }
+            (Request::Ask(ask), Frame::Verdicts(statement))
                 if ask.value.operation == Operation::Heads
                     && statement.value.verdicts.is_empty() =>
             {

@@ -8,8 +8,8 @@ use futures::{StreamExt, stream};
 use guildhall_client::{Error, Options, View};
 use guildhall_protocol::verify::{Commit, Lie};
 use guildhall_protocol::{
-    Class, Entry, Frame, Hash, HeadProof, Inclusion, Opening, Operation, Policy, Problem, Slot,
-    Slots, Span, Statement, Tip, Verdict, decode, tree,
+    Addressed, Class, Entry, Frame, Hash, HeadProof, Inclusion, Opening, Operation, Policy,
+    Problem, Slot, Slots, Span, Statement, Tip, Verdict, decode, tree,
 };
 
 use crate::harness::*;
@@ -185,6 +185,58 @@ fn nobody_is_blamed_while_the_sealed_history_cannot_be_read() {
         second.alter(|_, response| response);
         let lied = Error::Lied { server: scene.first.key(), lie: Lie::Fork };
         assert_eq!(member.group.snapshot().await.err(), Some(lied));
+        member.group.resume(&View::default()).await.unwrap();
+    });
+}
+
+#[test]
+fn a_false_head_is_given_up_although_its_seal_is_below_the_floor_and_not_the_latest() {
+    run(async {
+        let scene = Scene::new(Policy::SinceJoin).await;
+        let (member, second, id) = (scene.member().await, scene.site("second").await, scene.stream);
+        scene.chatter(70).await;
+        pretend(&scene, &second).await;
+        for _ in 0..6 {
+            member.group.send_text(id, "false receipt").await.unwrap();
+        }
+        scene.first.crash_all();
+        let other = scene.device(&member.key, Options::default());
+        other.group.add_hint(second.hint());
+        other.group.leave(id).await.unwrap();
+        scene.join(&other).await;
+        scene.chatter(10).await;
+        let _third = scene.hand_off("third").await;
+
+        member.group.add_hint(second.hint());
+        let Err(Error::Forked(evidence)) = member.group.snapshot().await else { panic!() };
+        assert_eq!(evidence.check().unwrap().tenures, [0, 0]);
+        member.group.resume(&View::default()).await.unwrap();
+    });
+}
+
+#[test]
+fn a_disputed_circle_with_no_seal_holds_up_nothing_once_it_is_left() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (member, second, group) =
+            (scene.member().await, scene.site("second").await, scene.owner.id());
+        pretend(&scene, &second).await;
+        let circle = member.group.create_circle("circle", Policy::Full).await.unwrap();
+        let creation = history(&member.group, circle).await[0].entry().unwrap().clone();
+        // The former authority passes the entry on, so the circle truly begins after the handoff.
+        scene
+            .owner
+            .submit(vec![Addressed { stream: creation.circle(group), entry: creation }])
+            .await
+            .unwrap();
+        scene.first.crash_all();
+
+        member.group.add_hint(second.hint());
+        for _ in 0..2 {
+            let Err(Error::Forked(evidence)) = member.group.snapshot().await else { panic!() };
+            assert_eq!(evidence.check().unwrap().stream, circle);
+        }
+        member.group.leave(circle).await.unwrap();
         member.group.resume(&View::default()).await.unwrap();
     });
 }

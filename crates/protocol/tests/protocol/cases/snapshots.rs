@@ -10,6 +10,7 @@ pub(super) fn add(cases: &mut Cases) {
     values(cases);
     heads_from_pages(cases);
     floors(cases);
+    seal_entries(cases);
     seals(cases);
     descent(cases);
 }
@@ -159,6 +160,20 @@ fn seals(cases: &mut Cases) {
     forced("Author", "seal: made by the new tenure", "tenure 1", |_, _| {});
     forced("Seal", "seal: made for another position", "tenure 0", |position, _| *position += 1);
     forced("Seal", "seal: made for another server", "tenure 0", |_, server| *server = id("home"));
+}
+
+fn seal_entries(cases: &mut Cases) {
+    let group = handed_off();
+    let of = |stream, tenure| group.exchange("olga", Operation::Seal { stream, tenure });
+    let base = of(group.main(), 0);
+    cases.honest("seal entry: of an ended tenure", base.clone());
+    cases.honest("seal entry: none yet", of(group.main(), 1));
+    let seal = base.clone().statement().verdicts.clone();
+    for (name, asked) in [("tenure", of(group.main(), 1)), ("stream", of(group.circle(), 0))] {
+        cases.authority("Seal", &format!("seal entry: of another {name}"), &asked, |it| {
+            it.statement().verdicts = seal.clone()
+        });
+    }
 }
 
 fn descent(cases: &mut Cases) {

@@ -49,7 +49,8 @@ pub fn every_read(stream: StreamId) -> Vec<Operation> {
     let newest = Want { stream, known: None, window: Window::newest(3) };
     let reads = [whole(stream), newest].map(Operation::Read);
     let lists = [MapName::Roster, MapName::Bans, MapName::Invites].map(list);
-    reads.into_iter().chain(lists).chain([open(vec![whole(stream)], None)]).collect()
+    let others = [open(vec![whole(stream)], None), Operation::Seal { stream, tenure: 0 }];
+    reads.into_iter().chain(lists).chain(others).collect()
 }
 
 impl Wire {
