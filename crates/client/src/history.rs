@@ -137,11 +137,13 @@ impl Question for Read<'_> {
             None => anchors.check(group, verifier, &ask, statement, &streams)?,
         };
         let stream = snapshot.streams_mut().first_mut().ok_or(Lie::Shape)?;
-        if self.under.is_some() {
+        if let Some(SignedHead { head, .. }) = &self.under {
             // A receipt may have come since that head's snapshot was held to them all.
             let heads = &mut group.knowledge().heads;
             hold_to_heads(heads, stream)?;
-            heads.receipts.confirm(self.stream, stream.page());
+            // A raised floor moves the page past that head, where nothing that is kept vouches for it.
+            let fixed = stream.page().partition_point(|it| it.position() <= head.position);
+            heads.receipts.confirm(self.stream, &stream.page()[..fixed]);
         }
         let page = stream.take_page();
         Ok(Reading { stream: stream.clone(), page })
