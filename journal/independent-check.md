@@ -422,6 +422,9 @@ run ended. The rule was wrong. The liar goes on to the end, and a muted tail loo
 was no fault either: only a proven lie or a failed check earns ten minutes, and a client returns sooner if the authority is out of reach. The liar's own users
 now get what is promised to them, 21 s with their settings. The other sessions of the library are closed before that wait.
 
+That siege then passed the rule, on an overloaded machine, and failed `noLiesOrCrashes` once. The liar had said `Full`, and a request of the TypeScript client
+ended with that unsigned word as its error. By reading, the direct way had brought no answer in time. This is open: an honest home relays the same bytes, and a browser may have no other way.
+
 ### Wrong guesses
 
 - The first missed limits came at a load average of 300, and were put down to a tight budget of time. They were findings 4 and 5.
