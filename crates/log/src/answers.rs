@@ -69,6 +69,7 @@ async fn answer(
             raft.handle_transfer_leader(request).await.ok()?.ok().map(|()| Answer::Done)
         }
         Request::Propose(batch) => {
+            replica.echoes.origins.lock()[peer] = Some(batch.origin);
             proposals::commit_as_leader(replica, batch).await.map(|()| Answer::Done)
         }
         Request::ReadIndex { term } => {
@@ -111,7 +112,7 @@ pub fn own_standing(replica: &Replica) -> Standing {
 }
 
 async fn append(replica: &Replica, leader: usize, append: Append) -> Option<Answer> {
-    let Append { ballot, previous, entries, committed, purpose } = append;
+    let Append { ballot, previous, mut entries, committed, purpose, omitted } = append;
     let raft = replica.raft()?;
     // Noted before the entries are synced, so that a slow disk does not look like silence.
     if ballot.term >= replica.wal.ballot().term {
@@ -128,6 +129,9 @@ async fn append(replica: &Replica, leader: usize, append: Append) -> Option<Answ
     }
     if ballot.term >= replica.wal.ballot().term {
         replica.state.lock().leased_at = Some(Instant::now());
+    }
+    if replica.echoes.restore(&mut entries, omitted).is_none() {
+        return Some(Answer::Lacking);
     }
     if purpose == Purpose::Pipelined {
         let arrived = |held: &Progress| held.last >= previous;

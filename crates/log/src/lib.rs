@@ -14,7 +14,7 @@
 //! | When to campaign, hand over, trim or refuse | `election_timer`, with the figures in `timing` |
 //! | Longer waits under overload | `delays`, `rtt_probe` |
 //! | Agreed time | `time`, `clocks`, `time_saver` |
-//! | Messages between replicas | `wire`, `answers`, `votes` |
+//! | Messages between replicas | `wire`, `answers`, `votes`, `echoes` |
 //! | openraft's view of all that | `raft` |
 
 mod answers;
@@ -22,6 +22,7 @@ mod applier;
 mod clocks;
 mod config;
 mod delays;
+mod echoes;
 mod election_timer;
 mod entry;
 mod follower_commit;

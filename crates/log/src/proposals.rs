@@ -99,6 +99,7 @@ impl<Outcome> Proposals<Outcome> {
             while flights.len() < BATCHES_IN_FLIGHT_MAX
                 && let Some((batch, settled)) = self.seal(sequence)
             {
+                replica.echoes.keep(&batch);
                 flights.push(self.see_through(&replica, sequence, settled));
                 submissions.push(self.submit(&replica, batch));
                 sequence += 1;
@@ -137,6 +138,7 @@ impl<Outcome> Proposals<Outcome> {
     async fn see_through(&self, replica: &Replica, sequence: u64, settled: oneshot::Receiver<()>) {
         replica.while_serving(async { settled.await.ok() }).await;
         self.in_flight.lock().remove(&sequence);
+        replica.echoes.forget(self.origin, sequence);
     }
 
     /// Gives `batch` to each leader in turn, until one has committed it or nobody waits for it.

@@ -65,6 +65,8 @@ pub struct Append {
     pub entries: Vec<Entry>,
     pub committed: Option<Position>,
     pub purpose: Purpose,
+    /// The batches of this origin come without their commands: see `echoes`.
+    pub omitted: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,6 +102,8 @@ pub enum Answer {
     Manifest(Mark),
     /// How far the leader's own disk has come.
     Synced(Position),
+    /// The replica no longer has the commands that were omitted.
+    Lacking,
 }
 
 impl Request {

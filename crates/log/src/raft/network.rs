@@ -18,7 +18,8 @@ use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use tokio::time::{Instant, timeout};
 
 use super::{SnapshotData, Types};
-use crate::entry::{Position, count_through};
+use crate::echoes;
+use crate::entry::{Entry, Position, count_through};
 use crate::replica::{CallError, Follower, Replica};
 use crate::timing::SHORT_CALL;
 use crate::wire::{Answer, Append, Purpose, Request};
@@ -88,16 +89,26 @@ impl PeerClient {
             return Err(CallError::OwnDisk);
         }
         let (previous, last) = (request.prev_log_id, request.last_log_id().map(Position::from));
-        let append = Append {
-            ballot: request.vote.into(),
-            previous: previous.map(Into::into),
-            entries: request.entries.into_iter().map(Into::into).collect(),
-            committed: request.leader_commit.map(Into::into),
-            purpose,
+        let entries = Vec::from_iter(request.entries.into_iter().map(Entry::from));
+        let (ballot, sent_at) = (request.vote.into(), Instant::now());
+        let send = async |omitted| {
+            let append = Append {
+                ballot,
+                previous: previous.map(Into::into),
+                entries: echoes::omit(&entries, omitted),
+                committed: request.leader_commit.map(Into::into),
+                purpose,
+                omitted,
+            };
+            let limit = if self.is_for_heartbeats { SHORT_CALL } else { WAIT_LIMIT };
+            replica.call(*peer, Request::Append(append), limit).await
         };
-        let (ballot, sent_at) = (append.ballot, Instant::now());
-        let limit = if self.is_for_heartbeats { SHORT_CALL } else { WAIT_LIMIT };
-        let answer = replica.call(*peer, Request::Append(append), limit).await?;
+        let origin = replica.echoes.origins.lock()[*peer];
+        let mut answer = send(origin).await?;
+        if matches!(answer, Answer::Lacking) {
+            replica.echoes.origins.lock()[*peer] = None;
+            answer = send(None).await?;
+        }
         let note = |note: &dyn Fn(&mut Follower)| {
             let is_current = replica.state.lock().ballot == ballot;
             if is_current {

@@ -21,6 +21,7 @@ pub use self::follower::Follower;
 pub use self::raft_types::{Commits, Raft, Types};
 pub use self::state::State;
 use crate::delays::Delays;
+use crate::echoes::Echoes;
 use crate::entry::{Ballot, Mark, count_through};
 use crate::gate::Gate;
 use crate::loss::Losses;
@@ -40,6 +41,7 @@ pub struct Replica {
     pub state: Mutex<State>,
     pub time: Mutex<AgreedTime>,
     pub losses: Losses,
+    pub echoes: Echoes,
     /// Why this replica has stopped by itself.
     pub failure: watch::Sender<Option<String>>,
     pub leads: watch::Sender<bool>,
@@ -122,6 +124,7 @@ impl Replica {
         Self {
             time: Mutex::new(AgreedTime::new(config.is_alone(), mark.time, time)),
             losses: Losses::new(mark.loss_term),
+            echoes: Echoes::default(),
             failure: watch::Sender::new(None),
             host,
             config,

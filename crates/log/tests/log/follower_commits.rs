@@ -119,8 +119,26 @@ fn a_leaders_report_lapses_when_it_returns_with_an_empty_disk() {
             let late = holder.held.lock().remove(0);
             cluster.log(1).handle(late).count().await;
         };
-        let (written, ()) = tokio::join!(cluster.propose(1, TEXT), replace_leader);
+        let (written, ()) = tokio::join!(cluster.propose(0, TEXT), replace_leader);
         assert_eq!(written, Err(Unavailable));
         assert!(cluster.status(1).last_index == 2 && cluster.lines(1).is_empty());
+    });
+}
+
+#[test]
+fn a_follower_is_sent_its_own_commands_only_if_it_no_longer_has_them() {
+    run(async {
+        let cluster = Cluster::running(1).await;
+        sleep(ms(100)).await;
+        let holder = Holder::serve(&cluster, 1);
+        cluster.propose(1, TEXT).await.unwrap();
+        assert!(holder.held.lock().is_empty());
+
+        cluster.world.cut_one_way("r0", "r1");
+        assert_eq!(cluster.propose(1, TEXT).await, Err(Unavailable));
+        cluster.node(1).serve(holder.process.clone());
+        cluster.world.heal();
+        cluster.check().await;
+        assert_eq!(cluster.lines(1).len(), 5);
     });
 }
