@@ -156,13 +156,17 @@ impl LocalTenure {
     ) -> Answer {
         let (user, admission) = (ask.value.user, &self.replica().admission);
         let recent = self.recent().await?;
-        let _queued = admission
-            .admit(relay.map(Load::HomePages).into_iter().chain([Load::History]).collect())?;
+        let _queued = admission.admit(match relay {
+            Some(home) => vec![Load::HomePages(home), Load::HomesHistory],
+            None => vec![Load::History],
+        })?;
         let claim = ask.claim(user);
         self.check_ask(&recent, &ask, claim.digest, claim.holds()).await?;
         let share = admission.admit(vec![Load::Pages(Reader { user, relay })])?;
 
-        if admission.in_flight(Load::History) >= CROWD_PAGES {
+        if admission.in_flight(Load::History) + admission.in_flight(Load::HomesHistory)
+            >= CROWD_PAGES
+        {
             self.shard().state.page_beat().await;
         }
         let cut = self.current().await?;

@@ -50,6 +50,9 @@ pub enum Load {
     Requests,
     /// Pages whose signature is not checked yet, or that wait for a history thread.
     History,
+    /// The same, of all homes. One that is refused comes again, so there is room for a crowd's,
+    /// and users who come direct cannot take it.
+    HomesHistory,
     /// Everything else that has a signature to check.
     Errands,
     /// All entries and opens. It guards memory, far above what any one stream may hold.
@@ -89,6 +92,7 @@ impl Load {
             Self::Lookups(_) => ("lookups_per_user", 64, 500),
             Self::Requests => ("request_bytes", (256 << 20) / REQUEST_PART_BYTES, 1000),
             Self::History => ("history_queue", 1024, 100),
+            Self::HomesHistory => ("homes_history_queue", 1 << 14, 100),
             Self::Errands => ("errands", 4096, 500),
             Self::Replica => ("replica_in_flight", 1 << 16, 1000),
             Self::Copy(_) => ("pieces_per_copy", COPY_PIECES_MAX, 100),
@@ -127,7 +131,14 @@ impl Admission {
         let by_reader =
             [Load::Pages, Load::ReaderSnapshots].map(|load| load(Reader { user, relay: None }));
         let queues = [Load::Opens, Load::Checks, Load::CopyBytes];
-        let shared = [Load::Requests, Load::History, Load::Errands, Load::Replica, Load::Snapshots];
+        let shared = [
+            Load::Requests,
+            Load::History,
+            Load::HomesHistory,
+            Load::Errands,
+            Load::Replica,
+            Load::Snapshots,
+        ];
         for load in by_stream.into_iter().chain(by_key).chain(by_reader).chain(queues).chain(shared)
         {
             load.refusals().increment(0);

@@ -43,7 +43,7 @@ fn a_home_has_only_its_share_of_the_pages_in_progress() {
         scene.world.set_delay(ms(20), ms(20));
         let answers = join_all((0..2000).map(read)).await;
         assert_eq!(answers.iter().filter(|answer| !is_busy(answer)).count(), 384);
-        assert_eq!(scene.first.fired("history_queue"), 0);
+        assert_eq!(scene.first.fired("homes_history_queue"), 0);
     });
 }
 

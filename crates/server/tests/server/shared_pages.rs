@@ -103,6 +103,26 @@ fn a_block_that_the_authority_no_longer_reads_for_a_home_still_obeys_a_purge() {
 }
 
 #[test]
+fn a_crowd_of_direct_readers_takes_no_place_from_the_homes() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        scene.world.set_delay(ms(20), ms(20));
+        let read = async |number: usize| {
+            // Every other one goes through one of ten homes.
+            let home = (number % 2 == 1).then(|| key_of(&format!("home-{}", number % 20)).public());
+            let mut wire = scene.wire(home);
+            (wire.via, wire.is_server) = (home, home.is_some());
+            let (user, page) = (key_of(&format!("reader-{number}")), whole(scene.stream));
+            wire.call((&scene.first, 0), &wire.ask(&user, Operation::Read(page))).await
+        };
+        let answers = join_all((0..3000).map(read)).await;
+        let refused =
+            |first| answers.iter().skip(first).step_by(2).filter(|it| is_busy(it)).count();
+        assert_eq!([refused(0), refused(1)], [1500 - 1024, 0]);
+    });
+}
+
+#[test]
 fn a_read_is_answered_though_the_one_that_it_counted_on_is_given_up() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
