@@ -16,18 +16,24 @@ pub fn joins(plan: &Plan, record: &Record) -> String {
     rows.fold("due_us,took_us,group,home,site,tenure,attempts\n".into(), |all, row| all + &row)
 }
 
-/// CSV of the timed commits that were saved, in the order of arrival. A `resent` one's time covers both sendings.
+/// CSV of the timed commits that were saved, in the order of arrival.
+///
+/// A `resent` one's time covers both sendings. The `second` of a causal pair leaves from the machine
+/// that played the first, which may be far from its author's home.
 pub fn commits(plan: &Plan, record: &Record) -> String {
     let mut writes = Vec::from_iter(record.answers.writes.iter().filter(|it| is_timed(it)));
     writes.sort_by_key(|write| write.scheduled);
     let rows = writes.into_iter().filter(|write| write.receipt().is_some()).map(|write| {
         let (home, site) = (plan.federation.home(write.author), plan.site_of(write.author));
         let (due, took) = (write.scheduled, write.answered - write.scheduled);
-        let (group, resent) = (plan.stream(write.stream).group, write.motive == Motive::Resent);
+        let group = plan.stream(write.stream).group;
+        let kind = match write.motive {
+            Motive::Resent => "resent",
+            Motive::After(..) => "second",
+            _ => "plain",
+        };
         let authority = plan.group(group).tenures.last().copied().unwrap_or_default();
-        format!("{due},{took},{group},{home},{site},{authority},{resent}\n")
+        format!("{due},{took},{group},{home},{site},{authority},{kind}\n")
     });
-    rows.fold("due_us,took_us,group,home,site,first_authority,resent\n".into(), |all, row| {
-        all + &row
-    })
+    rows.fold("due_us,took_us,group,home,site,first_authority,kind\n".into(), |all, row| all + &row)
 }
