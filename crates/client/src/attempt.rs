@@ -93,7 +93,7 @@ impl<'a> Attempt<'a> {
             return Err(Setback::Again);
         }
         let body = self.encode(request, deadline)?;
-        let is_history = question.lock().routing() == Routing::History;
+        let is_history = matches!(question.lock().routing(), Routing::History | Routing::Gap);
         let lane = if is_history { Lane::History } else { Lane::Live };
         let hedge = match self.request {
             None => Hedge::Never,

@@ -16,6 +16,10 @@ use crate::group::{Group, Reports};
 use crate::question::{Question, Routing, Setback};
 use crate::router::{Decision, Failure, Kind, News, Way};
 
+/// How many time limits a page of a gap has. A probe cannot tell a home that holds it from one that
+/// waits its turn at a busy authority, and a crowd that goes direct fetches what its homes would share.
+const GAP_PATIENCE: u32 = 3;
+
 pub(crate) struct Exchange<'a> {
     group: &'a Group,
     home: Attempt<'a>,
@@ -52,8 +56,10 @@ impl<'a> Exchange<'a> {
 
     async fn obey<Q: Question>(&self, question: &mut Q) -> Result<(Q::Answer, Connection), Error> {
         let (group, limit) = (self.group, Some(self.group.client().options().time_limit));
-        let (kind, limit) = match question.routing() {
+        let routing = question.routing();
+        let (kind, limit) = match routing {
             Routing::Live | Routing::History => (Kind::Plain, limit),
+            Routing::Gap => (Kind::Plain, limit.map(|limit| limit.saturating_mul(GAP_PATIENCE))),
             Routing::Reopen => (Kind::Reopen, limit),
             Routing::Direct => (Kind::Direct, limit),
             // An order takes as long as its copy does.
@@ -93,7 +99,14 @@ impl<'a> Exchange<'a> {
                     return Ok((answer, Connection::new(reply, link, way, ticket)));
                 }
                 Err(Setback::Final(error)) => return Err(error),
-                Err(other) => ticket.tell(way, News::Failed(self.set_back(attempt, other).await)),
+                Err(other) => {
+                    let failure = match self.set_back(attempt, other).await {
+                        // A busy authority can make a home say so too.
+                        Failure::Unavailable if routing == Routing::Gap => Failure::Busy(0),
+                        failure => failure,
+                    };
+                    ticket.tell(way, News::Failed(failure));
+                }
             }
         }
     }

@@ -104,7 +104,7 @@ impl Question for Read<'_> {
     type Answer = Reading;
 
     fn routing(&self) -> Routing {
-        Routing::History
+        if self.under.is_some() { Routing::Gap } else { Routing::History }
     }
 
     fn request(

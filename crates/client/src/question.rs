@@ -14,6 +14,8 @@ pub(crate) enum Routing {
     /// Live, and in place of a tail that has ended.
     Reopen,
     History,
+    /// History that a session reads by itself, as a whole crowd does after an outage.
+    Gap,
     /// Direct if possible, because a home's copy may be old.
     Direct,
     /// As `Direct`, and the answer may take any time.

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use guildhall_client::{Client, Environment, Event, View};
-use guildhall_protocol::Policy;
+use guildhall_protocol::{Frame, Policy, Problem, Status};
 use guildhall_testhost::{Uplink, run};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::federation::*;
 
@@ -89,6 +89,33 @@ fn a_slow_link_whose_pace_is_not_known_yet_is_not_swamped_with_pages() {
         println!("{carried} bytes for {used}");
         assert!(session.is_via_home() && carried < used * 5 / 4);
     });
+}
+
+#[test]
+fn a_home_is_not_left_for_the_pages_of_a_gap_until_it_has_held_one_for_two_time_limits() {
+    let busy = Problem::Busy { retry_after_ms: 100 };
+    for (problem, wait_s) in [(&busy, 30), (&Problem::Unavailable, 30), (&busy, 1000)] {
+        run(async {
+            let world = Federation::new(Policy::SinceJoin).await;
+            let (user, mut session) = world.member(true).await;
+            session.reconnect();
+            let last = world.post(300).await;
+            until(&mut session, |event| matches!(event, Event::Snapshot(_))).await;
+            let waiting = Frame::Status(Status::Waiting).to_bytes();
+            user.net.hold(
+                &world.home,
+                waiting,
+                Frame::Problem(problem.clone()).to_bytes().to_vec(),
+            );
+            let relief = async {
+                sleep(Duration::from_secs(wait_s)).await;
+                user.net.release(&world.home);
+                std::future::pending().await
+            };
+            tokio::select! { _ = reach(&mut session, world.stream, last) => {}, () = relief => {} }
+            assert_eq!(user.net.sent_to(&world.first).is_empty(), wait_s == 30);
+        });
+    }
 }
 
 #[test]

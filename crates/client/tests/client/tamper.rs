@@ -67,6 +67,10 @@ impl Tamper {
         self.held.lock().insert(server.server, (first, rest));
     }
 
+    pub fn release(&self, server: &Hint) {
+        self.held.lock().remove(&server.server);
+    }
+
     /// The replies to all asks of `server` but the first come so much later.
     pub fn delay_retries(&self, server: &Hint, lateness: Duration) {
         self.lateness.lock().insert(server.server, lateness);
