@@ -140,7 +140,8 @@ impl Net for HttpNet {
             Expected::BytesPerSecond(rate) => (Lane::Live, [rate as f64; 2]),
             Expected::Requests(lane, rate) => (lane, [rate as f64, 0.0]),
         };
-        let target = Target { server, address: address.into(), lane, is_replica: false };
+        let target =
+            Target { server, address: address.into(), lane, is_replica: false, is_brief: false };
         if let Ok(link) = self.0.link(&target) {
             link.warm(load);
         }
@@ -161,7 +162,10 @@ impl Links {
         if body.len() > route.request_bytes_max() {
             return Err(NetError::Oversized(body.len()));
         }
-        let target = Target { server, address, lane, is_replica: route == Route::Replica };
+        let is_server = self.dialler.options.identity.is_some();
+        let is_brief = is_server && (route, lane) == (Route::Client, Lane::History);
+        let target =
+            Target { server, address, lane, is_replica: route == Route::Replica, is_brief };
         let is_pooled = matches!(route, Route::Trunk | Route::Server);
         let (began, mut retried) = (Instant::now(), false);
         let (response, open, link, was_queued, early) = loop {

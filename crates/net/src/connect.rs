@@ -67,6 +67,8 @@ pub(crate) struct Target {
     pub(crate) lane: Lane,
     /// A connection to a fellow replica may lead to a private address, so it carries nothing else.
     pub(crate) is_replica: bool,
+    /// A server is passing news to another, as it does to hundreds of homes and then to none.
+    pub(crate) is_brief: bool,
 }
 
 /// A socket's place in [`NetOptions::sockets`]. Those to fellow replicas need none.

@@ -123,7 +123,11 @@ fn run(
             dead_after: options.dead_after,
             is_low_priority: target.lane == Lane::History,
             quiet_after: options.idle_after,
-            idle_after: if spare.is_some() { LINGER } else { options.idle_after },
+            idle_after: if spare.is_some() || target.is_brief {
+                LINGER.min(options.idle_after)
+            } else {
+                options.idle_after
+            },
             path,
         };
         let pings = http.ping_pong();

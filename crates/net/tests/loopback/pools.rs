@@ -192,3 +192,18 @@ async fn a_near_link_that_is_slow_only_parts_its_calls_from_a_lasting_reply() {
         assert_eq!(tap.dialled(), connections);
     }
 }
+
+#[tokio::test]
+async fn a_connection_for_passing_news_is_closed_long_before_one_for_pages() {
+    let (server, tap) = (Server::start(Limits::default()), Tap::default());
+    let net = tap.net(NetOptions { idle_after: Duration::from_secs(600), ..peer([2; 32]) });
+    let page = Call { lane: Lane::History, ..trunk(&server, "page") };
+    fetch(&net, page.clone()).await.unwrap();
+    fetch(&net, Call { route: Route::Client, ..page.clone() }).await.unwrap();
+    tokio::time::pause();
+    sleep(Duration::from_secs(30)).await;
+    tokio::time::resume();
+    until(|| tap.closed() == 1).await;
+    fetch(&net, page).await.unwrap();
+    assert_eq!((tap.dialled(), tap.closed()), (2, 1));
+}
