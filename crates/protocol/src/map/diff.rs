@@ -1,5 +1,7 @@
 //! The rows in which two maps differ.
 
+use std::sync::Arc;
+
 use serde::Serialize;
 
 use super::{Leaf, Link, MerkleMap};
@@ -19,6 +21,9 @@ impl<V: Clone + Serialize> MerkleMap<V> {
 
 fn diff<'a, V: Clone + Serialize>(old: &'a Link<V>, new: &'a Link<V>, rows: &mut Rows<'a, V>) {
     match (old, new) {
+        // What the maps share is not even read.
+        (Link::Branch(old), Link::Branch(new)) if Arc::ptr_eq(old, new) => {}
+        (Link::Leaf(old), Link::Leaf(new)) if Arc::ptr_eq(old, new) => {}
         _ if old.hash() == new.hash() => {}
         (Link::Branch(old), Link::Branch(new)) => {
             old.children.iter().zip(&new.children).for_each(|(old, new)| diff(old, new, rows));
