@@ -137,7 +137,7 @@ impl Down {
             Self::Flush(sections) => {
                 sections.iter().flat_map(|it| &it.batches).map(PackedBatch::size_hint).sum()
             }
-            Self::Thin(_) => 8 << 10,
+            Self::Thin(thin) => thin.size_hint(),
             _ => 0,
         };
         Frame::prefixed(&(DOWN_TAG, self), bytes + 256)

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use guildhall_protocol::limits::{FRAME_BYTES_MAX, SNAPSHOT_STREAMS_MAX};
 use guildhall_protocol::{
-    Hash, Opening, Positions, Settings, Signed, Slot, Slots, Span, Statement, StreamId,
+    Hash, Opening, Page, Positions, Settings, Signed, Slot, Slots, Span, Statement, StreamId,
     StreamSnapshot, Tag, bounded, hash,
 };
 use serde::{Deserialize, Serialize};
@@ -159,6 +159,12 @@ impl Thin {
         Self { statement, parts, digest: hash(Tag::Server, &omitted) }
     }
 
+    /// A little more than it usually takes when encoded.
+    pub(crate) fn size_hint(&self) -> usize {
+        let pages = self.parts.iter().filter_map(|(part, _)| part.page.as_ref());
+        (4 << 10) * self.parts.len() + pages.map(Page::weight).sum::<usize>()
+    }
+
     /// Each stream that lacks slots, and the positions of those.
     pub fn gaps(&self) -> impl Iterator<Item = (StreamId, &[Positions])> {
         let parts = self.statement.value.heads.iter().zip(&self.parts);
@@ -199,14 +205,14 @@ impl Thin {
 /// slots of each gap, in order. No gap spans two runs.
 fn cut(span: &mut Span, runs: &[Positions]) -> impl Iterator<Item = (Positions, Slots)> + use<> {
     let (mut runs, mut gaps) = (runs.iter().peekable(), Vec::<(Positions, _)>::new());
-    let (mut rest, mut end) = (Vec::new(), 0);
+    let mut end = 0;
     for (position, slot) in (span.opening.position..).zip(span.slots.encoded()) {
         let bytes = end..end + slot.len() + 2;
         end = bytes.end;
         while runs.next_if(|run| run.end <= position).is_some() {}
         let run = runs.peek().filter(|run| run.contains(&position));
         match (run.filter(|_| Slot::purge_of(slot).is_none()), gaps.last_mut()) {
-            (None, _) => rest.extend_from_slice(&span.slots.0[bytes]),
+            (None, _) => {}
             (Some(run), Some((gap, taken))) if gap.end == position && position > run.start => {
                 *taken = std::ops::Range { end, ..*taken };
                 gap.end += 1;
@@ -214,8 +220,14 @@ fn cut(span: &mut Span, runs: &[Positions]) -> impl Iterator<Item = (Positions, 
             (Some(_), _) => gaps.push((position..position + 1, bytes)),
         }
     }
-    let whole = std::mem::replace(&mut span.slots, Slots(rest.into()));
-    gaps.into_iter().map(move |(gap, bytes)| (gap, Slots(whole.0.slice(bytes))))
+    let whole = span.slots.0.clone();
+    if !gaps.is_empty() {
+        let starts = [0].into_iter().chain(gaps.iter().map(|(_, bytes)| bytes.end));
+        let ends = gaps.iter().map(|(_, bytes)| bytes.start).chain([whole.len()]);
+        let rest = Vec::from_iter(starts.zip(ends).map(|(start, end)| &whole[start..end]));
+        span.slots = Slots(rest.concat().into());
+    }
+    gaps.into_iter().map(move |(gap, bytes)| (gap, Slots(whole.slice(bytes))))
 }
 
 /// Undoes [`cut`], and returns the digest of each gap. `None` if one is not within a run.

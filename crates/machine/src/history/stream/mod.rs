@@ -152,7 +152,7 @@ impl Stream {
         cited: Option<Facts>,
     ) -> Result<Header, Refusal> {
         let (slot, header) = self.ledger.commit(chain, entry, hashes, time, cited)?;
-        let mut packed = Vec::with_capacity(256);
+        let mut packed = Vec::with_capacity(512);
         Slots::pack(&mut packed, &slot);
         self.push(&slot, &packed, header, header.time);
         Ok(header)
