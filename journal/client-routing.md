@@ -169,7 +169,12 @@ checked against the snapshot's head, which fixes every commit in it, and its own
 All returns of over a second in the last column began between 40 and 46 s, when snapshots were slow too. That was not traced.
 
 The number under way first followed the link's measured pace. That was wrong: an answer that waited at the home gives no pace, so a phone at 150 kbit/s asked for all
-its pages at once, and all missed their limit. Now the first page that takes 3 s ends the others, which wasted 1% of the bytes in that test.
+its pages at once, and all missed their limit. Now the first page that takes 3 s ends those that have not come, which wasted 1% of the bytes in that test.
+
+After the minute's pause of `blackout-long.toml` on 90 machines, clients' connections at each replica rose from 500 to 1,620, from 16 to 32 s after it woke. A held request
+goes direct after 17 s. By that timing and by reading, returning members waited at their homes for pages, a probe of the live lane was answered, and each then fetched alone what its home would have shared.
+No probe can tell that queue from a home that lies. Staying with any home that had lately answered would let a liar hold a page for good. So a gap's page has three time limits,
+and the home has 36 s at least. The price is that a liar can hold up a session's catching up for 47 s, where it was 17.
 
 `recover_s` was 37 in that run for another reason. Commits had a p99 over their calm budget of 150 ms before the faults too, so the run seldom counted as calm.
 
