@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use crate::assemblies::Assemblies;
 use crate::openings::Openings;
+use crate::proposed::Proposed;
 
 type Windows = HashMap<(GroupId, Load), Turns<Source>>;
 
@@ -24,15 +25,24 @@ pub struct Authority {
     pub(crate) trunk_cards: TrunkCards,
     pub(crate) openings: Openings,
     pub(crate) assemblies: Assemblies,
+    pub(crate) proposed: Proposed,
 }
 
 impl Authority {
     /// It does nothing of its own accord until [`Self::start`].
     pub fn new(replica: Arc<Replica>) -> Arc<Self> {
-        let (queues, trunk_cards, openings, assemblies) = Default::default();
+        let (queues, trunk_cards, openings, assemblies, proposed) = Default::default();
         let direct_tails =
             RateLimit::new(tokio::runtime::Handle::current().metrics().num_workers());
-        Arc::new(Self { replica, queues, direct_tails, trunk_cards, openings, assemblies })
+        Arc::new(Self {
+            replica,
+            queues,
+            direct_tails,
+            trunk_cards,
+            openings,
+            assemblies,
+            proposed,
+        })
     }
 }
 

@@ -1,13 +1,12 @@
 //! The calls that an authority takes, other than on trunks, and how it starts and stops.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use guildhall_machine::TenureId;
-use guildhall_protocol::{Ask, Operation, PublicKey, Signed, StreamId, Submit};
-use guildhall_replica::peer::{PeerFrame, PeerRequest};
-use guildhall_replica::{Answer, Shard, bad_request, one};
+use guildhall_protocol::{Ask, Operation, PublicKey, Signed, Submit};
+use guildhall_replica::peer::{PeerFrame, PeerRequest, ReplicaRequest};
+use guildhall_replica::{Answer, Shard, bad_request, one, upkeep};
 use guildhall_trunk::Held;
 
 use crate::trunks::watch_quorum;
@@ -46,13 +45,18 @@ impl Authority {
         self.tenure(id).reached_by(1).answer(ask, None, None).await
     }
 
-    /// Sends the streams in `starts` to the target of a handoff, for the leader of the group's log.
-    pub fn send_share(
-        self: &Arc<Self>,
-        (id, attempt): (TenureId, u64),
-        starts: BTreeMap<StreamId, u64>,
-    ) -> Answer {
-        handoff::send_share(self.tenure(id), attempt, starts)
+    /// Answers a fellow replica, with the replica's own answer unless it is about a copy.
+    pub async fn answer_replica(self: Arc<Self>, request: ReplicaRequest) -> Answer {
+        let frame = match request {
+            ReplicaRequest::Share { tenure, attempt, starts } => {
+                return handoff::send_share(self.tenure(tenure), attempt, starts);
+            }
+            ReplicaRequest::Checked { tenure, attempt, runs } => {
+                handoff::take_checked(&self.tenure(tenure), attempt, runs).await?
+            }
+            request => upkeep::answer_replica(&self.replica, request).await?,
+        };
+        Ok(one(frame.to_bytes()))
     }
 
     /// Answers the other side of a handoff.

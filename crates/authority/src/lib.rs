@@ -14,6 +14,7 @@ mod local_tenure;
 mod openings;
 #[cfg(feature = "planted")]
 mod planted;
+mod proposed;
 mod publish;
 mod queues;
 mod snapshot;

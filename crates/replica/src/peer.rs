@@ -9,7 +9,7 @@ use futures::stream::{self, BoxStream};
 use guildhall_flow::CALL_LIMIT;
 use guildhall_host::{Call, Frames, Host, Lane, Route};
 use guildhall_machine::history::{Block, ReadError, Reader};
-use guildhall_machine::{NextStep, Refused, Run, TenureId};
+use guildhall_machine::{Hashed, NextStep, Refused, Run, TenureId};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
     Card, DecodeError, Frame, Hash, Hint, Opening, Order, Positions, Record, Signature, Signed,
@@ -103,6 +103,8 @@ pub enum ReplicaRequest {
     Memory { from: usize, bytes: u64 },
     /// Send these streams to a handoff's target, each from its start.
     Share { tenure: TenureId, attempt: u64, starts: BTreeMap<StreamId, u64> },
+    /// Propose these runs of an incoming copy, which this replica has checked, in their turn.
+    Checked { tenure: TenureId, attempt: u64, runs: Arc<[Hashed]> },
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.

@@ -12,8 +12,8 @@ use guildhall_machine::TenureId;
 use guildhall_protocol::{
     Attestation, DecodeError, Frame, Problem, PublicKey, Request, decode_versioned,
 };
-use guildhall_replica::peer::{REPLICA_TAG, ReplicaRequest};
-use guildhall_replica::{Answer, Load, Reply, bad_request, one, respond, upkeep};
+use guildhall_replica::peer::REPLICA_TAG;
+use guildhall_replica::{Answer, Load, Reply, bad_request, one, respond};
 use guildhall_trunk::{Up, ViaReplica};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, timeout};
@@ -36,14 +36,7 @@ impl Handler for Server {
         }
         if route == Route::Replica && body.first() == Some(&REPLICA_TAG) {
             return respond(async move {
-                match decode_versioned(&body[1..])? {
-                    ReplicaRequest::Share { tenure, attempt, starts } => {
-                        self.authority.send_share((tenure, attempt), starts)
-                    }
-                    request => {
-                        Ok(one(upkeep::answer_replica(&self.replica, request).await?.to_bytes()))
-                    }
-                }
+                self.authority.clone().answer_replica(decode_versioned(&body[1..])?).await
             });
         }
         match (route, caller.map(PublicKey)) {

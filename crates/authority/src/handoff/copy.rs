@@ -32,16 +32,12 @@ pub struct Pass {
     /// Streams with more to send, by how many slots that is. The longest goes first, so that it
     /// is not left to finish alone.
     left: BTreeSet<(u64, StreamId)>,
-    /// Those that the last few requests broke off, and so would have to wait for, by the number of
-    /// the request that may go on with each.
-    resting: BTreeSet<(u64, (u64, StreamId))>,
-    requests: u64,
 }
 
 impl Pass {
     fn of(group: Arc<Group>, short_by: u64, mut left: BTreeSet<(u64, StreamId)>) -> Self {
         left.retain(|(count, _)| *count > 0);
-        Self { group, short_by, left, resting: BTreeSet::new(), requests: 0 }
+        Self { group, short_by, left }
     }
 
     pub fn new(group: Arc<Group>, sizes: &Sizes) -> Self {
@@ -78,46 +74,27 @@ impl Pass {
     }
 
     pub fn is_done(&self) -> bool {
-        self.left.is_empty() && self.resting.is_empty()
+        self.left.is_empty()
     }
 
-    /// The next request's runs, each of another stream, and the pass after them. Up to `streams`
-    /// long ones take turns.
-    pub fn next(
-        &self,
-        archive: &Archive,
-        reach: Reach,
-        streams: usize,
-    ) -> Result<(Vec<Part>, Self), ReadError> {
+    /// The next request's runs, each of another stream, and the pass after them.
+    pub fn next(&self, archive: &Archive, reach: Reach) -> Result<(Vec<Part>, Self), ReadError> {
         let (mut rest, mut parts, mut bytes) = (self.clone(), Vec::new(), 0);
-        while let Some(&(due, rested)) = rest.resting.first()
-            && (due <= rest.requests || rest.left.is_empty())
-        {
-            rest.resting.pop_first();
-            rest.left.insert(rested);
-        }
-        let mut unfinished = None;
         while bytes < CHUNK_BYTES
-            && unfinished.is_none()
             && let Some((count, id)) = rest.left.pop_last()
         {
             let stream = &self.group.streams[&id];
             let reader = Reader::new(stream, archive, reach);
             let end = stream.size() - self.short_by;
-            let positions = end - count..end;
-            let part = part(&reader, id, positions, CHUNK_BYTES - bytes)?;
+            let part = part(&reader, id, end - count..end, CHUNK_BYTES - bytes)?;
             bytes += weight(std::slice::from_ref(&part));
-            unfinished = Some((count - part.0.slots.count(), id)).filter(|(count, _)| *count > 0);
+            let unsent = count - part.0.slots.count();
             parts.push(part);
+            if unsent > 0 {
+                rest.left.insert((unsent, id));
+                break;
+            }
         }
-        if let Some(own @ (count, _)) = unfinished {
-            // Its share of the requests is at least its share of what is left. With less, the
-            // longest would finish alone, one run at a time.
-            let others = rest.left.iter().chain(rest.resting.iter().map(|(_, rested)| rested));
-            let turns = 1 + others.map(|(count, _)| count).sum::<u64>() / count;
-            rest.resting.insert((rest.requests + turns.min(streams as u64), own));
-        }
-        rest.requests += 1;
         Ok((parts, rest))
     }
 }

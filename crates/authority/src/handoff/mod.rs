@@ -4,6 +4,7 @@ mod copy;
 mod courier;
 mod fate;
 mod fragments;
+mod import;
 #[cfg(test)]
 mod model_tests;
 mod order;
@@ -26,7 +27,7 @@ use crate::Authority;
 pub use fragments::fragment;
 pub use order::{fate, order};
 pub use shares::send as send_share;
-pub use target::{cards, copy, fits, offer, ping, refusals, settled};
+pub use target::{cards, copy, fits, offer, ping, refusals, settled, take_checked};
 pub use tell::tell_homes;
 
 /// On the leader, keeps one task running for each handoff that the log is part of.

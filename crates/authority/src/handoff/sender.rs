@@ -21,9 +21,6 @@ use crate::LocalTenure;
 /// long and lossy link full meanwhile.
 pub const REQUESTS_MAX: usize = 60;
 const _: () = assert!(REQUESTS_MAX < COPY_PIECES_MAX);
-/// A run waits at the target until the one before it is applied. This many streams take turns,
-/// which keeps the target busy, and bounds what its other groups' writes can find ahead of them.
-const STREAMS_AT_ONCE: usize = 8;
 /// Refusals in one request, which is then about 280 KiB.
 const REFUSALS_MAX: usize = 4096;
 
@@ -115,15 +112,6 @@ impl Sender {
         self.finish().await.map(drop)
     }
 
-    /// This sender's part of a limit that holds for a whole pass.
-    fn part_of(&self, limit: usize) -> usize {
-        if self.is_shared {
-            limit.div_ceil(self.local.replica().config.replicas.len())
-        } else {
-            limit
-        }
-    }
-
     pub fn unconfirmed_bytes(&self) -> usize {
         self.unconfirmed_bytes
     }
@@ -168,10 +156,10 @@ impl Sender {
         is_bulk: bool,
     ) -> Result<usize, Failure> {
         let (tenure, attempt) = (self.local.id.next(), self.attempt);
-        let (has_step, streams) = (!matches!(then, NextStep::Wait), self.part_of(STREAMS_AT_ONCE));
+        let has_step = !matches!(then, NextStep::Wait);
         let (mut bytes, mut is_done) = (0, pass.is_done() && !has_step && is_bulk);
         while !is_done {
-            let next = move |archive: &_, reach| pass.next(archive, reach, streams);
+            let next = move |archive: &_, reach| pass.next(archive, reach);
             let (state, began) = (&self.local.shard().state, Instant::now());
             let read =
                 if is_bulk { state.read_for_copy(next).await } else { state.read(next).await };
@@ -216,7 +204,7 @@ impl Sender {
 
     /// All that `pass` has to send, if that fits in one request.
     async fn whole(&self, pass: Pass) -> Result<Option<Vec<Part>>, Failure> {
-        let next = move |archive: &_, reach| pass.next(archive, reach, 1);
+        let next = move |archive: &_, reach| pass.next(archive, reach);
         let (parts, rest) = self.local.shard().state.read(next).await.map_err(again)?;
         Ok(rest.is_done().then_some(parts))
     }
@@ -258,7 +246,8 @@ impl Sender {
         is_bulk: bool,
     ) -> Result<(), Failure> {
         let began = Instant::now();
-        self.until_fewer_than(self.part_of(self.requests_max)).await?;
+        let senders = if self.is_shared { self.local.replica().config.replicas.len() } else { 1 };
+        self.until_fewer_than(self.requests_max.div_ceil(senders)).await?;
         let for_target = began.elapsed();
         let courier = self.courier.clone();
         let pace = match is_bulk {

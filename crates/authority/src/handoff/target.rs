@@ -3,41 +3,25 @@
 use std::error::Error;
 use std::sync::Arc;
 
-use guildhall_flow::CALL_LIMIT;
 use guildhall_machine::{
-    Checked, Command, Group, Hashed, HomeStep, Incoming, Known, NextStep, Outcome, Refused, Run,
-    TargetStep, TenureId, View, footprint,
+    Command, Group, Hashed, HomeStep, Incoming, Known, NextStep, Outcome, Refused, TargetStep,
+    TenureId, View, footprint,
 };
 use guildhall_protocol::{
     Card, Chain, ChainError, Hint, Order, Problem, PublicKey, Record, SecretKey, Signed, Succession,
 };
 use guildhall_replica::peer::{Part, PeerFrame, ReplicaRequest, all_replicas_say};
-use guildhall_replica::{
-    Answer, COMMAND_BYTES, Floor, HeldRequest, Load, MemoryBooking, Ticket, bad_request,
-};
-use tokio::time::{Instant, timeout};
+use guildhall_replica::{Answer, COMMAND_BYTES, Floor, HeldRequest, Load, Ticket, bad_request};
+use tokio::time::Instant;
 
 use super::copy::{CHUNK_BYTES, weight};
+use super::import::{Import, book_memory, incoming, lack_of_memory};
 use super::remainder;
 use super::source::CARDS_AT_ONCE;
 use crate::{Authority, LocalTenure};
 
 /// A request this small is checked at once, and so waits for no other copy: about a millisecond.
 const INLINE_BYTES: usize = 16 << 10;
-/// What the source of a ready copy may put in the reserve, for each stream, and for its remainder.
-const SEAL_ALLOWANCE_BYTES: i64 = 8 << 10;
-const REMAINDER_ALLOWANCE_BYTES: i64 = 4 * remainder::TAKEN_BYTES_MAX as i64;
-
-/// The copy that `attempt` made, if it still waits to be activated and `source` sent it.
-fn incoming(
-    view: &View,
-    id: TenureId,
-    attempt: u64,
-    source: PublicKey,
-) -> Option<(&Arc<Group>, &Incoming)> {
-    let group = view.groups.get(&id).filter(|group| group.tenure.arrival == attempt)?;
-    Some((group, group.tenure.incoming().filter(|incoming| incoming.source.server == source)?))
-}
 
 /// Whether `attempt` of `source` brought the group, which may have been activated since.
 pub(super) fn is_from(group: &Group, source: PublicKey, attempt: u64) -> bool {
@@ -130,78 +114,6 @@ pub async fn fits(
     if replica.space.fits(bytes) { Ok(PeerFrame::Yes) } else { Err(replica.space.refuse().into()) }
 }
 
-/// Tells the operator why a copy is refused.
-fn lack_of_memory(local: &LocalTenure) -> Problem {
-    let memory = &local.replica().memory;
-    let (held_bytes, limit_bytes) = (memory.held_bytes(), memory.limit_bytes());
-    tracing::warn!(group = %local.id.group, held_bytes, limit_bytes, "no memory for a handoff's copy");
-    Problem::Full
-}
-
-/// Room for `bytes` more of a copy.
-async fn book_memory(local: &LocalTenure, bytes: u64) -> Result<MemoryBooking<'_>, Problem> {
-    let booked = local.replica().memory.book(bytes).await;
-    booked.map_err(|problem| if problem == Problem::Full { lack_of_memory(local) } else { problem })
-}
-
-/// What may follow a release is taken even into the disk's reserve, a few times.
-fn admit_owed(
-    local: &LocalTenure,
-    copy: &Group,
-    source: PublicKey,
-    bytes: usize,
-) -> Result<(), Problem> {
-    let allowance =
-        SEAL_ALLOWANCE_BYTES * (copy.streams.len() as i64 + 16) + REMAINDER_ALLOWANCE_BYTES;
-    local.replica().space.admit((local.id.group, source), bytes + COMMAND_BYTES, allowance)
-}
-
-/// The copy, once it reaches the start of every run and its replica has room for more. It waits
-/// for as long as the copy moves.
-async fn await_turn(
-    local: &LocalTenure,
-    source: PublicKey,
-    attempt: u64,
-    (runs, then): (&[Hashed], &NextStep),
-) -> Answer<Option<Arc<Group>>> {
-    let mut views = local.shard().state.views();
-    let is_turn = |view: &View, group: &Group| {
-        let reaches = |run: &Run| {
-            run.start <= group.streams.get(&run.stream).map_or(0, |stream| stream.size())
-        };
-        let Some(copy) = group.tenure.incoming() else { return true };
-        // The last requests add little, and writers wait for them.
-        let state = &local.shard().state;
-        let awaits_checkpoint = match then {
-            NextStep::Ready(_) | NextStep::Activate(_) => false,
-            _ if copy.is_promised() => state.promised_copies_await_checkpoint(view),
-            _ => copy.ready.is_none() && state.copies_await_checkpoint(view),
-        };
-        // Seals may overtake the remainder.
-        let is_early = matches!(then, NextStep::Activate(_)) && copy.is_promised();
-        runs.iter().map(Hashed::run).all(reaches) && !is_early && !awaits_checkpoint
-    };
-    let copy =
-        |view: &View| incoming(view, local.id, attempt, source).map(|(group, _)| group.clone());
-    loop {
-        let view = views.borrow_and_update().clone();
-        let seen = match copy(&view) {
-            Some(group) if !is_turn(&view, &group) => Arc::downgrade(&group),
-            group => return Ok(group),
-        };
-        drop(view);
-        let has_moved = |view: &Arc<View>| {
-            copy(view)
-                .is_none_or(|group| Arc::as_ptr(&group) != seen.as_ptr() || is_turn(view, &group))
-        };
-        timeout(CALL_LIMIT, views.wait_for(has_moved))
-            .await
-            .ok()
-            .and_then(Result::ok)
-            .ok_or(Problem::Unavailable)?;
-    }
-}
-
 /// Checks and hashes `parts`, while earlier requests are still on their way to the log.
 async fn verify(
     local: &LocalTenure,
@@ -218,18 +130,6 @@ async fn verify(
         // The group is frozen or about to be, so these do not queue behind a checkpoint.
         _ => threads.read(all).await,
     }
-}
-
-/// What `runs` add to `group`.
-async fn beyond(local: &LocalTenure, group: Arc<Group>, runs: Vec<Hashed>) -> Answer<Vec<Checked>> {
-    let read = move |archive: &_, reach| {
-        let beyond = |hashed: &Hashed| {
-            let held = group.streams.get(&hashed.run().stream);
-            hashed.beyond(held.map(Arc::as_ref), archive, reach)
-        };
-        runs.iter().map(beyond).collect()
-    };
-    Ok(local.shard().state.read(read).await?)
 }
 
 /// `No` if the attempt is over, or its copy does not verify.
@@ -254,32 +154,14 @@ pub async fn copy(
             return Ok(PeerFrame::No);
         }
     };
-    let (mut outcome, checked) = (Outcome::NotNow, came.elapsed());
-    if let Some(group) = await_turn(local, caller, attempt, (&runs, &then)).await? {
-        // A ready copy takes nothing but a seal for each stream. Neither those nor the remainder
-        // that was promised may be refused for lack of room.
-        let is_owed = group
-            .tenure
-            .incoming()
-            .is_some_and(|copy| copy.final_heads().is_some() || copy.is_promised() && is_remainder);
-        let _bookings = if is_owed {
-            admit_owed(local, &group, caller, bytes)?;
-            None
-        } else {
-            let is_promise = matches!(then, NextStep::Promise(_));
-            let growth = runs.iter().map(Hashed::growth).sum::<u64>()
-                + u64::from(is_promise) * footprint::REMAINDER_BYTES;
-            let disk = local.replica().space.book(Floor::Copies, bytes).await?;
-            Some((disk, book_memory(local, growth).await?))
-        };
-        let runs = beyond(local, group, runs).await?;
-        let proposed = came.elapsed();
-        outcome = propose(TargetStep::Import { runs, then: then.clone() }).await?;
-        if !matches!(then, NextStep::Wait) {
-            let (waited, logged) = (proposed - checked, came.elapsed() - proposed);
-            let has_seals = matches!(then, NextStep::Activate(_));
-            tracing::debug!(group = %id.group, has_seals, bytes, ?checked, ?waited, ?logged, "took a step of a handoff");
-        }
+    let checked = came.elapsed();
+    let import =
+        Import { local, source: caller, attempt, runs: runs.into(), then, bytes, is_remainder };
+    let outcome = import.land().await?;
+    let then = import.then;
+    if !matches!(then, NextStep::Wait) {
+        let (has_seals, landed) = (matches!(then, NextStep::Activate(_)), came.elapsed() - checked);
+        tracing::debug!(group = %id.group, has_seals, bytes, ?checked, ?landed, "took a step of a handoff");
     }
     let view = shard.view();
     Ok(match (then, incoming(&view, id, attempt, caller)) {
@@ -299,6 +181,25 @@ pub async fn copy(
         }
         (_, None) => return gone(local),
         _ => PeerFrame::No,
+    })
+}
+
+/// Takes runs that a fellow replica has checked, and whose turn had not come there.
+pub async fn take_checked(
+    local: &LocalTenure,
+    attempt: u64,
+    runs: Arc<[Hashed]>,
+) -> Answer<PeerFrame> {
+    let copy = local.glance().and_then(|cut| Some(cut.group.tenure.incoming()?.source.server));
+    let bytes = runs.iter().map(|it| it.run().slots.0.len()).sum();
+    let (source, _held) =
+        copy.zip(local.replica().memory.hold_request(local.id, bytes)).ok_or(PeerFrame::No)?;
+    let import =
+        Import { local, source, attempt, runs, then: NextStep::Wait, bytes, is_remainder: false };
+    Ok(if matches!(import.land_here().await?, Outcome::Done) {
+        PeerFrame::Yes
+    } else {
+        PeerFrame::No
     })
 }
 

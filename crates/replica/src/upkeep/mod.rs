@@ -88,8 +88,8 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
             let holds = replica.shard(tenure.group).view().has_activated(tenure);
             return Ok(if holds { PeerFrame::Yes } else { PeerFrame::No });
         }
-        // The authority answers it.
-        ReplicaRequest::Share { .. } => return Ok(PeerFrame::No),
+        // The authority answers these.
+        ReplicaRequest::Share { .. } | ReplicaRequest::Checked { .. } => return Ok(PeerFrame::No),
         ReplicaRequest::Slots { tenure, stream, .. } => (tenure, stream, false),
         ReplicaRequest::Block { tenure, stream, .. } => (tenure, stream, true),
     };

@@ -51,6 +51,22 @@ fn one_stream_is_carried_by_many_connections_that_loss_keeps_slow() {
     assert!(took < seconds(12) && cost < 1.1, "{took:?}, {cost}");
 }
 
+#[test]
+fn a_streams_runs_do_not_each_wait_for_the_one_before_to_be_saved() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        scene.repeat(scene.stream, &"x".repeat(MESSAGE_BYTES), 1250).await;
+        let target = scene.site("second").await;
+        target.each(|node| node.set_disk_delay(ms(50), ms(50)));
+        let (began, hint) = (Instant::now(), target.hint());
+        scene.owner.hand_off(&hint).await.unwrap();
+        // One after another, its 50 runs would take 2.5 s for their syncs alone.
+        println!("{:?}", began.elapsed());
+        assert!(began.elapsed() < ms(2500), "{:?}", began.elapsed());
+        scene.audit().await;
+    });
+}
+
 /// Hands over six circles of 5 MB, by connections that carry 100 kB/s each, while `fault` befalls
 /// a replica of the source that does not lead. Returns how long that took, and the bytes sent.
 async fn hand_off_circles(fault: impl AsyncFnOnce(&Scene, usize)) -> (Duration, u64) {
