@@ -163,15 +163,23 @@ impl Courier {
         }
     }
 
+    /// The replica whose turn it is to check a request. The leader misses every other one, since it
+    /// also sends the log to the rest.
+    fn deal(&self) -> usize {
+        let (mut dealt, health) = (self.dealt.lock(), self.health.borrow());
+        let count = health.len().max(1);
+        let is_missed = |turn: &usize| {
+            turn / count % 2 == 1 && health.get(turn % count).is_some_and(|it| it.leads)
+        };
+        *dealt = (*dealt + 1..).find(|turn| !is_missed(turn)).unwrap_or(0);
+        *dealt
+    }
+
     async fn send_to_any(&self, request: &PeerRequest, pace: Pace) -> Result<PeerFrame, Failure> {
         // Only a source whose offer has been accepted may send fragments.
         let (body, may_cut) = (request.to_bytes(), !matches!(request, PeerRequest::Offer { .. }));
         let (is_bulk, count) = (matches!(pace, Pace::Bulk(_)), self.addresses.len());
-        let first = {
-            let dealt = &mut *self.dealt.lock();
-            *dealt += usize::from(is_bulk);
-            *dealt
-        };
+        let first = if is_bulk { self.deal() } else { *self.dealt.lock() };
         let mut untried = Vec::from_iter((0..count).map(|step| (first + step) % count));
         let (mut pace, mut failure) = (Some(pace), again("the target has no address"));
         let mut health = self.health.subscribe();

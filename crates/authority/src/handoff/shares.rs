@@ -33,7 +33,8 @@ pub struct Share {
 }
 
 /// The shares of `fellows` in what a target that has `held` lacks. The rest is this replica's, as is
-/// any share that would not fill a request.
+/// any share that would not fill a request. The leader takes half as much as a fellow, since it also
+/// sends the log to both.
 pub async fn divide(
     local: &LocalTenure,
     group: Arc<Group>,
@@ -41,7 +42,8 @@ pub async fn divide(
     fellows: &[usize],
 ) -> Result<Vec<Share>, Failure> {
     let share = |fellow| Share { fellow, ..Share::default() };
-    let replicas = [local.replica().config.replica].into_iter().chain(fellows.iter().copied());
+    let own = local.replica().config.replica;
+    let replicas = [own].into_iter().chain(fellows.iter().copied());
     let (mut shares, held) = (Vec::from_iter(replicas.map(share)), held.clone());
     let divide = move |archive: &Archive, _| {
         let mut lacking = Vec::from_iter(group.streams.iter().map(|(id, stream)| {
@@ -51,7 +53,8 @@ pub async fn divide(
         }));
         lacking.sort_unstable();
         for (Reverse(bytes), id, start) in lacking {
-            let least = shares.iter_mut().min_by_key(|it| it.bytes).expect("one is this replica's");
+            let load = |it: &&mut Share| if it.fellow == own { 2 * it.bytes } else { it.bytes };
+            let least = shares.iter_mut().min_by_key(load).expect("one is this replica's");
             least.starts.insert(id, start);
             least.bytes += bytes as usize;
         }
