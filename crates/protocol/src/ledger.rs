@@ -88,9 +88,14 @@ impl Refold<'_> {
 impl Tip {
     /// The half of a replay that needs no state: the hashing, and the checks of an entry's form.
     /// [`Ledger::refold`] does the other half.
-    pub fn link(&mut self, slot: &Slot) -> Result<Header, ReplayError> {
+    /// `encoded` is what `slot` was decoded from.
+    pub fn link(
+        &mut self,
+        slot: &Slot,
+        encoded: &[u8],
+    ) -> Result<(Header, Option<EntryHashes>), ReplayError> {
         slot.entry().map_or(Ok(()), |entry| entry.check_form(slot.time()))?;
-        Ok(self.append(slot)?.0)
+        Ok(self.append_decoded(slot, Some(encoded))?)
     }
 }
 

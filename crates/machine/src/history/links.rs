@@ -4,7 +4,8 @@
 use std::collections::BTreeMap;
 
 use guildhall_protocol::{
-    GroupId, Hash, Header, Opening, Slots, StreamId, Tag, Tip, decode, hash, tree,
+    EntryHashes, GroupId, Hash, Header, Opening, Slot, Slots, StreamId, Tag, Tip, decode, hash,
+    tree,
 };
 use serde::{Deserialize, Serialize};
 
@@ -31,11 +32,13 @@ fn digest(opening: &Opening) -> Hash {
 impl Links {
     /// Hashes the whole blocks of `slots`, which begin at `start`. `opening` is the sender's word
     /// for the first of those blocks. Stops at a slot that is wrong, which the import will refuse.
+    /// `hashed` sees those that it gets through, which are consecutive, with their entries' hashes.
     pub fn check(
         (group, stream): (GroupId, StreamId),
         start: u64,
         slots: &Slots,
         opening: Option<&Opening>,
+        mut hashed: impl FnMut(u64, &Slot, Option<EntryHashes>),
     ) -> Self {
         let mut links = Self::default();
         let first = start.checked_next_multiple_of(BLOCK_SLOTS);
@@ -45,9 +48,16 @@ impl Links {
             return links;
         };
         let mut encoded = slots.encoded().skip((tip.size() - start) as usize);
+        let mut next = |tip: &mut Tip| {
+            let encoded = encoded.next()?;
+            let slot = decode(encoded).ok()?;
+            let (header, hashes) = tip.link(&slot, encoded).ok()?;
+            hashed(header.position, &slot, hashes);
+            Some(header)
+        };
         loop {
             let (position, tenure) = (tip.size(), tip.tenure());
-            let Some(link) = BlockLink::over(&mut tip, &mut encoded) else { return links };
+            let Some(link) = BlockLink::over(&mut tip, &mut next) else { return links };
             // The fold judges a seal by the id before it, which a link does not keep.
             if tip.tenure() == tenure {
                 links.0.insert(position, link);
@@ -62,14 +72,14 @@ impl Links {
 }
 
 impl BlockLink {
-    fn over<'a>(tip: &mut Tip, slots: &mut impl Iterator<Item = &'a [u8]>) -> Option<Self> {
+    fn over(tip: &mut Tip, next: &mut impl FnMut(&mut Tip) -> Option<Header>) -> Option<Self> {
         let from = digest(&tip.opening());
         for _ in 1..BLOCK_SLOTS {
-            tip.link(&decode(slots.next()?).ok()?).ok()?;
+            next(tip)?;
         }
         // The lowest peaks are now the left siblings of the block's last id.
         let siblings = tip.tree().peaks().into_iter().rev().take(BLOCK_LEVEL as usize);
-        let head = tip.link(&decode(slots.next()?).ok()?).ok()?;
+        let head = next(tip)?;
         let root = siblings.fold(tip.previous().into(), |right, left| tree::parent(&left, &right));
         Some(Self { from, root, head, to: tip.opening() })
     }

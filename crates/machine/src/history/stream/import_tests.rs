@@ -8,9 +8,11 @@ use guildhall_protocol::{
 };
 
 use super::Stream;
+use crate::checked::Flaw;
 use crate::fixture::*;
 use crate::history::block::stored_slot;
 use crate::history::{Block, Links};
+use crate::{Hashed, Run};
 
 const THEN: Time = 1_000_000;
 const LONG_AFTER: Time = THEN + 10_000;
@@ -72,7 +74,13 @@ impl Story {
     }
 
     fn links(&self, slots: &[Slot], opening: &Opening) -> Links {
-        Links::check((self.chain.group(), self.id), 0, &Slots::from_iter(slots), Some(opening))
+        Links::check(
+            (self.chain.group(), self.id),
+            0,
+            &Slots::from_iter(slots),
+            Some(opening),
+            |_, _, _| {},
+        )
     }
 
     fn import(&self, slots: &[Slot], links: &Links, now: Time) -> Option<Stream> {
@@ -149,6 +157,27 @@ fn a_linked_import_refuses_what_the_fold_refuses() {
             for now in [THEN, LONG_AFTER] {
                 assert!(story.import(&slots, &links, now).is_none(), "{why}");
             }
+        }
+    }
+}
+
+#[test]
+fn a_forged_signature_is_found_before_within_and_after_the_blocks_that_are_linked() {
+    let story = Story::new();
+    // With a true opening, none, and one whose time stops the linking at once.
+    let late = Opening { time: LONG_AFTER, ..story.openings[64].clone() };
+    for opening in [Some(story.openings[64].clone()), None, Some(late)] {
+        let flaw = |slots: &[Slot]| {
+            let run = Run { stream: story.id, born: 0, start: 60, slots: slots.iter().collect() };
+            Hashed::verified(story.chain.group(), vec![(run, opening.clone())], THEN).err()
+        };
+        let slots = &story.slots[60..200];
+        assert_eq!(flaw(slots), None);
+        for position in [60, 63, 64, 65, 127, 128, 191, 192, 199] {
+            let mut slots = slots.to_vec();
+            let Slot::Full { entry, .. } = &mut slots[position - 60] else { unreachable!() };
+            entry.signature.0[0] ^= 1;
+            assert_eq!(flaw(&slots), Some(Flaw::Forged), "{position}");
         }
     }
 }
