@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -71,6 +72,8 @@ pub struct Courier {
     window: watch::Sender<Window>,
     turns: Arc<Mutex<()>>,
     dealt: parking_lot::Mutex<usize>,
+    /// The next number for a request in fragments. Each of the source's replicas has its own range.
+    number: AtomicU64,
     requests_under_way: watch::Sender<usize>,
 }
 
@@ -80,6 +83,8 @@ impl Courier {
         let addresses: Vec<Arc<str>> = addresses.map(|address| address.as_str().into()).collect();
         Self {
             dealt: (replica.host.random.below(addresses.len() as u64) as usize).into(),
+            number: ((replica.config.replica as u64) << 56 | replica.host.random.below(1 << 55))
+                .into(),
             health: watch::Sender::new(vec![Health::default(); addresses.len()]),
             window: watch::Sender::new(Window::new(Instant::now())),
             patience: Patience::default(),
@@ -229,7 +234,7 @@ impl Courier {
                 .ok_or_else(no_answer);
         }
         let (request, count) =
-            (self.replica.host.random.below(u64::MAX), body.len().div_ceil(size));
+            (self.number.fetch_add(1, Ordering::Relaxed), body.len().div_ceil(size));
         let mut unsent = VecDeque::from(Fragment::cut(request, body, count as u8));
         let parity = (lane == Lane::Live).then(|| Fragment::parity(unsent.make_contiguous()));
         unsent.extend(parity);
