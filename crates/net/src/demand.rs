@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 pub(crate) const MEMORY: Duration = Duration::from_secs(2);
 /// What TCP sends before its first acknowledgement, with packets of 1,500 bytes.
 pub(crate) const FIRST_WINDOW_BYTES: f64 = 14_000.0;
+/// What Linux lets a new connection be sent, however large its packets are.
+const FIRST_RECEIVE_WINDOW_BYTES: f64 = 64_000.0;
 /// Traffic piles up for about so many round trips while a group changes servers.
 const PAUSE_ROUND_TRIPS: f64 = 3.0;
 
@@ -23,9 +25,15 @@ impl Demand {
     }
 }
 
-/// How many new connections send, in their first round trip, what a pause leaves of `rate`.
-pub(crate) fn connections_for(rate: f64, first_window: f64, round_trip: Duration) -> usize {
-    (rate * PAUSE_ROUND_TRIPS * round_trip.as_secs_f64() / first_window).ceil() as usize
+/// How many new connections, for calls and for stripes, send in their first round trip what a pause
+/// leaves of those rates.
+pub(crate) fn warm_sizes(rates: [f64; 2], first_window: f64, round_trip: Duration) -> [usize; 2] {
+    let piled_up = rates.map(|rate| rate * PAUSE_ROUND_TRIPS * round_trip.as_secs_f64());
+    let [calls, stripes] = piled_up.map(|it| it / first_window.min(FIRST_RECEIVE_WINDOW_BYTES));
+    let calls = calls.ceil().max(1.0) as usize;
+    // After a pause every first screen is new, so an answer is at its largest just when the flushes
+    // have a backlog. Unless they leave half a window, each gets connections of its own.
+    if stripes > 0.5 { [calls + 1, stripes.ceil() as usize] } else { [calls, 0] }
 }
 
 #[cfg(test)]
@@ -38,8 +46,15 @@ mod tests {
         let at = |ms| began + Duration::from_millis(ms);
         (0..400).for_each(|tick| demand.add(14_000, at(50 * tick)));
         let needed = |now, ms| {
-            connections_for(demand.rate(at(now)), FIRST_WINDOW_BYTES, Duration::from_millis(ms))
+            let rates = [0.0, demand.rate(at(now))];
+            warm_sizes(rates, FIRST_WINDOW_BYTES, Duration::from_millis(ms))[1]
         };
-        assert_eq!([needed(20_000, 4), needed(20_000, 80), needed(30_000, 80)], [1, 5, 1]);
+        assert_eq!([needed(20_000, 4), needed(20_000, 80), needed(30_000, 80)], [0, 5, 0]);
+    }
+
+    #[test]
+    fn large_packets_do_not_widen_what_a_new_connections_receiver_offers() {
+        let sizes = |rates| warm_sizes(rates, 600_000.0, Duration::from_millis(80));
+        assert_eq!([[0.0, 230_000.0], [830_000.0, 760_000.0]].map(sizes), [[2, 1], [5, 3]]);
     }
 }

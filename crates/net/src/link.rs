@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use crate::NetOptions;
 use crate::connect::Target;
 use crate::connection::{Connection, Open};
-use crate::demand::{Demand, MEMORY, connections_for};
+use crate::demand::{Demand, MEMORY, warm_sizes};
 use crate::gauge::Gauge;
 use crate::growth::{Backlog, Growth, crowded_below};
 use crate::path::Path;
@@ -166,15 +166,9 @@ impl Link {
             first.connection.until_opened().await.then_some(())?;
             let link = link.upgrade()?;
             let round_trip = link.path.round_trip()?;
-            let first_window = first.connection.gauge.first_window();
-            let [calls, stripes] = load.map(|rate| connections_for(rate, first_window, round_trip));
-            // After a pause every first screen is new, so even a lone answer needs two windows, and
-            // the stripes' are taken.
-            let sizes = [calls.max(1) + usize::from(stripes > 1), stripes];
+            let sizes = warm_sizes(load, first.connection.gauge.first_window(), round_trip);
             for (set, size) in link.sets.lock().iter_mut().zip(sizes) {
-                if size > 1 {
-                    link.grow(&mut set.connections, size);
-                }
+                link.grow(&mut set.connections, size);
             }
             link.warmed.send_replace(());
             Some(())
