@@ -66,6 +66,26 @@ nothing was not traced.
 On 90 machines `avalanche.toml` had a join p99 of 546 ms over the rush, where it had been 40 s. That run is void: four machines' records were
 not collected. Its copy did not end either.
 
+## What held an authority's connections
+
+With 400 homes a replica may have 1,500. It had 1,585 to 3,008. Sockets listed by peer and by port showed four holders.
+
+| Holder | How it showed | Mend |
+|---|---|---|
+| Dials that were given up | During a pause a replica gained 20 sockets a second from 80 homes. Its kernel keeps a closed connection until the process accepts it. | Servers close with a reset. |
+| The first doubling, which needed no measurement | In `avalanche.toml`, 200 homes 4 ms away held 460 at a replica. No window limits such a path. | It needs half a first window a round trip on each connection, as later ones did. The window is now the socket's own, since large packets make it 40 times as large. A trunk's first backlog still earns one connection, so that answers pass it. Near homes then held 260. |
+| The leader's calls that tell each home of a handoff | 650 of 1,545 sockets were outgoing and idle. | They close after 20 s, where it was 600. Closing after each round would cost a server that retires 400 groups a handshake for each group and home. |
+| Users who left their homes | Up to 1,620 after a pause of 60 s | [Shared pages](shared-pages.md) |
+
+A cap at the authority on further connections was considered. It would give them to whoever came first, and was not built.
+
+`long-haul.toml`, on quiet machines of eight cores, two seeds. The second build also has other changes, so this shows only that nothing was lost.
+
+| | At 0.1%, before | After | At 1%, before | After |
+|---|---|---|---|---|
+| Calm join p99, ms | void, 234 | 308, 239 | 343, 315 | 291, 296 |
+| Tail lag p99, ms | void, 122 | 129, 118 | 219, 197 | 193, 191 |
+
 ## Warming
 
 The first version gave the link to a successor as many connections as the link to the old authority had. The p99 around the switch stayed
@@ -79,6 +99,18 @@ The history lane waited ten times as long for a sign of life, because a healthy 
 kernel still acknowledges, and a forgotten connection's does not. The longer wait now applies only while all that was sent has been acknowledged.
 With a home's idle connection for pages sent into a void, `history` took 15.6 and 15.2 s before, and 4.4, 4.4 and 4.2 s after. That is still far
 from the 0.1 s that the link allows. TCP keepalives after 20 s should keep a firewall from forgetting in the first place, which was not tested.
+
+Those 4.3 s were the 3 s that any silent connection is given, and a ping. A read can be sent twice, so it need not wait for a verdict. Measured at the
+transport, over 80 ms, through a relay of packets that forgets a flow after 2 s. A warm connection takes 81 ms.
+
+| Design | A read after the firewall forgot | After an idle spell with no firewall |
+|---|---|---|
+| Send it again on a new connection, once nothing has been acknowledged for a round-trip timeout. Kept. | 431, 436, 452 ms; 693 to 2,522 with the machine overloaded | 81 ms |
+| Keep no idle connection for pages. Not built: this is the time of a first call. | 253 ms | 253 ms |
+
+A new connection is the least that such a link allows, so the first is 1.75 times that, and **misses the target of 1.5**. The second would meet it by making
+the common case three times as slow. The first version looked only once, and its test hung in two runs of six, presumably when a byte of the last
+answer came late.
 
 ## Connections that strangers cannot take
 

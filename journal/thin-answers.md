@@ -93,5 +93,5 @@ response owned that state, and was not run while the link was full.
 
 - The joins that waited through a switch are committed together, so their screens of the group-wide stream are all new and are sent whole, to each.
 - A join that goes to another of the authority's replicas is thinned only by what the home had received, and starts no stream.
-- Pages do not give way to live traffic on a full link.
+- Pages do not give way to live traffic on a full link. See [shared pages](shared-pages.md).
 - A home is sent every join even if all its tails are light.
