@@ -6,7 +6,7 @@ use futures::{Stream, TryFutureExt};
 use guildhall_protocol::limits::{PAGE_SLOTS_MAX, READS_MAX};
 use guildhall_protocol::verify::{AuthorCheck, Commit, Lie, VerifiedStream, Verifier};
 use guildhall_protocol::{
-    Ask, Frame, Operation, Positions, PublicKey, Refusal, Request, StreamId, Want, Window,
+    Ask, Frame, Operation, Positions, PublicKey, Refusal, Request, Slot, StreamId, Want, Window,
 };
 
 use crate::anchors::{Anchors, hold_to_heads};
@@ -136,14 +136,23 @@ impl Question for Read<'_> {
             Some(_) => anchors.verify(verifier, &ask, Arc::new(statement), &streams)?,
             None => anchors.check(group, verifier, &ask, statement, &streams)?,
         };
+        let statement = self.under.is_some().then(|| Arc::new(snapshot.statement().clone()));
         let stream = snapshot.streams_mut().first_mut().ok_or(Lie::Shape)?;
-        if let Some(SignedHead { head, .. }) = &self.under {
+        if let Some((SignedHead { head, .. }, statement)) = self.under.as_ref().zip(statement) {
             // A receipt may have come since that head's snapshot was held to them all.
             let heads = &mut group.knowledge().heads;
             hold_to_heads(heads, stream)?;
             // A raised floor moves the page past that head, where nothing that is kept vouches for it.
             let fixed = stream.page().partition_point(|it| it.position() <= head.position);
             heads.receipts.confirm(self.stream, &stream.page()[..fixed]);
+            // Only the answer's own head vouches for a later purge, so the authority is held to it.
+            let mut slots = stream.page().iter().map(Commit::slot);
+            if slots.any(|it| matches!(*it, Slot::Withheld { purge, .. } if purge > head.position))
+            {
+                let own = SignedHead { head: stream.head(), statement };
+                heads.agree(verifier.chain, &own)?;
+                heads.receipts.insert(own);
+            }
         }
         let page = stream.take_page();
         Ok(Reading { stream: stream.clone(), page })
@@ -178,7 +187,7 @@ impl Group {
     }
 
     /// A page of the history that ends in `head`, or one that starts above it. The answer's own
-    /// head only links the two and is not kept, so such reads need not wait for each other.
+    /// head does not replace the proven one, so such reads need not wait for each other.
     pub(crate) async fn read_under(
         &self,
         head: SignedHead,

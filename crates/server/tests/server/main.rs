@@ -12,6 +12,7 @@ mod erasure;
 mod failed_checks;
 mod failover;
 mod false_peers;
+mod false_purges;
 mod false_removals;
 mod former_authority;
 mod full_disks;
