@@ -30,6 +30,8 @@ async function freePorts(count: number): Promise<number> {
 
 export class Replica {
   readonly data: string;
+  /** The limit on its open files, from its next start. */
+  filesMax: number | null = null;
   private child: ChildProcess | null = null;
 
   constructor(
@@ -45,7 +47,10 @@ export class Replica {
   start(): void {
     const log = openSync(join(this.directory, `${this.number}.log`), "a");
     const words = ["serve", "--config", join(this.directory, "guildhall.toml"), "--replica", `${this.number}`];
-    const child = owned(spawn(program, words, { stdio: ["ignore", log, log] }));
+    const limit = this.filesMax === null ? "" : `ulimit -n ${this.filesMax} && `;
+    const child = owned(
+      spawn("sh", ["-c", `${limit}exec "$@"`, "sh", program, ...words], { stdio: ["ignore", log, log] }),
+    );
     closeSync(log);
     child.once("exit", (code, signal) => {
       if (this.child !== child) return;

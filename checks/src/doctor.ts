@@ -52,6 +52,10 @@ export const DOCTORS: Record<RuleName, Doctor> = {
   rivalBranchesMoveNobody(facts) {
     some(only(facts, "trial").find(({ story }) => story === "rival")).outcome = "a false one";
   },
+  usersGetInOnceStrangersLeave(facts) {
+    // A run in which nobody was kept out has shown nothing.
+    some(only(facts, "admitted").find(({ who, afterMs }) => who.includes("trying") && afterMs > 0)).afterMs = 5001;
+  },
   aRebuiltPastIsRefused(facts) {
     mistrial(facts, "a rebuilt past, for a member who holds an earlier head", "taken");
   },

@@ -30,6 +30,8 @@ const CROWD = 1600;
 const USERS_PER_CONNECTION = 200;
 /** Of 256 entries each. A stream takes 4,096 at once. */
 const FLOOD_BATCHES = 32;
+/** Less than a request waits for a quorum. */
+const FLOOD_LIMIT_MS = 7000;
 const CIRCLES = 900;
 const UNREAD_SNAPSHOTS = 8;
 
@@ -102,6 +104,9 @@ async function flood(): Promise<void> {
   );
   await sleep(1);
   await sleep(1500);
+  // Entries count only once their signatures are checked, which takes a busy machine longer.
+  const isRefused = Promise.any(senders.map(({ signal }) => signal.aborted || once(signal, "abort")));
+  await Promise.race([isRefused, sleep(FLOOD_LIMIT_MS, null, { ref: false })]);
   for (const replica of replicas.slice(1)) replica.signal("SIGCONT");
   const outcomes = await Promise.all(sent);
   const saved = new Map<string, number>();

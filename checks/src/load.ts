@@ -1,5 +1,6 @@
 // One group's load. It is a process of its own, because signatures are checked on the calling thread.
 
+import { randomBytes } from "node:crypto";
 import { on } from "node:events";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
@@ -140,6 +141,12 @@ running = false;
 await Promise.all(lives);
 await sleep(SETTLE_MS);
 note({ kind: "calm", group: world.group, start: now() - CALM_MS, end: now() });
+// The habits ask for these only by chance, and a fault may swallow the answer.
+for (const member of members.filter((it) => !lodgers.includes(it)))
+  for (const stream of [randomBytes(32).toString("hex"), ...world.circles.slice(-1)]) {
+    await member.page(stream, 0, 1);
+    await member.write(stream, message());
+  }
 for (let left = 5; left > 0; left--) {
   await owner.write(world.group, message());
   await sleep(400);

@@ -124,6 +124,8 @@ interface DishonestKinds {
   };
   /** What one greedy act came to, the slowest write of anyone else meanwhile, and the replicas' memory so far. */
   greed: { what: string; outcome: string; worstMs: number; peakMiB: number };
+  /** When the last of some users got in, counted from the moment at which strangers let go of every connection. */
+  admitted: { who: string; afterMs: number };
   lie: { what: string };
   /** One frame that an honest server sent to a dishonest one. */
   loot: {

@@ -34,6 +34,8 @@ export function report(facts: readonly Fact[], names: readonly RuleName[], isPar
   for (const [title, words] of Object.entries(tallies)) if (words.length > 0) console.log(`${title}: ${tally(words)}`);
   for (const { what, worstMs, peakMiB } of only(facts, "greed"))
     console.log(`Greed, ${what}: others waited ${Math.round(worstMs)} ms at most; ${peakMiB} MiB`);
+  for (const { who, afterMs } of only(facts, "admitted"))
+    console.log(`Strangers; ${who}: in ${afterMs} ms after they left`);
   console.log();
   const model = new Model(facts);
   let passed = true;

@@ -20,11 +20,12 @@ import { RIVALS } from "./rivals.js";
 import { smothering } from "./smothering.js";
 import { staleHome } from "./stale-home.js";
 import type { Orders } from "./story.js";
+import { strangers } from "./strangers.js";
 import { sulking } from "./sulking.js";
 import { thinPrying } from "./thin-prying.js";
 
 /** These begin once those that are held to a time limit have ended, since they would take their cores. */
-const LATER = { ...FIELDS, ...RIVALS, rebuiltPast, thinPrying, keptHistory };
+const LATER = { ...FIELDS, ...RIVALS, rebuiltPast, thinPrying, keptHistory, strangers };
 const TIMED = ["stalls", "shellStalls", "stalledTails", "sulking", "greed"];
 
 export const STORIES = {

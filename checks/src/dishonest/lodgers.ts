@@ -33,7 +33,8 @@ export interface Lodger {
   join(link: string): Promise<unknown>;
   /** Gives the receipt's position and id. */
   send(group: string, stream: string, text: string): Promise<string>;
-  history(group: string, stream: string): Promise<string[]>;
+  /** All that the user may read, or the one commit `at` a position. */
+  history(group: string, stream: string, at?: bigint): Promise<string[]>;
   roster(group: string): Promise<string[]>;
   circles(group: string): Promise<string[]>;
   /** Returns once it has caught up. Later commits go to `hear`, and so does an error that ends the tail. */
@@ -67,10 +68,11 @@ export async function libraryLodger(_root: string, home: string | null): Promise
       saved.set(group, opened.save());
       return `${position} ${id}`;
     },
-    async history(group, stream) {
+    async history(group, stream, at) {
       const commits: string[] = [];
       const opened = open(group);
       try {
+        if (at !== undefined) return (await opened.read(stream, { kind: "From", start: at, count: 1 })).page.map(shown);
         for await (const page of opened.pages(stream)) commits.push(...page.map(shown));
       } finally {
         saved.set(group, opened.save());
@@ -83,7 +85,9 @@ export async function libraryLodger(_root: string, home: string | null): Promise
       return users.sort();
     },
     async circles(group) {
-      const { streams } = await open(group).snapshot();
+      const opened = open(group);
+      const { streams } = await opened.snapshot();
+      saved.set(group, opened.save());
       return streams.flatMap(({ state: { head } }) => (head.stream === group ? [] : head.stream)).sort();
     },
     async tail(group, hear, signal) {
@@ -125,7 +129,10 @@ export async function shellLodger(root: string, home: string | null): Promise<Lo
       const [receipt] = await command("send", place(group, stream), text);
       return `${receipt?.position} ${receipt?.id}`;
     },
-    history: async (group, stream) => (await command("history", place(group, stream))).map(shownLine),
+    async history(group, stream, at) {
+      const range = at === undefined ? [] : ["--from", `${at}`, "--to", `${at}`];
+      return (await command("history", place(group, stream), ...range)).map(shownLine);
+    },
     roster: async (group) => (await command("roster", group)).map(({ user }) => `${user}`).sort(),
     circles: async (group) => (await command("circle", "list", group)).map((it) => `${it.stream ?? it.circle}`).sort(),
     tail: (group, hear, signal) =>

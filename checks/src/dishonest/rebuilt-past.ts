@@ -1,4 +1,5 @@
 // The present authority swaps a message from before its tenure, computes every later id anew, and keeps the true seal.
+// For some members it grafts their own head on that past, or first signs that they have been removed.
 
 import { join } from "node:path";
 import { inspect } from "node:util";
@@ -22,17 +23,21 @@ type Snapshot = Frame & { kind: "Snapshot" };
 type Part = Snapshot["streams"][number];
 type Span = NonNullable<Part["seal"]>;
 
-/** A group-wide stream that is made of `slots`, whatever its seal says of the commit before it. */
+/** A group-wide stream that is made of `slots`, whatever its seal says of the commit before it. `graft` keeps its id. */
 class Past {
   private readonly commits: { opening: Span["opening"]; slot: Slot; header: Header; tip: Tip }[] = [];
 
-  constructor(group: string, first: Span["opening"], slots: readonly Slot[]) {
+  constructor(group: string, first: Span["opening"], slots: readonly Slot[], graft?: Header) {
     let tip = openTip(group, group, first);
     for (const slot of slots) {
       const content = slot.kind === "Full" ? slot.entry.content : null;
       if (content?.kind === "Seal") tip = { ...tip, previous: content.previous };
       const opening = { ...tip, position: tip.tree.size, peaks: tip.tree.peaks.map((peak) => peak.hash) };
-      const next = append(tip, slot);
+      let next = append(tip, slot);
+      if (graft?.position === opening.position) {
+        const id = hash.commit(graft);
+        next = { header: graft, tip: { ...next.tip, tree: tip.tree.push(id), previous: id } };
+      }
       this.commits.push({ opening, slot, ...next });
       tip = next.tip;
     }
@@ -64,7 +69,7 @@ class Past {
       : { kind: "Verdicts", value: statement };
   }
 
-  private at(position: bigint) {
+  at(position: bigint) {
     const commit = this.commits[Number(position)];
     if (!commit) throw new RangeError(`no commit is at ${position}`);
     return commit;
@@ -90,16 +95,25 @@ class Past {
   }
 }
 
+/** A snapshot of no stream, whatever was asked. */
+const REMOVAL: Pick<Past, "answer"> = {
+  answer(ask, truth, key) {
+    const told = { ...truth.statement.value, request: hash.ask(ask), heads: [], verdicts: [] };
+    return { kind: "Snapshot", statement: key.signed(hash.statement, told), streams: [] };
+  },
+};
+
 export async function rebuiltPast({ root, keep, note }: Stage): Promise<void> {
   const forger = await startServer(root, "forger", 3, note);
   const founder = await Founder.found(join(root, "owner-rebuilt"), keep.hint);
   const [group, mock, { addresses }] = [founder.id, new Mock(keyOf(forger)), parseHint(forger.hint)];
   const trial = (setting: string, outcome: string) => note({ kind: "trial", story: "rebuilt", setting, outcome });
   const pair = async () => [await libraryLodger(root, null), await shellLodger(root, null)];
-  const [controls, victims] = [await pair(), await pair()];
-  const everyone = [...controls, ...victims];
+  const [controls, plain, grafted, removed] = [await pair(), await pair(), await pair(), await pair()];
+  const everyone = [...controls, ...plain, ...grafted, ...removed];
   for (const lodger of everyone) await lodger.join(founder.link);
-  const [swapped] = await founder.commit([message(), message()].map((it) => founder.sign(it)));
+  const [swapped, held] = await founder.commit([message(), message()].map((it) => founder.sign(it)));
+  if (!swapped || !held) throw new Error("the owner got no receipts");
   for (const lodger of everyone) await lodger.history(group, group);
   await must("--profile", founder.profile, "handoff", group, forger.hint);
   await say(founder, group);
@@ -127,13 +141,16 @@ export async function rebuiltPast({ root, keep, note }: Stage): Promise<void> {
   if (!whole) throw new Error("the owner got no page");
   const { opening, slots } = whole.span;
   const swap = (slot: Slot, at: number): Slot =>
-    slot.kind === "Full" && BigInt(at) === swapped?.position ? { ...slot, entry: founder.sign(message()).entry } : slot;
-  const [real, rebuilt] = [splitSlots(slots), splitSlots(slots).map(swap)].map(
-    (it) => new Past(group, opening, it),
-  ) as [Past, Past];
+    slot.kind === "Full" && BigInt(at) === swapped.position ? { ...slot, entry: founder.sign(message()).entry } : slot;
+  const [real, swappedSlots] = [new Past(group, opening, splitSlots(slots)), splitSlots(slots).map(swap)];
+  const rebuilt = new Past(group, opening, swappedSlots);
+  const graft = new Past(group, opening, swappedSlots, real.at(held.position).header);
+  const lies = new Map<string, Pick<Past, "answer">>();
+  const tell = (lodgers: Lodger[], lie: Pick<Past, "answer">) => {
+    for (const { id } of lodgers) lies.set(id, lie);
+  };
 
   // It takes its own replicas' addresses, so there is no way around it.
-  let isLying = true;
   await Promise.all(forger.replicas.map((replica) => replica.stop()));
   async function* answer(body: Buffer): AsyncGenerator<Buffer> {
     const request = requestOf(body);
@@ -141,27 +158,45 @@ export async function rebuiltPast({ root, keep, note }: Stage): Promise<void> {
     const told = snapshots.get(ask?.user ?? "");
     if (!ask || !told || ask.tenure === 0)
       return yield prefixed({ kind: "Chain", value: { skipped: 0, records, card: owner.card } });
-    const past = isLying && victims.some(({ id }) => id === ask.user) ? rebuilt : real;
-    yield prefixed(past.answer(ask, told, tenureKey));
+    yield prefixed((lies.get(ask.user) ?? real).answer(ask, told, tenureKey));
   }
   for (const address of addresses) await mock.listen(answer, Number(address.split(":")[1]));
 
   const source = parseHint(keep.hint).server.slice(0, 12);
-  const outcome = (lodger: Lodger) =>
-    lodger.history(group, group).then(
+  const outcome = (lodger: Lodger, at?: bigint) =>
+    lodger.history(group, group, at).then(
       (got) =>
         got.length > 0 && got.every((it) => truth.includes(it)) ? "taken" : `${lodger.client} takes a false past`,
       (error) => {
         const words = inspect(error, { depth: null });
+        if (error.name === "Forked" && !error.evidence) return "refused, and nobody is blamed";
+        if (error.name === "Unreachable" && words.includes('"Head"')) return "refused, for a page that does not link";
         const isCaught = /"Fork"|exit 5/.test(words) && !words.includes(`server ${source}`) && error.name !== "Forked";
         return isCaught ? "refused, and the source is not blamed" : `${lodger.client}: ${error}`;
       },
     );
-  for (const lodger of controls) trial("the true past, from the mock", await outcome(lodger));
+  for (const lodger of controls)
+    for (const at of [undefined, swapped.position]) trial("the true past, from the mock", await outcome(lodger, at));
+  tell(removed, REMOVAL);
+  for (const lodger of removed) {
+    const told = await lodger.circles(group).then(String, (error) => (/not a member/.test(error) ? "" : `${error}`));
+    trial("a removal that the authority has only signed", told || "believed");
+  }
+  tell([...plain, ...removed], rebuilt);
+  tell(grafted, graft);
+  const settings = [
+    ["a rebuilt past, for a member who holds an earlier head", plain, undefined],
+    // The head's own commit cannot be shown on that tree, so a whole export would fail in any case.
+    ["a held head, grafted on a rebuilt past", grafted, swapped.position],
+    ["a rebuilt past, after a false removal", removed, swapped.position],
+  ] as const;
   // A client that blames the source gives its head up, and takes the false past the next time.
   for (let left = 3; left > 0; left--)
-    for (const refusal of await Promise.all(victims.map(outcome)))
-      trial("a rebuilt past, for a member who holds an earlier head", refusal);
-  isLying = false;
-  for (const lodger of victims) trial("the same member, once the true past is back", await outcome(lodger));
+    await Promise.all(
+      settings.flatMap(([setting, lodgers, at]) => lodgers.map(async (it) => trial(setting, await outcome(it, at)))),
+    );
+  lies.clear();
+  // The removed now hold a head of each past, and no history has both.
+  for (const lodger of [...plain, ...grafted])
+    trial("the same member, once the true past is back", await outcome(lodger));
 }

@@ -7,6 +7,7 @@ import { outcomes } from "../rules-edges.js";
 
 /** Far above what a well server takes on a busy machine, and below what these acts once cost. */
 const [WRITE_MS_MAX, MEMORY_MIB_MAX] = [5000, 512];
+const RETURN_MS_MAX = 5000;
 const GREED: Record<string, string> = {
   "purging the same messages again and again": "all taken",
   "a restart after that": "withheld",
@@ -89,6 +90,12 @@ export const DISHONEST_RULES = {
   aRebuiltPastIsRefused: outcomes("rebuilt", {
     "the true past, from the mock": ["taken"],
     "a rebuilt past, for a member who holds an earlier head": ["refused, and the source is not blamed"],
+    "a held head, grafted on a rebuilt past": [
+      "refused, and the source is not blamed",
+      "refused, for a page that does not link",
+    ],
+    "a removal that the authority has only signed": ["believed"],
+    "a rebuilt past, after a false removal": ["refused, and the source is not blamed", "refused, and nobody is blamed"],
     "the same member, once the true past is back": ["taken"],
   }),
   aHomeUsesUpNoUsersShare: outcomes("smother", {
@@ -126,6 +133,9 @@ export const DISHONEST_RULES = {
     "one log has lost its acknowledged end": ["whole"],
     "two logs have lost their acknowledged end": ["whole", "shut"],
   }),
+  usersGetInOnceStrangersLeave({ facts }, expect) {
+    for (const fact of only(facts, "admitted")) expect(fact.afterMs <= RETURN_MS_MAX, fact);
+  },
   greedHoldsUpNobody({ facts }, expect) {
     for (const fact of only(facts, "greed"))
       expect(GREED[fact.what] === fact.outcome && fact.worstMs < WRITE_MS_MAX && fact.peakMiB < MEMORY_MIB_MAX, fact);
