@@ -42,6 +42,29 @@ direct joins and a deadline of 5 s. Each row is one run. All but the first are v
 | 2,500 | 582 | 179 | 6.5 s |
 | 9,000 | 545 | 175 | 15 s |
 
+### Measured again, and missed
+
+The target is 80% of capacity at three and ten times capacity, and after a stop. To stay nearer the generator's limit on sockets, all three replicas
+shared one busy Zen 5 core. Joins went direct for 10 s beside 100 commits a second, and were counted at the replicas every 2 s. Capacity was 500 to 580 a second.
+
+| Offered a second | Change | Answered a second | Commits a second over the run |
+|---|---|---|---|
+| 1,500 | None, in four runs | 47 to 466, about 230 on average | 79 to 91 |
+| 1,500 | Handshakes at the live threads' priority | 155 to 415 | 99 |
+| 1,500 | 128 places for each handshake thread, not 16 | 70 to 286 | 81 |
+| 1,500 | Both | 128 to 312 | 55 |
+| 5,000 | None | 88 to 387 | 55 |
+| 400, with all three stopped for 12 s | None | 155, and then 218 to 292 | All saved in the end, in one run |
+
+So about **45% of capacity** is kept, and writes go on but take 10 s or more. Every run past capacity is void, because the generator still ran out of sockets.
+The rate was already at 40 to 70% in the first seconds.
+
+The first guess was that handshakes starve. They do not: they take 4% of the core at either priority. A quarter goes to connections that are accepted, read and
+closed with no request, since a joiner who hears nothing dials all three replicas. That grows with what is offered, so no queue behind `accept` can meet the target at ten times.
+Another 40% goes to the log and the applier. Few joins get through, so their batches stay small, and with three replicas on a core that is worse than on real ones.
+
+A mend has to leave users in the kernel's backlog, which needs a port that servers do not share, or let a client tell a busy replica from a frozen one before the handshake.
+
 ## Quiet connections
 
 The transport pinged any silent connection with an open call, every second between servers and every 10 s from a user. It now pings
