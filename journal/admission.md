@@ -54,9 +54,9 @@ shared one busy Zen 5 core. Joins went direct for 10 s beside 100 commits a seco
 | 1,500 | 128 places for each handshake thread, not 16 | 70 to 286 | 81 |
 | 1,500 | Both | 128 to 312 | 55 |
 | 5,000 | None | 88 to 387 | 55 |
-| 400, with all three stopped for 12 s | None | 155, and then 218 to 292 | All saved in the end, in one run |
+| 400, with all three stopped for 12 s | None | 155, and then 218 to 292 | Not counted apart |
 
-So about **45% of capacity** is kept, and writes go on but take 10 s or more. Every run past capacity is void, because the generator still ran out of sockets.
+So about **45% of capacity** is kept, and writes go on, but their p99 is 11 s or past their deadline. Every run past capacity is void, because the generator still ran out of sockets.
 The rate was already at 40 to 70% in the first seconds.
 
 The first guess was that handshakes starve. They do not: they take 4% of the core at either priority. A quarter goes to connections that are accepted, read and

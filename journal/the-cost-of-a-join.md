@@ -86,10 +86,10 @@ Offered 10,000 a second, the second row finished 7,013, in one run.
 - That fetching paths together saves nothing, as [an earlier trial](speed-of-the-rush.md#from-fragile-to-steady) had it. Copying a node counts a reference
   to its sibling, which is atomic and so waits alone. The siblings have to be fetched too, and the gain is within that trial's noise.
 - That allocators do not differ. The `mimalloc` crate always asks for alignment, and mimalloc 3 then takes a slow path and a larger block for most sizes.
-- That decoding was 7%. Most of that was the build without link-time optimization.
+- That decoding was 7%. Over half of that was the build without link-time optimization.
 
 ## What to try next
 
 Half needs less to be done, not the same done faster. An entry for each circle triples the signatures, the applying and the answer's parts, and only a new
-format removes that. Short of it: followers that take the leader's roots and hash no path until a proof is asked for, and a trunk that
+format removes that. Short of it: followers that take the leader's roots and add new members to a roster in bulk, and a trunk that
 neither grants nor follows for a joiner who has already gone.
