@@ -96,9 +96,19 @@ not now gets no proof at all. Storing the root with each head would cost no byte
 The simulation's `RebuildHistory` now tells both lies, and names each with its mend planted out. The first version of the removal proved nothing: a client
 that has forgotten its heads names no stream in its open, and the liar had no answer for that. With both lies, seeds 2000000..2010000 pass.
 
-One of the kind is left, found by reading. A receipt that the next one names as `previous` is dropped, and only the last of such a run is read. An authority that
-issues the next with a tree that lacks it can later show another commit there. It must lie as it issues the receipt, a tail or an audit sees it, and a successor cannot do it.
-Keeping them all would make a lone writer with no tail read back all that it sends. Keeping the run's subtrees would not, but stored state has no room for them. Neither was built.
+**A run of receipts**, found by reading. A receipt that the next one named as `previous` was dropped, and only the last of a run was read. An authority that
+issued the next with a tree that lacked it could later show another commit there.
+
+| Option | |
+|---|---|
+| Keep them all | A lone writer with no tail reads back all that it sends. |
+| Grow the tree that the first check shows by each receipt, and drop those that the next header's tree holds | Built. That one check cost a round trip in 50 messages, and 5 s on a slow uplink. Two tests refused it. |
+| The same, from the tree of every snapshot | Chosen. A lone writer reads nothing back. The tree is not stored, so a new process reads its first 32 back. Repeated entries brought dropped receipts back, so the last request's worth is remembered. |
+
+## A home's unsigned word
+
+A lying home said `Full`, the direct way brought no answer in time, and the request ended with `Full`. A session takes that, and `Stopped`, as final. An honest home relays the
+same bytes, and a browser may have no other way. So the home's word now stands only if the authority was not tried itself. Otherwise the error is `Unreachable`, and lists it.
 
 ## A rejoin between a cursor's two positions
 

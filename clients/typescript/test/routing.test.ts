@@ -264,6 +264,16 @@ test("a full server is named as that, at once", async (context) => {
   assert.deepEqual([await settled(group.snapshot()), Date.now()], [new Full(), 0]);
 });
 
+for (const kind of ["Full", "Stopped"] as const) {
+  test(`a home's ${kind} does not outrank the authority's own silence`, async (context) => {
+    const answer = (address: string): Frame | null =>
+      address[0] === "h" ? { kind: "Problem", value: { kind } } : null;
+    const { group, settled } = await scene(context, answer, { home });
+    const error = await settled(group.snapshot());
+    assert.ok(error instanceof Unreachable && error.message.includes(kind), String(error));
+  });
+}
+
 test("a registration waits for a busy home, up to the time limit", async (context) => {
   let freeAtMs = 1000;
   const answer = (): Frame => (Date.now() < freeAtMs ? busy(500) : { kind: "Done" });

@@ -10,6 +10,7 @@ import type { Requester } from "../src/client/requester.js";
 import type { GroupParts } from "../src/client/session.js";
 import { SpotChecks } from "../src/client/spot-check.js";
 import { Refused, Withheld } from "../src/index.js";
+import { Tree } from "../src/rules/tree.js";
 import type { StreamState } from "../src/verify/snapshot.js";
 import type { Operation } from "../src/wire/requests.js";
 
@@ -23,7 +24,7 @@ function at(position: bigint, tenure = 0): Held {
 /** An authority whose one stream ends at `head`, and which refuses every read. */
 function authority(head: Held, isSourceUp = () => true) {
   const statement = { value: { heads: [head], tenure: head.tenure, verdicts: [] } };
-  const streams = [{ state: { head }, member: { floor: 0n }, page: [] }];
+  const streams = [{ state: { head, tip: { tree: Tree.EMPTY } }, member: { floor: 0n }, page: [] }];
   const ask = async ({ kind }: Operation) => {
     if (kind === "Read") throw new Refused("NoAccess");
     return { value: { answer: { statement, streams }, chain: { current: { number: head.tenure } } }, hangUp() {} };

@@ -114,6 +114,7 @@ impl Anchors {
             let from = self.proven.binary_search_by_key(&id, |old| old.head.stream);
             let from = from.ok().map(|at| self.proven[at].head).filter(|it| it.position >= floor);
             knowledge.heads.hide(id, floor);
+            knowledge.heads.receipts.trees.insert(id, stream.tip().tree().clone());
             knowledge.heads.prove(verifier.chain, new, from, stream.page())?;
         }
         // Only an open lists all of the user's streams, and so shows which they have left.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::future::{Fuse, join_all};
 use futures::{FutureExt, select_biased};
+use guildhall_protocol::Problem;
 use guildhall_protocol::verify::Lie;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -146,12 +147,20 @@ impl<'a> Exchange<'a> {
         let authority = self.group.chain().map(|chain| chain.current().server);
         let mut of = |it: &Attempt| it.signs.lock().failure.take().or(errands.of(it.way).take());
         let direct = of(&self.direct).filter(|it| Some(it.server) == authority);
-        let ways = Vec::from_iter(direct.into_iter().chain(of(&self.home)));
+        let mut ways = Vec::from_iter(direct.into_iter().chain(of(&self.home)));
         let mut tried = Vec::<Incident>::new();
         for incident in ways.iter().chain(&errands.sources) {
             if !tried.contains(incident) {
                 tried.push(incident.clone());
             }
+        }
+        // A home's unsigned word for the authority stands only if that was not tried itself.
+        let is_hearsay = |it: &Incident| {
+            Some(it.server) != authority
+                && matches!(it.fault, Fault::Problem(Problem::Full | Problem::Stopped))
+        };
+        if ways.iter().any(|it| Some(it.server) == authority) {
+            ways.retain(|it| !is_hearsay(it));
         }
         // Once the chain is known, a hint's lie is not what stands in the way.
         match authority.map(|_| Error::summing_up(ways)) {

@@ -76,8 +76,7 @@ impl Heads {
         let new = SignedHead { head: header.head(), statement };
         self.agree(chain, &new)?;
         if self.proven.get(&header.stream).is_none_or(|old| old.head != new.head) {
-            self.receipts.remove_parent(header);
-            self.receipts.insert(new);
+            self.receipts.receive(header, new);
         }
         // The user may have come back.
         let floor = self.receipts.floor(header.stream).min(header.position);

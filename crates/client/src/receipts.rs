@@ -9,12 +9,13 @@
 //! a head is *hidden*: it cannot be checked, and nothing up to it is shown. It stays here, and is
 //! checked before any answer is believed that shows its position again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use guildhall_protocol::limits::SNAPSHOT_STREAMS_MAX;
+use guildhall_protocol::limits::{ENTRIES_MAX, SNAPSHOT_STREAMS_MAX};
+use guildhall_protocol::tree::Frontier;
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{Head, Header, Positions, StreamId, Window};
+use guildhall_protocol::{CommitId, Head, Header, Positions, StreamId, Window};
 
 use crate::signed_head::SignedHead;
 
@@ -31,6 +32,11 @@ pub(crate) struct Receipts {
     streams: BTreeMap<StreamId, Vec<SignedHead>>,
     /// The last floor heard of, where it hides any. It only spares reads, so it is not stored.
     floors: BTreeMap<StreamId, u64>,
+    /// The tree that a snapshot last showed, grown by the receipts that followed it with no gap. It
+    /// only spares reads too.
+    pub trees: BTreeMap<StreamId, Frontier>,
+    /// The last receipts that a later one stood for. A request repeats unanswered entries, so they come again.
+    superseded: VecDeque<CommitId>,
     /// Held during a check's read, so that concurrent calls do not all ask for the same page.
     pub turn: Arc<tokio::sync::Mutex<()>>,
 }
@@ -68,6 +74,9 @@ impl Receipts {
 
     /// Notes the floor that the authority gives `stream`.
     pub fn set_floor(&mut self, stream: StreamId, floor: u64) {
+        if floor == LEFT {
+            self.trees.remove(&stream);
+        }
         match self.within(stream, 0..floor) {
             [] => self.floors.remove(&stream),
             _ => self.floors.insert(stream, floor),
@@ -94,9 +103,28 @@ impl Receipts {
         &kept[index(start.min(end))..index(end)]
     }
 
-    /// Drops the receipt that `header` links to, since checking `header` will check both.
-    pub fn remove_parent(&mut self, header: &Header) {
-        self.remove(header.stream, |old| old.id == header.previous);
+    /// Keeps the receipt `new` for `header`, unless a later one stands for it.
+    pub fn receive(&mut self, header: &Header, new: SignedHead) {
+        if !self.superseded.contains(&new.head.id) {
+            self.remove_ancestors(header);
+            self.insert(new);
+        }
+    }
+
+    /// Drops the receipts just before `header` that its tree is known to hold, since checking
+    /// `header` will check them. Its `previous` would not do: pages are proven by the tree.
+    fn remove_ancestors(&mut self, header: &Header) {
+        let Some(mut tree) = self.trees.get(&header.stream).cloned() else { return };
+        let run = tree.size()..header.position;
+        let ids =
+            Vec::from_iter(self.within(header.stream, run.clone()).iter().map(|old| old.head.id));
+        ids.iter().for_each(|id| tree.push(*id));
+        if (tree.size(), tree.root()) == (header.position, header.tree) {
+            self.remove(header.stream, |old| run.contains(&old.position));
+            self.trees.insert(header.stream, tree);
+            self.superseded.extend(ids);
+            self.superseded.drain(..self.superseded.len().saturating_sub(ENTRIES_MAX));
+        }
     }
 
     /// Drops the receipts that are among `commits`, which ascend.
@@ -118,4 +146,50 @@ impl Receipts {
 pub(crate) fn is_among(head: &Head, commits: &[Commit]) -> Option<bool> {
     let index = commits.binary_search_by_key(&head.position, Commit::position).ok()?;
     Some(commits[index].id() == head.id)
+}
+
+#[cfg(test)]
+mod tests {
+    use guildhall_protocol::{Class, GroupId, Hash, Signature, Signed, Statement};
+
+    use super::*;
+
+    /// The positions kept after receipts for 0..5, whose trees have `leaf` for each earlier id.
+    fn kept(leaf: impl Fn(Head) -> Hash) -> Vec<u64> {
+        let (stream, zero) = (StreamId::ZERO, Hash::ZERO);
+        let (heads, verdicts) = Default::default();
+        let value =
+            Statement { group: GroupId::ZERO, tenure: 0, time: 0, request: None, heads, verdicts };
+        let statement = Arc::new(Signed { value, signature: Signature([0; 64]) });
+        let (mut receipts, mut tree) = (Receipts::default(), Frontier::default());
+        let mut previous = CommitId::ZERO;
+        receipts.trees.insert(stream, tree.clone());
+        for position in 0..5 {
+            let header = Header {
+                stream,
+                position,
+                previous,
+                tree: tree.root(),
+                tenure: 0,
+                time: 0,
+                class: Class::Message,
+                messages: position + 1,
+                state: zero,
+                author: zero,
+                entry: zero,
+            };
+            receipts
+                .receive(&header, SignedHead { head: header.head(), statement: statement.clone() });
+            tree.push(leaf(header.head()));
+            previous = header.id();
+        }
+        receipts.all().map(|it| it.head.position).collect()
+    }
+
+    #[test]
+    fn a_receipt_stands_for_those_before_it_only_if_its_tree_holds_them() {
+        assert_eq!(kept(|head| head.id.into()), [4]);
+        let swapped = |head: Head| if head.position == 2 { Hash::ZERO } else { head.id.into() };
+        assert_eq!(kept(swapped), [2, 3, 4]);
+    }
 }

@@ -173,10 +173,10 @@ export function failureOf(errors: readonly Error[]): Failure {
   return errors.some((error) => error instanceof CallFailed && error.wasHeard) ? "Unavailable" : "Unreachable";
 }
 
-/** What the application is told of a request that met `errors`. */
-export function errorFor(errors: readonly Error[]): Error {
-  if (causes(errors).some((cause) => isDeclined(cause, "Stopped"))) return new Stopped();
-  if (causes(errors).some((cause) => isDeclined(cause, "Full"))) return new Full();
+/** What the application is told of a request that met `errors`. Only the `believed` can speak for the authority. */
+export function errorFor(errors: readonly Error[], believed = errors): Error {
+  if (causes(believed).some((cause) => isDeclined(cause, "Stopped"))) return new Stopped();
+  if (causes(believed).some((cause) => isDeclined(cause, "Full"))) return new Full();
   return incompatibility(errors) ?? new Unreachable(errors);
 }
 

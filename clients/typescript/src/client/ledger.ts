@@ -26,7 +26,7 @@ export class Ledger {
     for (const commit of commits) this.note(chain, commit, tenure, null);
     for (const verdict of statement.value.verdicts) {
       if (verdict.kind !== "Committed") continue;
-      this.receipts.add({ ...headNamedBy(verdict.value), tenure }, verdict.value.previous);
+      this.receipts.receive(verdict.value, { ...headNamedBy(verdict.value), tenure });
     }
     for (const name of this.heads.keys()) {
       if (this.heads.size <= HEADS_MAX) break;

@@ -310,6 +310,7 @@ export class GroupReader {
     for (const { state, member, page } of answer.streams) {
       const from = held.get(state.head.stream);
       this.hide(state.head.stream, member.floor);
+      receipts.trees.set(state.head.stream, state.tip.tree);
       this.hold(
         { ...state.head, tenure: chain.current.number },
         from && from.position >= member.floor ? from : undefined,

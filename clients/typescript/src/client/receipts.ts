@@ -8,7 +8,10 @@
 // it cannot be checked, and nothing up to it is shown. It stays here, and is checked before any answer is believed that
 // shows its position again.
 
+import { LIMITS } from "../rules/limits.js";
+import type { Tree } from "../rules/tree.js";
 import { type Infer, struct, u32, u64 } from "../wire/bcs.js";
+import type { Header } from "../wire/entries.js";
 import type { Window } from "../wire/requests.js";
 import { Hash } from "../wire/state.js";
 
@@ -30,6 +33,10 @@ export class Receipts {
   private readonly streams = new Map<Hash, readonly Held[]>();
   /** The last floor heard of, where it hides any. It only spares reads, so it is not saved. */
   private readonly floors = new Map<Hash, bigint>();
+  /** The tree that a snapshot last showed, grown by the receipts that followed it with no gap. It is not saved either. */
+  readonly trees = new Map<Hash, Tree>();
+  /** The last receipts that a later one stood for. A request repeats unanswered entries, so they come again. */
+  private superseded: Hash[] = [];
 
   of(stream: Hash): readonly Held[] {
     return this.streams.get(stream) ?? [];
@@ -39,15 +46,36 @@ export class Receipts {
     return [...this.streams.values()].flat();
   }
 
-  /** Takes the place of the receipt `previous` that it links to, since checking this one will check both. */
-  add(receipt: Held, previous?: Hash): void {
-    const others = this.of(receipt.stream).filter(({ id }) => id !== receipt.id && id !== previous);
+  add(receipt: Held): void {
+    const others = this.of(receipt.stream).filter(({ id }) => id !== receipt.id);
     this.streams.set(
       receipt.stream,
       [...others, receipt].sort((one, other) => Number(one.position - other.position)),
     );
     // The user may have come back.
     if (receipt.position < this.floor(receipt.stream)) this.setFloor(receipt.stream, receipt.position);
+  }
+
+  /** Keeps the `receipt` for `header`, unless a later one stands for it. */
+  receive(header: Header, receipt: Held): void {
+    if (this.superseded.includes(receipt.id)) return;
+    this.removeAncestors(header);
+    this.add(receipt);
+  }
+
+  /**
+   * Drops the receipts just before `header` that its tree is known to hold, since checking `header` will check them.
+   * Its `previous` would not do: pages are proven by the tree.
+   */
+  private removeAncestors({ stream, position, tree: root }: Header): void {
+    const known = this.trees.get(stream);
+    if (!known) return;
+    const run = this.within(stream, known.size, position);
+    const tree = run.reduce((grown, { id }) => grown.push(id), known);
+    if (tree.size !== position || tree.root() !== root) return;
+    this.remove(stream, (receipt) => run.includes(receipt));
+    this.trees.set(stream, tree);
+    this.superseded = [...this.superseded, ...run.map(({ id }) => id)].slice(-LIMITS.entries);
   }
 
   /** Drops the receipts of `stream` that are `done` with. */
@@ -64,6 +92,7 @@ export class Receipts {
 
   /** Notes the floor that the authority gives `stream`. */
   setFloor(stream: Hash, floor: bigint): void {
+    if (floor === LEFT) this.trees.delete(stream);
     if (this.within(stream, 0n, floor).length > 0) this.floors.set(stream, floor);
     else this.floors.delete(stream);
   }

@@ -95,6 +95,8 @@ export class GroupRouter {
   private errorOf({ Home, Direct }: Exchange<never>["errors"]): Error {
     // Once the chain is known, a source's failure is not what stands in the way.
     const { probeErrors, sourceErrors } = this.errands;
-    return errorFor([...Home, ...(!this.directory.usable ? sourceErrors : Direct.length > 0 ? Direct : probeErrors)]);
+    const errors = [...Home, ...(!this.directory.usable ? sourceErrors : Direct.length > 0 ? Direct : probeErrors)];
+    // A home's unsigned word for the authority stands only if that was not tried itself.
+    return errorFor(errors, Direct.length > 0 ? Direct : errors);
   }
 }

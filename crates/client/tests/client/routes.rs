@@ -281,3 +281,22 @@ fn no_receipt_of_a_former_authority_is_taken_while_the_home_knows_better() {
         });
     }
 }
+
+#[test]
+fn a_homes_word_that_the_authority_is_full_or_stopped_does_not_outrank_that_ones_silence() {
+    use guildhall_client::Error;
+    use guildhall_protocol::Problem;
+
+    for problem in [Problem::Full, Problem::Stopped] {
+        run(async move {
+            let world = Federation::new(Policy::Full).await;
+            let (user, session) = world.member(true).await;
+            let said = Fault::Problem(problem.clone());
+            user.net.rewrite(&world.home, move |_, _| vec![Frame::Problem(problem.clone())]);
+            user.net.silence(&world.first);
+            let error = session.group().snapshot().await.unwrap_err();
+            let Error::Unreachable { tried } = &error else { panic!("{error:?}") };
+            assert!(tried.iter().any(|it| it.fault == said), "{error}");
+        });
+    }
+}

@@ -192,3 +192,22 @@ fn a_request_that_keeps_failing_does_not_slow_the_retries_of_those_that_are_answ
         assert!(tokio::join!(group.snapshot(), writes).0.is_err());
     });
 }
+
+#[test]
+fn a_lone_writer_with_no_tail_reads_nothing_back() {
+    use guildhall_protocol::{Operation, Request};
+
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (user, session) = world.member(false).await;
+        let group = session.group().clone();
+        drop(session);
+        for _ in 0..200 {
+            group.send_text(world.stream, "alone").await.unwrap();
+        }
+        let is_read = |it: &&Request| {
+            it.ask().is_some_and(|it| matches!(it.value.operation, Operation::Read(_)))
+        };
+        assert_eq!(user.net.sent_to(&world.first).iter().filter(is_read).count(), 0);
+    });
+}
