@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::tree::Frontier;
 use crate::{
-    Class, CommitId, EntryHashes, Facts, GroupId, Hash, Header, RootChange, Roots, Slot, State,
-    StreamId, Tagged, Time,
+    Class, CommitId, EntryHashes, Facts, GroupId, Hash, Header, RootChange, Roots, Slot, Slots,
+    State, StreamId, Tagged, Time,
 };
 
 /// A [`Tip`] as it is sent and stored. The ids computed from it show whether it is true.
@@ -122,6 +122,13 @@ impl Tip {
     /// Moves past `slot`. Returns its header, and its entry's hashes unless it is withheld.
     pub fn append(&mut self, slot: &Slot) -> Result<(Header, Option<EntryHashes>), LinkFault> {
         self.append_decoded(slot, None)
+    }
+
+    /// Moves past `slots`. `None` if one does not decode or follow, which may leave it in between.
+    pub fn append_all(&mut self, slots: &Slots) -> Option<()> {
+        slots.encoded().try_for_each(|encoded| {
+            self.append_decoded(&crate::decode(encoded).ok()?, Some(encoded)).ok().map(drop)
+        })
     }
 
     /// As [`Self::append`]. With the bytes that `slot` was decoded from, it is not encoded again.

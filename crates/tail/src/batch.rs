@@ -58,7 +58,7 @@ impl Batch {
     /// link. Readers check the signature.
     pub fn linked(tip: &mut Tip, tenure: u32, sent: guildhall_trunk::Batch) -> Option<Arc<Self>> {
         let before = tip.clone();
-        sent.slots.iter().try_for_each(|slot| tip.append(&slot.ok()?).ok().map(drop))?;
+        tip.append_all(&sent.slots)?;
         let position = tip.size().checked_sub(1).filter(|last| *last >= before.size())?;
         let head = Head { stream: tip.stream(), position, id: tip.previous() };
         let value = Statement::of_tail(tip.group(), tenure, tip.time(), head);
@@ -101,9 +101,7 @@ impl Batch {
 
     fn tip(&self) -> Tip {
         let mut tip = (*self.before.0).clone();
-        for slot in self.before.1.iter() {
-            slot.ok().and_then(|slot| tip.append(&slot).ok()).expect("a batch's slots link");
-        }
+        tip.append_all(&self.before.1).expect("a batch's slots link");
         tip
     }
 
