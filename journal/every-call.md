@@ -58,3 +58,15 @@ of up to 32 KiB for each.
 The answer is an unsigned `Problem`. A signed refusal is final, and here the client should first ask other
 sources, since a restored server may have forgotten a handoff. A home that invents it is gone around. There is no
 way to go on from the restored data: a new tenure would seal positions that members hold with other ids.
+
+## Builds without the checkout's flags
+
+`cargo install --git`, and any project that depends on the crates, built AWS-LC with its CPU jitter source. No dependency can turn that off. So nothing
+on the way of a command asks AWS-LC for a random byte any more: the system gives them, also for the secret of TLS's key exchange.
+
+| Built with jitter, on a busy machine, in turn; ms | Before | After |
+|---|---|---|
+| `send` | 63, 68, 50 | 22, 20, 23 |
+| `join` | 78, 66, 46 | 22, 25, 22 |
+
+The AVX-512 code for batches of signatures still needs its flag, since curve25519-dalek has no Cargo feature for it.

@@ -76,3 +76,30 @@ Commands are 300 bytes.
 The very first run had a median of 35 ms for one writer, and 88 ms for a read on the leader. Steps of
 about 40 ms pointed at delayed acknowledgements. The listener turned off Nagle's algorithm only when
 it began to serve, and a peer had connected before that. It is now turned off when the socket is made.
+
+## A killed leader, seen from far away
+
+`lanternfall.toml` on 90 machines still paused writes for 609 ms. Both its faults were kills, and an election takes 20 to 100 ms. But the figure is the
+longest over all groups, and in a quiet group one slow write is a gap. `scenarios/extra/far-failover.toml` has such groups at 80 ms, and gave 377 to 491 ms. The
+time is the home's, and the election hides inside it:
+
+| Step | Round trips |
+|---|---|
+| The request goes, and the reset comes back | up to 1, and a pause of up to 20 ms |
+| TCP and TLS to the next replica | 2 |
+| The opening, in which the authority checks the heads that the home has seen | 1 |
+| The request again | 1 |
+
+| Option | Gain | Why, or why not |
+|---|---|---|
+| A warm connection to a second replica | 2 round trips, by arithmetic | Not built. It doubles a quiet home's connections, whose budget was missed already. A busy home has it anyway. |
+| Requests go unchecked with the opening | 1 | A server that was restored from a backup would commit before it heard what it had lost. |
+| **Requests name the opening, and wait for it at the authority** | 1 | Kept. It also serves a trunk whose first choice is dead. |
+
+Over real packets, three seeds, both builds side by side on a busy machine: 491, 377 and 425 ms before, and 415, 260 and 368 after. The 609 itself was not reproduced.
+On 90 machines `lanternfall.toml` then paused writes for **401 ms**, within its 500 (one run, `b47d1f3`, with many other changes). A handoff's pause is still shorter.
+At first every waiting request rode, and a test showed a write reaching an authority without a quorum three times. Now one that was refused stays behind.
+
+Two faults of elections came up on the way, after all three replicas had been paused on slow disks. Both followers' trial votes were waiting in the network,
+each granted the other's, and the real vote split. Now only the trial of the first in line counts. And a replica that had refused a candidate for a shorter log
+still left it four syncs' time to win. It no longer waits.

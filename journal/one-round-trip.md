@@ -1,58 +1,71 @@
-# One round trip for a join
+# A commit in one round trip
 
-**Problem.** On 90 machines and an ordinary network, a far join took 150 ms at the median and a near one 50 to 75, where the paths allow about 105 and 25.
-A tenth of the far ones took a second round trip even when nothing was lost. Commits had a p99 of two round trips.
+**Problem.** On 90 machines a commit at a busy authority took 30 to 45 ms, with 12 ms between its replicas. Two requests in three
+reach a follower, where a commit crossed four times: proposal, entry, acknowledgement, and news of the commit. Each batch cost ten
+messages and passed through many short tasks, all of which queued behind joins on the live threads. At rest, 2,000 commits a
+second took 2.6 cores, of which signatures, hashes and folds were under a fifth.
 
-The shared machine's latencies were mostly noise, so what was tried here is judged by counts: bytes, and the room that `TCP_INFO` showed when each answer left.
+## A follower commits by itself
 
-## Every trunk flushed at once
+With three replicas, the leader and one follower are a quorum. So the leader reports its own syncs, on the call that each follower
+already keeps open, and the follower compares them with its own. openraft's requests that carry only news of a commit are dropped.
+A write now takes exactly one round trip at any replica in simulation, where a follower's took two, and a batch costs eight messages.
 
-Each of an authority's replicas has about 133 trunks, and each flush of the rush is 12 kB. On one tick that is 1.6 MB, or 25 ms of a link that carries
-65 MB/s. The log's messages and every answer queued behind it: the round trip between replicas was 7 to 12 ms, where it is 3.
+It looked free, and has three catches. Each has a test in `follower_commits.rs` that was seen to fail without its mend.
 
-| Option | Verdict |
+| Catch | Mend |
 |---|---|
-| Sign on the tick, and spread the flushes over the next | Not built. It adds up to 50 ms to the tail lag, which was over its budget. |
-| **Sign every 10 ms, and give each trunk one of five phases** | Chosen. A trunk joins five batches under the last one's signature, so its bytes and its lag are as before. The phase follows from the trunk's random id, so it shows nothing of other trunks. |
-| Flushes that yield to the log, by its round trip | Not built. Between idle replicas delayed acknowledgements alone put that at 3 to 12 ms. |
+| The leader reports, and returns with an empty disk. It asks the follower, who lacks the entry yet. The entry then arrives late, and the follower commits what the other two may elect away. A leader's own commit has no such hole, since a dead leader counts no acknowledgement. | A report lapses when its sender asks where the follower stands. |
+| A follower acknowledges before the leader knows, so a read at the leader is stale. | A read waits for all that the leader has synced. |
+| That entry may die with its leader, and an idle log would never reach its index. | Such a read begins again when the leader changes. |
 
-## An answer over the window
+The first is an addition to the start rule. `commit_model.rs` tries every order of events with one restart: over three terms it loses no commit in
+2,354,181 states, and loses one without the rule. The suite runs two terms. Unsynced entries and old disks are not modelled. 300 seeds of the log's own campaign, with old and
+empty disks, lost nothing. Dropping a request is safe for openraft's reads: it credits a sending time only when a later request's
+entries are acknowledged (`inflight_append_queue.rs`). Answering such requests locally would have faked a quorum, and was not built.
 
-Linux shrinks a connection's window to what it has lately used, and to ten packets at least if nothing was lost. So a quiet home's connection sends 14 kB in a round
-trip, however long it has been open. A circle's first screen is 10 kB of signatures, salts and text, and the rest of an answer is 9.
-A stripe could not help, because it took a round trip to open.
+## No echoes
 
-| Option | Verdict |
-|---|---|
-| Padding, to keep windows open | Not built. It would double a trunk's bytes. |
-| The answer travels on the trunk's own stripes | Not built. After a switch those are full, and a large first screen would hold up every tail. |
-| **The home names the reply, and opens stripes with the request** | Chosen. Each costs two small packets. |
+In a copy the target's leader sent 72 MB/s, all that its link had. Two thirds of the commands had come from the followers, and each got
+its own back. They are now left out, which by arithmetic takes what a leader sends from twice the log's bytes to four thirds. A follower
+that has given the batch up says so, and gets it in full. The gain in a copy was not measured by itself.
 
-Over real packets at 80 ms and 0.1% loss, with 60 homes, 80 joins a second, a group-wide stream as busy as Avalanche's, and a handoff. One run each.
+## Threads
 
-| Early stripes | Far answers that had to wait for an acknowledgement, of about 600 |
-|---|---|
-| None | 24.1% |
-| One | 5.1% |
-| Two, and one more warmed connection | **4.2%** |
+Consensus has one thread, with its connections, so its tasks wake no other. Each applier has one too.
+On a busy machine, with `ceiling.toml` cut to 6,000 joins a second for 8 s, one binary, in turn (several runs were void):
 
-The second is kept for the switch, of which this run has few joins. The joins that waited there are committed together, so their screens of the group-wide stream are
-all new. Those answers were 16 to 29 kB, and the stripes carry the flushes' backlog just then.
-
-The first measurement showed no gain at all. The server wraps its network, and the wrapper took the new method's default. A lint now makes it name every method.
-
-## Commits of two round trips
-
-`merge --commits` lists them. There are three kinds.
-
-| Kind | Share | |
+| | Authority's µs a join | Commit p99, s |
 |---|---|---|
-| The scenario drops the first answer of 1% of commits, and times both sendings | 0.5%, the far half | So the scenario's p99 is about the p99.5 of the rest. |
-| A lost packet, its own or one before it on its connection | 0.9% took over 150 ms, in a calm part of Avalanche | A loss costs a round trip at least. Only sending each commit twice would hide it. |
-| A writer with no tail who has 32 unchecked receipts | 43% of one author's, who wrote 60 a second into one stream | Each 32nd write waits for a page, and those behind it too. |
+| Both apart | 938, 1,041, 1,010 | 0.4, 0.7, 0.7 |
+| Both on the live threads | 986, 972, 979 | 1.6, 0.9, 2.4 |
+| Only consensus apart | 1,057, 974, 1,098 | 1.1, 1.2, 7.2 |
+| Only the appliers apart | 1,013, 958, 825 | 4.3, 3.3, 2.0 |
 
-The first guesses, a cold trunk and a lookup of the chain, were wrong: commits to rarely used groups were no slower than the large group's.
+So they save no processor time under load. They stay because commits no longer starve behind requests.
 
-Starting the third kind's read from 16 receipts, beside the write, took away the wait: 100 writes at 80 ms all took one round trip, where three had taken two. But
-that read may be the one that finds a fork. It then stops the server, and the writer was told `Stopped` where it had been told `Lied`. It was dropped. The lab's
-writers have this wait only if a heavy author happens to be their home's first, and none was in the run on 90 machines that was looked at.
+## 2,000 commits a second on one core
+
+`scenarios/extra/steady-commits.toml`, cut to 11 s, on a quiet virtual Zen 5 machine of eight cores, in turn. Cores are those of the three
+replicas together. The builds had no link-time optimization.
+
+| | Cores | Switches a commit | Commit p99, ms |
+|---|---|---|---|
+| `0a8178e` | 2.81, 2.79, 2.63 | 13.4, 13.6, 11.9 | 9.2, 8.9, 10.5 |
+| With the threads | 2.65, 2.25, 2.73 | 9.9, 7.8, 9.7 | 10.3, 10.4, 9.9 |
+| And a follower's own commit, as kept (with other changes of that hour to decoding and state) | 2.20, 2.37, 2.61 | 7.8, 10.5, 9.7 | 10.0, 8.4, 9.8 |
+| That with no beat for signatures | 3.44, 3.12, 3.49 | 16.1, 15.3, 15.1 | 6.4, 5.6, 7.2 |
+| A beat of 1 ms, not 3 | 3.17, 3.20, 2.71 | 14.2, 14.0, 10.0 | 7.2, 7.0, 10.8 |
+| No beat, and one batch in flight | 3.23, 3.14, 3.27 | 14.4, 14.9, 13.5 | 6.8, 7.0, 8.8 |
+
+**Both targets are missed, and they pull against each other.** A round of the log costs about 1.1 ms on the three consensus threads and 0.7 ms in three
+syncs, however little it carries. The profile of those threads is flat: 70% in user code, of which tokio and futures 19, openraft 9, HTTP/2 and TLS 14,
+and no function over 2.2. openraft alone, kept hot, takes 53 µs for a write. So the cost is probably that of running a long path cold,
+once after each sleep of a virtual processor; no counter of cache misses was at hand to show it. One core would take rounds 7 ms apart or more, and 4 ms rounds
+at most 2 ms apart. The beat stays at 3 ms: joins gain more from the core than from the milliseconds.
+
+Not built: files zeroed in advance. Alone, a sync of 500 bytes took 69 to 122 µs of processor time in place of 123 to 192, and one disk operation fewer. That is about a
+twentieth of the total, and the lab's power cut, which goes by a file's synced length, would no longer see the log.
+
+**Wrong guesses.** That context switches were the cost: a quarter fewer changed little. That the beat was idle at this load: it already held the log to
+250 to 400 rounds a second.

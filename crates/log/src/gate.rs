@@ -11,7 +11,8 @@
 //!    it starts again.
 //!
 //! The sixth step is kept in `raft`: a leader commits only what its own disk holds, and lowers a
-//! follower's match index when that rejects an entry.
+//! follower's match index when that rejects an entry. `follower_commit` adds a seventh: a replica
+//! that answers its leader's question no longer commits by what that leader reported.
 //!
 //! That is enough while two replicas have data of their own. So each stamps its directory, before
 //! the first entry or else once it has caught up, and the gate counts the stamps: see `loss`.

@@ -4,6 +4,7 @@ mod aftermath;
 mod chaos;
 mod checkpoints;
 mod cluster;
+mod commit_model;
 mod disks;
 mod failover;
 mod follower_commits;
