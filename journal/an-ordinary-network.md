@@ -2,7 +2,7 @@
 
 **Problem.** With packets of 1,500 bytes, 0.1% loss and CUBIC, the joins of `avalanche.toml` waited 40 s and its handoff never ended. This page
 follows the scenario through the changes, which have entries of their own: [pools](pools.md), [thin answers](thin-answers.md),
-[the home's end](the-homes-end.md), [the copy](copy-on-a-real-link.md), [the switch](switch.md) and [one crossing](one-crossing.md).
+[the home's end](the-homes-end.md), [the copy](copy-on-a-real-link.md), [the switch](switch.md), [one crossing](one-crossing.md) and [a far join](a-far-join.md).
 
 One run each, on 90 machines. Every gate held in all but the first two. Each row adds to the one before. A letter marks runs that shared
 their machines, and the rest do not compare closely.
@@ -57,7 +57,6 @@ counts. With an optimized build on 32 busy cores, the p99 around the switch was 
 - The handoff takes 1.4 times as long as with large packets, against a target of 1.25. The copy moved 17 MB/s, from replicas whose links were nearly full.
 - At 1% loss the copy of `long-haul.toml` took 23 to 42 s in eight runs. In a ninth, with the slower build on eight full cores, it had not ended by the end of the drain, which fails gate 10.
 - With large packets the p99 of the rush was 448 ms, where `65ece1e` had 250 to 282 under the older lab. The slow joins came before the switch, during the copy.
-- Commits have a p99 of two round trips even when calm and with no loss.
 - After a pause of 60 s, returning members missed 2,050 deadlines while the authority's replicas sent up to 325 MB/s. Joins were calm again after 15 s.
   The likely cause is that homes no longer hold so long a gap, and pages do not yield to anything.
 - After a pause, homes' connections at a replica went from 360 to 1,200 for half a minute, as every pool doubled for its backlog.

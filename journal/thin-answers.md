@@ -59,12 +59,49 @@ So it costs about a tenth where every tail is closed at once and the stream gain
 cause was not found. One guess is the streams that opens start for nobody, but runs with those switched off, or limited to 16 unanswered
 snapshots, were too noisy to tell. The other is packing and hashing answers that cannot be thinned.
 
+### What an answer is made of
+
+Mean bytes over real packets, with 40 homes, 80 joins a second and a group-wide stream as busy as Avalanche's, in one run. Its largest home follows few circles.
+
+| | Group-wide slots | A circle's slots | Roster proofs | Settings | Openings and heads | Seals | Statement | All |
+|---|---|---|---|---|---|---|---|---|
+| A join at the largest home | 3,942 | 3,384 | 1,255 | 978 | 1,361 | 237 | 388 | 11,595 |
+| A join at a quiet home | 4,937 | 3,990 | 1,287 | 1,303 | 1,397 | 317 | 393 | 13,672 |
+| A resume at the largest | 10,476 | 8,287 | 2,368 | 1,898 | 3,717 | 1,372 | 599 | 28,765 |
+
+The group-wide slots are the unsent rest of a tick, so they grow whenever flushes are late: to 6.7 kB on a busy machine. The upper nodes of that stream's roster proof change
+with every join, so the home never has them. Sharing peaks with the home's tip would save about 450 bytes, by arithmetic.
+
+| On 90 machines, at the largest home | A join, kB | A resume, kB |
+|---|---|---|
+| `lanternfall.toml` | 7.3 | 14.7 |
+| `avalanche.toml`, large packets | **11.2** | 15.0 |
+| `avalanche.toml`, ordinary network, with an authority's cores full | **13.7** | 17.5 |
+
+| Design | Result |
+|---|---|
+| Name the settings of every joined circle, and wait for 1,024 slots on their way in place of 128 | Kept, and part of those figures. A join of 200 ms sees 128 go by, so answers had grown just when the link was full. |
+| Flush the trunk for each join | In the model, 6.2 kB in place of 9.5 at the largest home, and 13.4 in place of 16.6 at a median one. Not kept. It saves 1% of an authority's bytes for 8% more flushes, which are what fills its cores, and wakes the largest home's tails three times as often. |
+
+### What they cost the authority
+
+`ceiling.toml` at 1,200 joins a second on one machine of eight cores, three runs of each in turn. Three of the twelve were void, for want of cores.
+
+| | CPU for each join, µs | MB/s sent |
+|---|---|---|
+| As it is | 2,046, 2,257, 2,215 | 39.9, 34.5, 34.8 |
+| At most 16 early starts that no reader has followed | 2,146, 2,125, 2,113 | 34.7, 32.0, 33.5 |
+| No early starts | 2,067, 1,967, 2,221 | 32.2, 34.4, 32.6 |
+| Whole answers | 2,113, 2,026, 2,302 | 37.4, 37.7, 40.5 |
+
+No row differs from another by more than its own runs do, so the tenth that was measured at 4,000 a second does not show here, and the bound was not kept.
+
 ## What was chosen
 
 | Question | Options | Choice, and why |
 |---|---|---|
 | What may be left out? | What the home names. Also what the trunk's replica has sent since. Everything, by flushing the stream for each join. | The second. The first fails for the group-wide stream, which gains more than a screen in one round trip. The third was not built: it would spare the unsent rest of a tick, 4 to 5 kB by arithmetic, but wake the largest home's tails 70 times a second where it is 20. |
-| And if the trunk has a backlog? | Wait anyway. Measure its lag with a clock. Count slots. | Count. If more than 128 slots of any wanted stream are on their way, the answer waits for none. It needs no clock, and it covers the burst after a switch, when the batches are in slow start. Not measured against the others. |
+| And if the trunk has a backlog? | Wait anyway. Measure its lag with a clock. Count slots. | Count. If more than 1,024 slots of any wanted stream are on their way, the answer waits for none. It needs no clock, and it covers the burst after a switch, when the batches are in slow start. Not measured against the others. |
 | Who fills in? | The user's replica, or the trunk's. | The trunk's. It follows all that its siblings do and has each batch first, and the home has one cache where it had three. |
 | Can the home trust what an earlier tenure sent? | Drop it at the seal. Link it to the new tenure's heads. A digest of what is left out. | The digest. It costs one hash at each end, and covers a former authority, a rival branch and our own bugs alike. If it differs, the home asks again with nothing held. |
 | How does an open subscribe its home? | For good, and the home undoes what it does not want. For a short way, and the home follows as before. | The second: at most 64 KiB of each stream, each batch checked against the roster. The first needs an order between an answer and a flush, which travel apart. The price is that about one round trip of a stream crosses twice, which did not show in the model's flushes. |
