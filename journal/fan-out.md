@@ -26,7 +26,7 @@ The sweep rests a third as long as it works, for the other threads and the kerne
 
 The busy rows were spoiled by other work: only the first one's lag means anything, since arithmetic gives the same. So the length of the rest
 was chosen and not measured. The sweep is timed by the clock, so a home that is short of its cores serves tails more slowly: the kept design gave
-lags of 0.6 to 2.2 s on the busy machine.
+lags of 0.6 to 2.2 s on the busy machine. A round that was held up then also earned a long rest, which `631e969` has since bounded.
 
 **Not run: `fanout.toml` itself.** Its home's machine also spent its cores on a tunnel in user space, which resent up to 5.8%, and one of the
 lab's datagrams took 5.4 s. The sweep sends the same commits in over three times as many packets. Whether that tunnel carries them is not known.
