@@ -158,7 +158,8 @@ In `lanternfall.toml` reconnects had a p99 of 4,135 ms, which was put down to th
 who return. Their snapshots took 0.1 s and their gaps, of 1.4 MB at the median and 5 MB at p99, took the rest: up to nine pages, one after the other.
 
 Pages could not simply be asked for together. Each answer has a head of its own, and two heads that nothing links cost another read. So a page of a gap is now
-checked against the snapshot's head, which fixes every commit in it, and its own head is not kept.
+checked against the snapshot's head, which fixes every commit in it, and its own head is not kept. That went too far, as the independent check showed: a purge past the snapshot's head is
+proven only under the answer's, so such a head is kept after all.
 
 | | One at a time | 12 at once |
 |---|---|---|
@@ -166,15 +167,19 @@ checked against the snapshot's head, which fixes every commit in it, and its own
 | The copy's 600 returns: p50, p90, p99, one run each on a busy machine | 389, 1,503, 3,626 ms | 240, 614, 2,853 ms |
 | Those of its first 39 s, which hold the kill | 445, 1,760, 3,626 ms | 192, 364, 589 ms |
 
-All returns of over a second in the last column began between 40 and 46 s, when snapshots were slow too. That was not traced.
+`lanternfall.toml` then had a p99 of **1,951 ms, which misses its 600** (`b47d1f3`, one run). Its records were not kept, so the profile is the copy's: a gap took about 130 ms and 25 ms
+for each MB at the median, after a snapshot of 110 ms. By the scenario's rates, a late returner in the busiest circle lacks some 60,000 commits, or 11 MB. That is 30 pages in three rounds, and 600 ms would need
+150 Mbit/s from the first byte, through a home that may be 80 ms from the authority.
+
+In the copy, all returns of over a second with 12 at once began between 40 and 46 s, when snapshots were slow too. That was not traced.
 
 The number under way first followed the link's measured pace. That was wrong: an answer that waited at the home gives no pace, so a phone at 150 kbit/s asked for all
 its pages at once, and all missed their limit. Now the first page that takes 3 s ends those that have not come, which wasted 1% of the bytes in that test.
 
 After the minute's pause of `blackout-long.toml` on 90 machines, clients' connections at each replica rose from 500 to 1,620, from 16 to 32 s after it woke. A held request
 goes direct after 17 s. By that timing and by reading, returning members waited at their homes for pages, a probe of the live lane was answered, and each then fetched alone what its home would have shared.
-No probe can tell that queue from a home that lies. Staying with any home that had lately answered would let a liar hold a page for good. So a gap's page has three time limits,
-and the home has 36 s at least. The price is that a liar can hold up a session's catching up for 47 s, where it was 17.
+No probe can tell that queue from a home that lies. Staying with any home that had lately answered would let a liar hold a page for good. So a gap's page has a longer time limit. Three times the usual let a liar hold a session for
+47 s, and seed 389 of the simulation, which allows 30, failed. It is now half as long again: the home has 23 to 26 s, and a return that waits longer for one page has all but missed its 30 s anyway.
 
 `recover_s` was 37 in that run for another reason. Commits had a p99 over their calm budget of 150 ms before the faults too, so the run seldom counted as calm.
 

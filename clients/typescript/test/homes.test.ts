@@ -3,9 +3,9 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { Withheld } from "../src/index.js";
+import { Client, SecretKey, Withheld } from "../src/index.js";
 import { type Cluster, startCluster } from "./cluster.js";
-import { IDLE, pinned, resident } from "./resident.js";
+import { IDLE, pinned, resident, WAITING } from "./resident.js";
 
 const limit = { timeout: 120_000 };
 let cluster: Cluster;
@@ -149,4 +149,18 @@ test("a tail stays open through an outage, and tells of its start and its end", 
   // The home may have asked the user to find out for it whether the authority is up.
   const own = user.requests.filter((request) => request !== "direct Attest" && request !== "home Reached");
   assert.deepEqual(own, ["home Register", "home Open", "home Submit"]);
+});
+
+test("a home is not left for a page of a gap that it holds for most of a time limit", limit, async ({ signal }) => {
+  const user = await resident(cluster, "Queued", signal, { timeLimitMs: 10_000 }, async function* (frames, { lane }) {
+    for (let second = 0; lane === "history" && second < 8; second++) yield await setTimeout(1000, WAITING);
+    for await (const frame of frames) yield frame.kind === "Tail" ? IDLE : frame;
+  });
+  const { link } = await user.owner("invite", "create", "Queued");
+  const { group, session } = await new Client({ key: new SecretKey(), transport: pinned }).join(link, { signal });
+  session.close();
+  await Promise.all([...Array(250).keys()].map((index) => group.sendText(group.id, `${index}`)));
+  user.session.reconnect();
+  await user.until(() => user.texts.length === 250, 30_000);
+  assert.deepEqual([user.count("home Read"), user.requests.filter((it) => it.startsWith("direct"))], [1, []]);
 });

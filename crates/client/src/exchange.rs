@@ -17,10 +17,6 @@ use crate::group::{Group, Reports};
 use crate::question::{Question, Routing, Setback};
 use crate::router::{Decision, Failure, Kind, News, Way};
 
-/// How many time limits a page of a gap has. A probe cannot tell a home that holds it from one that
-/// waits its turn at a busy authority, and a crowd that goes direct fetches what its homes would share.
-const GAP_PATIENCE: u32 = 3;
-
 pub(crate) struct Exchange<'a> {
     group: &'a Group,
     home: Attempt<'a>,
@@ -60,7 +56,9 @@ impl<'a> Exchange<'a> {
         let routing = question.routing();
         let (kind, limit) = match routing {
             Routing::Live | Routing::History => (Kind::Plain, limit),
-            Routing::Gap => (Kind::Plain, limit.map(|limit| limit.saturating_mul(GAP_PATIENCE))),
+            // A probe cannot tell a home that holds a page from one that waits its turn at a busy
+            // authority, and a crowd that goes direct fetches what its homes would share.
+            Routing::Gap => (Kind::Plain, limit.map(|limit| limit.saturating_add(limit / 2))),
             Routing::Reopen => (Kind::Reopen, limit),
             Routing::Direct => (Kind::Direct, limit),
             // An order takes as long as its copy does.

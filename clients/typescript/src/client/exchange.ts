@@ -21,6 +21,8 @@ export interface Terms {
   readonly kind?: Kind;
   /** In place of the client's time limit. */
   readonly limitMs?: number;
+  /** It is history that a session reads by itself, as a whole crowd does after an outage. */
+  readonly isGap?: boolean;
   /** Told when the server is silent, or the home cannot reach the authority. */
   troubled?(): void;
 }
@@ -170,7 +172,8 @@ export class Exchange<T> {
   private fail(way: Way, errors: readonly Error[], failure: Failure = failureOf(errors)): void {
     this.calls[way]?.abort(errors[0]);
     this.errors[way] = errors;
-    this.tell(way, { Failed: failure });
+    // A busy authority can make a home say so too.
+    this.tell(way, { Failed: failure === "Unavailable" && this.terms.isGap ? { Busy: 0 } : failure });
   }
 
   private tell(way: Way, news: News): void {

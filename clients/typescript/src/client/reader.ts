@@ -105,8 +105,8 @@ export class GroupReader {
     return value.answer;
   }
 
-  async read(stream: Hash, window: Window, signal: AbortSignal): Promise<StreamView> {
-    const view = await this.readPage(stream, window, signal);
+  async read(stream: Hash, window: Window, signal: AbortSignal, isGap = false): Promise<StreamView> {
+    const view = await this.readPage(stream, window, signal, isGap);
     await this.checkReceipts(view, signal);
     return view;
   }
@@ -165,18 +165,27 @@ export class GroupReader {
   }
 
   /** One request. Receipts outside the page are not checked. */
-  private async readPage(stream: Hash, window: Window, signal: AbortSignal): Promise<StreamView> {
-    const { value, hangUp } = await this.snapshot({ kind: "Read", value: this.want(stream, window) }, { signal });
+  private async readPage(stream: Hash, window: Window, signal: AbortSignal, isGap = false): Promise<StreamView> {
+    const { value, hangUp } = await this.snapshot(
+      { kind: "Read", value: this.want(stream, window) },
+      { signal, isGap },
+    );
     hangUp();
     // The verifier has checked that there is exactly one.
     return value.answer.streams[0] as StreamView;
   }
 
   /** The commits in `start..end` that the user may read, oldest first, a page at a time. */
-  async *pages(stream: Hash, start: bigint, end: bigint, signal: AbortSignal): AsyncGenerator<readonly Commit[], void> {
+  async *pages(
+    stream: Hash,
+    start: bigint,
+    end: bigint,
+    signal: AbortSignal,
+    isGap = false,
+  ): AsyncGenerator<readonly Commit[], void> {
     for (let next = start; next < end; ) {
       const count = Math.min(Number(end - next), PAGE_SLOTS);
-      const { page } = await this.read(stream, { kind: "From", start: next, count }, signal);
+      const { page } = await this.read(stream, { kind: "From", start: next, count }, signal, isGap);
       const wanted = page.filter(({ position }) => position < end);
       const last = wanted.at(-1);
       if (!last) return;

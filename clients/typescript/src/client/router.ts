@@ -9,6 +9,9 @@ import { errorFor } from "./errors.js";
 import { type Attempt, Exchange, type Terms, type Won } from "./exchange.js";
 import type { Link } from "./link.js";
 
+/** Time limits for a page of a gap. A crowd that goes direct fetches what its homes would share. */
+const GAP_PATIENCE = 1.5;
+
 export class GroupRouter {
   readonly errands: Errands;
   private readonly id: number;
@@ -42,7 +45,7 @@ export class GroupRouter {
   /** The first true answer. Nothing above this retries. */
   exchange<T>(lane: Lane, terms: Terms, attempt: Attempt<T>): Promise<Won<T>> {
     return new Promise((resolve, reject) => {
-      const { signal, kind = "Plain", limitMs = this.user.timeLimitMs } = terms;
+      const { signal, kind = "Plain", isGap, limitMs = this.user.timeLimitMs * (isGap ? GAP_PATIENCE : 1) } = terms;
       signal.throwIfAborted();
       this.noteChange();
       const request = this.user.dispatcher.hold(this);

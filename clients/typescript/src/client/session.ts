@@ -260,9 +260,9 @@ export class Follower {
     const { reader } = this.parts;
     const size = head.position + 1n;
     const { start } = windowRange(this.windowOf(head.stream), member.floor, size);
-    yield* reader.pages(head.stream, start, page[0]?.position ?? size, this.round.signal);
+    yield* reader.pages(head.stream, start, page[0]?.position ?? size, this.round.signal, true);
     if (page.length > 0) yield page;
-    yield* reader.pages(head.stream, (page.at(-1) ?? head).position + 1n, size, this.round.signal);
+    yield* reader.pages(head.stream, (page.at(-1) ?? head).position + 1n, size, this.round.signal, true);
   }
 
   /** `commits` are what `mode` has of the positions from `start` up to `through`. */

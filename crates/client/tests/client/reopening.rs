@@ -92,9 +92,9 @@ fn a_slow_link_whose_pace_is_not_known_yet_is_not_swamped_with_pages() {
 }
 
 #[test]
-fn a_home_is_not_left_for_the_pages_of_a_gap_until_it_has_held_one_for_two_time_limits() {
+fn a_home_may_hold_a_page_of_a_gap_for_longer_than_a_request_but_not_for_half_a_minute() {
     let busy = Problem::Busy { retry_after_ms: 100 };
-    for (problem, wait_s) in [(&busy, 30), (&Problem::Unavailable, 30), (&busy, 1000)] {
+    for (problem, wait_s) in [(&busy, 15), (&Problem::Unavailable, 15), (&busy, 1000)] {
         run(async {
             let world = Federation::new(Policy::SinceJoin).await;
             let (user, mut session) = world.member(true).await;
@@ -107,13 +107,15 @@ fn a_home_is_not_left_for_the_pages_of_a_gap_until_it_has_held_one_for_two_time_
                 waiting,
                 Frame::Problem(problem.clone()).to_bytes().to_vec(),
             );
+            let began = Instant::now();
             let relief = async {
                 sleep(Duration::from_secs(wait_s)).await;
                 user.net.release(&world.home);
                 std::future::pending().await
             };
             tokio::select! { _ = reach(&mut session, world.stream, last) => {}, () = relief => {} }
-            assert_eq!(user.net.sent_to(&world.first).is_empty(), wait_s == 30);
+            assert_eq!(user.net.sent_to(&world.first).is_empty(), wait_s == 15);
+            assert!(began.elapsed() < Duration::from_secs(27));
         });
     }
 }
