@@ -12,7 +12,7 @@ import { restartAll, type Server, startServer } from "./cluster.js";
 import { Dice } from "./dice.js";
 import { handOff, type Owned, tear } from "./faults.js";
 import { startLoad } from "./processes.js";
-import { run } from "./program.js";
+import { program, run } from "./program.js";
 import { now, recorder } from "./record.js";
 
 const { root, record, seed, seconds } = JSON.parse(process.argv[2] ?? "");
@@ -43,6 +43,11 @@ function onAVolume(name: string): Promise<Server> {
   });
 }
 
+const PROGRAM_BYTES = readFileSync(program);
+const STEPS = ["giving notice", "freezing", "released", "the promise does not cover the rest"].filter((step) =>
+  PROGRAM_BYTES.includes(step),
+);
+
 /** Gives what waits until a source's log names a step, from now on, and says whether it did. */
 function watch({ directory, replicas }: Server) {
   const logs = replicas.map(({ number }) => join(directory, `${number}.log`));
@@ -50,6 +55,8 @@ function watch({ directory, replicas }: Server) {
   const names = (step: string) => (log: string, at: number) =>
     statSync(log).size > (sizes[at] ?? 0) && readFileSync(log).includes(`"${step}"`, sizes[at]);
   return async (step: string, limitMs = STEP_LIMIT_MS) => {
+    // A step that the product has renamed would otherwise look like one that did not happen.
+    if (!STEPS.includes(step)) throw new Error(`the program logs no step "${step}"`);
     for (const limit = now() + limitMs; now() < limit; await sleep(1)) if (logs.some(names(step))) return true;
     return false;
   };
@@ -120,7 +127,8 @@ async function unheard({ target }: Sides, until: ReturnType<typeof watch>): Prom
   await sleep(205 + dice.below(35));
   signal(target, "SIGSTOP");
   if (!(await until("released", 600))) return "while the source waits";
-  return (await until("the target is ready", 5)) ? "at the release" : "after a release on a promise alone";
+  const hasWaited = await until("the promise does not cover the rest", 5);
+  return hasWaited ? "at the release" : "after a release on a promise alone";
 }
 
 const servers = [await onAVolume("ember"), await onAVolume("frost")] as const;
