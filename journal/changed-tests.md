@@ -43,3 +43,24 @@ the commit that was owed. Neither counts slow readers, so `slow-phones.toml` cou
 
 To find out, it ran once with a lab that starts the clock 1.6 s after the dropped tail's last byte. Every gate held, with 6,644
 checks of deadlines. That clock was not kept, because it would charge a quiet tail for the time between its heartbeats.
+
+## A second reading, after the work on speed
+
+Every test, check, scenario and part of the lab that changed after `0a8178e` was read by someone who wrote none of them. So were the last three
+changes to `checks/` before it. No scenario, gate or budget was edited.
+
+| Change | Verdict |
+|---|---|
+| `switch` in `checks/` | **It had got weaker without being edited.** It told a release on a promise by the absence of a line that the source no longer logs, so every release would have counted as one. It now reads the new line, and fails if the program lacks a step that it reads. |
+| The simulation's `come_back` makes its link with `invite` | Right. `Group::link` asks nobody, and the promise names `invite`. A failure of the invite fails the run. |
+| The lying home's users get 21 s + 2 for a muted tail | Right. That is 4 s to the next check, 88% of 8 s to get around the home, and 10 s of grace. Only they wait, and only while muted. |
+| TypeScript's outage holds 16 requests, not 4 | Looser, and accepted. The count is still exact, under four times the writes, and is Rust's. The authority may check one entry 16 times. |
+| The router's stories lost the event `Upstream` | The product lost it. The outage's bounds are unchanged, and `anything` draws a silence in its place. |
+| `a_late_refusal…` | Stricter: four delays, with the exact joins on each way |
+| `an_aborted_copy…` reaches "ready" by 1,024 circles | As strict. It still fails if the phase is not seen. |
+| `requests_go_unheld…` now expects a request to ride with an opening | It follows the design, and a new test bounds the rides to one opening. |
+| TypeScript's false head below a floor, now after two handoffs | Stricter. The latest seal takes the same path. |
+| The rig of `trunk_end`; `greed`'s name of a limit; the `await`s in TypeScript | No assertion changed. |
+| The simulation's ambushes | Stricter: whole servers, upgrades and surges, each of which must happen |
+| The lab's relay resets its connections between servers | It mirrors the product, and makes the count at a paused replica lower for that reason. It does so however its caller closed, so it would flatter an older build, and would not see the product go back. `a_server_leaves_no_open_connection_at_a_frozen_peer` does. |
+| `switch` has larger volumes, and leaves 16 MiB of one | Stricter. The disk was not full before, and a rule now asks the server. |
