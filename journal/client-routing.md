@@ -217,3 +217,5 @@ guesses, because a second join does nothing.
 - A home with no quorum held requests for most of their limit, and an order, which has none, for good. Both were found from the TypeScript side.
 - A tail that was being reopened failed if the application did not read for 20 s, since the router's time ran on. That work now has a task.
 - Two runs of the lab blamed the router wrongly. Its network did not pass on `close` and `progress`, and it took each check of the home for a reopening.
+- A member who left and came back while they read a roster could be told that the authority had lied. The replay began at their new floor, and so missed a change of policy.
+  Found by seed 209 of the simulation. They now get `NoAccess`, as an export does.

@@ -74,13 +74,13 @@ impl Pages {
         Ok(Some(page))
     }
 
-    async fn all(mut self) -> Result<Vec<Commit>, Error> {
+    pub(crate) async fn all(mut self) -> Result<Vec<Commit>, Error> {
         let count = self.left.end - self.left.start;
         let mut commits = self.next().await?.unwrap_or_default();
         while let Some(page) = self.next().await? {
             commits.extend(page);
         }
-        // Only leaving and rejoining meanwhile can shorten a part, and an export must have no hole.
+        // Only leaving and rejoining meanwhile can shorten it, and callers must have no hole.
         (commits.len() as u64 == count).then_some(commits).ok_or(Refusal::NoAccess.into())
     }
 

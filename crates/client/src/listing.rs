@@ -120,7 +120,8 @@ impl Group {
     /// A stream's whole roster at one head, even while people come and go.
     ///
     /// The pages belong to different heads. Replaying the commits made meanwhile brings them all
-    /// to the latest of those, whose root the result must then have.
+    /// to the latest of those, whose root the result must then have. A user who has left and come
+    /// back meanwhile may no longer read those commits, and gets `NoAccess`.
     pub async fn roster(&self, stream: StreamId) -> Result<Roster, Error> {
         let start = self.read(stream, Window::NONE).await?.stream;
         let (mut head, mut root) = (start.head(), start.tip().roots().roster);
@@ -138,10 +139,8 @@ impl Group {
         }
         let mut settings = Settings::clone(start.settings());
         let meanwhile = start.readable().end..head.position + 1;
-        let mut pages = self.pages(stream, meanwhile, Direction::Forwards, PAGE_SLOTS_MAX);
-        while let Some(page) = pages.next().await? {
-            page.iter().for_each(|commit| repeat(&mut members, &mut settings, commit));
-        }
+        let pages = self.pages(stream, meanwhile, Direction::Forwards, PAGE_SLOTS_MAX);
+        pages.all().await?.iter().for_each(|commit| repeat(&mut members, &mut settings, commit));
         if members.root() != root {
             return Err(self.authority_lied(Lie::Rows));
         }

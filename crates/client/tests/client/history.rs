@@ -7,7 +7,7 @@ use futures::future::join_all;
 use guildhall_client::{Direction, Error, Group, Options, View};
 use guildhall_protocol::verify::{Commit, Lie};
 use guildhall_protocol::{
-    Chain, Charter, Content, Entry, Genesis, GroupId, InviteTerms, Policy, Profile, Role,
+    Chain, Charter, Content, Entry, Genesis, GroupId, InviteTerms, Policy, Profile, Refusal, Role,
     SecretKey, Setting, Tag, hash,
 };
 use guildhall_server::seed::Seed;
@@ -220,5 +220,22 @@ fn a_page_that_comes_slowly_is_asked_for_once() {
             }
             assert_eq!(sent() - before, 2);
         }
+    });
+}
+
+#[test]
+fn a_roster_whose_reader_left_and_came_back_meanwhile_blames_nobody() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (user, session) = world.member(false).await;
+        let other = world.device(user.key.clone(), Default::default());
+        user.net.delay_retries(&world.first, Duration::from_secs(1));
+        let (roster, ()) = tokio::join!(session.group().roster(world.stream), async {
+            sleep(Duration::from_millis(100)).await;
+            world.owner.kick(world.stream, user.client.user()).await.unwrap();
+            world.owner.set(world.stream, Setting::History(Policy::SinceJoin)).await.unwrap();
+            other.client.join(&world.link, &View::default()).await.unwrap();
+        });
+        assert_eq!(roster.err(), Some(Refusal::NoAccess.into()));
     });
 }
