@@ -5,7 +5,7 @@ the authority's replicas sent up to 325 MB/s. About 3,000 members wait through t
 
 ## Which limit it was
 
-The clients' machines used at most 1.4 of their 4 cores. The homes' were up to 68% busy, with peaks of 90%. The authority's two cores a replica were full:
+The clients' machines used at most 1.4 of their 4 cores, on average over the run. The homes' averaged up to 68%, with peaks of 90%. The authority's two cores a replica were full:
 live threads had 0.9 of a core, and history 0.37. Four things then added up.
 
 1. A home drops what it keeps after 40 s without a word from the authority, as erasure requires. So every cache was empty.
@@ -43,7 +43,7 @@ A home keeps only whole blocks, so every page that stopped within one sent that 
 | **The authority remembers each clean block's size and digest, until the stream's next purge** | Chosen. The page is built with blanks for those, and the answer's digest is over the gaps' digests. |
 
 Twelve readers at one home paged through a stream that it held, 2,048 slots or 0.6 MB at a time. Both builds ran at once on a busy machine, one run each.
-The history threads of the authority took 2.5 ms a page before, and 1.15 after. What is left is switching threads and signatures, and does not grow with the page.
+The history threads of the authority took 2.5 ms a page before, and 1.2 after. What is left is switching threads and signatures, and does not grow with the page.
 The home still takes 2.9 ms, of which hashing is 17% and copying 8%.
 
 ## The queue
