@@ -68,14 +68,17 @@ not collected. Its copy did not end either.
 
 ## What held an authority's connections
 
-With 400 homes a replica may have 1,500. It had 1,585 to 3,008. Sockets listed by peer and by port showed four holders.
+With 400 homes a replica may have 1,500. It had 1,585 to 3,008. Sockets listed by peer and by port showed four holders to mend.
 
 | Holder | How it showed | Mend |
 |---|---|---|
 | Dials that were given up | During a pause a replica gained 20 sockets a second from 80 homes. Its kernel keeps a closed connection until the process accepts it. | Servers close with a reset. |
 | The first doubling, which needed no measurement | In `avalanche.toml`, 200 homes 4 ms away held 460 at a replica. No window limits such a path. | It needs half a first window a round trip on each connection, as later ones did. The window is now the socket's own, since large packets make it 40 times as large. A trunk's first backlog still earns one connection, so that answers pass it. Near homes then held 260. |
-| The leader's calls that tell each home of a handoff | 650 of 1,545 sockets were outgoing and idle. | They close after 20 s, where it was 600. Closing after each round would cost a server that retires 400 groups a handshake for each group and home. |
+| The leader's calls that tell each home of a handoff | 400 of 1,545 sockets were those, idle. Another 230 were the server's own trunks as a home, which were first taken for the same. | They close after about a second, where it was 600. A first try at 20 s could not lower the peak. Closing after each call would cost a server that retires 400 groups a handshake for each group and home. |
 | Users who left their homes | Up to 1,620 after a pause of 60 s | [Shared pages](shared-pages.md) |
+
+In `blackout-long.toml` the busiest replica still held **1,773**, where it had held 3,008. About 800 were homes' (400 first connections, and a stripe and one
+for pages from each of its 133 trunks), 230 the server's own trunks, and up to 600 users', many of them its own. `lanternfall.toml` held 1,003.
 
 A cap at the authority on further connections was considered. It would give them to whoever came first, and was not built.
 

@@ -51,6 +51,19 @@ The home still takes 2.9 ms, of which hashing is 17% and copying 8%.
 Homes and direct users shared 1,024 places for pages, and 133 homes may each send 128. A refused page comes again, which costs a starved replica more than keeping it.
 Homes now have 16,384 places of their own. The refusals were not counted in the failed run, whose requests at the authority were 2.07 for each that a user made.
 
+## On 90 machines
+
+`blackout-long.toml`, one run each. Other changes landed between them.
+
+| Build | Missed deadlines | Reconnect p99, s | Tail lag p99, s | Requests for each of a user's | Connections | Peak MB/s at a replica |
+|---|---|---|---|---|---|---|
+| `1b5f8c6` | 2,050 | 44.5 | 30.7 | 1.63 | 3,008 | 325 |
+| `b47d1f3`: sharing, and the client's parallel pages | 1,827 | 48.2 | 36 | 2.07 | 2,606 | 247 |
+| `210ffc6`: blanks, the homes' queue, and a client that stays with its home | **0** | 26.9 | 9.4 | 1.24 | 1,773 | 179 |
+
+**The budget of 3 s for a reconnect is still missed by far.** Half of those who waited through the pause were back 12 to 14 s after it at small and middling homes, and the last after 22 s at
+the largest. The authority first takes 180,000 commits and 7,000 joins, which keeps joins slow for 15 s, and history gives way to them by design. No profile was taken of this run.
+
 ## Left
 
 - Pages give way on a core, and not on a link. A window that follows the path's delay, as in RFC 9840, was considered. Behind an authority's full link it would

@@ -123,10 +123,10 @@ fn run(
             dead_after: options.dead_after,
             is_low_priority: target.lane == Lane::History,
             quiet_after: options.idle_after,
-            idle_after: if spare.is_some() || target.is_brief {
-                LINGER.min(options.idle_after)
-            } else {
-                options.idle_after
+            idle_after: match (target.is_brief, &spare) {
+                (true, _) => Duration::ZERO,
+                (_, Some(_)) => LINGER,
+                (_, None) => options.idle_after,
             },
             path,
         };

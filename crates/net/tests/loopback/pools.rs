@@ -196,14 +196,16 @@ async fn a_near_link_that_is_slow_only_parts_its_calls_from_a_lasting_reply() {
 #[tokio::test]
 async fn a_connection_for_passing_news_is_closed_long_before_one_for_pages() {
     let (server, tap) = (Server::start(Limits::default()), Tap::default());
-    let net = tap.net(NetOptions { idle_after: Duration::from_secs(600), ..peer([2; 32]) });
+    let [dead_after, idle_after] = [3, 600].map(Duration::from_secs);
+    let net = tap.net(NetOptions { dead_after, idle_after, ..peer([2; 32]) });
     let page = Call { lane: Lane::History, ..trunk(&server, "page") };
     fetch(&net, page.clone()).await.unwrap();
     fetch(&net, Call { route: Route::Client, ..page.clone() }).await.unwrap();
     tokio::time::pause();
-    sleep(Duration::from_secs(30)).await;
-    tokio::time::resume();
+    let began = tokio::time::Instant::now();
     until(|| tap.closed() == 1).await;
+    assert!(began.elapsed() < Duration::from_secs(15), "{:?}", began.elapsed());
+    tokio::time::resume();
     fetch(&net, page).await.unwrap();
     assert_eq!((tap.dialled(), tap.closed()), (2, 1));
 }
