@@ -167,9 +167,18 @@ proven only under the answer's, so such a head is kept after all.
 | The copy's 600 returns: p50, p90, p99, one run each on a busy machine | 389, 1,503, 3,626 ms | 240, 614, 2,853 ms |
 | Those of its first 39 s, which hold the kill | 445, 1,760, 3,626 ms | 192, 364, 589 ms |
 
-`lanternfall.toml` then had a p99 of **1,951 ms, which misses its 600** (`b47d1f3`, one run). Its records were not kept, so the profile is the copy's: a gap took about 130 ms and 25 ms
-for each MB at the median, after a snapshot of 110 ms. By the scenario's rates, a late returner in the busiest circle lacks some 60,000 commits, or 11 MB. That is 30 pages in three rounds, and 600 ms would need
-150 Mbit/s from the first byte, through a home that may be 80 ms from the authority.
+`lanternfall.toml` then had a p99 of **1,951 ms, which misses its 600** (`b47d1f3`, one run). Of the records of 63 of its 90 machines:
+
+| ms | Count | p50 | p90 | p99 |
+|---|---|---|---|---|
+| All returns | 4,478 | 255 | 583 | 1,836 |
+| Those of the ten seconds from 50 s, while the leader that was killed at 48 s was away | 396 | 461 | 1,859 | 4,865 |
+| Those of each other ten seconds | about 370 | 166 to 303 | 365 to 579 | 653 to 1,536 |
+| Those at the largest home, which has most pages already | 419 | 187 | 346 | 538 |
+| Tails that a fault stalled | 1,815 | 675 | 906 | 2,322 |
+
+So the kill does matter now. Two replicas carry the pages of three, and a stalled tail waits out the pause in writes, of 401 ms, and then its home's catching up. With no fault, the size of a gap
+would still miss the budget: by the scenario's rates, a late returner in the busiest circle lacks some 60,000 commits, or 11 MB, which a small home must fetch.
 
 In the copy, all returns of over a second with 12 at once began between 40 and 46 s, when snapshots were slow too. That was not traced.
 
@@ -180,6 +189,7 @@ After the minute's pause of `blackout-long.toml` on 90 machines, clients' connec
 goes direct after 17 s. By that timing and by reading, returning members waited at their homes for pages, a probe of the live lane was answered, and each then fetched alone what its home would have shared.
 No probe can tell that queue from a home that lies. Staying with any home that had lately answered would let a liar hold a page for good. So a gap's page has a longer time limit. Three times the usual let a liar hold a session for
 47 s, and seed 389 of the simulation, which allows 30, failed. It is now half as long again: the home has 23 to 26 s, and a return that waits longer for one page has all but missed its 30 s anyway.
+With three time limits, and the authority's cheaper pages, that scenario held every gate (`210ffc6`, one run). Clients had at most 600 of a replica's 1,773 connections.
 
 `recover_s` was 37 in that run for another reason. Commits had a p99 over their calm budget of 150 ms before the faults too, so the run seldom counted as calm.
 
