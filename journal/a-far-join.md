@@ -92,3 +92,26 @@ In a small run the medians were 91 ms for plain commits and 164 for second ones.
 |---|---|
 | Draw a pair's second author from the site of the first | Built, and not kept, since it would ease the scenario. |
 | Check receipts from the 16th, beside the write | Built. 100 writes at 80 ms all took one round trip, where three had taken two. But that read may be the one that finds a fork. It then stops the server, and the writer is told `Stopped` in place of `Lied`. Dropped. |
+
+## Segments at the busiest replica
+
+`lanternfall.toml` had 26,292 a second on 90 machines, against a budget of 18,000. **That is missed.** The sockets of one replica of the source were sampled. It was not the busiest, and had 19,044.
+
+| Segments a second, both ways, with | That replica | The busiest leader in `avalanche.toml`, with large packets |
+|---|---|---|
+| Homes | 8,160 | 9,490 |
+| The other replicas | 4,430 | 7,270 |
+| Its own users' tails | 4,420 | 600 |
+| The other side of the handoff | 2,030 | 40 |
+
+Flushes and their acknowledgements are about 5,300 of the homes'. So a leader that also carries the copy is over the budget whatever the trunks do.
+
+With 150 homes on one machine, large packets and no loss, two runs of each in turn:
+
+| | Segments a second | Tail lag p99, ms | A join's answer, kB |
+|---|---|---|---|
+| Trunks woken at once | 10,604, and 5,150 on a busier machine | 92, 97 | 10.4, 10.7 |
+| Trunks woken when there is time, as now | 11,557, 10,800 | 91, 92 | 10.5, 10.3 |
+| And a tick of 100 ms | 11,053, 10,320 | 140, 140 | 14.7, 14.5 |
+
+Other changes landed between the first two rows. A replica with time to spare still flushes every tick, so the second saves nothing here. The third saves 4%, and was not kept.
