@@ -59,6 +59,15 @@ shared one busy Zen 5 core. Joins went direct for 10 s beside 100 commits a seco
 So about **45% of capacity** is kept, and writes go on, but their p99 is 11 s or past their deadline. Every run past capacity is void, because the generator still ran out of sockets.
 The rate was already at 40 to 70% in the first seconds.
 
+Commit `1e1aecc` gave the same on a quiet Zen 3 machine, in one run each. Capacity there was about 870 a second.
+
+| Offered a second | Answered a second, every 2 s or more | Of capacity | Commits a second, and their p99 |
+|---|---|---|---|
+| 900 | 476, 853, 886 | | 103; 0.5 s |
+| 2,100 (void) | 443, 320, 177, 572 | 43% | 96; 11 s |
+| 7,000 (void) | 430, 204, 447, 700 | 51% | 94; 11 s |
+| 560, after a stop of 12 s (void) | 330, 556, 619, 523 | 58% | Not counted apart |
+
 The first guess was that handshakes starve. They do not: they take 4% of the core at either priority. A quarter goes to connections that are accepted, read and
 closed with no request, since a joiner who hears nothing dials all three replicas. That grows with what is offered, so no queue behind `accept` can meet the target at ten times.
 Another 40% goes to the log and the applier. Few joins get through, so their batches stay small, and with three replicas on a core that is worse than on real ones.

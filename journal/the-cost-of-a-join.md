@@ -66,10 +66,27 @@ Together that is 7 to 9% of the authority by arithmetic. **It does not show in t
 | `c44e03b`, with its own lab | 855, 764, 785 | 2,382, 213, 213 | 512, 149, 165 |
 | With the first of these changes. All void. | 957, 942, 958 | 5,575, 5,068, 5,522 | 10,096, 10,078, 11,920 |
 | The same with huge pages. All void. | 929, 898, 932 | 5,755, 3,134, 4,352 | 11,750, 4,909, 10,184 |
-| `c44e03b`, half an hour later | 770 | 220, 294, 183 | |
+| `c44e03b`, half an hour later | 770, 772, 765 | 220, 294, 183 | |
 | `c0d00b0` beside it, which wakes trunks less often when busy | 925, 886, 858 | void, 2,710, 3,028 | |
 
-Offered 10,000 a second, the second row finished 7,013, in one run.
+Offered 10,000 a second, the second row finished 7,013, in one run. Zen 5 holds 7,000, but with the same gap. These ran in turn at a load average of 40 to 55, and the first pair is void.
+
+| Zen 5, with every change above | Authority's µs a join | Join p99, ms | Commit p99, ms |
+|---|---|---|---|
+| `c44e03b` | 772, 737, 717 | 4,822, 118, 65 | 688, 104, 60 |
+| The code of this entry, with frame pointers | 847, 830, 793 | 2,621, 285, 223 | 582, 278, 231 |
+
+## One join alone
+
+The target of 4 ms is missed, and no design was tried for it. `guildhall-lab calls --only join` in the large group, on four Zen 5 cores of a busy machine, in turn:
+
+| Medians of 41, ms | `c44e03b` | The code of this entry |
+|---|---|---|
+| Direct | 8.0, 7.3, 7.4 | 8.2, 7.4, 7.3 |
+| Through a home | 9.0, 8.3, 8.3 | 8.2, 8.5, 7.8 |
+
+A direct join takes 1.7 ms to connect and get the chain, 0.6 to sign, 3.1 to wait for the snapshot and 2.1 to check it. So the client's own steps are over 4 ms,
+and the target needs them to overlap: signing beside the handshake, and the screens' hundred signatures on several cores.
 
 ## Designs that were not kept
 
