@@ -3,7 +3,16 @@
 **Problem.** On 90 machines and an ordinary network, a far join took 150 ms at the median and a near one 50 to 75, where the paths allow about 105 and 25.
 A tenth of the far ones took a second round trip even when nothing was lost. Commits had a p99 of two round trips.
 
-The shared machine's latencies were mostly noise, so what was tried here is judged by counts: bytes, and the room that `TCP_INFO` showed when each answer left.
+A shared machine's latencies were mostly noise, so what was tried here is judged by counts: bytes, and the room that `TCP_INFO` showed when each answer left.
+
+| `avalanche.toml` on 90 machines, ordinary network | Join p99 at the switch; of the rush, ms | Median join before the switch: near; far, ms |
+|---|---|---|
+| `0a8178e`, the better of two runs | 973; 682 | 48 to 94; 143 to 212 |
+| `b47d1f3`: phases and early stripes | 607; 713 | 49 to 159; 130 to 212 |
+| `feba804`: and trunks woken when there is time. Two seeds. | **252, 249; 233, 208** | 32; 120 |
+
+No row shows one change alone. The last also has a quicker log and a pause of 50 ms in place of 152. Its replicas were pinned away from the cores that take the network's
+interrupts, and nothing sampled their sockets, which the first two runs did every 8 s.
 
 ## Every trunk flushed at once
 
@@ -69,8 +78,8 @@ The first measurement showed no gain at all. The server wraps its network, and t
 ## At the switch
 
 - **Warming reckoned with ten packets.** With large packets that is 600 kB, so far homes got one connection. But its receiver offers 60 kB at first, and the largest home's joins
-  took 277 to 298 ms where others took 190. Warming now takes the smaller window. The shared machine was too noisy to show what that gains.
-- **The source's own users** still take 560 to 640 ms, on one machine and on 90. Other homes carry their tails across the switch. The source's end with a redirect, so about
+  took 277 to 298 ms where others took 190. Warming now takes the smaller window. One shared machine was too noisy to show what that gains.
+- **The source's own users** took 560 to 640 ms with large packets, on one machine and on 90, and 340 in the last run. Other homes carry their tails across the switch. The source's end with a redirect, so about
   100 users resume at once, for 14 to 42 kB each, through a home that has no screens. Their joins queue behind those answers. **Not mended.** The source's own tails would have to go through its home's hub.
   A window for resumes that starts small was not built, because it would slow every crowd that comes back.
 
@@ -86,7 +95,14 @@ also to a near authority. `merge --commits` lists them by kind.
 | A writer with no tail who has 32 unchecked receipts | None in that run | Each 32nd write waits for a page. In a small run that was 43% of the commits of an author who wrote 60 a second. |
 
 So the scenario puts over 1% of its commits at two round trips, and **no server could meet its budget of 150 ms**. Without the resent ones the p99 of the calm parts was 115 to 122 ms.
-In a small run the medians were 91 ms for plain commits and 164 for second ones.
+
+| Commits of a whole run of `feba804` on the ordinary network | Count | Median; p99, ms | Over 150 ms, as a share of all commits |
+|---|---|---|---|
+| Plain | 208,255 | 57; **144** | 0.82% |
+| Second | 4,192 | 105; 406 | 0.78% |
+| Resent | 2,027 | 136; 257 | 0.47% |
+
+The report's figure for that run, which leaves out the handoff, is 191 ms.
 
 | Option | Verdict |
 |---|---|

@@ -77,11 +77,14 @@ with every join, so the home never has them. Sharing peaks with the home's tip w
 | `lanternfall.toml` | 7.3 | 14.7 |
 | `avalanche.toml`, large packets | **11.2** | 15.0 |
 | `avalanche.toml`, ordinary network, with an authority's cores full | **13.7** | 17.5 |
+| The same at `feba804`, with cores to spare | **11.6** | 15.4 |
+
+**So the target of 10 kB is missed in Avalanche.**
 
 | Design | Result |
 |---|---|
 | Name the settings of every joined circle, and wait for 1,024 slots on their way in place of 128 | Kept, and part of those figures. A join of 200 ms sees 128 go by, so answers had grown just when the link was full. |
-| Flush the trunk for each join | In the model, 6.2 kB in place of 9.5 at the largest home, and 13.4 in place of 16.6 at a median one. Not kept. It saves 1% of an authority's bytes for 8% more flushes, which are what fills its cores, and wakes the largest home's tails three times as often. |
+| Flush the trunk for each join | In the model, 6.2 kB in place of 9.5 at the largest home, and 13.4 in place of 16.6 at a median one. Not kept. It saves 1% of an authority's bytes for 8% more flushes, which are what fills its cores, and wakes the largest home's tails three times as often. It would meet the target, and was not tried on many machines. |
 
 ### What they cost the authority
 
