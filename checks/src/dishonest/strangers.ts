@@ -5,6 +5,7 @@ import * as http2 from "node:http2";
 import { connect } from "node:net";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import * as tls from "node:tls";
 import { Client, parseHint, SecretKey } from "guildhall";
 import { PinnedTransport } from "guildhall/node";
 import { restartAll, startServer } from "../cluster.js";
@@ -22,14 +23,17 @@ const USERS = 6;
 async function stranger(address: string, isBare: boolean, signal: AbortSignal): Promise<void> {
   const [host = "", port] = address.split(":");
   for (; !signal.aborted; await sleep(250)) {
-    const link = isBare
-      ? connect(Number(port), host).resume()
-      : http2.connect(`https://${address}`, { servername: "live.invalid", rejectUnauthorized: false });
-    const end = () => link.destroy();
-    if ("request" in link)
-      link.request({ ":method": "POST", ":path": "/v1/client" }).on("error", end).on("response", end).write("x");
+    const to = { host, port: Number(port) };
+    const socket = isBare
+      ? connect(to).resume()
+      : tls.connect({ ...to, servername: "live.invalid", ALPNProtocols: ["h2"], rejectUnauthorized: false });
+    const end = () => socket.destroy();
+    socket.once("secureConnect", () => {
+      const session = http2.connect(`https://${address}`, { createConnection: () => socket }).on("error", end);
+      session.request({ ":method": "POST", ":path": "/v1/client" }).on("error", end).on("response", end).write("x");
+    });
     signal.addEventListener("abort", end);
-    await new Promise((closed) => link.on("error", () => {}).once("close", closed));
+    await new Promise((closed) => socket.on("error", () => {}).once("close", closed));
     signal.removeEventListener("abort", end);
   }
 }
@@ -69,9 +73,8 @@ export async function strangers({ root, note }: Stage): Promise<void> {
   for (const stayMs of [2000, 6000, 15_000]) {
     const leaving = new AbortController();
     setMaxListeners(0, leaving.signal);
-    const crowd = parseHint(hint).addresses.flatMap((address) =>
-      Array.from({ length: STRANGERS }, (_, at) => stranger(address, at % 4 === 0, leaving.signal)),
-    );
+    for (const address of parseHint(hint).addresses)
+      for (let at = 0; at < STRANGERS; at++) void stranger(address, at % 4 === 0, leaving.signal);
     await sleep(3000);
     const waiting = everyone(`after trying for ${stayMs / 1000} s`);
     await sleep(stayMs);
@@ -79,7 +82,6 @@ export async function strangers({ root, note }: Stage): Promise<void> {
     const left = now();
     for (const { who, at } of await Promise.all([...waiting, ...everyone("as they leave")]))
       note({ kind: "admitted", who, afterMs: Math.round(at - left) });
-    await Promise.all(crowd);
   }
   await Promise.all(replicas.map((replica) => replica.stop()));
 }
