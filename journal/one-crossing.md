@@ -46,8 +46,25 @@ repeated or overtaken. It has one commit for each stream, two requests on the wi
 | No refusal is unconfirmed | The target serves without it |
 
 On real servers in simulated time, the target loses power at the release and comes back with no memory for groups and half its reserve of disk. It must
-activate, and give every entry the verdict that the source gave. That test fails with the first rule out, and with the last but one. Upgrades of format in
-the remainder are tested on the machine alone.
+activate, and give every entry the verdict that the source gave. That test fails with the first rule out, and with the last but one. Its remainder holds upgrades of
+format too, of circles that were planted in format 1.
+
+Another test kills, pauses, fills or upgrades the whole of either side at each of seven steps, while members make circles and send the largest messages. At each step one
+case has 2,048 circles. The simulation's ambushes do the same at random and among lying servers, with at most 256 circles, since its checker reads every stream
+from every replica. Neither found a fault.
+
+## Why the freeze stays
+
+The plan was to delete the frozen phase, and to hold writers in a queue until the remainder fits. The rule is now that one: a frozen source releases
+as soon as what is unconfirmed fits the promise, and no longer waits for "ready" because it once did not. But the queue is the freeze.
+
+- All three replicas take writes. To hold them all, the leader must tell the others and wait until what they have proposed is applied. That is a commit's
+  latency, and a log entry does it with no new failure to handle.
+- To release in one entry with no hold, the machine must know that the rest is under 384 KiB. Slots do not tell it, at up to 60 kB each, and stored bytes differ
+  between replicas after a purge. It would need a running count in the stored state, kept by every write during the notice.
+- "Ready" must stay in any case, for a leader that is elected during the freeze and has no promise, and for a group whose seals take several requests.
+
+On 90 machines the entry costs 9 or 10 ms, and cost 30 at an overloaded source. That is under the 50 ms for which one crossing itself was to be kept.
 
 ## Left
 

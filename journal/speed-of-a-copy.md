@@ -91,3 +91,54 @@ holds a second fault back until the first has healed. Three things of that kind 
 
 `faults.toml` then held every gate and budget in one run on 16 shared cores, with a `recover_s` of 1.3. It had been 6.7 to 28,
 on other seeds too and under other load.
+
+## With every signature checked
+
+**Problem.** On 90 machines the handoff of 2 million commits took 28.6 s, and that of 50 million 309 s. The budgets are 15 and 150.
+
+| Cores in use in mid-copy, on the ordinary network, of two | The target's leader | A follower |
+|---|---|---|
+| Checks and checkpoints | 0.87 | 0.75 |
+| Requests, fragments and the log's files | 0.48 | 0.40 |
+| Consensus | 0.28 | 0.17 |
+| The fold | 0.24 | 0.21 |
+| In all | **1.86** | 1.53 |
+
+That was at 27 MB/s, with [three senders](copy-on-a-real-link.md#three-senders-and-pools-that-do-not-wait). So the limit is the target's cores. Over half of the first row is
+the curve's arithmetic, and half of that is decompressing points. Across all rows, 18% is the kernel giving out fresh pages, for files as well as for memory.
+
+A second limit showed once the other senders had finished. The leader's share held the longest stream, and ended 7 s after the others in `avalanche.toml`.
+In `lanternfall.toml` a follower's share ended after 150 s, and the handoff after 245. Each run waited until the one before was applied, so
+that stream was some 4,600 commits of the log in a row.
+
+| Option | Verdict |
+|---|---|
+| Give the longest stream more of the turns | Built in `3ae3371`, and removed. It cannot beat one run for each commit's latency. |
+| Send a stream's runs to one replica, which proposes them in order | Not built. Under loss a single stream would then use one pool of three. |
+| **A run that is early goes to the leader, and follows the one before into its queue** | Chosen. The machine still takes no run out of order, so one that is overtaken is only proposed again. No stored format changes. |
+| **The leaders on both sides take half a share** | Chosen, from the table above. Not measured alone. |
+| **Decode and hash an entry once, for its link and its signature** | Chosen. About 4% of the target's time by the profile. Not measured alone. |
+| Never give freed memory back | Page faults fell from 140,000 to 107,000 a replica for 123 MB, with no gain in time. Not kept. |
+| Keep authors' keys decompressed | Not built. About 7% by the profile, and the library's batch has no way in, so its equation would be written again here. |
+| Blocks beside the log | Not built. It would save each replica one write, and the leader a third of its traffic. But a replica that lacks a block could no longer apply its log. |
+
+| Whole handoff, s, alternately | Before | After |
+|---|---|---|
+| Runs that follow each other, alone: one stream of 500,000 commits, 10 ms between replicas, busy machine | 5.3, 7.1, 6.8 | 3.4, 4.3, 3.2 |
+| The same change alone, on `scenarios/extra/copy.toml`, with no delay between replicas, once | 10.6 | 11.2 |
+| Everything from `0a8178e` to `cc18d9b`, on that scenario: quiet Zen 3, no link-time optimization | 9.9, 9.8, 10.0 | 9.1, 8.5, 9.7 |
+
+On 90 machines and the ordinary network, `feba804` then handed off in 20.6 and 16.8 s, on two seeds. **That misses the budget of 15.** In the first, the senders waited 9 to 14 s for
+the target and 1.2 s for the link, so loss is no longer the limit. With large packets an earlier build took 17.0 s.
+
+**The target of a million commits a second is missed, and so is the limit of 400,000: that is about 220,000.** Where nothing waits, the order of runs gains nothing, and
+only less work would. One commit, on a busy Zen 5 with the idle cost of three replicas included, before the last two changes:
+
+| µs, over all three replicas | |
+|---|---|
+| Signatures | 10 |
+| Other checks, hashing and checkpoints | 8 |
+| The fold, three times. In so short a history the rosters weigh heavily. | 8 |
+| Network, log and kernel | 10 |
+
+Signatures alone would fill six cores for 83 s of Lanternfall's 150. `c44e03b` checked none, which is the largest known reason why its handoffs in the stampedes were twice as fast.

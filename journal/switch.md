@@ -43,3 +43,48 @@ The first column had no loss and packets of 60,000 bytes, so the same work has b
 
 The import of 251 seals still takes 8 to 10 ms on a quiet machine, beside 4 to 6 for their signatures. The aim was 4 in all. Some joins around the switch
 took 700 to 1,000 ms in six of nine runs on that machine, also with no loss. Joins that slow were later traced to the source's own users: as their home, it had no warm trunk to the target.
+
+## One lost packet
+
+**Problem.** Of two runs on 90 machines with one crossing, one paused writes for 410 ms. A pass of the notice was over 200 ms late, as after a lost packet. The source
+froze regardless, found more unconfirmed than a promise covers, and took three crossings. The remainder, the seals and the last pass are about
+150 packets, so at 0.1% one switch in seven loses one.
+
+| Option | Verdict |
+|---|---|
+| Send everything twice | Not built. Parity does the same for a sixth more. |
+| **One more fragment, the parity of the rest** | Chosen. Each is on its own connection, so any one may be late. |
+| The same for requests under 12 kB | Built and removed. Only quiet groups send those, and the simulation's liars leave fragments alone, so they would have had less to alter. |
+| **Freeze only when the target has kept up** | Chosen. The notice goes on instead, for as long again at most. Not measured alone. |
+| **Release as soon as the promise covers the rest** | Chosen. None of the forty switches below needed it. |
+
+Twenty handoffs of 251 streams with each build, side by side, over real packets at 80 ms and 1% loss, on a busy machine:
+
+| From proposing the freeze until the target serves, ms | No parity | Parity |
+|---|---|---|
+| Median | 88 | 83 |
+| The five longest | 145, 146, 185, 379, 455 | 96, 97, 113, 117, 163 |
+
+The calls that tell each home of the new tenure begin at the switch, with a handshake each. They now run on the threads that give way. That was not measured.
+
+## What is left
+
+`avalanche.toml` on 90 machines, one run each, from the product's own trace. The last two columns had their replicas on other cores than the machines'
+network interrupts, and the last has later work on the trunks and the log too.
+
+| ms | Ordinary, `b47d1f3` | Large packets, `b47d1f3` | Ordinary, `feba804` |
+|---|---|---|---|
+| Commit the freeze | 30 | 10 | 9 |
+| Send the remainder, commit the release and sign 251 seals | 58 | 24 | 13 |
+| The seals cross, where the link takes 42. The two clocks differ by some 10 ms. | 68 | 55 | 75 |
+| Check them | 4 | 5 | 3 |
+| Log and import them, until the caller hears. That includes the first waiting requests. | 104 | 26 | 18 |
+| The pause that writers saw | 152 | 75 | 51 |
+| Join p99 around the switch | 607 | 288 | 252 |
+
+In the first run the source's links were nine tenths full and its cores nearly so, which is why its two commits cost 88 ms. Calm joins had a p99 of 713 ms
+in it, so the switch did not set that figure. The last meets the target of 400, and a second seed gave 249. With large packets the target of 250 was missed: the joins
+over it were from far homes, whose answers waited for a second window.
+
+Warming the target's caches during the notice was not built. A first screen needs one or two blocks of its stream, which by unit costs is 50 ms a replica
+for all 251. The profile after the switch is flat, and fresh pages were 5% of it.
