@@ -58,10 +58,26 @@ replicas together. The builds had no link-time optimization.
 | A beat of 1 ms, not 3 | 3.17, 3.20, 2.71 | 14.2, 14.0, 10.0 | 7.2, 7.0, 10.8 |
 | No beat, and one batch in flight | 3.23, 3.14, 3.27 | 14.4, 14.9, 13.5 | 6.8, 7.0, 8.8 |
 
+The second design was one group commit for the whole log: the leader lets batches in only once in each round. On such a machine again, in turn:
+
+| | Cores | Commit p99, ms | One connected write, median ms |
+|---|---|---|---|
+| `c44e03b`, with link-time optimization | 2.47, 1.94, 2.15 | 9.6, 8.8, 8.0 | 4.0, 3.1, 3.3 |
+| `b47d1f3`, with it | 2.26, 2.08, 2.07 | 10.5, 8.1, 8.1 | 3.4, 3.7, 3.2 |
+| As kept, without it, as are the rest | 2.58, 2.48, 1.84 | 12.8, 9.2, 9.3 | |
+| Rounds of 2 ms, no beat | 2.78, 2.59, 2.44 | 14.2, 10.4, 10.0 | |
+| Rounds of 4 ms, no beat | 1.71, 1.97, 1.85 | 12.9, 10.7, 13.0 | |
+| Rounds of 4 ms, and the beat | 1.84, 1.80, 1.48 | 17.3, 14.0, 12.9 | |
+| Rounds of 8 ms, and a beat of 7 | 1.35, 1.23, 1.09 | 23.6, 23.8, 23.5 | |
+
+So on loopback this build costs what `c44e03b` did, and a lone write is no quicker: a round trip there is a small part of it. That write was not profiled by
+itself. Rounds of 4 ms in place of the beat are the thing to try next. They were not measured under joins, where the beat also fills batches of signatures.
+These variants were switches of a few lines, and are in no commit.
+
 **Both targets are missed, and they pull against each other.** A round of the log costs about 1.1 ms on the three consensus threads and 0.7 ms in three
 syncs, however little it carries. The profile of those threads is flat: 70% in user code, of which tokio and futures 19, openraft 9, HTTP/2 and TLS 14,
 and no function over 2.2. openraft alone, kept hot, takes 53 µs for a write. So the cost is probably that of running a long path cold,
-once after each sleep of a virtual processor; no counter of cache misses was at hand to show it. One core would take rounds 7 ms apart or more, and 4 ms rounds
+once after each sleep of a virtual processor; no counter of cache misses was at hand to show it. One core would take rounds over 8 ms apart, and 4 ms rounds
 at most 2 ms apart. The beat stays at 3 ms: joins gain more from the core than from the milliseconds.
 
 Not built: files zeroed in advance. Alone, a sync of 500 bytes took 69 to 122 µs of processor time in place of 123 to 192, and one disk operation fewer. That is about a
@@ -69,3 +85,21 @@ twentieth of the total, and the lab's power cut, which goes by a file's synced l
 
 **Wrong guesses.** That context switches were the cost: a quarter fewer changed little. That the beat was idle at this load: it already held the log to
 250 to 400 rounds a second.
+
+## The firehose
+
+`firehose.toml`, cut to 11 s of its last step, on 32 Zen 5 cores that other work shared. Thousands of commits saved a second, in turn. A third
+round met a load of 47 to 67, gave 29 and 55 for the first two rows, and was cut short.
+
+| | Saved |
+|---|---|
+| `c44e03b`, with link-time optimization | 148, 134 |
+| `b47d1f3`, with it | 161, 141 |
+| Without it: the applier on the live threads | 94, 96 |
+| On a thread of its own, as kept | 113, 64 |
+| That, publishing every 20 ms in place of 2 | 110, 98 |
+
+**The target of 2.5 times is missed, at about 1.05**, and these runs are too noisy to rank the last three rows. Each replica's applier is busy all the time, at 8.7 µs a commit
+in the profiled run, where the target leaves 2.8. Its profile is flat: lookups in the persistent maps a fifth, warming the rosters a tenth, `memmove` 9%, SHA-256 7%.
+Consensus has about a sixth of the appliers' time. So only applying streams side by side would lift it, which was not built. The servers' live threads would then bind, at about 60 µs a commit, as
+would the generator, which took half of all processor time.
