@@ -423,7 +423,7 @@ was no fault either: only a proven lie or a failed check earns ten minutes, and 
 now get what is promised to them, 21 s with their settings. The other sessions of the library are closed before that wait.
 
 That siege then passed the rule, on an overloaded machine, and failed `noLiesOrCrashes` once. The liar had said `Full`, and a request of the TypeScript client
-ended with that unsigned word as its error. By reading, the direct way had brought no answer in time. This is open: an honest home relays the same bytes, and a browser may have no other way.
+ended with that unsigned word as its error. By reading, the direct way had brought no answer in time. The [ninth round](#three-earlier-findings) has what became of that.
 
 ### Wrong guesses
 
@@ -439,13 +439,89 @@ ended with that unsigned word as its error. By reading, the direct way had broug
 - Siege 8103 at first had no case to doctor for one rule, whose doctor looked for a kick in one stream only. The same record then passed.
 - The upgrade could start only from a build that puts members in circles unasked.
 
+## The ninth round: hidden heads, and the work on speed
+
+The promises were listed again from the README, the manual and the design. These had no rule, or none that was sure to be tried:
+
+| Promise | Now | Seen to fail with this taken out of the TypeScript client |
+|---|---|---|
+| A held head fixes all that lies before it | `rebuiltPast` grafts the true id on a false tree | The check of its header |
+| A head outlives a removal that the authority has only signed | `rebuiltPast` signs a snapshot of no stream, and then shows another past | Keeping the head as a receipt |
+| Direct users get in within 5 s of strangers' leaving | `strangers` | Not tried |
+| `Busy` means that nothing was done | The flood's pause lasts until a sender is refused, for up to 8.5 s. By reading, 1.5 s could end before 4,096 signatures were checked. | |
+| A hidden circle looks absent | Each honest member reads and writes both once the faults are over | |
+
+A member who was falsely removed keeps the false head that they were shown, beside the true one. So they refuse both pasts from then on.
+
+### What was read
+
+| Change | What was sought | Found |
+|---|---|---|
+| A follower commits by its own disk and its leader's | A leader that returns empty after its report; a report from another term; a read behind a follower's receipt | Nothing |
+| A follower is sent none of its own commands | Two batches under one name | Nothing |
+| Reads at a home share blocks, and the authority leaves them blank | A block below a floor or under a purge; a refused reader or a former authority who learns from the wait | Nothing |
+| A gap's pages are read at once, under the snapshot's head | Anything that only the answer's own head vouches for | **A purge**, below |
+| The new decoder | A second encoding of any value | Nothing |
+| A browser's Ed25519 | A yes that ZIP-215 would not give | Nothing. It relies on the browser to refuse an `s` past the group's order. Only Chromium is tested. |
+| `Seal`, and the header in `Inclusion` | Bytes from below a floor | A seal's entry, which the manual lists |
+| A copy from three replicas, with parity, and runs that follow each other into the log | A slot whose signature nobody checks; a run out of order | Nothing |
+| The eighth round's mends | The same faults in the new path of pages | They are right, and that path asks `is_past` too. |
+
+### Findings
+
+| | What happened | How | Test |
+|---|---|---|---|
+| 1 | The Rust client dropped the head of a gap's page, although a purge past the snapshot is proven only under that head. A reader does not check a moderator's right to purge. So an authority could withhold any message of a gap behind a purge on a branch of one commit, which the tail never met. The head is now kept as a receipt whenever the page names such a purge. TypeScript always kept it. | Read | `false_purges`, which failed before |
+| 2 | `switch` read a line of the log that had gone, so it would have counted every release as one on a promise. | Read | [It now fails for that](changed-tests.md#a-second-reading-after-the-work-on-speed) |
+| 3 | The ten lines on routing left out the wait that `Busy` adds, a home that keeps ending tails, and the return with nothing under way. They are still ten, and were compared with the Rust router line by line. TypeScript's is held to that by the vectors. | Read | |
+
+### Three earlier findings
+
+| Finding | Now |
+|---|---|
+| A run of receipts was checked only at its last | Mended. A receipt is dropped only if the next one's tree is computed from it. |
+| A lying home's unsigned `Full` was a request's error | Mended where the authority was tried. A client that cannot find or call the authority still reports the home's word, and no data rests on it. |
+| False heads of a circle that began after a handoff | **Open.** Snapshots fail until the user leaves the circle or drops their state. It takes a former authority that has fooled them first, and nothing false is shown, but it outlasts that limit. |
+
+### Strangers
+
+Three replicas have room for 112 callers each, and 224 strangers call each one. A quarter keep a bare socket, and the rest a call whose request never ends.
+Each comes back 250 ms after it is closed. Six users of each client join with the default options, and begin again after a failure. A cell is
+the slowest user of 12 runs on loopback, in ms after the strangers left. The machine's load average was 15 to 95.
+
+| They began | TypeScript | The command line |
+|---|---|---|
+| As the strangers left | 519 | 957 |
+| 2 s before | 936 | 438 |
+| 6 s before | 4,015 | 1,162 |
+| 15 s before | 4,102 | 928 |
+
+In 15 of the 72 cases of the last three rows, all six had slipped in before. The command line gives up after 2 s with no connection, and so
+begins afresh. TypeScript keeps trying, with pauses of up to 5 s, so **its bound is 5 s and one join**, and the rule can fail now and then by a little.
+
+Three more runs hung between rounds, and were ended. The story had waited for its strangers' sessions to close, and by reading, one that Node destroys while it
+connects may never say so. The 20 times that they had noted are not in the table. It now waits for none.
+
+### Runs
+
+Release builds without link-time optimization, mostly side by side, on 32 cores at a load average of 15 to 90. Each seed ran once.
+
+| Build | Part, seed | Size | Rules; cases | Broken or untried |
+|---|---|---|---|---|
+| `79315f4` | `faults`, 10101; `siege`, 10102 | 60 s each; 21 and 29 handoffs | 49; 982,507 and 28; 294,558 | 0 |
+| `79315f4` | `switch`, 10103 | 20 handoffs, 13 faults after a release on a promise alone | 33; 93,911 | 0 |
+| `79315f4` | `stories`, 10104; upgrade from `65ece1e`, 10105 | All 28; killed 128 commits into a copy | 13; 2,730 and 3; 54 | 0 |
+| `9aaa24d` | `faults`, 10302; `siege`, 10303 | 60 s each; 21 and 26 handoffs | 49; 819,859 and 28; 147,266 | 0 |
+| `9aaa24d` | `switch`, 10304 | 15 handoffs, 7 faults after a release on a promise alone | 33; 48,211 | 0 |
+| `9aaa24d` | `stories`, 10301; upgrade from `65ece1e`, 10305 | All 28; killed 128 commits into a copy | 13; 2,714 and 3; 54 | 0 |
+
 ## What it does not cover
 
 | Promise | Why not |
 |---|---|
 | Safety under partitions, failed and lost writes, and wrong clocks | It only signals processes and edits their files. A power cut is bytes added to a log, and a full disk is one inside its reserve. |
 | Replies in pieces, and copies in fragments, from a dishonest peer or on a slow link | The mock asks for no pieces, and loopback has no backlog. That code was only read. |
-| A false fold, or a false copy, is caught; evidence holds | The present authority tells one lie, the rebuilt past, and no evidence is checked. |
+| A false fold, or a false copy, is caught; evidence holds | The present authority only rebuilds the past, grafts a head and fakes a removal. It raises no floor and invents no purge, and no evidence is checked. |
 | An honest home withstands forged frames on a trunk | Its former authority forks, but sends only what the real program does. |
 | Greed at full size; slow names; few open files | Its greedy member writes 102,400 messages and 20,480 purges, and makes 1,024 circles. |
 | An upgrade of a large group, or of a TypeScript client's saved state | The older build is driven by its command line, to about 1,500 commits. |
