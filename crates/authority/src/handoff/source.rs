@@ -147,6 +147,10 @@ impl Driver {
             (Phase::Released { activated: true, .. }, _) => {
                 let request = PeerRequest::Settled { tenure: self.local.id.next() };
                 let PeerFrame::Yes = self.call(request).await? else {
+                    // Its word that it had activated does not end the repeats. Only this does.
+                    if let Some(mut sender) = self.offer(&group).await? {
+                        self.activate(group, &mut sender).await?;
+                    }
                     return Err(again("not all of the target's replicas have the group"));
                 };
                 // Again, for the homes that came during the last pass.
@@ -181,18 +185,25 @@ impl Driver {
             }
             (_, Some(sender)) => {
                 self.trace("released");
-                let Some(Record::Handoff(handoff)) = group.tenure.chain.records().last().cloned()
-                else {
-                    return Err(again("the chain does not end with a handoff"));
-                };
-                sender.repeat_remainder(&group).await?;
-                sender.pass(group, NextStep::Activate(handoff), false).await?;
-                sender.finish().await?;
+                self.activate(group, sender).await?;
                 tracing::info!(group = %self.local.id.group, "handed off");
                 self.propose(SourceStep::Activated).await?;
             }
         }
         Ok(())
+    }
+
+    /// Sends what the target lacks of a released group, with the seals.
+    async fn activate(&self, group: Arc<Group>, sender: &mut Sender) -> Result<(), Failure> {
+        let Some(Record::Handoff(handoff)) = group.tenure.chain.records().last().cloned() else {
+            return Err(again("the chain does not end with a handoff"));
+        };
+        sender.repeat_remainder(&group).await?;
+        sender.pass(group, NextStep::Activate(handoff), false).await?;
+        match sender.finish().await? {
+            Some(PeerFrame::Yes) => Ok(()),
+            _ => Err(again("the target did not say that it has activated")),
+        }
     }
 
     /// Asks the target to take the group, or how far it has got. `None` if it has activated.
@@ -205,7 +216,10 @@ impl Driver {
         let (succession, card, sizes) = match self.call(request).await? {
             PeerFrame::Accepted { succession, card, sizes } => (succession, card, sizes),
             PeerFrame::Yes if is_released => {
-                return self.propose(SourceStep::Activated).await.map(|_| None);
+                if matches!(group.tenure.phase, Phase::Released { activated: false, .. }) {
+                    self.propose(SourceStep::Activated).await?;
+                }
+                return Ok(None);
             }
             _ => return Err(Failure::Final(HandoffOutcome::Declined)),
         };

@@ -30,6 +30,7 @@ async fn false_target(
                 answer(runs.first().map(|(run, _)| run.start), then)?
             }
             PeerRequest::Fits { .. } => PeerFrame::Yes,
+            PeerRequest::Settled { .. } => PeerFrame::No,
             _ => return None,
         };
         Some(frame.to_bytes())
@@ -85,6 +86,28 @@ fn a_target_that_was_ready_is_sent_nothing_but_the_seals() {
         bytes.store(0, Ordering::Relaxed);
         sleep(seconds(1)).await;
         assert!((1..100_000).contains(&bytes.load(Ordering::Relaxed)), "{bytes:?}");
+    });
+}
+
+#[test]
+fn the_seals_are_sent_again_until_all_of_the_target_has_them_whatever_it_said_before() {
+    static SEALS: AtomicUsize = AtomicUsize::new(0);
+    run(async {
+        let (scene, hint, _) = false_target(|_, then| match then {
+            NextStep::Wait | NextStep::Promise(_) => Some(PeerFrame::Yes),
+            NextStep::Ready(heads) => {
+                Some(PeerFrame::Ready { heads, signature: key_of("tenure").sign_digest(&heads) })
+            }
+            NextStep::Activate(_) => {
+                SEALS.fetch_add(1, Ordering::Relaxed);
+                Some(PeerFrame::Yes)
+            }
+        })
+        .await;
+        tokio::select! {
+            _ = async { (scene.owner.hand_off(&hint).await, std::future::pending::<()>().await) } => {}
+            _ = within(seconds(10), "the seals again", || SEALS.load(Ordering::Relaxed) > 1) => {}
+        }
     });
 }
 
