@@ -70,3 +70,11 @@ On 90 machines the entry costs 9 or 10 ms, and cost 30 at an overloaded source. 
 
 A full target lets each replica propose 2 MiB of remainder, which is at least five tries. If all of those are lost to elections, the group waits until the
 target has room or restarts. The seals have always had such an allowance.
+
+## A target's word ended the repeats
+
+Two of 10,500 seeds (3002511 and 3007924 at `ab2a607`) left a group with a target that was "ready, waiting for the release". Both targets had lied for a while, and were honest again.
+In one, a fragment's acknowledgement came twice, and the source took the second as the answer to the seals. In the other it noted an activation that had not happened, after a replayed or altered answer. Either way it
+then only asked whether all replicas had the group, and never sent the seals again.
+
+Only `Yes` now answers the seals, and a source that is told "not all replicas" offers the group again and sends what is lacking. Both traces are the same up to the release, and pass.

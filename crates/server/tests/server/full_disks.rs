@@ -66,7 +66,12 @@ fn free_mib(site: &Site, replica: usize) -> u64 {
 }
 
 async fn until_room(site: &Site) {
-    let has_room = || site.statuses().iter().all(|it| it.disk.room_bytes > 8 << 20 && it.serving);
+    // A replica takes writes again only once it has heard of its peers' room too.
+    let has_room = || {
+        site.statuses()
+            .iter()
+            .all(|it| it.disk.room_bytes > 8 << 20 && !it.disk.is_full && it.serving)
+    };
     within(seconds(400), "the room comes back", has_room).await;
 }
 
