@@ -103,3 +103,28 @@ machines. Each run has about 2,000 joins. Every gate held wherever a p99 is give
 **A long outage on a narrow link can still keep the authority down.** With all three replicas paused for 12 s instead, 
 `436be78` held every gate at 9,000 packets a second, with joins that took up to 35 s. At 6,000, 669 of 2,129 joins never
 finished. `2d5ad10` stayed down at both. Those are single runs, of seed 24.
+
+## A backlog of large messages on a narrow link
+
+Seeds 3005801 and 3008699 broke `Live` on `ab2a607`. In both, 30 messages of 24 KiB had just been written, and every member
+was fetching them over one link of 2 Mbit/s. The causes differed. Each mend was switched on late in the failing run, so that the trace up to there stayed the same.
+
+**3008699: a gap rode in the snapshot.** The client bounds that part of a gap in slots, so it came to over 700 kB on the live lane. The same user's
+next answer, of 702 bytes, waited behind it for 12.2 s, and the one after that missed the time limit. The authority now stops such a page at 64 KiB.
+
+| A snapshot's page stops at, KiB | 1,024 | 600 | 256 | 128 | 64 | 16 |
+|---|---|---|---|---|---|---|
+| The small answer waits, s | 12.2 | 12.2 | 10.9 | 7.0 | 3.1 | 0.1 |
+
+64 KiB is twice what 128 short messages take, which is the most that a client asks for. A first screen is not cut, since its reader waits for all of it.
+Four server tests got their snapshots of a megabyte by asking for a gap. They now ask for the same slots as a first screen, and assert what they did.
+
+**3005801: the router gave up a call whose answer was arriving.** A page of 752 kB, read to check receipts, went direct and waited behind another.
+Its first 100 kB came between 69.46 and 70.45 s, but the Rust link reported bytes only at its next look for silence. At 70.46 s the router took the way for stuck,
+went back to the home and dropped the call. The link now reports a long answer's first bytes at once, as the TypeScript client always did.
+Switched on at 69.2 s, that kept the call, and the snapshot came at 74.97 s. The first guess was that the cut above mends this seed too. It passed, but the page still took 18 of its 20 s.
+
+Each mend has a test that fails without it, in `regressions.rs` and `link.rs`. With both, seeds 3100000 to 3101499 all pass.
+
+**Left.** The cut is for each stream, so a member with a backlog in many can still get 2 MiB in a snapshot. A check of receipts reads every
+message between them, and shares the history lane with the gap: in 3008699 the snapshot still took 22 s in all.

@@ -20,6 +20,10 @@ use crate::access::Grant;
 
 /// From this many pages in progress, which is more than one reader may have, they wait for a beat.
 const CROWD_PAGES: usize = 24;
+/// A snapshot's page of a gap stops short at this size. Snapshots take the live lane, where later
+/// answers wait behind them, so the rest is left to reads, which take another. A first screen is not
+/// cut so short, since its reader waits for all of it.
+const GAP_BYTES: usize = 64 << 10;
 
 fn parts(
     grants: &[Grant],
@@ -32,7 +36,9 @@ fn parts(
         // With no room left, the stream still gets its proof of descent.
         let window = |want: &Want| if left > 0 { want.window } else { Window::NONE };
         let want = wants.get(&grant.stream()).map(|want| Want { window: window(want), ..*want });
-        let part = grant.snapshot(archive, reach, want.as_ref(), true, left.min(PAGE_BYTES_MAX))?;
+        let is_gap = matches!(want, Some(Want { window: Window::From { .. }, .. }));
+        let bytes = left.min(if is_gap { GAP_BYTES } else { PAGE_BYTES_MAX });
+        let part = grant.snapshot(archive, reach, want.as_ref(), true, bytes)?;
         left = left.saturating_sub(part.page.as_ref().map_or(0, Page::weight));
         Ok(part)
     };

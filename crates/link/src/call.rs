@@ -104,7 +104,8 @@ impl<'a> Calling<'a> {
             });
             let is_silent = tokio::select! {
                 biased;
-                () = chunk, if was_silent => false,
+                // Until it hears that an answer has begun, the caller may give the call up.
+                () = chunk, if was_silent || reported == 0 => false,
                 is_silent = silence.look(progress, || self.link.margin(self.call.1)) => is_silent,
             };
             let bytes = self.meter.read().bytes - reported;

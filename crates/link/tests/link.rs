@@ -8,10 +8,10 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use guildhall_host::{Handler, Incoming, Lane, Response, Route};
-use guildhall_link::{CallError, Link};
+use guildhall_link::{CallError, Hedge, Link, Observer};
 use guildhall_protocol::{Frame, Hint, Problem, PublicKey};
 use guildhall_testhost::{World, run};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 const KEY: [u8; 32] = [7; 32];
 const ADDRESSES: [&str; 3] = ["a:1", "b:1", "c:1"];
@@ -195,5 +195,36 @@ fn of_three_late_answers_one_crosses_the_link() {
         assert_eq!((frame.len(), link.sent()), (100_000, 3));
         let sent_kb = slow.1.load(Ordering::Relaxed);
         assert!(sent_kb <= 112, "{sent_kb}");
+    });
+}
+
+/// Sends the first half of a long frame, and no more.
+struct Half;
+
+impl Handler for Half {
+    fn handle(self: Arc<Self>, _: Incoming) -> Response {
+        let frame = [&40_000_u32.to_le_bytes()[..], &[0; 20_000]].concat();
+        stream::iter([frame.into()]).chain(stream::pending()).boxed()
+    }
+}
+
+struct Heard(AtomicU64);
+
+impl Observer for Heard {
+    fn heard(&self, bytes: u64) {
+        self.0.fetch_add(bytes, Ordering::Relaxed);
+    }
+}
+
+#[test]
+fn the_caller_hears_at_once_that_a_long_answer_has_begun() {
+    run(async {
+        let (world, link, _) = server(1, 0, 0);
+        ADDRESSES.iter().for_each(|address| world.node(address).serve(Arc::new(Half)));
+        let heard = Heard(0.into());
+        let call =
+            link.call_with((Route::Client, Lane::History, Bytes::new()), Hedge::Late, &heard);
+        assert!(timeout(Duration::from_millis(50), call).await.is_err());
+        assert_eq!(heard.0.into_inner(), 20_004);
     });
 }

@@ -5,11 +5,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::StreamExt;
-use guildhall_client::{Event, View};
+use futures::future::{join, join_all};
+use guildhall_client::{Event, Group, View};
 use guildhall_host::{Call, Lane, Route};
 use guildhall_protocol::{Charter, Frame, Policy, Profile, RECORD_VERSION, Request, decode};
+use guildhall_testhost::Uplink;
 use tokio::time::{sleep, timeout};
 
+use crate::actions::Actor;
 use crate::dice::{Dice, ms, seconds};
 use crate::faults::{self, Fault};
 use crate::marker::Marker;
@@ -210,5 +213,34 @@ fn a_change_that_arrives_again_on_a_trunk_does_not_stop_a_tail() {
         let is_it = |event| matches!(event, Event::Commits { head, .. } if head.id == receipt.id());
         let delivered = async { while !is_it(session.next().await.unwrap().unwrap()) {} };
         timeout(seconds(5), delivered).await.expect("the tail goes on");
+    });
+}
+
+#[test]
+fn a_backlog_of_large_messages_holds_up_no_request_of_those_who_return_to_it() {
+    guildhall_testhost::run(async {
+        let cast = calm(0).await;
+        let (guild, mut readers) = (&cast.groups[0], Vec::new());
+        for index in 0..24 {
+            let client = cast.client(&format!("reader{index}"), &cast.stage.dice.key(), None, None);
+            let mut session = client.join(&guild.link, &View::default()).await.unwrap();
+            while !matches!(session.next().await.unwrap(), Some(Event::CaughtUp)) {}
+            readers.push(session.group().clone());
+        }
+        Actor::new(&cast, 0, 0).send(guild.id.stream(), 30, 24 << 10).await.unwrap();
+        let narrow = Uplink { bits_per_s: Some(2_000_000), delay: ms(20), ..Uplink::default() };
+        cast.stage.world.set_uplink(&authority(&cast).hint().addresses, narrow);
+        // The second answer shares its connection with the first, and waits behind it.
+        let come_back = async |reader: &Group| {
+            let view = View::default();
+            let ask = async {
+                sleep(seconds(1)).await;
+                reader.snapshot().await
+            };
+            let (session, snapshot) = join(reader.resume(&view), ask).await;
+            snapshot.unwrap();
+            session.unwrap();
+        };
+        join_all(readers.iter().map(come_back)).await;
     });
 }

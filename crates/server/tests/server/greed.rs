@@ -186,19 +186,19 @@ fn what_a_home_passes_on_leaves_its_user_the_whole_of_their_direct_share() {
         scene.repeat(scene.stream, &"x".repeat(30_000), 30).await;
         let (mut relay, direct) = (scene.wire(Some(home.key())), scene.wire(None));
         relay.via = Some(home.key());
-        let all = whole(scene.stream);
+        let (all, screen) = (whole(scene.stream), whole_screen(scene.stream));
         let is_served_direct = async |operation| {
             let answer = direct.call(at, &direct.ask(&user.key, operation)).await;
             matches!(answer, Frame::Snapshot { .. })
         };
 
-        let (ask, mut unread) = (relay.ask(&user.key, open(vec![all], None)), Vec::new());
+        let (ask, mut unread) = (relay.ask(&user.key, open(vec![screen], None)), Vec::new());
         for _ in 0..30 {
             unread.push(relay.send(at, Route::Trunk, relay.pass(&ask)).await.unwrap());
             sleep(ms(20)).await;
         }
         assert!(is_busy(&relay.call(at, &ask).await));
-        let snapshot = is_served_direct(open(vec![all], None)).await;
+        let snapshot = is_served_direct(open(vec![screen], None)).await;
 
         scene.world.set_delay(ms(20), ms(20));
         let ask = relay.ask(&user.key, Operation::Read(all));

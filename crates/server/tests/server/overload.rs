@@ -147,7 +147,7 @@ fn large_snapshots_that_nobody_reads_are_capped_and_hold_up_no_small_one() {
         let readers = join_all((0..13).map(|_| scene.member())).await;
         scene.repeat(scene.stream, &"x".repeat(30_000), 30).await;
         let (wire, at) = (scene.wire(None), (&scene.first, 0));
-        let large = |user: &User| wire.ask(&user.key, open(vec![whole(scene.stream)], None));
+        let large = |user: &User| wire.ask(&user.key, open(vec![whole_screen(scene.stream)], None));
         let mut unread = Vec::new();
         let mut hoard = async |user| {
             for _ in 0..30 {
@@ -186,7 +186,7 @@ fn a_home_caps_the_large_snapshots_that_it_passes_on() {
         scene.repeat(scene.stream, &"x".repeat(30_000), 30).await;
         let (mut wire, at) = (scene.wire(None), (&home, 0));
         wire.via = Some(home.key());
-        let large = wire.ask(&reader.key, open(vec![whole(scene.stream)], None));
+        let large = wire.ask(&reader.key, open(vec![whole_screen(scene.stream)], None));
         let mut unread = Vec::new();
         for _ in 0..30 {
             unread.push(wire.begin(at, &large).await);

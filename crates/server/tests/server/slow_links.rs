@@ -1,7 +1,7 @@
 //! A link that is full, far or lossy is not taken for a dead one, and one that dies costs little.
 
 use futures::future::join_all;
-use guildhall_client::{Event, View};
+use guildhall_client::{Event, GroupState, View};
 use guildhall_protocol::{Policy, Request};
 use guildhall_testhost::Uplink;
 use guildhall_trunk::Up;
@@ -60,6 +60,10 @@ fn a_hundred_first_screens_of_a_megabyte_cross_once_while_another_group_writes()
         catch_up(&mut session).await;
         let bare = View { tail: None, first_screen: 0, ..View::default() };
         join_all(readers.iter().map(|it| it.group.join(&scene.link, &bare))).await;
+        // With its cursor, a reader would ask for a gap instead.
+        let chain = readers[0].group.chain().unwrap();
+        let blank = || GroupState::from_chain((*chain).clone(), std::slice::from_ref(&authority));
+        let readers = Vec::from_iter(readers.iter().map(|it| it.group.client().restore(blank())));
         scene.repeat(scene.stream, &"x".repeat(20_000), 50).await;
         // The estimate of the round trip settles.
         read_for(&mut session, seconds(120)).await;
@@ -67,7 +71,7 @@ fn a_hundred_first_screens_of_a_megabyte_cross_once_while_another_group_writes()
         let (meter, began) = (scene.first.meter(), Instant::now());
         let opens = async {
             let view = View { tail: None, ..View::default() };
-            let opens = readers.iter().map(|user| user.group.resume(&view));
+            let opens = readers.iter().map(|reader| reader.resume(&view));
             assert!(join_all(opens).await.iter().all(|session| session.is_ok()));
             began.elapsed()
         };

@@ -39,6 +39,11 @@ pub fn whole(stream: StreamId) -> Want {
     Want { stream, known: Some(0), window: Window::From { start: 0, count: 4096 } }
 }
 
+/// The same slots as a first screen, which a snapshot carries up to a full page of.
+pub fn whole_screen(stream: StreamId) -> Want {
+    Want { window: Window::newest(4096), ..whole(stream) }
+}
+
 pub fn open(wants: Vec<Want>, tail: Option<TailMode>) -> Operation {
     Operation::Open(Open { joins: Vec::new(), wants, tail })
 }
