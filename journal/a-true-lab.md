@@ -58,6 +58,10 @@ Raising all would slow the joins again. So the sample is now as few as one reade
 times the deliveries of each. A run with few deliveries has all its readers at normal priority, which is harder on its
 joins than before. Stalls of the other readers still count in `reconnect_p99_ms`, and gaps in the gate.
 
+The sample is sized by the scheduled commits alone, because only their deliveries give a lag. Tails deliver joins too, so in `stampede.toml` one reader in two gets normal priority for
+forty times the work that was counted, and the run is void on 32 Zen 3 cores. Counting the joins (`cbdcf13`) eases the scenario and leaves about 22,000 lags, so it was not kept.
+[It was measured](fan-out.md#the-stampedes-beside-the-release): two runs of three were then void by the next rule. Timing the joins' deliveries as well would keep the sample's size, and was not built.
+
 A slow handoff could also switch after the rush and score well, as three runs of `stampede.toml` once did. That is now void.
 Comparing the rate of joins at the order and at the switch would void `lanternfall.toml`, whose rush thins by design. So the
 rule asks only that each block of joins is still under way.

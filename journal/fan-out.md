@@ -126,4 +126,36 @@ The rush asks for over three million deliveries a second, which with its joins i
 starved, closed with half of their commits unread, and joins went through. The present lab reads its timed tails at normal priority. It sizes that sample by the scheduled commits
 (0.9 million deliveries), without the joins that every tail also gets (35 million), and so takes one reader in two. Those now compete with the generator, which falls behind.
 
-A smaller sample would make the scenario easier, so it stands. Light tails take the n² term away: see [speed-of-the-rush.md](speed-of-the-rush.md#n-joins-n²-deliveries).
+Light tails take the n² term away: see [speed-of-the-rush.md](speed-of-the-rush.md#n-joins-n²-deliveries).
+
+## The stampedes beside the release
+
+The second design was to size the sample by the joins too (`cbdcf13`), which gives one reader in eight. It was [refused](changed-tests.md#a-second-reading-after-the-work-on-speed), so the sample stands,
+but it was measured, on the servers of `ab2a607`. Its valid runs are in [the manual](../docs/performance.md#the-rush). All three of `stampede.toml`, on a quiet Zen 3 machine, seeds 51 to 53:
+
+| | `cbdcf13` | `c44e03b`, in turn |
+|---|---|---|
+| Verdict | void, valid, void | valid |
+| The generator's lag, p99, ms | 67, 6, 7 | 12, 11, 10 |
+| Whole handoff, s | 6.2, 5.9, 6.1 | 5.7, 3.4, 3.1 |
+| Join p99 around the switch, ms | 507, 179, 176 | 451, 165, 136 |
+| Tail lag p99, ms | 81, 87, 81 | 915, 624, 627 |
+| Million deliveries a second | 1.2, 1.3, 1.4 | 0.8, 1.2, 1.2 |
+
+The wrong guess was that the sample alone made it void. The generator, which had been over 3 s late, now kept up. But the handoff is ordered at 8 s and the rush ends at 15, so a switch
+at 14.1 or 14.2 s has less than a second of the rush after it. That handoff was not profiled. Deliveries fell to the release's, so this lab too keeps up by starving most tails.
+The host held back the machine's cores for 10 to 14 s in each round of `cbdcf13`, and for 25, 2 and 2 s in the release's.
+
+`stampede-direct.toml` needs no smaller sample. With the lab as kept, which reads all its 120 residents at normal priority:
+
+| Earlier, on another such machine | `c0d00b0` | `c44e03b`, in turn |
+|---|---|---|
+| Join p99 around the switch, ms | 56, 76, 61 | 193, 77, 106 |
+| Join p99 when calm, ms | 30, 32, 33 | 38, 123, 56 |
+| Pause in writes, ms | 30, 44, 29 | 52, 64, 69 |
+| Whole handoff, s | 4.3, 3.8, 3.8 | 2.8, 2.6, 2.7 |
+| Commit p99, ms | 15, 15, 19 | 16, 31, 16 |
+| Tail lag p99, ms | 52, 51, 51 | 57, 59, 57 |
+
+`ceiling.toml` holds no tails, so the sample does not touch it. At 7,000 a second `ab2a607` was void three times, with the generator 230 to 809 ms late and a join p99 of 4.2 to 5.2 s.
+Its homes took 7.9 to 8.9 cores where the release's took 5.3 to 5.5, its clients 14.0 to 14.4 against 14.9, and its authority all six against 5.5.
