@@ -59,7 +59,7 @@ times the deliveries of each. A run with few deliveries has all its readers at n
 joins than before. Stalls of the other readers still count in `reconnect_p99_ms`, and gaps in the gate.
 
 The sample is sized by the scheduled commits alone, because only their deliveries give a lag. Tails deliver joins too, so in `stampede.toml` one reader in two gets normal priority for
-forty times the work that was counted, and the run is void on 32 Zen 3 cores. Counting the joins (`cbdcf13`) eases the scenario and leaves about 22,000 lags, so it was not kept.
+forty times the work that was counted, and the run is void on 32 Zen 3 cores. Counting the joins (`2f21db2`) eases the scenario and leaves about 22,000 lags, so it was not kept.
 [It was measured](fan-out.md#the-stampedes-beside-the-release): two runs of three were then void by the next rule. Timing the joins' deliveries as well would keep the sample's size, and was not built.
 
 A slow handoff could also switch after the rush and score well, as three runs of `stampede.toml` once did. That is now void.

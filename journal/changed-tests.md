@@ -66,4 +66,4 @@ changes to `checks/` before it. No scenario, gate or budget was edited.
 | `switch` has larger volumes, and leaves 16 MiB of one | Stricter. The disk was not full before, and a rule now asks the server. |
 | `demand.rs` and `growth.rs`: a backlog that hardly moves earns no connection | They follow the pools' new rule, and still pin exact sizes. |
 | A gap's page may be held 15 s, where its first test had 30 | The product's patience fell, and the test gained an upper bound. |
-| `cbdcf13`, which counts joins when it sizes the lab's sample of tails | **Refused.** It followed a void `stampede.toml`, and moves more readers to low priority. Joins' deliveries are not timed, so the lag would rest on about 22,000 deliveries in place of 450,000. The manual labels the figures that were [taken with it](fan-out.md#the-stampedes-beside-the-release). |
+| `2f21db2`, which counts joins when it sizes the lab's sample of tails | **Refused.** It followed a void `stampede.toml`, and moves more readers to low priority. Joins' deliveries are not timed, so the lag would rest on about 22,000 deliveries in place of 450,000. The manual labels the figures that were [taken with it](fan-out.md#the-stampedes-beside-the-release). |

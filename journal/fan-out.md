@@ -130,10 +130,10 @@ Light tails take the n² term away: see [speed-of-the-rush.md](speed-of-the-rush
 
 ## The stampedes beside the release
 
-The second design was to size the sample by the joins too (`cbdcf13`), which gives one reader in eight. It was [refused](changed-tests.md#a-second-reading-after-the-work-on-speed), so the sample stands,
+The second design was to size the sample by the joins too (`2f21db2`), which gives one reader in eight. It was [refused](changed-tests.md#a-second-reading-after-the-work-on-speed), so the sample stands,
 but it was measured, on the servers of `ab2a607`. Its valid runs are in [the manual](../docs/performance.md#the-rush). All three of `stampede.toml`, on a quiet Zen 3 machine, seeds 51 to 53:
 
-| | `cbdcf13` | `c44e03b`, in turn |
+| | `2f21db2` | `c44e03b`, in turn |
 |---|---|---|
 | Verdict | void, valid, void | valid |
 | The generator's lag, p99, ms | 67, 6, 7 | 12, 11, 10 |
@@ -144,7 +144,7 @@ but it was measured, on the servers of `ab2a607`. Its valid runs are in [the man
 
 The wrong guess was that the sample alone made it void. The generator, which had been over 3 s late, now kept up. But the handoff is ordered at 8 s and the rush ends at 15, so a switch
 at 14.1 or 14.2 s has less than a second of the rush after it. That handoff was not profiled. Deliveries fell to the release's, so this lab too keeps up by starving most tails.
-The host held back the machine's cores for 10 to 14 s in each round of `cbdcf13`, and for 25, 2 and 2 s in the release's.
+The host held back the machine's cores for 10 to 14 s in each round of `2f21db2`, and for 25, 2 and 2 s in the release's.
 
 `stampede-direct.toml` needs no smaller sample. With the lab as kept, which reads all its 120 residents at normal priority:
 

@@ -112,12 +112,3 @@ fn every_layout_expires_its_share() {
         assert_eq!(expired.count(), 10_000, "{layout:?}");
     }
 }
-
-#[test]
-fn the_timed_sample_is_sized_by_the_joins_that_tails_deliver_too() {
-    // The rush's 26,000 joins reach about 770 readers each: forty times what is timed.
-    let sample = plan("stampede", 2, false).delivery_sample();
-    assert_eq!((0..800).filter(|reader| sample.has_reader(*reader)).count(), 100);
-    let timed = (0..1_000).filter(|position| sample.has(0, *position)).count();
-    assert!((150..=250).contains(&timed), "{timed} positions in 1,000");
-}

@@ -215,19 +215,15 @@ impl Plan {
     }
 
     /// By a rough count of the deliveries to residents, and to joiners while they stay.
-    /// A join is a commit in each stream that it enters, and is delivered like any other.
     pub fn delivery_sample(&self) -> DeliverySample {
         let scenario = &self.scenario;
         let visitors =
             self.joins.len() as f64 * (scenario.clients.tail_hold_s / scenario.duration_s).min(1.0);
-        let commits = self.commits.iter().map(|commit| commit.author.stream);
-        let joins = self.joins.iter().flat_map(|join| {
-            join.circles.iter().copied().chain([self.group(join.arrival.group).groupwide])
-        });
-        let deliveries = commits.chain(joins).map(|stream| {
-            let StreamPlan { group, members, .. } = self.stream(stream);
-            let readers = self.group(*group).online.len() as f64 + visitors;
-            readers * members.len() as f64 / self.members(*group).len() as f64
+        let deliveries = self.commits.iter().map(|commit| {
+            let group = commit.arrival.group;
+            let readers = self.group(group).online.len() as f64 + visitors;
+            readers * self.stream(commit.author.stream).members.len() as f64
+                / self.members(group).len() as f64
         });
         let one_in = (deliveries.sum::<f64>() / DELIVERIES_TIMED) as u64 + 1;
         let readers = one_in.min(READERS_FOR_ONE_TIMED);
