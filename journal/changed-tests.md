@@ -67,3 +67,17 @@ changes to `checks/` before it. No scenario, gate or budget was edited.
 | `demand.rs` and `growth.rs`: a backlog that hardly moves earns no connection | They follow the pools' new rule, and still pin exact sizes. |
 | A gap's page may be held 15 s, where its first test had 30 | The product's patience fell, and the test gained an upper bound. |
 | `2f21db2`, which counts joins when it sizes the lab's sample of tails | **Refused.** It followed a void `stampede.toml`, and moves more readers to low priority. Joins' deliveries are not timed, so the lag would rest on about 22,000 deliveries in place of 450,000. The manual labels the figures that were [taken with it](fan-out.md#the-stampedes-beside-the-release). |
+
+## The last mends
+
+A third reader took the second reader's own changes, and the mends that followed the long run of seeds. These verdicts rest on reading. No mend was undone to see its test fail.
+
+| Change | Verdict |
+|---|---|
+| `afb6db2` sends the seals again | Right. An honest target that has activated answers the new offer with `Yes`, also after it has handed the group on. Only the new test reaches the mock's answer to `Settled`. The rule that only `Yes` answers the seals has no test of its own. |
+| `540ccbc`: `until_room` also waits for `is_full` to clear | Right. A server goes by its second roomiest replica, so a replica's own room promises nothing. The limit and every assertion stay. That limit, of 400 s, is now all that bounds the lag between the two. |
+| `b2569bf` stops a snapshot's gap at 64 KiB, and reports an answer's first bytes | Right. The protocol already lets a page stop short, and the first slot is always taken. |
+| Its four tests that now ask for a first screen | As strict. Each asserts a refusal or a count of bytes that needs the large answer. The other server tests that open with `whole` need no large one. |
+| `8a72a62` keeps the head that vouches for a purge | Right. It is compared with the kept heads first, and its test fails unless the lie is named. |
+| `cc18d9b`: grafts, false removals and strangers | Stricter. The old cases keep their outcomes. The flood's pause may last 7 s longer, to meet a refusal. |
+| `e335486`, `ab2a607` | Right. The strangers still hold their connections, and the story is untried unless they keep someone out. |

@@ -515,6 +515,17 @@ Release builds without link-time optimization, mostly side by side, on 32 cores 
 | `9aaa24d` | `switch`, 10304 | 15 handoffs, 7 faults after a release on a promise alone | 33; 48,211 | 0 |
 | `9aaa24d` | `stories`, 10301; upgrade from `65ece1e`, 10305 | All 28; killed 128 commits into a copy | 13; 2,714 and 3; 54 | 0 |
 
+## The tenth round: after the last mends
+
+`7629e24` sends the seals again, and cuts a snapshot's gap short. [Both were read](changed-tests.md#the-last-mends), and nothing was found.
+The four parts then ran side by side, once each, on a release build without link-time optimization and 32 shared cores. The upgrade was not repeated.
+
+| Part, seed | Size | Rules; cases | Broken or untried |
+|---|---|---|---|
+| `stories`, 10401 | All 28. The slowest user was in 3,186 ms after the strangers left. | 13; 2,736 | 0 |
+| `faults`, 10402; `siege`, 10403 | 60 s each; 21 and 28 handoffs | 49; 974,773 and 28; 239,855 | 0 |
+| `switch`, 10404 | 17 handoffs, 9 faults after a release on a promise alone | 33; 93,375 | 0 |
+
 ## What it does not cover
 
 | Promise | Why not |
