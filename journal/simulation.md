@@ -87,3 +87,6 @@ The test suite takes 32 seeds, and searches from seed 0 for each planted fault. 
 took 19 s. The search's length changes with the code, and a later run on a busy machine took 59 s.
 
 Seeds 10,000 to 19,999 were run at `85dcf05`, after refusals became final and the speed work. None failed.
+
+Of seeds 3000000..3010500 at `ab2a607`, four failed: two in [the last step of a handoff](one-crossing.md#a-targets-word-ended-the-repeats), and two [behind a slow link](full-links.md).
+With those mended, seeds 4000000..4010000 pass at `9cde85f`, and so do `faults.toml` and `twins.toml` with seeds 4412 and 4411.
