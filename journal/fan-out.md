@@ -159,3 +159,15 @@ The host held back the machine's cores for 10 to 14 s in each round of `2f21db2`
 
 `ceiling.toml` holds no tails, so the sample does not touch it. At 7,000 a second `ab2a607` was void three times, with the generator 230 to 809 ms late and a join p99 of 4.2 to 5.2 s.
 Its homes took 7.9 to 8.9 cores where the release's took 5.3 to 5.5, its clients 14.0 to 14.4 against 14.9, and its authority all six against 5.5.
+
+## `stampede.toml` on a quiet Zen 5
+
+Faster cores do not mend it. Seeds 61 to 63, alternately, each build with its own lab as shipped:
+
+| | `9cde85f`, all void: the generator was 3.5 to 5.0 s late | `c44e03b` |
+|---|---|---|
+| Join p99 around the switch, ms | 5,563, 4,811, 4,164 | 134, 123, 127 |
+| Tail lag p99, ms | 230, 192, 238 | 582, 570, 533 |
+| Whole handoff, s | 7.1, 6.2, 5.9 | 3.5, 3.6, 3.4 |
+
+How much of that is the lab's readers at normal priority, and how much the homes' uncapped wakes, has not been separated.

@@ -80,7 +80,7 @@ the largest. The authority first takes 180,000 commits and 7,000 joins, which ke
 Those three misses were not profiled. Recovery is judged by the calm budgets, so it cannot be met while commits miss theirs.
 
 Two later runs, of `ab2a607` with seeds 9305 and 9309, were void with no violation, at loads that rose past 150. Through most of the second, compilers and tests took 8 to 20 of the cores.
-The first was not watched. In both, commits were seconds late long after the pause, and the machine was too full to say whether that is the servers' doing. It has not run on a quiet one.
+The first was not watched. In both, commits were seconds late long after the pause, and the machine was too full to say whether that is the servers' doing. On a quiet one, `9cde85f` held every gate with seed 64.
 
 `narrow-pause.toml`, at 3,000 packets a second, held every gate the first time that it ran.
 
