@@ -97,10 +97,9 @@ impl Anchors {
         group: &Group,
         verifier: Verifier<'_>,
         ask: &Ask,
-        statement: Signed<Statement>,
+        kept: Arc<Signed<Statement>>,
         parts: &[StreamSnapshot],
     ) -> Result<VerifiedSnapshot, Setback> {
-        let kept = Arc::new(statement);
         let snapshot = self.verify(verifier, ask, kept.clone(), parts)?;
         let knowledge = &mut *group.knowledge();
         knowledge.set_time(snapshot.time());

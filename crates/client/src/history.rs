@@ -132,13 +132,13 @@ impl Question for Read<'_> {
             return Err(self.asker.other(group, verifier, &ask, frame));
         };
         let verifier = Verifier { authors: self.authors, ..verifier };
+        let statement = Arc::new(statement);
         let mut snapshot = match self.under {
-            Some(_) => anchors.verify(verifier, &ask, Arc::new(statement), &streams)?,
-            None => anchors.check(group, verifier, &ask, statement, &streams)?,
+            Some(_) => anchors.verify(verifier, &ask, statement.clone(), &streams)?,
+            None => anchors.check(group, verifier, &ask, statement.clone(), &streams)?,
         };
-        let statement = self.under.is_some().then(|| Arc::new(snapshot.statement().clone()));
         let stream = snapshot.streams_mut().first_mut().ok_or(Lie::Shape)?;
-        if let Some((SignedHead { head, .. }, statement)) = self.under.as_ref().zip(statement) {
+        if let Some(SignedHead { head, .. }) = &self.under {
             // A receipt may have come since that head's snapshot was held to them all.
             let heads = &mut group.knowledge().heads;
             hold_to_heads(heads, stream)?;

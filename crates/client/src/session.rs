@@ -1,5 +1,6 @@
 //! A member's view of a group over time, whatever happens to the connection under it.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -228,6 +229,8 @@ impl Session {
         let snapshot = self.snapshot.clone();
         let mut before = std::mem::take(&mut self.cursors);
         let resumed = !before.is_empty();
+        // It names every stream's head, so all gaps share one copy.
+        let statement = LazyCell::new(|| Arc::new(snapshot.statement().clone()));
         self.events.push_back(Event::Snapshot(snapshot.clone()).into());
         for (stream, page) in snapshot.streams().iter().zip(pages) {
             let (id, member) = (stream.id(), stream.member());
@@ -246,6 +249,11 @@ impl Session {
                 self.events.push_back(Event::StreamAdded(id).into());
             }
             self.absorb_stream(stream, page, cursor, resumed);
+            let head = stream.head();
+            if self.cursors[&id] <= head.position {
+                self.gaps
+                    .add(self.cursors[&id], SignedHead { head, statement: Arc::clone(&statement) });
+            }
         }
         self.events.extend(before.into_keys().map(|id| Event::StreamRemoved(id).into()));
         if self.gaps.is_empty() {
@@ -276,10 +284,6 @@ impl Session {
             *cursor = cursor.map(|next| next.min(end));
         } else if self.mode == Some(TailMode::Heads) {
             self.deliver(head, Vec::new(), origin);
-        }
-        if self.cursors[&id] < end {
-            let statement = Arc::new(self.snapshot.statement().clone());
-            self.gaps.add(self.cursors[&id], SignedHead { head, statement });
         }
     }
 
