@@ -54,7 +54,7 @@ impl Log {
         let stream = if stream == StreamId::ZERO { entry.circle(group) } else { stream };
         let hashes = entry.hashes(group, stream);
         let writes = vec![Write { addressed: Addressed { stream, entry }, hashes, cited: None }];
-        self.view.replays_format1 = self.format == 1;
+        self.view.replay_as(self.format);
         match &self.apply(Command::Write { tenure: self.id, writes, salt }) {
             Outcome::Written(written) => match written[0] {
                 Written::New(header) => Ok(header),

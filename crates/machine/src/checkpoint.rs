@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use self::save::{Saved, save};
 use self::table::{Rows, fold};
 use super::homes::HomeCard;
-use super::{FORMAT, Group, Known, Refused, TenureId, TenureState, View, format1};
+use super::{FORMAT, Group, Known, Refused, TenureId, TenureState, View, format1, format2};
 use crate::history::{Archive, SavedStream, Stream};
 use crate::restore::{damaged, restore};
 
@@ -96,16 +96,20 @@ pub fn remove_unused(archive: &Archive, view: &View) -> Result<(), StoreError> {
 fn load_from(archive: &Archive, root: &[u8]) -> Result<(View, Vec<u8>), StoreError> {
     match root.first_chunk().map(|format| u32::from_le_bytes(*format)) {
         Some(1) => return format1::load(archive, root),
-        Some(format) if format != u32::from(FORMAT) => return Err(StoreError::Version(format)),
+        Some(format) if !(2..=u32::from(FORMAT)).contains(&format) => {
+            return Err(StoreError::Version(format));
+        }
         _ => {}
     }
-    let (Root { mark, time, .. }, changes) =
+    let (Root { format, mark, time }, changes) =
         table::load::<_, RootChanges>(&*archive.store, ROOT.space)?;
     let (tenures, directory, offers, handles): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
         changes.into_iter().collect();
-    let group = |(id, arrival)| Ok((id, Arc::new(load_group(archive, id, arrival, time)?)));
+    let group =
+        |(id, arrival)| Ok((id, Arc::new(load_group(archive, (id, arrival), format, time)?)));
     let view = View {
         time,
+        older_format: u8::try_from(format).ok().filter(|format| *format < FORMAT),
         groups: fold(tenures).map(group).collect::<Result<_, StoreError>>()?,
         directory: OrdMap::from_iter(fold(directory)).into(),
         offers: fold(offers).collect(),
@@ -117,12 +121,16 @@ fn load_from(archive: &Archive, root: &[u8]) -> Result<(View, Vec<u8>), StoreErr
 
 fn load_group(
     archive: &Archive,
-    id: TenureId,
-    arrival: u64,
+    (id, arrival): (TenureId, u64),
+    format: u32,
     time: Time,
 ) -> Result<Group, StoreError> {
-    let (mut tenure, changes): (TenureState, Vec<TenureChanges>) =
-        table::load(&*archive.store, tenure_table(id, arrival))?;
+    let (store, space) = (&*archive.store, tenure_table(id, arrival));
+    let (mut tenure, changes): (TenureState, Vec<TenureChanges>) = match format {
+        2 => table::load::<format2::TenureState, _>(store, space)
+            .map(|(tenure, changes)| (tenure.into(), changes))?,
+        _ => table::load(store, space)?,
+    };
     let (streams, refusals, cards): (Vec<_>, Vec<_>, Vec<_>) = changes.into_iter().collect();
     for ((deadline, entry), (refusal, account)) in fold(refusals) {
         tenure.refusals.insert(Refused { deadline, entry, refusal, account });

@@ -3,10 +3,10 @@
 use bytes::Bytes;
 use guildhall_protocol::{DecodeError, decode, encode};
 
-use super::{Command, format1};
+use super::{Command, View, format1};
 
-/// The format that this release writes. It also reads format 1.
-pub const FORMAT: u8 = 2;
+/// The format that this release writes. It also reads formats 1 and 2.
+pub const FORMAT: u8 = 3;
 
 /// Begins a command, before its format. Format 1 began with the variant, which is under 8.
 const VERSIONED: u8 = 0xff;
@@ -19,9 +19,23 @@ impl Command {
     /// A logged command, and the format that it was written in.
     pub fn decode(bytes: &[u8]) -> Result<(u8, Self), DecodeError> {
         match bytes {
-            [VERSIONED, FORMAT, rest @ ..] => Ok((FORMAT, decode(rest)?)),
+            // Format 3 has only added variants to the commands of format 2.
+            [VERSIONED, format @ 2..=FORMAT, rest @ ..] => Ok((*format, decode(rest)?)),
             [VERSIONED, format, ..] => Err(DecodeError::Malformed(format!("format {format}"))),
             _ => Ok((1, decode::<format1::Command>(bytes)?.into())),
         }
+    }
+}
+
+impl View {
+    /// Says in which format the next commands were logged. Their outcomes may have been
+    /// acknowledged, so they are applied by that format's rules.
+    pub fn replay_as(&mut self, format: u8) {
+        self.older_format = Some(format).filter(|format| *format < FORMAT);
+    }
+
+    /// The format of the last command, or else of the checkpoint that the view was loaded from.
+    pub fn format(&self) -> u8 {
+        self.older_format.unwrap_or(FORMAT)
     }
 }

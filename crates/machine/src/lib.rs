@@ -21,6 +21,7 @@ pub mod fixture;
 pub mod footprint;
 mod format;
 mod format1;
+mod format2;
 mod group;
 pub mod history;
 mod hold;

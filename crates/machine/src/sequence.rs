@@ -56,9 +56,9 @@ impl View {
         salt: Salt,
         changes: &'a mut Changes,
     ) -> Option<Sequencer<'a>> {
+        let format = if self.format() == 1 { FORMAT_1 } else { FORMAT_VERSION };
         let group = Arc::make_mut(self.groups.get_mut(&id)?);
         let time = group.time(self.time);
-        let format = if self.replays_format1 { FORMAT_1 } else { FORMAT_VERSION };
         let erasures = &mut self.erasures;
         Some(Sequencer { group, time, salt, changes, erasures, newcomer: None, format })
     }

@@ -114,7 +114,7 @@ impl View {
             return Some(Ok(0));
         }
         // Another run got in first, so this one's facts may be of slots that are not held.
-        if start < size && !self.replays_format1 {
+        if start < size && self.format() > 1 {
             return None;
         }
         let imported =
@@ -124,7 +124,7 @@ impl View {
                     group.tenure.incoming().is_some_and(|copy| copy.final_heads().is_some());
                 let is_crowded = |user| group.circles_of(user).len() > COPIED_CIRCLES_MAX;
                 match (head.class, head.position) {
-                    _ if self.replays_format1 => Ok(()),
+                    _ if self.format() == 1 => Ok(()),
                     last if is_ready && last != (Class::Seal, size) => Err(Fault::Late),
                     _ if users.iter().any(is_crowded) => Err(Fault::Circles),
                     _ => Ok(()),
@@ -155,7 +155,7 @@ impl View {
             return None;
         }
         let all_copies = || self.groups.values().filter(|held| held.tenure.incoming().is_some());
-        if copies.is_empty() && !self.replays_format1 && all_copies().count() >= COPIES_MAX {
+        if copies.is_empty() && self.format() > 1 && all_copies().count() >= COPIES_MAX {
             return None;
         }
         let superseded: Vec<_> = copies.iter().map(|(tenure, _)| tenure.id).collect();

@@ -14,9 +14,8 @@ use crate::history::Stream;
 pub struct View {
     /// The time of the last command.
     pub time: Time,
-    /// Whether that command was logged in format 1. Its outcome may have been acknowledged, so it
-    /// is applied by that format's rules.
-    pub replays_format1: bool,
+    /// See [`Self::format`].
+    pub older_format: Option<u8>,
     /// An outgoing and an incoming tenure of one group can be here together.
     pub groups: OrdMap<TenureId, Arc<Group>>,
     /// The longest chain seen of each group that this server has met. Kept for good.

@@ -67,7 +67,7 @@ impl Checkpoints {
         let strays = AtomicBool::new(!guildhall_machine::unused(archive, view).is_empty());
         Self {
             refill: Refill { strays, ..Refill::default() },
-            rewrite: AtomicBool::new(view.replays_format1),
+            rewrite: AtomicBool::new(view.older_format.is_some()),
             // The last run may have stopped between a checkpoint and its erasure.
             erasure_due: Mutex::new(Erasure { everything: true, ..Erasure::default() }),
             ..Self::default()

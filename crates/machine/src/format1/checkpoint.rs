@@ -34,7 +34,7 @@ pub fn load(archive: &Archive, root: &[u8]) -> Result<(View, Vec<u8>), StoreErro
     let Root { mark, time, groups, directory, offers, .. } = decode(root).map_err(damaged)?;
     let accounts: OrdMap<String, PublicKey> = get(archive, ACCOUNTS)?;
     let mut view = View { time, offers, accounts: Arc::new(accounts.into()), ..View::default() };
-    view.replays_format1 = true;
+    view.replay_as(1);
     for (group, known) in directory {
         view.directory.insert(group, Arc::new(known.into()));
     }

@@ -86,7 +86,7 @@ impl guildhall_log::Machine for Machine {
         self.bytes_since += command.len();
         self.state.usage.note_applied(command.len());
         let (format, command) = Command::decode(&command).expect("a replica proposed the command");
-        self.view.replays_format1 = format == 1;
+        self.view.replay_as(format);
         if period(time) != period(self.view.time) {
             let sample = (period(time), Arc::new(self.view.clone()));
             *self.state.comparison.sample.lock() = Some(sample);
