@@ -7,9 +7,9 @@ import { type Fixture, startFixture } from "./fixture.js";
 
 const limit = { timeout: 120_000 };
 
-for (const format of [1, 2]) describe(`format ${format}`, () => cases(format));
+for (const format of ["1", "2", "2b"]) describe(`format ${format}`, () => cases(format));
 
-function cases(format: number): void {
+function cases(format: string): void {
   let fixture: Fixture;
 
   before(async () => {

@@ -10,10 +10,9 @@ use std::io;
 
 fn main() -> io::Result<()> {
     let program = std::env::args_os().nth(1).ok_or(io::Error::other("name the program"))?;
-    let format = std::env::args().nth(2).and_then(|format| format.parse().ok());
-    let format = format.ok_or(io::Error::other("name the format"))?;
+    let format = std::env::args().nth(2).ok_or(io::Error::other("name the format"))?;
     let directory = tempfile::tempdir()?;
-    let [_ember, frost, _hearth] = servers::start(program.as_ref(), format, directory.path());
+    let [_ember, frost, _hearth] = servers::start(program.as_ref(), &format, directory.path());
     let hint = frost.hint.to_string();
     println!("{}", serde_json::json!({ "directory": directory.path(), "frost": hint }));
     io::copy(&mut io::stdin(), &mut io::sink()).map(drop)

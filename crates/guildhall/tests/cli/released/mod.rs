@@ -35,8 +35,9 @@ macro_rules! cases_of {
     )*};
 }
 
-cases_of!(format_1, 1);
-cases_of!(format_2, 2);
+cases_of!(format_1, "1");
+cases_of!(format_2, "2");
+cases_of!(format_2b, "2b");
 
 struct Released {
     ember: LocalServer,
@@ -47,7 +48,7 @@ struct Released {
 
 impl Released {
     /// The servers are up, and the members have been told their new addresses.
-    fn start(format: u8) -> Self {
+    fn start(format: &str) -> Self {
         let world = World::new();
         let [ember, frost, hearth] = servers::start(PROGRAM.as_ref(), format, world.path());
         for name in ["ada", "bob", "dee"] {
@@ -56,7 +57,7 @@ impl Released {
         for group in ["Stays", "Leaving"] {
             world.user("ada").ok(&format!("group show {group} --server {}", ember.hint));
         }
-        if format >= 2 {
+        if format != "1" {
             for name in ["ada", "bob"] {
                 world.user(name).ok(&format!("--direct group show Moved --server {}", frost.hint));
             }
@@ -229,7 +230,10 @@ fn an_old_link_whose_maker_was_banned_admits_nobody(released: Released) {
 
 #[test]
 fn a_handoff_that_only_the_logs_hold_stands_and_so_does_an_open_offer() {
-    let released = Released::start(2);
+    ["2", "2b"].into_iter().map(Released::start).for_each(assert_handoff_and_offer_stand);
+}
+
+fn assert_handoff_and_offer_stand(released: Released) {
     let Released { world, ember, frost, .. } = &released;
     let (ada, dee, newcomer) = (world.user("ada"), world.user("dee"), world.user("newcomer"));
     assert_eq!(ada.column("send Moved/Along at the target", "tenure"), [1]);

@@ -15,7 +15,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Unpacks the fixture into `directory`, and returns once ember, frost and hearth serve their old
 /// data on free ports.
-pub fn start(program: &Path, format: u8, directory: &Path) -> [LocalServer; 3] {
+pub fn start(program: &Path, format: &str, directory: &Path) -> [LocalServer; 3] {
     let (mut tar, archive) = (Command::new("tar"), format!("{FIXTURES}/format-{format}.tar.gz"));
     assert!(tar.args(["-xzf", &archive, "-C"]).arg(directory).status().unwrap().success());
     let mut servers = ["ember", "frost", "hearth"].map(|name| adopt(program, directory, name));
