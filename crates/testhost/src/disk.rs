@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -45,10 +46,15 @@ struct State {
     capacities: BTreeMap<PathBuf, u64>,
     /// The fault, how many changes pass before it, and how many it then fails.
     fault: Option<(WriteFault, u64, u64)>,
+    unreadable: Option<Unreadable>,
     changes: u64,
 }
 
 type Inode = Arc<Mutex<Contents>>;
+type Unreadable = Box<dyn Fn(&Path, Range<u64>) -> bool + Send>;
+
+/// `EIO`.
+const DEVICE_ERROR: i32 = 5;
 
 impl MemoryDisk {
     /// An empty disk. `seed` decides what each power loss keeps.
@@ -62,6 +68,7 @@ impl MemoryDisk {
             full: false,
             capacities: BTreeMap::new(),
             fault: None,
+            unreadable: None,
             changes: 0,
         })))
     }
@@ -144,10 +151,16 @@ impl MemoryDisk {
         self.0.lock().fault = Some((fault, after, count));
     }
 
+    /// Gives a device error for each read that `fails` picks, by the path that its file was opened
+    /// at and the bytes that it wants.
+    pub fn fail_reads(&self, fails: impl Fn(&Path, Range<u64>) -> bool + Send + 'static) {
+        self.0.lock().unreadable = Some(Box::new(fails));
+    }
+
     /// Ends a full disk and any planned failures.
     pub fn mend(&self) {
         let mut state = self.0.lock();
-        (state.full, state.fault) = (false, None);
+        (state.full, state.fault, state.unreadable) = (false, None, None);
     }
 
     /// How many changes were asked of this disk, for a test that fails each in turn.
@@ -220,7 +233,7 @@ impl Mount {
     }
 
     fn handle(&self, path: &Path, inode: Inode) -> Arc<dyn File> {
-        Arc::new(Handle { mount: self.clone(), directory: parent(path), inode })
+        Arc::new(Handle { mount: self.clone(), path: path.to_owned(), inode })
     }
 }
 
@@ -283,7 +296,7 @@ impl Disk for Mount {
 
 struct Handle {
     mount: Mount,
-    directory: PathBuf,
+    path: PathBuf,
     inode: Inode,
 }
 
@@ -293,7 +306,11 @@ impl File for Handle {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let _state = self.mount.state()?;
+        let state = self.mount.state()?;
+        let wanted = offset..offset + buffer.len() as u64;
+        if state.unreadable.as_ref().is_some_and(|fails| fails(&self.path, wanted)) {
+            return Err(io::Error::from_raw_os_error(DEVICE_ERROR));
+        }
         let contents = self.inode.lock();
         let bytes = contents.bytes.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
         buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
@@ -305,7 +322,7 @@ impl File for Handle {
             let count = if state.full {
                 state.random.below(bytes.len() as u64) as usize
             } else {
-                bytes.len().min(state.space(&self.directory).free_bytes as usize)
+                bytes.len().min(state.space(&parent(&self.path)).free_bytes as usize)
             };
             self.inode.lock().bytes.extend_from_slice(&bytes[..count]);
             if count < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
