@@ -2,31 +2,14 @@
 
 import { type ChildProcess, spawn } from "node:child_process";
 import { once } from "node:events";
-import { closeSync, openSync, readdirSync, readFileSync } from "node:fs";
-import { type AddressInfo, createServer } from "node:net";
+import { closeSync, openSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { reservePort } from "../../clients/typescript/test/ports.js";
 import { must, owned, program } from "./program.js";
 import { marksIn, type Note, now } from "./record.js";
 
 const RECOVERY_LIMIT_MS = 30_000;
-/** Below the range that the system gives to outgoing connections, so none takes a dead replica's port. */
-let nextPort = 20_000 + (process.pid % 500) * 20;
-
-async function freePorts(count: number): Promise<number> {
-  for (let free = 0; ; ) {
-    const probe = createServer().listen(nextPort++, "127.0.0.1");
-    try {
-      await once(probe, "listening");
-      const { port } = probe.address() as AddressInfo;
-      await once(probe.close(), "close");
-      if (++free === count) return port - count + 1;
-    } catch (error) {
-      if (nextPort > 32_000) throw error;
-      free = 0;
-    }
-  }
-}
 
 export class Replica {
   readonly data: string;
@@ -147,15 +130,19 @@ export async function startServer(
   prepare?: (directory: string) => void,
 ): Promise<Server> {
   const directory = join(root, name);
-  const first = await freePorts(2 * size);
-  const numbers = [...Array(size).keys()];
+  const reserve = () => Promise.all(Array.from({ length: size }, reservePort));
+  const [ports, operatorPorts] = [await reserve(), await reserve()];
   const hint = await must(
-    ...["server", "init", directory, "--name", name, "--operator-port", `${first + size}`],
-    ...["--replicas", numbers.map((number) => `127.0.0.1:${first + number}`).join()],
+    ...["server", "init", directory, "--name", name],
+    ...["--replicas", ports.map((port) => `127.0.0.1:${port}`).join()],
     ...["--registrations", "anyone", ...(size === 3 ? ["--groups", "anyone", "--handoffs", "anyone"] : [])],
   );
+  // `server init` takes only consecutive ports for the operator.
+  const [config, unused] = [join(directory, "guildhall.toml"), [...operatorPorts]];
+  const operator = () => `operator = "127.0.0.1:${unused.shift()}"`;
+  writeFileSync(config, readFileSync(config, "utf8").replace(/^operator = .*/gm, operator));
   prepare?.(directory);
-  const replicas = numbers.map((at) => new Replica(directory, `${name} ${at}`, at, first + size + at, note));
+  const replicas = operatorPorts.map((port, at) => new Replica(directory, `${name} ${at}`, at, port, note));
   for (const replica of replicas) replica.start();
   await Promise.all(replicas.map((replica) => replica.serving()));
   return { name, directory, hint, replicas };

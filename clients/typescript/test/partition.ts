@@ -3,27 +3,16 @@
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { type AddressInfo, connect, createServer, type Server, type Socket } from "node:net";
+import { connect, createServer, type Server, type Socket } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
 import { findProgram } from "./cluster.js";
+import { listening, reservePort } from "./ports.js";
 
 /** The home's outgoing connections come from here, which tells them from everyone else's. */
 const HOME_IP = "127.0.0.9";
-
-async function listening(server: Server): Promise<number> {
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  return (server.address() as AddressInfo).port;
-}
-
-async function freePort(): Promise<number> {
-  const server = createServer();
-  const port = await listening(server);
-  await once(server.close(), "close");
-  return port;
-}
 
 export async function startPartitionable() {
   const [program, directory] = [findProgram(), mkdtempSync(join(tmpdir(), "guildhall-partition-"))];
@@ -61,7 +50,7 @@ export async function startPartitionable() {
     const config = join(directory, name, "guildhall.toml");
     const replicas = [];
     for (let count = 0; count < size; count++) {
-      const [listen, operator] = [await freePort(), await freePort()];
+      const [listen, operator] = [await reservePort(), await reservePort()];
       replicas.push({ listen, operator, address: await relay(listen) });
     }
     const addresses = replicas.map(({ address }) => `127.0.0.1:${address}`).join();
