@@ -3,7 +3,7 @@
 //! | State | Ends when | Then |
 //! |---|---|---|
 //! | Saved: the store holds the last checkpoint | one is due | Saving |
-//! | Saving: [`Checkpoints::save`] writes the difference, and removes strays | it fails | Saved, as before. The log tries again. |
+//! | Saving: [`Checkpoints::save`] writes the difference, and removes strays | it fails | Saved, as before, and the blocks that it stored may be strays. The log tries again. |
 //! | | it works: [`Checkpoints::checkpointed`] | Saved, and Erasing beside it if anything is due |
 //! | Erasing: [`Checkpoints::erase`] rewrites the files that hold replaced values | it works | Nothing is due. After a failure it stays due. |
 //! | Refilling: a catch-up stores blocks that no checkpoint counts | it is installed | Saving, and then Erasing everything |
@@ -41,7 +41,8 @@ pub struct Refill {
     pub fetched: Mutex<(u64, Fetched)>,
     /// A catch-up holds a clone from its start until it is installed or dropped.
     pub catching_up: Arc<()>,
-    /// A catch-up has stored blocks, and no checkpoint has looked for unwanted ones since.
+    /// A catch-up or a failed checkpoint has stored blocks, and no checkpoint has looked for
+    /// unwanted ones since.
     pub strays: AtomicBool,
 }
 
@@ -83,7 +84,8 @@ impl Checkpoints {
         mark: Vec<u8>,
     ) -> Result<Saved, StoreError> {
         let rewrite = self.rewrite.load(Ordering::Relaxed);
-        let saved = guildhall_machine::save(archive, view, last, mark, rewrite)?;
+        let saved = guildhall_machine::save(archive, view, last, mark, rewrite)
+            .inspect_err(|_| self.refill.strays.store(true, Ordering::SeqCst))?;
         self.state_bytes.store(saved.state_bytes, Ordering::Relaxed);
         self.rewrite.fetch_and(!rewrite, Ordering::Relaxed);
         let is_refilled = self.refilled.swap(false, Ordering::Relaxed);
@@ -106,7 +108,7 @@ impl Checkpoints {
         removed.is_ok()
     }
 
-    /// Whether the store may hold fetched history that no catch-up can use any more.
+    /// Whether the store may hold stray history that no catch-up can use any more.
     pub fn has_strays(&self) -> bool {
         self.refill.strays.load(Ordering::SeqCst)
             && Arc::strong_count(&self.refill.catching_up) == 1
@@ -125,8 +127,10 @@ impl Checkpoints {
 
     /// Rewrites the files that hold what is due, which stays due after an error. Blocks.
     pub fn erase(&self, archive: &Archive) -> Result<(), StoreError> {
-        let (store, due) = (&archive.store, std::mem::take(&mut *self.erasure_due.lock()));
-        let erased = if due.everything { store.erase() } else { store.erase_spaces(&due.spaces) };
+        let due = std::mem::take(&mut *self.erasure_due.lock());
+        let erased = archive.rewrite(|store| {
+            if due.everything { store.erase() } else { store.erase_spaces(&due.spaces) }
+        });
         erased.inspect_err(|_| {
             let again = &mut *self.erasure_due.lock();
             again.everything |= due.everything;

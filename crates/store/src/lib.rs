@@ -93,6 +93,9 @@ pub trait Store: Send + Sync + 'static {
     fn commit(&self, batch: Batch) -> Result<(), StoreError>;
 
     /// Rewrites files until no value replaced or removed before this call is left in any of them.
+    ///
+    /// A value that the disk does not give stays where it is, with all that shares its file. The
+    /// other files are still rewritten, and the call ends in [`StoreError::DamagedValue`].
     fn erase(&self) -> Result<(), StoreError>;
 
     /// [`Store::erase`] for the values of `spaces` alone. Only files that hold one are rewritten.
@@ -100,6 +103,9 @@ pub trait Store: Send + Sync + 'static {
 
     /// Does what rewriting is worth its cost: merges small files and frees mostly dead ones.
     fn tidy(&self) -> Result<(), StoreError>;
+
+    /// The keys of the damaged values that rewrites have met since this was last called.
+    fn take_damaged(&self) -> Vec<Key>;
 
     /// Reads every value, and returns the keys of the damaged ones.
     fn check(&self) -> Result<Vec<Key>, StoreError>;

@@ -154,12 +154,12 @@ impl Write for Appender<'_> {
 }
 
 /// Fills the empty `file` and syncs it. `lengths` is sorted by key, and `values` yields a value
-/// for each of its lines. `None` stands for a damaged value, and is stored so that it stays one.
+/// for each of its lines. `None` stands for a spoilt value, and is stored so that it stays one.
 pub fn write(
     file: &dyn File,
     id: PackId,
     lengths: &[(Key, u32)],
-    values: impl Iterator<Item = io::Result<Option<Bytes>>>,
+    values: impl Iterator<Item = Option<Bytes>>,
 ) -> io::Result<Written> {
     let table = Table::new(id, lengths);
     let table_frame = envelope::encode(MAGIC, &table)?;
@@ -170,7 +170,7 @@ pub fn write(
     let mut output = BufWriter::with_capacity(WRITE_BUFFER_BYTES, Appender(file));
     output.write_all(&table_frame)?;
     for (&(key, length), value) in lengths.iter().zip(values) {
-        let (value, spoiler) = match value? {
+        let (value, spoiler) = match value {
             Some(value) => (value, 0),
             None => (vec![0; length as usize].into(), u32::MAX),
         };
@@ -212,15 +212,39 @@ pub fn read_table(
         })
 }
 
-/// The value at `place`, or `None` if it is damaged.
-pub fn read_value(file: &dyn File, key: Key, place: Place) -> io::Result<Option<Bytes>> {
+/// What the disk gave for a value.
+pub enum Found {
+    Sound(Bytes),
+    /// Its bytes were read, and are wrong or cut off.
+    Spoilt,
+    /// The disk did not give its bytes, which may be sound.
+    Unreadable,
+}
+
+impl Found {
+    pub fn sound(self) -> Option<Bytes> {
+        if let Self::Sound(value) = self { Some(value) } else { None }
+    }
+}
+
+pub fn is_device_error(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(DEVICE_ERROR)
+}
+
+pub fn find_value(file: &dyn File, key: Key, place: Place) -> io::Result<Found> {
     let read = || read_range(file, place.offset, place.stored_bytes());
     let bytes = match read().or_else(|_| read()) {
-        // As a mere error, one bad sector would stop every `erase` and never be repaired.
-        Err(error) if error.raw_os_error() == Some(DEVICE_ERROR) => None,
+        // As a mere error, a bad sector would never be repaired.
+        Err(error) if is_device_error(&error) => return Ok(Found::Unreadable),
         other => other?,
     };
-    Ok(bytes.and_then(|bytes| unwrap_value(key, place, bytes.into())))
+    let value = bytes.and_then(|bytes| unwrap_value(key, place, bytes.into()));
+    Ok(value.map_or(Found::Spoilt, Found::Sound))
+}
+
+/// The value at `place`, or `None` if it is damaged.
+pub fn read_value(file: &dyn File, key: Key, place: Place) -> io::Result<Option<Bytes>> {
+    find_value(file, key, place).map(Found::sound)
 }
 
 /// Reads values that lie end to end in one go. `None` if that fails for any of them.

@@ -15,7 +15,7 @@ use crate::files::Files;
 use crate::index::{Index, IndexBuilder};
 use crate::ledger::Ledger;
 use crate::manifest::{Listing, Manifest};
-use crate::pack::{self, CHECKSUM_BYTES, PackId, Place, Shape, Written};
+use crate::pack::{self, CHECKSUM_BYTES, Found, PackId, Place, Shape, Written};
 use crate::{Batch, Key, Life, Space, Store, StoreError, VALUE_BYTES_MAX, plan};
 
 /// Sizes that may differ from one open of a store to the next.
@@ -45,6 +45,8 @@ pub struct PackStore {
     ledger: Mutex<Ledger>,
     /// Changes only under `ledger`, and is never locked for writing across a disk access.
     index: RwLock<Index>,
+    /// What [`Store::take_damaged`] gives.
+    damaged: Mutex<BTreeSet<Key>>,
     next_number: AtomicU64,
     files: Files,
     pack_bytes: u32,
@@ -79,6 +81,7 @@ impl PackStore {
             next_number: AtomicU64::new(ledger.manifest().next_number),
             ledger: Mutex::new(ledger),
             index: RwLock::new(index),
+            damaged: Mutex::default(),
             files,
             pack_bytes: limits.pack_bytes,
         })
@@ -103,10 +106,10 @@ impl PackStore {
         PackId::new(self.next_number.fetch_add(1, Ordering::Relaxed), life)
     }
 
-    /// `None` if the value is damaged or its pack is gone.
-    fn read(&self, key: Key, place: Place) -> io::Result<Option<Bytes>> {
-        let Some(file) = self.files.cached_pack(place.pack)? else { return Ok(None) };
-        pack::read_value(&*file, key, place)
+    fn read(&self, key: Key, place: Place) -> io::Result<Found> {
+        // The pack has been replaced, or its volume is away.
+        let Some(file) = self.files.cached_pack(place.pack)? else { return Ok(Found::Unreadable) };
+        pack::find_value(&*file, key, place)
     }
 
     /// Writes a batch's packs, and then lists them.
@@ -119,7 +122,7 @@ impl PackStore {
         for &(id, puts) in packs {
             let lengths: Vec<_> =
                 puts.iter().map(|(key, value)| (*key, value.len() as u32)).collect();
-            let values = puts.iter().map(|(_, value)| Ok(Some(value.clone())));
+            let values = puts.iter().map(|(_, value)| Some(value.clone()));
             written.push(pack::write(&*self.files.create_pack(id)?, id, &lengths, values)?);
         }
         let homes: BTreeSet<_> = packs.iter().map(|(id, _)| self.files.home(id.life())).collect();
@@ -180,26 +183,55 @@ impl PackStore {
 
     /// Rewrites each group that `choose` picks as one pack, a group at a time, so this needs
     /// little free space and keeps its progress through a crash.
-    fn rewrite(&self, choose: impl Fn(&Manifest) -> Vec<Vec<PackId>>) -> io::Result<()> {
+    fn rewrite(&self, choose: impl Fn(&Manifest) -> Vec<Vec<PackId>>) -> Result<(), StoreError> {
         let _alone = self.rewriting.lock();
         let groups = choose(self.ledger.lock().manifest());
+        let mut left_behind = None;
         for group in groups {
-            let entries = self.live_entries(&group);
+            let (mut entries, mut values) = (Vec::new(), Vec::new());
+            for (key, place) in self.live_entries(&group) {
+                let found = self.read(key, place)?;
+                // A commit may have replaced it meanwhile, and removed its pack.
+                let is_live = self.index.read().get(key) == Some(place);
+                if is_live && !matches!(found, Found::Sound(_)) {
+                    self.damaged.lock().insert(key);
+                }
+                if matches!(found, Found::Unreadable) {
+                    left_behind = left_behind.or(is_live.then_some(key));
+                } else {
+                    entries.push((key, place));
+                    values.push(found.sound());
+                }
+            }
             if !entries.is_empty() {
                 let id = self.new_pack_id(group[0].life());
-                let moved =
-                    self.copy(id, &entries).and_then(|copy| self.adopt_copy(&entries, copy));
+                let copy = self.copy(id, &entries, &values);
+                let moved = copy.and_then(|copy| self.adopt_copy(&entries, copy));
                 self.clean_up(&[id]);
                 moved?;
             }
         }
-        self.ledger.lock().sweep(&self.files)
+        self.ledger.lock().sweep(&self.files)?;
+        left_behind.map_or(Ok(()), |key| Err(StoreError::DamagedValue(key)))
     }
 
-    fn copy(&self, id: PackId, entries: &[(Key, Place)]) -> io::Result<Written> {
+    /// Writes a pack, and reads it back, since the originals go on its word.
+    fn copy(
+        &self,
+        id: PackId,
+        entries: &[(Key, Place)],
+        values: &[Option<Bytes>],
+    ) -> io::Result<Written> {
         let lengths: Vec<_> = entries.iter().map(|(key, place)| (*key, place.length)).collect();
-        let values = entries.iter().map(|&(key, place)| self.read(key, place));
-        let written = pack::write(&*self.files.create_pack(id)?, id, &lengths, values)?;
+        let file = self.files.create_pack(id)?;
+        let written = pack::write(&*file, id, &lengths, values.iter().cloned())?;
+        let mut is_whole = pack::read_table(&*file, id, written.shape).is_ok();
+        for (&(key, place), value) in written.entries.iter().zip(values) {
+            is_whole &= pack::read_value(&*file, key, place)? == *value;
+        }
+        if !is_whole {
+            return Err(io::Error::other(format!("{} does not read back", id.file_name())));
+        }
         self.files.sync_directory(self.files.home(id.life()))?;
         Ok(written)
     }
@@ -235,7 +267,9 @@ impl PackStore {
         let file = self.files.open_pack(id)?;
         let sound_file = match file.as_deref().map(|file| pack::read_table(file, id, shape)) {
             Some(Ok(_)) => file,
-            Some(Err(error @ StoreError::Io(_))) => return Err(error),
+            Some(Err(StoreError::Io(error))) if !pack::is_device_error(&error) => {
+                return Err(error.into());
+            }
             _ => None,
         };
         let mut damaged = Vec::new();
@@ -286,7 +320,7 @@ impl Store for PackStore {
             if failed.replace(place) == Some(place) {
                 return Err(StoreError::DamagedValue(key));
             }
-            if let Some(value) = self.read(key, place)? {
+            if let Found::Sound(value) = self.read(key, place)? {
                 return Ok(Some(value));
             }
         }
@@ -354,7 +388,11 @@ impl Store for PackStore {
     }
 
     fn tidy(&self) -> Result<(), StoreError> {
-        Ok(self.rewrite(|manifest| plan::tidy(manifest, self.pack_bytes))?)
+        self.rewrite(|manifest| plan::tidy(manifest, self.pack_bytes))
+    }
+
+    fn take_damaged(&self) -> Vec<Key> {
+        std::mem::take(&mut *self.damaged.lock()).into_iter().collect()
     }
 
     fn check(&self) -> Result<Vec<Key>, StoreError> {

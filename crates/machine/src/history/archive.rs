@@ -75,7 +75,7 @@ pub struct Archive {
     pub(super) summaries: Cache<(Key, u64), (usize, Hash)>,
     /// Seals and purges, by position and the end of their closing.
     pub(super) spans: Cache<(Space, u64, u64), Span, BySize>,
-    /// Held by whoever writes blocks, so that an older copy never replaces a purged one.
+    /// Held by whoever writes blocks, so that none changes between being read and being replaced.
     writing: Mutex<()>,
     damaged: Mutex<BTreeSet<Key>>,
     damage_found: AtomicWaker,
@@ -133,6 +133,13 @@ impl Archive {
         }
     }
 
+    /// Runs one of the store's rewrites, and reports the damage that any has met. Blocks.
+    pub fn rewrite<T>(&self, rewrite: impl FnOnce(&dyn Store) -> T) -> T {
+        let result = rewrite(&*self.store);
+        self.store.take_damaged().into_iter().for_each(|key| self.report_damage(key));
+        result
+    }
+
     /// Returns once some value is damaged. Only one task may wait.
     pub async fn until_damaged(&self) {
         poll_fn(|context| {
@@ -170,6 +177,9 @@ impl Archive {
 
     /// Adds to `writer` each full block of `stream` that the store lacks, its open block if that is
     /// large, and each block that the store holds unpurged.
+    ///
+    /// A catch-up and the machine that it will replace store the same blocks, each as of its own
+    /// place in the log and in either order. So a stored block only ever grows and withholds more.
     pub fn save_blocks(
         &self,
         stream: &Stream,
@@ -181,7 +191,8 @@ impl Archive {
             self.load(key(index)).map(Arc::new).or(Err(StoreError::DamagedValue(key(index))))
         };
         let last = stream.size() / BLOCK_SLOTS;
-        let has_last = !self.store.lengths(stream.space, last..last + 1).is_empty();
+        let has = |index| !self.store.lengths(stream.space, index..index + 1).is_empty();
+        let has_last = has(last);
         let mut unsaved = stream.unsaved.clone();
         // A catch-up, or a checkpoint that a crash cut short, may have stored more of it.
         if stream.open.is_large()
@@ -196,7 +207,12 @@ impl Archive {
             }
         }
         for (index, block) in unsaved {
-            let block = Self::complete(block, || load(index))?;
+            let stored = match has(index).then(|| load(index)).transpose() {
+                Err(_) if writer.is_newest => None,
+                stored => stored?,
+            };
+            let block = Self::complete(block, || stored.clone().map_or_else(|| load(index), Ok))?;
+            let block = stored.map(|stored| Arc::new(block.merged(&stored))).unwrap_or(block);
             writer.put(
                 key(index),
                 block.purged(group, id, &stream.purges).as_ref().unwrap_or(&block),
@@ -211,6 +227,7 @@ impl Archive {
         stream: &mut Stream,
         mut writer: BlockWriter<'_>,
     ) -> Result<(), StoreError> {
+        writer.is_newest = true;
         self.save_blocks(stream, &mut writer)?;
         writer.commit()?;
         stream.forget(&stream.clone());
@@ -227,7 +244,8 @@ impl Archive {
     /// Waits for any other writer of blocks to finish.
     pub fn writer(&self) -> BlockWriter<'_> {
         let _only = self.writing.lock();
-        BlockWriter { archive: self, batch: Batch::default(), bytes: 0, has_copy: false, _only }
+        let batch = Batch::default();
+        BlockWriter { archive: self, batch, bytes: 0, has_copy: false, is_newest: false, _only }
     }
 }
 
@@ -239,6 +257,8 @@ pub struct BlockWriter<'a> {
     bytes: usize,
     /// Some of the blocks belong to a copy that may yet be dropped.
     pub has_copy: bool,
+    /// No view here is further on than these blocks, so they may replace what cannot be read.
+    is_newest: bool,
     _only: parking_lot::MutexGuard<'a, ()>,
 }
 
@@ -263,7 +283,7 @@ impl BlockWriter<'_> {
         let (Archive { store, volumes, .. }, bytes) =
             (self.archive, std::mem::take(&mut self.bytes));
         if let Some(volumes) = volumes.as_ref().filter(|_| bytes > 0) {
-            volumes.make_room(&**store, bytes, self.has_copy)?;
+            self.archive.rewrite(|store| volumes.make_room(store, bytes, self.has_copy))?;
         }
         store.commit(std::mem::take(&mut self.batch))
     }

@@ -101,6 +101,18 @@ impl Block {
         siblings.fold(self.root, |right, left| tree::parent(left, &right))
     }
 
+    /// The longer of two copies of a block, with all withheld that either withholds.
+    pub(super) fn merged(&self, other: &Self) -> Self {
+        let is_longer = self.slots.count() >= other.slots.count();
+        let (longer, shorter) = if is_longer { (self, other) } else { (other, self) };
+        let (mut others, mut packed) = (shorter.slots.encoded(), Vec::new());
+        for own in longer.slots.encoded() {
+            let withheld = others.next().filter(|other| Slot::purge_of(other).is_some());
+            Slots::pack(&mut packed, &stored_slot(withheld.unwrap_or(own)));
+        }
+        longer.with_slots(0, Slots(packed.into()))
+    }
+
     /// This block with the messages that have a pending purge withheld, if it still holds any.
     pub fn purged(&self, group: GroupId, stream: StreamId, purges: &Purges) -> Option<Self> {
         let positions = self.start() + self.left_out..self.start() + BLOCK_SLOTS;

@@ -56,7 +56,6 @@ pub fn catch_up(
         let mut streams: Vec<(usize, Stream)> =
             stream::iter(fetches).buffer_unordered(STREAMS_AT_ONCE).try_collect().await?;
         streams.sort_by_key(|(index, _)| *index);
-        catch_up.state.checkpoints.refill.fetched.lock().1.clear();
         let (_, mut streams): (Vec<_>, Vec<_>) = streams.into_iter().unzip();
         streams.iter_mut().zip(owed).for_each(|(stream, owed)| stream.owed = owed);
         let view = threads.bulk(move || outline.filled(accounts, streams)).await;

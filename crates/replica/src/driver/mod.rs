@@ -173,6 +173,7 @@ impl guildhall_log::Machine for Machine {
     fn install(&mut self, (staged, _hold): Self::Staged) {
         self.view = View { erasures: self.view.erasures + 1, ..staged };
         self.state.checkpoints.refill.applied.fetch_add(1, Ordering::SeqCst);
+        self.state.checkpoints.refill.fetched.lock().1.clear();
         // The refill has stored purged blocks of its own, and kept no list of them.
         self.state.checkpoints.refilled.store(true, Ordering::Relaxed);
         self.changes.reset = true;

@@ -22,7 +22,7 @@ fn view_of(group: Group) -> View {
 }
 
 /// The machine of a handoff's target that has accepted the offer.
-fn target() -> (Machine, TenureId) {
+fn target(world: &World) -> (Machine, TenureId) {
     let config = config();
     let chain = chain();
     let order = key(OWNER).sign(chain.order(key(SERVER).public()));
@@ -30,7 +30,7 @@ fn target() -> (Machine, TenureId) {
     let phase = Phase::Incoming(Incoming { source: config.hint(), succession, ready: None });
     let id = TenureId::current(&chain).next();
     let view = view_of(Group::new(TenureState::new(id, 1, chain, key(TENURE), phase)));
-    let (host, directory) = (World::new(1).node("target:0").start(None), Path::new("/data"));
+    let (host, directory) = (world.node("target:0").start(None), Path::new("/data"));
     let store = PackStore::open(host.disk.clone(), directory, directory).unwrap();
     let state = ShardState::new(
         host,
@@ -60,7 +60,7 @@ fn import_blocks(machine: &mut Machine, tenure: TenureId, count: u64) {
 #[test]
 fn a_copy_that_waits_for_a_checkpoint_gets_one_however_large_the_states_are() {
     run(async {
-        let (mut machine, id) = target();
+        let (mut machine, id) = target(&World::new(1));
         machine.state.checkpoints.state_bytes.store(2 * CHECKPOINT_BYTES, Ordering::Relaxed);
         while !machine.state.copies_await_checkpoint(&machine.view) {
             assert!(!machine.wants_checkpoint());
@@ -73,5 +73,26 @@ fn a_copy_that_waits_for_a_checkpoint_gets_one_however_large_the_states_are() {
         assert!(
             !machine.state.copies_await_checkpoint(&machine.view) && !machine.wants_checkpoint()
         );
+    });
+}
+
+#[test]
+fn what_a_failed_checkpoint_stored_of_a_copy_goes_with_that_copy() {
+    run(async {
+        let world = World::new(1);
+        let (mut machine, id) = target(&world);
+        let (node, store) = (world.node("target:0"), machine.state.archive.store.clone());
+        let space = machine.view.groups[&id].tenure.space(id.group.stream());
+        // Room for the first batch of blocks, and not for the second.
+        node.disk().set_capacity("/data", 36 << 20);
+        (0..18).for_each(|_| import_blocks(&mut machine, id, 512));
+        assert!(machine.checkpoint(Vec::new()).await.is_err());
+        assert!(store.spaces().contains(&space));
+
+        machine.view.groups.clear();
+        machine.checkpoint(Vec::new()).await.unwrap();
+        machine.checkpoint_saved();
+        machine.state.checkpoints.erase(&machine.state.archive).unwrap();
+        assert!(!store.spaces().contains(&space) && store.size() < 1 << 10);
     });
 }

@@ -55,8 +55,9 @@ async fn erase(state: Arc<ShardState>) {
 async fn tidy(state: Arc<ShardState>) {
     loop {
         state.checkpoints.tidy_now.notified().await;
-        let store = state.archive.store.clone();
-        if let Err(error) = state.host.threads.background(move || store.tidy()).await {
+        let shared = state.clone();
+        let tidy = move || shared.archive.rewrite(|store| store.tidy());
+        if let Err(error) = state.host.threads.background(tidy).await {
             tracing::warn!(%error, "cannot tidy the store's files");
         }
         tokio::time::sleep(2 * UPKEEP_PERIOD).await;

@@ -184,3 +184,64 @@ fn other_files_in_the_directories_are_left_alone() {
     discard(&disk).unwrap();
     assert!(disk.image().files.keys().eq(&others));
 }
+
+#[test]
+fn a_rewrite_leaves_in_place_what_it_cannot_read_and_names_it() {
+    let [(image, model, _), _] = images();
+    let mut named = 0;
+    for (path, bytes) in image.files.iter().filter(|(path, _)| !path.ends_with("manifest")) {
+        for byte in 0..bytes.len() as u64 {
+            let disk = MemoryDisk::new(0);
+            disk.restore(&image);
+            let (store, bad) = (open(&disk).unwrap(), path.clone());
+            disk.fail_reads(move |path, bytes| path == bad && bytes.contains(&byte));
+            let unreadable = damaged_keys(&store, &model);
+            assert!(unreadable.iter().all(|key| store.check().unwrap().contains(key)));
+            let (_, erased) = (store.tidy(), store.erase());
+            assert_eq!(erased.is_ok(), !on_disk(&disk, b"dead"), "{path:?}, byte {byte}");
+            let damaged = store.take_damaged();
+            assert!(damaged == unreadable || damaged.is_empty() && erased.is_ok());
+            named += damaged.len();
+
+            disk.mend();
+            store.erase().unwrap();
+            assert!(!on_disk(&disk, b"dead"));
+            assert_eq!(contents(&open(&disk).unwrap()), model, "{path:?}, byte {byte}");
+        }
+    }
+    assert!(named > 0);
+}
+
+#[test]
+fn a_rewrite_leaves_in_place_what_is_in_a_pack_that_is_away() {
+    let [(image, model, _), _] = images();
+    let disk = MemoryDisk::new(0);
+    disk.restore(&image);
+    let (store, mount) = (open(&disk).unwrap(), disk.mount());
+    let packs = Vec::from_iter(image.files.keys().filter(|path| path.starts_with(SEALED)));
+    packs.iter().for_each(|path| mount.rename(path, &path.with_extension("away")).unwrap());
+    assert!(store.erase().is_err());
+    packs.iter().for_each(|path| mount.rename(&path.with_extension("away"), path).unwrap());
+    assert_eq!(contents(&open(&disk).unwrap()), model);
+}
+
+#[test]
+fn no_pack_goes_before_its_copy_has_been_read_back() {
+    let [(image, model, _), _] = images();
+    let disk = MemoryDisk::new(0);
+    disk.restore(&image);
+    let (store, before) = (open(&disk).unwrap(), image.files.clone());
+    disk.fail_reads(move |path, _| !before.contains_key(path));
+    assert!(store.erase().is_err() && store.tidy().is_err());
+    assert_eq!(contents(&store), model);
+}
+
+#[test]
+fn a_check_goes_on_past_a_table_that_cannot_be_read() {
+    let [_, (image, model, _)] = images();
+    let disk = MemoryDisk::new(0);
+    disk.restore(&image);
+    let store = open(&disk).unwrap();
+    disk.fail_reads(|path, _| !path.ends_with("manifest"));
+    assert_eq!(store.check().unwrap(), Vec::from_iter(model.0.into_keys()));
+}

@@ -1,0 +1,82 @@
+//! Reads that fail for a while, or for good, cost no history.
+
+use std::path::Path;
+
+use guildhall_protocol::Policy;
+
+use crate::harness::*;
+
+const KEPT: &str = "KEPT beside the purged";
+
+/// Several blocks in one pack. Returns the position of a message in each, whose text is its index.
+async fn with_shared_pack() -> (Scene, Vec<u64>) {
+    let scene = Scene::new(Policy::Full).await;
+    let mut positions = Vec::new();
+    for index in 0..4 {
+        positions.push(scene.say(&format!("PURGED {index}")).await);
+        scene.repeat(scene.stream, KEPT, 70).await;
+    }
+    let decoy = scene.say("decoy").await;
+    scene.owner.retract(scene.stream, decoy).await.unwrap();
+    sleep(seconds(60)).await;
+    (scene, positions)
+}
+
+fn sealed_packs(site: &Site, replica: usize) -> Vec<std::path::PathBuf> {
+    let paths = site.node(replica).disk().image().files.into_keys();
+    paths.filter(|path| path.to_string_lossy().ends_with("sealed.pack")).collect()
+}
+
+/// Fails reads of the present packs past their first third, which has the blocks to be purged.
+fn spoil_reads(site: &Site, replica: usize) {
+    let (packs, files) = (sealed_packs(site, replica), site.node(replica).disk().image().files);
+    let fails = move |path: &Path, bytes: std::ops::Range<u64>| {
+        packs.iter().any(|pack| pack == path) && bytes.start > files[path].len() as u64 / 3
+    };
+    site.node(replica).disk().fail_reads(fails);
+}
+
+async fn assert_each_has_all(scene: &Scene) {
+    let site = &scene.first;
+    for replica in site.replicas() {
+        let has_text = site.files_with(KEPT.as_bytes()).iter().any(|(of, _)| *of == replica);
+        let texts = texts(&history(&scene.through(site, replica), scene.stream).await);
+        assert!(has_text && texts.iter().filter(|text| *text == KEPT).count() == 280);
+    }
+}
+
+#[test]
+fn reads_that_fail_on_all_three_during_a_rewrite_delay_the_erasure_and_lose_nothing() {
+    run(async {
+        let (scene, positions) = with_shared_pack().await;
+        let site = &scene.first;
+        site.replicas().for_each(|replica| spoil_reads(site, replica));
+        scene.owner.retract(scene.stream, positions[0]).await.unwrap();
+        sleep(seconds(60)).await;
+        assert!(site.statuses().iter().all(|status| status.damaged_values > 0));
+        site.each(|node| node.disk().mend());
+        within(seconds(35), "erasure", || site.files_with(b"PURGED 0").is_empty()).await;
+        assert!(site.statuses().iter().all(|status| status.damaged_values == 0));
+        site.crash_all();
+        site.start_all().await;
+        assert_each_has_all(&scene).await;
+    });
+}
+
+#[test]
+fn what_a_rewrite_cannot_ever_read_comes_from_a_peer_before_the_next_one_fails() {
+    run(async {
+        let (scene, positions) = with_shared_pack().await;
+        let site = &scene.first;
+        site.replicas().for_each(|replica| assert_eq!(sealed_packs(site, replica).len(), 1));
+        spoil_reads(site, 1);
+        scene.owner.retract(scene.stream, positions[0]).await.unwrap();
+        within(seconds(60), "erasure", || site.files_with(b"PURGED 0").is_empty()).await;
+        // Nobody has read that history, and now only this replica has it.
+        for replica in [0, 2] {
+            site.node(replica).disk().fail_reads(|path, _| path.starts_with("/sealed"));
+        }
+        let texts = texts(&history(&scene.through(site, 1), scene.stream).await);
+        assert_eq!(texts.iter().filter(|text| *text == KEPT).count(), 280);
+    });
+}

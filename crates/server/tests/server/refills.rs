@@ -1,0 +1,36 @@
+//! A refill that takes long, beside the replica's own checkpoints.
+
+use guildhall_protocol::{Policy, Slot};
+
+use crate::harness::*;
+
+#[test]
+fn a_checkpoint_of_the_old_state_during_a_refill_brings_no_purged_text_back() {
+    // At these rates the first blocks are stored before that checkpoint, and the last after it.
+    for packets_per_s in [1300, 1400, 1500] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let site = &scene.first;
+            let secret = scene.say("SECRET").await;
+            let last = scene.chatter(130).await;
+            // The replica will replay this, and so take a checkpoint 10 s after its start.
+            scene.owner.retract(scene.stream, last).await.unwrap();
+            scene.chatter(5).await;
+            site.settle().await;
+            site.crash(2);
+            scene.owner.retract(scene.stream, secret).await.unwrap();
+            let last = scene.repeat(scene.stream, &"x".repeat(30_000), 700).await;
+            scene.owner.retract(scene.stream, last).await.unwrap();
+            sleep(seconds(60)).await;
+
+            scene.world.set_capacity(site.node(2).address(), packets_per_s);
+            site.start(2).await;
+            let took = within(seconds(120), "the refill", || site.status(2).serving).await;
+            assert!(took > seconds(10), "{took:?}");
+            scene.world.set_capacity(site.node(2).address(), u32::MAX);
+            let commits = history(&scene.through(site, 2), scene.stream).await;
+            assert!(matches!(commits[secret as usize].slot(), Slot::Withheld { .. }));
+            within(seconds(35), "erasure", || site.files_with(b"SECRET").is_empty()).await;
+        });
+    }
+}
