@@ -8,7 +8,7 @@ use guildhall_client::{Client, Cursor, Environment, Fault, Group, GroupState, Op
 use guildhall_host::{SystemClock, SystemRandom};
 use guildhall_net::{HttpNet, NetOptions};
 use guildhall_protocol::verify::VerifiedSnapshot;
-use guildhall_protocol::{GroupId, Hint, Problem, SecretKey, StreamId, encode};
+use guildhall_protocol::{Evidence, GroupId, Hint, Problem, SecretKey, StreamId, encode};
 
 use crate::failure::{Failure, Outcome};
 use crate::files;
@@ -155,19 +155,21 @@ impl Account {
     }
 
     /// Saves what has been verified, and warns of what was worked around and will not mend itself.
+    /// A file that cannot be written holds back no warning, and no other group.
     pub fn save(&mut self) -> Outcome {
+        let mut outcome = Ok(());
         for opened in &mut self.opened {
             if opened.basis.is_some() || opened.name.is_some() {
-                self.store.update_group(opened.group.id(), |saved| opened.merge(saved))?;
+                let saved = self.store.update_group(opened.group.id(), |saved| opened.merge(saved));
+                outcome = outcome.and(saved);
             }
             for incident in opened.group.take_incidents() {
                 match incident.fault {
                     Fault::Lied(_) => self.output.warn(incident),
                     Fault::Forked(evidence) => self.output.warn(format_args!(
-                        "server {:.12} signed two branches of the group's chain; show the owner: \
-                         guildhall evidence check {}",
+                        "server {:.12} signed two branches of the group's chain; {}",
                         evidence.chain().current().server,
-                        self.store.save_evidence(&evidence)?.display()
+                        keep_evidence(&self.store, &evidence)
                     )),
                     Fault::Problem(Problem::NotRegistered) => self.output.warn(format_args!(
                         "your home {:.12} has no account for you; register again: \
@@ -178,24 +180,32 @@ impl Account {
                 }
             }
         }
-        Ok(())
+        outcome
     }
 
     /// Saves everything, whether or not the command succeeded: a failed one may have verified a
     /// longer chain, or found evidence.
     pub fn finish(mut self, outcome: Outcome) -> Outcome {
-        let outcome = outcome.or_else(|failure| {
-            let Some(evidence) = &failure.evidence else { return Err(failure) };
-            let path = self.store.save_evidence(evidence)?;
-            let check = format!("guildhall evidence check {}", path.display());
-            Err(failure
-                .next(format_args!("show the owner the evidence, which anyone can check: {check}")))
+        let outcome = outcome.map_err(|mut failure| match failure.evidence.take() {
+            Some(evidence) => failure.next(keep_evidence(&self.store, &evidence)),
+            None => failure,
         });
         // The command's own result stands. Reporting a saved write as failed would get it repeated.
         if let Err(failure) = self.save() {
             self.output.warn(format_args!("what was verified is not saved: {}", failure.cause));
         }
         outcome
+    }
+}
+
+/// Saves proof of a fork, and says what to do next.
+fn keep_evidence(store: &Store, evidence: &Evidence) -> String {
+    match store.save_evidence(evidence) {
+        Ok(path) => format!(
+            "show the owner the evidence, which anyone can check: guildhall evidence check {}",
+            path.display()
+        ),
+        Err(failure) => format!("tell the owner; the evidence is not saved: {}", failure.cause),
     }
 }
 

@@ -38,7 +38,7 @@ pub fn main() -> ExitCode {
     process::abort_on_panic();
     guildhall_net::raise_open_file_limit();
     let arguments = Arguments::parse();
-    let output = Output { json: arguments.json };
+    let output = Output::new(arguments.json);
     let runtime = process::cores().and_then(|cores| match arguments.uses_all_cores() {
         true => process::runtime(cores),
         false => process::single_thread(),

@@ -14,9 +14,29 @@ use crate::failure::{Failure, Kind, Outcome};
 pub struct Output {
     /// Whether `--json` was given.
     pub json: bool,
+    /// See [`Output::until_closed`].
+    ends_when_closed: bool,
 }
 
 impl Output {
+    /// An output whose reader may leave. The command goes on, and its exit code says how it ended.
+    pub fn new(json: bool) -> Self {
+        Self { json, ends_when_closed: false }
+    }
+
+    /// For a command that has nothing left to do but print, and so ends when its reader has left.
+    pub fn until_closed(self) -> Self {
+        Self { ends_when_closed: true, ..self }
+    }
+
+    /// Prints the result of a change that has been made. An output that fails does not undo the
+    /// change, and reporting it as failed would get it repeated.
+    pub fn done(self, value: impl Serialize, line: impl Display) {
+        if let Err(failure) = self.emit(value, &line) {
+            self.warn(format_args!("{line}; {}", failure.cause));
+        }
+    }
+
     /// Prints one result that takes one line for people.
     pub fn emit(self, value: impl Serialize, line: impl Display) -> Outcome {
         self.emit_lines(value, [line])
@@ -33,7 +53,7 @@ impl Output {
             true => push_json(&mut text, &value),
             false => lines.into_iter().for_each(|line| push_line(&mut text, line)),
         }
-        print(text.as_bytes())
+        self.print(&text)
     }
 
     /// Prints results that take one line each, in one write.
@@ -43,7 +63,14 @@ impl Output {
             true => push_json(&mut text, &result),
             false => push_line(&mut text, result),
         });
-        print(text.as_bytes())
+        self.print(&text)
+    }
+
+    fn print(self, text: &str) -> Outcome {
+        match print(text.as_bytes()) {
+            Err(failure) if failure.kind == Kind::OutputClosed && !self.ends_when_closed => Ok(()),
+            printed => printed,
+        }
     }
 
     /// Tells a person something on standard error, where it stays out of a pipe.
@@ -84,7 +111,7 @@ impl Output {
     }
 }
 
-/// Writes bytes that are already escaped to standard output.
+/// Writes bytes that are already escaped to standard output, and ends the command if that is closed.
 pub fn print(bytes: &[u8]) -> Outcome {
     io::stdout().write_all(bytes).map_err(|error| match error.kind() {
         io::ErrorKind::BrokenPipe => Failure::new(Kind::OutputClosed, error),

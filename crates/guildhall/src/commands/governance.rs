@@ -34,7 +34,8 @@ impl GovernanceCommand {
                 let visit = account.visit(&place).await?;
                 let user = visit.find_user(&user).await?;
                 let receipt = visit.group.pass_ownership(visit.stream, user.key).await?;
-                saved_about(account.output, "Ownership passed to", &user, receipt)
+                saved_about(account.output, "Ownership passed to", &user, receipt);
+                Ok(())
             }
             Self::Handoff { group, server, .. } => hand_off(account, &group, server).await,
         }
@@ -65,8 +66,9 @@ async fn hand_off(account: &mut Account, group: &str, server: Option<Hint>) -> O
         _ => error.into(),
     })?;
     let (number, server, key) = (tenure.number, short(tenure.server), short(tenure.key));
-    account.output.emit(
+    account.output.done(
         json!({ "tenure": number, "server": tenure.server, "key": tenure.key }),
         format_args!("Handed off: server {server} governs tenure {number}, with the new key {key}"),
-    )
+    );
+    Ok(())
 }

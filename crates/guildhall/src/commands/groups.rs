@@ -78,10 +78,11 @@ impl GroupCommand {
                 let group = client.found(&server, &name, history.into()).await?;
                 let id = account.open(&client, group.id(), || group)?.id();
                 account.name_group(&name);
-                output.emit(
+                output.done(
                     json!({ "group": id, "name": name }),
                     format_args!("Founded {}: {id}", quoted(&name)),
-                )
+                );
+                Ok(())
             }
             Self::List => account.store.groups()?.iter().try_for_each(|(id, name)| {
                 output.emit(
@@ -97,7 +98,8 @@ impl GroupCommand {
             Self::Forget { group } => {
                 let id = account.find_group(&group)?;
                 account.store.forget_group(id)?;
-                output.emit(json!({ "group": id }), format_args!("Forgot {id}"))
+                output.done(json!({ "group": id }), format_args!("Forgot {id}"));
+                Ok(())
             }
         }
     }
@@ -111,10 +113,11 @@ impl CircleCommand {
         match self {
             Self::Create { name, history, .. } => {
                 let id = visit.group.create_circle(&name, history.into()).await?;
-                output.emit(
+                output.done(
                     json!({ "circle": id, "name": name }),
                     format_args!("Created {}: {id}", quoted(&name)),
-                )
+                );
+                Ok(())
             }
             Self::List { .. } => visit
                 .circles()

@@ -69,7 +69,10 @@ impl IdentityCommand {
                 account.ensure_key()?;
                 settle(account, Some(Home { server, handle })).await
             }
-            Self::Home(HomeCommand::Show) => show_home(account),
+            Self::Home(HomeCommand::Show) => {
+                let (value, line) = describe_home(account.store.home()?);
+                account.output.emit(value, line)
+            }
             Self::Home(HomeCommand::Change { server, handle }) => {
                 let handle = handle.or(account.store.home()?.map(|home| home.handle));
                 let missing =
@@ -80,7 +83,8 @@ impl IdentityCommand {
             Self::Name { group, name } => {
                 let visit = account.visit_group(account.find_group(&group)?, &[]).await?;
                 let profile = Profile { name, home: visit.state().member().profile.home };
-                saved(account.output, "Renamed", visit.group.set_profile(profile).await?)
+                saved(account.output, "Renamed", visit.group.set_profile(profile).await?);
+                Ok(())
             }
         }
     }
@@ -103,13 +107,13 @@ impl KeyCommand {
     }
 }
 
-fn show_home(account: &Account) -> Outcome {
-    match account.store.home()? {
-        Some(Home { server, handle }) => account.output.emit(
+fn describe_home(home: Option<Home>) -> (serde_json::Value, String) {
+    match home {
+        Some(Home { server, handle }) => (
             json!({ "home": server.to_string(), "handle": handle }),
-            format_args!("You are {} at {server}", quoted(&handle)),
+            format!("You are {} at {server}", quoted(&handle)),
         ),
-        None => account.output.emit(json!({ "home": null }), "You have no home."),
+        None => (json!({ "home": null }), "You have no home.".into()),
     }
 }
 
@@ -128,7 +132,11 @@ async fn settle(account: &mut Account, home: Option<Home>) -> Outcome {
         }
     }
     match missed {
-        None => show_home(account),
+        None => {
+            let (value, line) = describe_home(home);
+            account.output.done(value, line);
+            Ok(())
+        }
         Some(failure) => Err(failure.next(
             "your home has changed, but an earlier one can read for you in the groups that were \
             not told: repeat this command later",

@@ -128,7 +128,10 @@ impl InviteCommand {
                     .iter()
                     .map(|(stream, key)| json!({ "stream": stream, "invite": key.public() }));
                 let value = json!({ "link": link.to_string(), "invites": ids.collect::<Vec<_>>() });
-                account.output.emit(value, &link)
+                // The link is a secret, so it does not go to standard error as a receipt would.
+                account.output.emit(value, &link).map_err(|failure| {
+                    failure.next("the invite was published, but its link is lost: create another")
+                })
             }
             Self::List { place } => invite_list::run(account, &place).await,
             Self::Revoke { place, invite } => revoke(account, &place, &invite).await,
@@ -158,7 +161,7 @@ async fn revoke(account: &mut Account, place: &Place, wanted: &str) -> Outcome {
     let mut outcome = Ok(());
     for (stream, key) in invites {
         match visit.group.revoke(stream, key).await {
-            Ok(receipt) => saved(account.output, "Revoked", receipt)?,
+            Ok(receipt) => saved(account.output, "Revoked", receipt),
             Err(error) => outcome = Err(error.into()),
         }
     }

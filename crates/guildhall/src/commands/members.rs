@@ -75,7 +75,8 @@ impl Subject {
         let visit = account.visit(&self.place).await?;
         let user = visit.find_user(&self.user).await?;
         let receipt = visit.group.write(visit.stream, content(user.key)).await?;
-        saved_about(account.output, done, &user, receipt)
+        saved_about(account.output, done, &user, receipt);
+        Ok(())
     }
 }
 
@@ -93,7 +94,8 @@ impl MemberCommand {
             }
             Self::Leave { place } => {
                 let visit = account.visit(&place).await?;
-                saved(account.output, "Left", visit.group.leave(visit.stream).await?)
+                saved(account.output, "Left", visit.group.leave(visit.stream).await?);
+                Ok(())
             }
             Self::Kick(subject) => {
                 subject.write(account, "Kicked", |user| Content::Kick { user }).await
@@ -106,7 +108,8 @@ impl MemberCommand {
                 let user =
                     visit.find("ban", &user, visit.stream, MapName::Bans, "bans PLACE").await?;
                 let receipt = visit.group.unban(visit.stream, user.key).await?;
-                saved_about(account.output, "Unbanned", &user, receipt)
+                saved_about(account.output, "Unbanned", &user, receipt);
+                Ok(())
             }
             Self::Role { subject, role } => {
                 let role = match role {
@@ -165,12 +168,13 @@ impl fmt::Display for Row<'_> {
 
 async fn bans(account: &mut Account, place: &Place) -> Outcome {
     let visit = account.visit(place).await?;
+    let output = account.output.until_closed();
     let mut pages = visit.group.list(visit.stream, MapName::Bans, LISTING_ROWS_MAX);
     while let Some(page) = pages.next().await? {
         let Rows::Bans(rows) = page.rows() else { continue };
         for (user, position) in rows {
             let line = format_args!("{user} banned at position {position}");
-            account.output.emit(json!({ "user": user, "position": position }), line)?;
+            output.emit(json!({ "user": user, "position": position }), line)?;
         }
     }
     Ok(())

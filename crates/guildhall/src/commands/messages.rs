@@ -66,7 +66,8 @@ impl MessageCommand {
                 ("Purged", purged.map_err(explain)?)
             }
         };
-        saved(account.output, done, receipt)
+        saved(account.output, done, receipt);
+        Ok(())
     }
 }
 

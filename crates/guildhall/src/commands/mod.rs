@@ -140,7 +140,7 @@ impl Arguments {
             "off"
         })?;
         match self.command {
-            Command::Demo(demo) => demo.run(output).await,
+            Command::Demo(demo) => demo.run(output.until_closed()).await,
             Command::Evidence(command) => command.run(output),
             Command::Server(command) => command.run(output),
             Command::Serve(serve) => serve.run().await,
@@ -182,17 +182,17 @@ impl UserCommand {
 }
 
 /// Prints the receipt for a write, after the word for what it did.
-fn saved(output: Output, done: &str, receipt: Receipt) -> Outcome {
-    output.emit(receipt_json(&receipt), receipt_line(done, &receipt))
+fn saved(output: Output, done: &str, receipt: Receipt) {
+    output.done(receipt_json(&receipt), receipt_line(done, &receipt));
 }
 
 /// As [`saved`], for a write about a user, whom it names.
-fn saved_about(output: Output, done: &str, user: &Found, receipt: Receipt) -> Outcome {
+fn saved_about(output: Output, done: &str, user: &Found, receipt: Receipt) {
     let Found { key, name } = user;
     let mut value = receipt_json(&receipt);
     (value["user"], value["name"]) = (json!(key), json!(name));
     let name = name.as_ref().map(|name| format!(" {}", output::quoted(name))).unwrap_or_default();
-    output.emit(value, receipt_line(&format!("{done} {key}{name}"), &receipt))
+    output.done(value, receipt_line(&format!("{done} {key}{name}"), &receipt));
 }
 
 fn receipt_json(receipt: &Receipt) -> serde_json::Value {

@@ -43,11 +43,13 @@ impl OfferCommand {
                     )),
                     error => error.into(),
                 })?;
-                saved(account.output, "Accepted", receipt)
+                saved(account.output, "Accepted", receipt);
+                Ok(())
             }
             Self::Decline { place } => {
                 let (group, circle) = find(account, place).await?;
-                saved(account.output, "Declined", group.decline(circle).await?)
+                saved(account.output, "Declined", group.decline(circle).await?);
+                Ok(())
             }
         }
     }

@@ -36,6 +36,7 @@ pub struct Screen {
 impl Screen {
     pub async fn new(output: Output, group: &Group) -> Outcome<Self> {
         let names = if output.json { Names::default() } else { visit::names(group).await? };
+        let output = output.until_closed();
         Ok(Self { output, names, streams: BTreeMap::new(), only: None, current: None })
     }
 

@@ -73,7 +73,7 @@ impl SettingsCommand {
             if let (Setting::Name(name), None) = (&change, &self.place.circle) {
                 account.name_group(name);
             }
-            saved(account.output, "Set", receipt)?;
+            saved(account.output, "Set", receipt);
         }
         Ok(())
     }

@@ -124,6 +124,10 @@ fn a_forking_server_is_caught_with_evidence() {
     copy_tree(&world.path().join("earlier"), &data);
     start(&mut server);
     bob.ok("send Guild another history");
+    fs::write(ada.profile.join("evidence"), "in the way").unwrap();
+    let errors = ada.fails("history Guild", Kind::ServerLied, "two histories");
+    assert!(errors.contains("the evidence is not saved"), "{errors}");
+    fs::remove_file(ada.profile.join("evidence")).unwrap();
     let errors = ada.fails("history Guild", Kind::ServerLied, "two histories");
     stop_all(&mut server, Signal::KILL);
 

@@ -1,6 +1,7 @@
 //! The built program, run as a user would run it, against real server processes.
 
 mod demo;
+mod exit_codes;
 mod fixture;
 mod governance;
 mod members;
