@@ -22,3 +22,5 @@ matters. If the stored block cannot be read, a checkpoint fails until it is repa
 **What the fix does not do.** A replica that 0.3.0 left with such text keeps it. Replacing it with an empty one, from peers that do not have the text, removes it.
 
 **Test.** `server/refills.rs`, `a_checkpoint_of_the_old_state_during_a_refill_brings_no_purged_text_back`. Without the merge the message is served.
+
+**The script** failed at `2f16cb8`, and passes with and without its control.

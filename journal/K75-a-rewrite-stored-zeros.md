@@ -24,3 +24,5 @@ read a value, purged text in the same pack stays on disk. Pages still withhold i
 
 **Tests.** `server/read_errors.rs` has the error that passes on all three, and the sector that stays bad on one. Both failed before the fix.
 `store/damage.rs` fails each byte of each pack in turn, takes the packs away, and fails the reading back.
+
+**The script** failed at `2f16cb8`, and passes with and without its control.

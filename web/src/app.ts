@@ -1,19 +1,17 @@
 // The way in: from the URL's fragment, or the form, to an open group.
 
-import { Client, Forked, type InviteLink, parseLink, type SecretKey, Unreachable, WebTransport } from "guildhall";
+import { Client, Forked, type InviteLink, parseLink, Refused, type SecretKey, WebTransport } from "guildhall";
 import { Checks } from "./checks.js";
 import { byId, element, ignoreRepeatedClicks, quoted, short } from "./dom.js";
 import { Hall } from "./hall.js";
-import { clearProblem, lieIn, showProblem } from "./problems.js";
-import { loadGroups, loadKey, loadName, saveGroup, saveName } from "./storage.js";
+import { clearProblem, showProblem } from "./problems.js";
+import { outlast } from "./retry.js";
+import { askToKeep, loadGroups, loadKey, loadName, saveGroup, saveName } from "./storage.js";
 
 interface Home {
   readonly server: string;
   readonly name: string;
 }
-
-/** Tries to open a group begin at least this far apart. */
-const REOPEN_MS = 2000;
 
 const checks = new Checks();
 
@@ -25,23 +23,9 @@ async function fetchHome(): Promise<Home> {
 
 function showMe(key: SecretKey, home: Home): void {
   const name = element("strong", "", quoted(loadName() || "You"));
+  // In a group, this shows the name that the group has.
+  name.dataset.key = key.public;
   byId("me").replaceChildren(name, element("small", "", short(key.public), " at home on ", quoted(home.name)));
-}
-
-/** Runs `open` until some server answers it. One that lies ends that, since the user should know. */
-async function outlast<T>(open: () => Promise<T>): Promise<T> {
-  for (;;) {
-    const pause = new Promise((resolve) => setTimeout(resolve, REOPEN_MS * (1 + Math.random())));
-    try {
-      const opened = await open();
-      clearProblem();
-      return opened;
-    } catch (error) {
-      if (!(error instanceof Unreachable) || lieIn(error)) throw error;
-      showProblem("this group cannot be reached. The page keeps trying");
-      await pause;
-    }
-  }
 }
 
 /** Joins by the link, or returns to a group that this browser knows. */
@@ -64,7 +48,9 @@ async function enter(key: SecretKey, home: Home, name: string, id: string, link:
     return link ? group.join(link) : group.resume();
   };
   try {
-    const session = await outlast(open);
+    const session = await outlast(open, () => showProblem("this group cannot be reached. The page keeps trying"));
+    clearProblem();
+    askToKeep();
 
     // The invite has done its work, and should not stay in the address bar.
     history.replaceState(null, "", `#${id}`);
@@ -133,8 +119,15 @@ async function start(): Promise<void> {
   const home = await fetchHome();
   showMe(key, home);
   const fragment = readFragment();
-  if (loadGroups().some(({ id }) => id === fragment)) await enter(key, home, loadName(), fragment, null);
-  else welcome(key, home, fragment);
+  if (!loadGroups().some(({ id }) => id === fragment)) return welcome(key, home, fragment);
+  try {
+    await enter(key, home, loadName(), fragment, null);
+  } catch (error) {
+    if (!(error instanceof Refused && byId("hall").hidden)) throw error;
+    checks.set("snapshot", "waiting", "Refused");
+    showProblem(error);
+    welcome(key, home, "");
+  }
 }
 
 start().catch(fail);

@@ -14,6 +14,8 @@ export class Composer {
     private stream: Hash,
     private readonly send: (stream: Hash, text: string) => void,
   ) {
+    // Text that a browser has restored may have been typed for any stream.
+    this.box.value = "";
     const form = byId<HTMLFormElement>("compose");
     this.box.addEventListener("keydown", (event) => {
       if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;

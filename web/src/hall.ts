@@ -16,10 +16,12 @@ import type { Checks } from "./checks.js";
 import { Composer } from "./composer.js";
 import { button, byId, count, element, nextTask, quoted } from "./dom.js";
 import { Liveness } from "./liveness.js";
+import { Notices } from "./notices.js";
 import { Offers } from "./offers.js";
 import { Outbox } from "./outbox.js";
 import { People } from "./people.js";
-import { showProblem } from "./problems.js";
+import { clearProblem } from "./problems.js";
+import { Roster } from "./roster.js";
 import type { RowContext } from "./rows.js";
 import { saveGroup } from "./storage.js";
 import { Timeline } from "./timeline.js";
@@ -28,13 +30,15 @@ const OLDER_SLOTS = 100;
 
 interface Stream {
   readonly timeline: Timeline;
+  readonly roster: Roster;
   state: StreamState;
   unread: number;
 }
 
 export class Hall {
   private readonly streams = new Map<Hash, Stream>();
-  private readonly people: People;
+  private readonly people = new People();
+  private readonly notices = new Notices();
   private readonly context: RowContext;
   private readonly composer: Composer;
   private readonly outbox: Outbox;
@@ -51,17 +55,17 @@ export class Hall {
     private readonly checks: Checks,
   ) {
     this.selected = group.id;
-    this.people = new People(group);
     this.context = { me, checks, people: this.people, retract: (commit) => this.retract(commit) };
     this.composer = new Composer(group.id, (stream, text) => this.send(stream, text));
     this.liveness = new Liveness(checks);
     this.outbox = new Outbox(group, {
       shown: (stream) => this.streams.get(stream)?.timeline.covered ?? null,
       reveal: (stream) => this.streams.get(stream)?.timeline.scrollToEnd(),
-      setBehind: (isBehind) => {
-        this.liveness.setBehind(isBehind);
+      doubtTail: () => this.liveness.reconnect(),
+      setAwaited: (awaited) => {
+        this.liveness.setAwaited(awaited);
         // A receipt is kept until the tail bears it out.
-        if (isBehind) this.save();
+        if (awaited === "tail") this.save();
       },
     });
   }
@@ -69,12 +73,9 @@ export class Hall {
   /** Runs until the user is in no stream. */
   async follow(session: Session): Promise<void> {
     byId("hall").hidden = false;
-    byId("notice").addEventListener("click", () => byId("notice").replaceChildren());
     this.composer.focus();
-    const [wide] = session.snapshot.streams;
-    if (wide) this.people.load(wide.state.head.position).catch(showProblem);
     if (session.snapshot.refusals.some((refusal) => refusal && refusal !== "AlreadyMember")) {
-      byId("notice").replaceChildren("Part of this invite is no longer good.");
+      this.notices.show("invite", "Part of this invite is no longer good.");
     }
     const offers = new Offers(this.group, this.people);
     byId("notice").after(offers.root);
@@ -94,7 +95,7 @@ export class Hall {
     }
     this.composer.close();
     offers.root.remove();
-    byId("notice").replaceChildren("You are no longer a member of this group.");
+    this.notices.show(this.group.id, "You are no longer a member of this group.");
   }
 
   private save(): void {
@@ -121,7 +122,8 @@ export class Hall {
         break;
       case "Handoff":
         checks.showChain(event.chain, group);
-        byId("notice").replaceChildren(
+        this.notices.show(
+          "handoff",
           "The group was just handed to ",
           checks.server(event.chain.current.server),
           ". The owner and both servers signed for it.",
@@ -133,12 +135,15 @@ export class Hall {
   private open({ state, member }: StreamView): void {
     const id = state.head.stream;
     const known = this.streams.get(id);
+    if (id === this.group.id) this.people.setName(this.context.me, member.profile.name, state.head.position);
     if (known?.timeline.member.joined === member.joined) {
       known.state = state;
       return;
     }
     // New, or joined anew with another floor.
     known?.timeline.root.remove();
+    this.notices.drop(id);
+    if (id === this.selected) clearProblem();
     const timeline = new Timeline(member, this.context, async (end) => {
       const { page } = await this.group.read(id, { kind: "Before", end, count: OLDER_SLOTS });
       this.noteVerified(id, page);
@@ -146,7 +151,11 @@ export class Hall {
     });
     timeline.root.hidden = id !== this.selected;
     byId("timelines").append(timeline.root);
-    this.streams.set(id, { timeline, state, unread: 0 });
+    const roster = new Roster(this.group, id, this.people, () => this.drawMembers());
+    this.streams.set(id, { timeline, roster, state, unread: 0 });
+    // The group's roster has everyone's name.
+    if (id === this.group.id || id === this.selected) void roster.load(state.head.position);
+    this.drawMembers();
   }
 
   private close(id: Hash): void {
@@ -154,7 +163,8 @@ export class Hall {
     if (!stream) return;
     stream.timeline.root.remove();
     this.streams.delete(id);
-    byId("notice").replaceChildren("You are no longer in ", quoted(stream.state.settings.name), ".");
+    this.notices.show(id, "You are no longer in ", quoted(stream.state.settings.name), ".");
+    this.drawMembers();
   }
 
   private add(id: Hash, commits: readonly Commit[], state: StreamState): void {
@@ -162,6 +172,7 @@ export class Hall {
     if (!stream) return;
     stream.state = state;
     this.noteVerified(id, commits);
+    stream.roster.learn(commits);
     this.outbox.saw(commits);
     stream.timeline.append(commits);
     if (this.caughtUp && id !== this.selected)
@@ -169,7 +180,7 @@ export class Hall {
   }
 
   private noteVerified(id: Hash, commits: readonly Commit[]): void {
-    if (id === this.group.id) this.people.learn(commits, this.streams.get(id)?.state.members);
+    if (id === this.group.id) this.people.learn(commits);
     this.verifiedCommits += commits.length;
     this.checks.set("history", "passed", `${count(this.verifiedCommits, "commit")} and their authors`);
   }
@@ -181,7 +192,15 @@ export class Hall {
     const stream = this.streams.get(id);
     if (stream) stream.unread = 0;
     stream?.timeline.scrollToEnd();
+    void stream?.roster.load(stream.state.head.position);
+    this.drawMembers();
     this.draw();
+  }
+
+  private drawMembers(): void {
+    const stream = this.streams.get(this.selected);
+    byId("members").replaceChildren(...(stream?.roster.rows(stream.state.members) ?? []));
+    this.people.draw();
   }
 
   private draw(): void {

@@ -5,11 +5,14 @@ import type { Checks } from "./checks.js";
 import { byId } from "./dom.js";
 import { explain } from "./problems.js";
 
+const WAITS = { receipt: "Waiting for a receipt", tail: "Waiting for a message that is saved" };
+
 export class Liveness {
   /** What the tail is doing in place of following, if anything. */
   private pause: string | null = "Catching up";
   private isOut = false;
-  private isBehind = false;
+  private awaited: "receipt" | "tail" | null = null;
+  private session: Session | null = null;
   private readonly ended = new AbortController();
 
   constructor(private readonly checks: Checks) {}
@@ -17,14 +20,16 @@ export class Liveness {
   /** A connection that died while the device slept or changed networks would take half a minute to fall silent. */
   watch(session: Session): void {
     const { signal } = this.ended;
-    const reconnect = (why: string) => {
-      session.reconnect();
-      this.pause = why;
-      this.draw();
-    };
-    addEventListener("offline", () => reconnect("This device is offline"), { signal });
-    addEventListener("online", () => reconnect("Reconnecting"), { signal });
-    document.addEventListener("visibilitychange", () => document.hidden || reconnect("Reconnecting"), { signal });
+    this.session = session;
+    addEventListener("offline", () => this.reconnect("This device is offline"), { signal });
+    addEventListener("online", () => this.reconnect(), { signal });
+    document.addEventListener("visibilitychange", () => document.hidden || this.reconnect(), { signal });
+  }
+
+  reconnect(why = "Reconnecting"): void {
+    this.session?.reconnect();
+    this.pause = why;
+    this.draw();
   }
 
   handle(event: Event): void {
@@ -38,9 +43,9 @@ export class Liveness {
     this.draw();
   }
 
-  /** Whether there is a receipt for a commit that the tail has yet to bring. */
-  setBehind(isBehind: boolean): void {
-    this.isBehind = isBehind;
+  /** What some message of the user's still waits for. */
+  setAwaited(awaited: "receipt" | "tail" | null): void {
+    this.awaited = awaited;
     this.draw();
   }
 
@@ -54,9 +59,7 @@ export class Liveness {
   private draw(): void {
     if (this.ended.signal.aborted) return;
     byId("outage").textContent = this.isOut ? "This group cannot be reached. It will catch up by itself." : "";
-    const doubt =
-      this.pause ??
-      (this.isOut ? "Waiting for the authority" : this.isBehind ? "Waiting for a message that is saved" : null);
+    const doubt = this.pause ?? (this.isOut ? "Waiting for the authority" : this.awaited && WAITS[this.awaited]);
     this.checks.set("tail", doubt ? "running" : "passed", doubt ?? "Each commit links to the last");
   }
 }

@@ -4,6 +4,7 @@ import type { Event, Group, Offer } from "guildhall";
 import { button, count, element, quoted } from "./dom.js";
 import type { People } from "./people.js";
 import { once } from "./problems.js";
+import { outlast } from "./retry.js";
 
 const SHOWN_MAX = 20;
 
@@ -31,14 +32,15 @@ export class Offers {
 
   private async refresh(): Promise<void> {
     this.mayHaveAny = true;
-    const [offers, turn] = [[] as Offer[], ++this.asked];
-    try {
-      for await (const offer of this.group.offers()) offers.push(offer);
-    } catch {
-      // The tail reports an outage, and its end asks again.
-      return;
-    }
-    if (turn !== this.asked) return;
+    const turn = ++this.asked;
+    const list = async () => {
+      const offers: Offer[] = [];
+      if (turn === this.asked) for await (const offer of this.group.offers()) offers.push(offer);
+      return offers;
+    };
+    // The tail reports what is no outage, and the next snapshot asks again.
+    const offers = await outlast(list).catch(() => null);
+    if (!offers || turn !== this.asked) return;
     this.mayHaveAny = offers.length > 0;
     // Redrawing would take the buttons away from under a click.
     if (JSON.stringify(offers) === this.drawn) return;

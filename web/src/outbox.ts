@@ -1,4 +1,7 @@
 // Messages between the composer and the timeline. Each stays on screen until the tail shows it or the user drops it.
+//
+// A stream's messages go one at a time, each once the fate of the last is known. The client keeps the order only of
+// writes that it is still trying, so one that had run out of time would otherwise be overtaken.
 
 import {
   type Addressed,
@@ -6,39 +9,53 @@ import {
   errorForEntry,
   type Group,
   type Hash,
+  hash,
   NotMember,
   OutcomeUnknown,
   Refused,
 } from "guildhall";
 import { button, byId, element, quoted } from "./dom.js";
 import { explain, showProblem } from "./problems.js";
+import type { Timeline } from "./timeline.js";
 
 interface Message {
   readonly stream: Hash;
   readonly streamName: string;
   readonly text: string;
   readonly row: HTMLElement;
+  /** `held` has failed, and goes again before any later one. `dropped` goes again only if the user says so. */
+  state: "waiting" | "held" | "dropped";
   /** Set while it may be saved. Sending it again submits the same entry, which lands once. */
-  entry: Promise<Addressed> | null;
-  /** How often it has been sent. Only the last failure shows. */
-  sends: number;
-  /** The signature of every entry that has carried it, since one that has expired may have landed before. */
-  readonly signatures: Set<string>;
-  /** Where its receipt puts it. */
+  signed: Signed | null;
+  /** Where it is saved. */
   position: bigint | null;
+}
+
+interface Signed {
+  readonly entry: Addressed;
+  /** What its commit's header has for the author, also once it is withheld. The entry's salt makes that unique. */
+  readonly author: Hash;
+  /** The user's membership when it was signed. */
+  readonly joined: bigint | undefined;
 }
 
 export interface Screen {
   /** The positions that a stream's timeline has covered, up to and without `end`. Null if the user is not in it. */
-  shown(stream: Hash): { readonly floor: bigint; readonly end: bigint } | null;
+  shown(stream: Hash): Timeline["covered"] | null;
   /** A message has moved into its stream's timeline. */
   reveal(stream: Hash): void;
-  /** Whether some message is saved, and the tail has yet to bring it. */
-  setBehind(isBehind: boolean): void;
+  /** What some message still waits for, if anything: its receipt, or the tail that is to bring it. */
+  setAwaited(awaited: "receipt" | "tail" | null): void;
+  /** A write went unanswered, so the tail may be cut off too. */
+  doubtTail(): void;
 }
 
 export class Outbox {
   private readonly messages = new Set<Message>();
+  /** The streams that are sending, each with how often the user has asked for that since it began. */
+  private readonly asks = new Map<Hash, number>();
+  /** Each is called when the screen has moved on. */
+  private readonly waiters = new Set<() => void>();
 
   constructor(
     private readonly group: Group,
@@ -51,34 +68,27 @@ export class Outbox {
 
   add(stream: Hash, streamName: string, text: string): void {
     const row = element("li", "");
-    const message = {
-      stream,
-      streamName,
-      text,
-      row,
-      entry: null,
-      sends: 0,
-      signatures: new Set<string>(),
-      position: null,
-    };
+    const message: Message = { stream, streamName, text, row, state: "waiting", signed: null, position: null };
     this.messages.add(message);
     byId("outbox").append(row);
     this.enqueue(message);
   }
 
-  /** A message that the tail shows is saved, whether or not its receipt came. */
+  /** A message that the tail shows is saved, whether or not its receipt came, and even if it has been purged. */
   saw(commits: readonly Commit[]): void {
     for (const message of this.messages)
-      message.position ??=
-        commits.find(({ entry }) => entry && message.signatures.has(entry.signature))?.position ?? null;
+      message.position ??= commits.find(({ header }) => header.author === message.signed?.author)?.position ?? null;
   }
 
-  /** Holds each saved message against the screen. Its position decides, since a purge may have taken its entry. */
+  /** Holds each saved message against the screen. */
   settle(): void {
-    let isBehind = false;
+    let awaited: "receipt" | "tail" | null = null;
     for (const message of this.messages) {
       const { stream, streamName, position, row } = message;
-      if (position === null) continue;
+      if (position === null) {
+        if (message.state === "waiting") awaited ??= "receipt";
+        continue;
+      }
       const shown = this.screen.shown(stream);
       if (!shown || position < shown.floor) {
         const words = ["Saved in ", quoted(streamName), ", where you can no longer read it."];
@@ -88,56 +98,105 @@ export class Outbox {
         this.remove(message);
         this.screen.reveal(stream);
       } else {
-        isBehind = true;
+        awaited = "tail";
         if (row.className !== "saved") this.draw(message, "saved", "Saved in ", quoted(streamName));
       }
     }
-    this.screen.setBehind(isBehind);
+    this.screen.setAwaited(awaited);
+    for (const waiter of this.waiters) waiter();
   }
 
-  /**
-   * The client keeps the order only of writes that it is still trying. So each earlier message of the stream whose fate
-   * is open goes again first, or one that ran out of time would be overtaken.
-   */
+  private unsaved(stream: Hash, state: Message["state"]): Message[] {
+    return [...this.messages].filter((it) => it.stream === stream && it.position === null && it.state === state);
+  }
+
+  /** Sends `last`, after each earlier message of its stream that is held. */
   private enqueue(last: Message): void {
-    for (const message of this.messages) {
-      const isOpen = message.stream === last.stream && message.entry !== null && message.position === null;
-      if (isOpen || message === last) void this.send(message);
-      if (message === last) return;
+    last.state = "held";
+    const held = this.unsaved(last.stream, "held");
+    for (const message of held.slice(0, held.indexOf(last) + 1)) {
+      message.state = "waiting";
+      this.draw(message, "waiting", "Sending to ", quoted(message.streamName));
+    }
+    const asks = this.asks.get(last.stream);
+    this.asks.set(last.stream, (asks ?? 0) + 1);
+    this.settle();
+    if (asks === undefined) void this.drain(last.stream);
+  }
+
+  private async drain(stream: Hash): Promise<void> {
+    for (;;) {
+      const [[message], asks] = [this.unsaved(stream, "waiting"), this.asks.get(stream)];
+      if (!message) break;
+      try {
+        await this.send(message);
+      } catch (error) {
+        if (message.state === "dropped") this.fail(message, error);
+        // A message that was typed meanwhile gets a whole try of its own, and so do those before it.
+        else if (message.position === null && asks === this.asks.get(stream)) this.hold(stream, error);
+      }
+      this.settle();
+    }
+    this.asks.delete(stream);
+  }
+
+  /** Returns with the message saved, or ready to be signed anew. */
+  private async send(message: Message): Promise<void> {
+    const { stream, text } = message;
+    if (!message.signed) {
+      const body = new TextEncoder().encode(text);
+      const entry = await this.group.sign(stream, { kind: "Message", content_type: "text/plain", body });
+      const author = hash.author([entry.entry.author, hash.salt(entry.entry.salt)]);
+      message.signed = { entry, author, joined: this.screen.shown(stream)?.joined };
+    }
+    const { signed } = message;
+    const [result = "Misplaced"] = await this.group.submit([signed.entry]);
+    if (typeof result !== "string") {
+      message.position = result.position;
+    } else if (result === "DeadlinePassed" && (await this.wouldHaveShown(stream, signed))) {
+      message.signed = null;
+    } else {
+      const error = errorForEntry(signed.entry, result);
+      if (result !== "Unsettled") message.state = "dropped";
+      if (error instanceof Refused || result === "DeadlinePassed") message.signed = null;
+      throw error;
     }
   }
 
-  private async send(message: Message): Promise<void> {
-    const turn = ++message.sends;
-    const content = {
-      kind: "Message",
-      content_type: "text/plain",
-      body: new TextEncoder().encode(message.text),
-    } as const;
-    this.draw(message, "waiting", "Sending to ", quoted(message.streamName));
-    try {
-      message.entry ??= this.group.sign(message.stream, content);
-      // A session has set the clock, so this takes the same time for each, and leaves them in order.
-      const entry = await message.entry;
-      message.signatures.add(entry.entry.signature);
-      const [result = "Misplaced"] = await this.group.submit([entry]);
-      if (typeof result === "string") {
-        message.entry = null;
-        throw errorForEntry(entry, result);
-      }
-      message.position = result.position;
-      this.settle();
-    } catch (error) {
-      if (turn === message.sends) this.fail(message, error);
+  /** Waits until the screen has all of the stream that there is now. False if the user has been out of it. */
+  private async wouldHaveShown(stream: Hash, { joined }: Signed): Promise<boolean> {
+    const { streams } = await this.group.snapshot();
+    const head = streams.find(({ state }) => state.head.stream === stream)?.state.head;
+    if (!head) return false;
+    return new Promise((resolve) => {
+      const waiter = () => {
+        const shown = this.screen.shown(stream);
+        const isSame = shown !== null && shown.joined === joined;
+        if (isSame && shown.end <= head.position) return;
+        this.waiters.delete(waiter);
+        resolve(isSame);
+      };
+      this.waiters.add(waiter);
+      waiter();
+    });
+  }
+
+  private hold(stream: Hash, error: unknown): void {
+    for (const message of this.unsaved(stream, "waiting")) {
+      message.state = "held";
+      this.fail(message, error);
     }
+    if (error instanceof OutcomeUnknown) this.screen.doubtTail();
   }
 
   private fail(message: Message, error: unknown): void {
     if (message.position !== null) return;
     if (!(error instanceof OutcomeUnknown || error instanceof Refused || error instanceof NotMember))
       showProblem(error);
+    const isUntried = message.state === "held" && !message.signed;
+    const reason = isUntried ? "Not sent yet." : explain(error);
     const answers = [button("link", () => this.enqueue(message), "Send again"), this.remover(message, "Discard")];
-    this.draw(message, "failed", "To ", quoted(message.streamName), `: ${explain(error)}`, ...answers);
+    this.draw(message, "failed", "To ", quoted(message.streamName), `: ${reason}`, ...answers);
   }
 
   private remover(message: Message, label: string): HTMLElement {

@@ -10,6 +10,11 @@ export function loadKey(): SecretKey {
   return key;
 }
 
+/** A browser may otherwise drop the only copy of the key, when it is short of room or the site is long unused. */
+export function askToKeep(): void {
+  void navigator.storage?.persist();
+}
+
 export function loadName(): string {
   return localStorage.getItem("guildhall.name") ?? "";
 }

@@ -7,6 +7,8 @@ import { commitRow, type RowContext, withheldRow } from "./rows.js";
 
 /** While the reader follows the newest, older rows are dropped. They can be loaded again. */
 const ROWS_MAX = 1000;
+/** A reader who is this near the end is at it. */
+const SLACK_PX = 80;
 
 interface Row {
   readonly commit: Commit;
@@ -18,6 +20,8 @@ export class Timeline {
   private readonly list = element("ol", "");
   readonly root = element("div", "timeline", this.top, this.list);
   private rows: Row[] = [];
+  /** Where the list stood when it was last at its end. Only scrolling up from there stops it following. */
+  private endPx = 0;
   /** Kept for a page that was read just before a purge, and arrives after it. */
   private purgesWhileLoading: Commit[] | null = null;
 
@@ -25,17 +29,32 @@ export class Timeline {
     readonly member: Member,
     private readonly context: RowContext,
     private readonly readBefore: (end: bigint) => Promise<readonly Commit[]>,
-  ) {}
+  ) {
+    this.root.addEventListener("scroll", () => this.isAtEnd && this.noteEnd());
+    // A tall draft or an offer takes room from the list.
+    new ResizeObserver(() => this.isFollowing && this.scrollToEnd()).observe(this.root);
+  }
 
-  /** From the floor up to and without the next position that the tail will bring. */
-  get covered(): { floor: bigint; end: bigint } {
-    const { floor } = this.member;
-    return { floor, end: (this.rows.at(-1)?.commit.position ?? floor - 1n) + 1n };
+  private get isAtEnd(): boolean {
+    return this.root.scrollHeight - this.root.scrollTop - this.root.clientHeight < SLACK_PX;
+  }
+
+  private get isFollowing(): boolean {
+    return this.isAtEnd || this.root.scrollTop >= this.endPx;
+  }
+
+  private noteEnd(): void {
+    this.endPx = this.root.scrollTop;
+  }
+
+  /** From the floor up to and without the next position that the tail will bring, in the membership that began at `joined`. */
+  get covered(): { floor: bigint; joined: bigint; end: bigint } {
+    const { floor, joined } = this.member;
+    return { floor, joined, end: (this.rows.at(-1)?.commit.position ?? floor - 1n) + 1n };
   }
 
   append(commits: readonly Commit[]): void {
-    const { root } = this;
-    const following = root.scrollHeight - root.scrollTop - root.clientHeight < 80;
+    const following = this.isFollowing;
     const rows = this.rowsOf(commits);
     this.list.append(...rows.map(({ shown }) => shown));
     this.rows.push(...rows);
@@ -47,10 +66,12 @@ export class Timeline {
     }
     this.drawTop();
     if (following) this.scrollToEnd();
+    else this.endPx = Number.POSITIVE_INFINITY;
   }
 
   scrollToEnd(): void {
     this.root.scrollTop = this.root.scrollHeight;
+    this.noteEnd();
   }
 
   private rowsOf(commits: readonly Commit[]): Row[] {
@@ -81,6 +102,7 @@ export class Timeline {
     this.purgesWhileLoading = null;
     this.drawTop();
     this.root.scrollTop = this.root.scrollHeight - belowPx;
+    this.endPx = Number.POSITIVE_INFINITY;
   }
 
   private drawTop(): void {

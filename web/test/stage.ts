@@ -99,3 +99,11 @@ export function holdTails(page: Page): Promise<unknown> {
     };
   }`);
 }
+
+/** The owner makes a circle, and the page's user accepts a place in it and opens it. */
+export async function enterCircle(page: Page, group: string, circle: string): Promise<void> {
+  await cluster.owner("circle", "create", group, circle);
+  await cluster.owner("add", `${group}/${circle}`, "Wren");
+  await page.getByRole("button", { name: "Accept" }).click();
+  await page.locator("#streams").getByRole("button", { name: circle }).click();
+}
