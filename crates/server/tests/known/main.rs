@@ -8,4 +8,20 @@
 #[path = "../server/harness/mod.rs"]
 mod harness;
 
+mod crowds;
+mod dead_disks;
+mod dishonest_homes;
+mod dishonest_sources;
+mod double_faults;
+mod false_histories;
 mod former_authorities;
+mod greedy_users;
+mod held_heads;
+mod hidden_load;
+mod lagging_replicas;
+mod leftovers;
+mod long_handoffs;
+mod lost_replicas;
+mod set_ups;
+mod stage;
+mod stranded_groups;

@@ -1,0 +1,93 @@
+//! What one user does in their group must not be paid for by other groups.
+
+use futures::future::join_all;
+use guildhall_client::{Error, Group, Options, View};
+use guildhall_protocol::{Content, Policy, Profile, TailMode};
+
+use crate::harness::*;
+use crate::stage::*;
+
+/// Another owner's group on the same server, and where that owner is.
+async fn other_group(scene: &Scene) -> (Group, String) {
+    let founder = scene.device(&key_of("another owner"), Options::default());
+    let group = founder.group.client().found(&scene.first.hint(), "Other", Policy::Full).await;
+    (group.unwrap(), founder.node.address().into())
+}
+
+#[test]
+#[should_panic(expected = "K52: replicas with 16 MiB of memory took 4000 circles")]
+fn a_group_cannot_grow_past_its_servers_memory() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        *scene.first.memory_bytes.lock() = [Some(16 * MIB); 3];
+        scene.first.crash_all();
+        scene.first.start_all().await;
+        let mut made = 0;
+        while made < 4000 && make_circles(&scene, &scene.member().await, 1000).await {
+            made += 1000;
+        }
+        // A stream takes 7 KiB, by the measure that handoffs are refused by.
+        assert!(
+            made * (7 << 10) <= 16 * MIB,
+            "K52: replicas with 16 MiB of memory took {made} circles"
+        );
+    });
+}
+
+#[test]
+#[should_panic(expected = "K53: another group's tail stood still for over 30 s")]
+fn tails_that_have_hung_up_delay_no_other_groups_tail() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (at, pest, wire) = ((&scene.first, 0), scene.member().await, scene.wire(None));
+        let (other, address) = other_group(&scene).await;
+        (1..3).for_each(|replica| scene.world.cut(&address, scene.first.node(replica).address()));
+        let mut session = other.resume(&View::default()).await.unwrap();
+        catch_up(&mut session).await;
+
+        let request = wire.ask(&pest.key, open(vec![], Some(TailMode::Full)));
+        for _ in 0..30 {
+            let tails = join_all((0..256).map(|_| wire.begin(at, &request))).await;
+            sleep(ms(100)).await;
+            scene.repeat(scene.stream, &"x".repeat(60_000), 4).await;
+            sleep(ms(100)).await;
+            drop(tails);
+        }
+        sleep(seconds(3)).await;
+        let stream = other.id().stream();
+        let news = other.send_text(stream, "news").await.unwrap().position();
+        let has_come = timeout(seconds(30), reach(&mut session, stream, news)).await.is_ok();
+        assert!(has_come, "K53: another group's tail stood still for over 30 s");
+    });
+}
+
+#[test]
+#[should_panic(
+    expected = "K57: after the ban and the purge, another group's write fails with Full"
+)]
+fn a_member_who_changes_their_name_without_end_leaves_other_groups_room() {
+    run(async {
+        let scene = scene_on_disks_of(4).await;
+        let (pest, (other, _)) = (scene.member().await, other_group(&scene).await);
+        let rename = Content::SetProfile(Profile { name: "x".repeat(64), home: None });
+        for _ in 0..16 {
+            join_all((0..1024).map(|_| pest.group.write(scene.stream, rename.clone()))).await;
+            // A purge brings a checkpoint, so that what counts is history and not the log.
+            scene.owner.purge(scene.stream, Vec::from_iter(Some(0..1))).await.unwrap();
+            sleep(seconds(30)).await;
+        }
+        let end = scene.owner.ban(scene.stream, pest.id).await.unwrap().position();
+        scene.owner.purge(scene.stream, Vec::from_iter(Some(0..end))).await.unwrap();
+        sleep(seconds(600)).await;
+        // A sixth of the room that there was.
+        for _ in 0..10 {
+            match other.send_text(other.id().stream(), &"x".repeat(50_000)).await {
+                Ok(_) => sleep(seconds(2)).await,
+                Err(Error::OutcomeUnknown { cause, .. }) => panic!(
+                    "K57: after the ban and the purge, another group's write fails with {cause:?}"
+                ),
+                Err(error) => panic!("{error}"),
+            }
+        }
+    });
+}

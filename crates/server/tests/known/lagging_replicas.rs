@@ -1,0 +1,95 @@
+//! A replica that has fallen behind must catch up, and say so until it has.
+
+use guildhall_host::Task;
+use guildhall_protocol::Policy;
+
+use crate::harness::*;
+use crate::stage::*;
+
+fn follower(site: &Site) -> usize {
+    (site.leader() + 1) % 3
+}
+
+/// Starts `replica`, and says whether it has applied within `limit` what the leader has now.
+async fn catches_up(site: &Site, replica: usize, limit: Duration) -> bool {
+    let applied = |replica| site.status(replica).logs[0].applied_index;
+    let goal = applied(site.leader());
+    site.start(replica).await;
+    comes_true(limit, || site.status(replica).serving && applied(replica) >= goal).await
+}
+
+#[test]
+#[should_panic(expected = "K44: after two minutes the replica has not caught up")]
+fn a_replica_that_has_missed_12_mb_catches_up_at_8_mbit_a_second() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, behind) = (&scene.first, follower(&scene.first));
+        site.crash(behind);
+        write_mb(&scene, scene.stream, 12).await;
+        scene.world.set_uplink(&[site.node(behind).address()], link_of(8_000_000));
+        let has_caught_up = catches_up(site, behind, seconds(120)).await;
+        let [_, bytes] = scene.world.uplink_bytes(site.node(behind).address());
+        assert!(
+            has_caught_up,
+            "K44: after two minutes the replica has not caught up, on {bytes} bytes"
+        );
+    });
+}
+
+#[test]
+#[should_panic(expected = "K50: after two minutes the replica has not caught up")]
+fn a_replica_catches_up_if_what_the_others_hold_fits_its_disk() {
+    run(async {
+        let scene = scene_on_disks_of(32).await;
+        let (site, behind) = (&scene.first, follower(&scene.first));
+        let (old, new) = (scene.circle(&[]).await, scene.circle(&[]).await);
+        // Each retraction brings a checkpoint, after which the log lets go of its copy.
+        let fill = async |stream| {
+            for _ in 0..6 {
+                write_mb(&scene, stream, 3).await;
+                scene.owner.retract(scene.stream, scene.say("typo").await).await.unwrap();
+                sleep(seconds(30)).await;
+            }
+        };
+        fill(old).await;
+        site.crash(behind);
+        scene.owner.leave(old).await.unwrap();
+        sleep(seconds(360)).await;
+        fill(new).await;
+        let has_caught_up = catches_up(site, behind, seconds(120)).await;
+        if !has_caught_up {
+            site.crash(behind);
+            site.node(behind).disk().wipe();
+            assert!(catches_up(site, behind, seconds(120)).await, "it fits an empty disk");
+        }
+        assert!(has_caught_up, "K50: after two minutes the replica has not caught up");
+    });
+}
+
+/// `/health` gives what `serving` says.
+#[test]
+#[should_panic(expected = "K51: a replica that is over 10 s behind says that it serves")]
+fn a_replica_whose_link_is_slower_than_the_writes_does_not_say_that_it_serves() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, behind) = (&scene.first, follower(&scene.first));
+        scene.world.set_uplink(&[site.node(behind).address()], link_of(4_000_000));
+        let (owner, stream, body) = (scene.owner.clone(), scene.stream, "x".repeat(50_000));
+        let _load = Task::spawn(async move {
+            loop {
+                let (_, ()) = tokio::join!(owner.send_text(stream, &body), sleep(ms(50)));
+            }
+        });
+        let (applied, mut goals) =
+            (|replica| site.status(replica).logs[0].applied_index, Vec::new());
+        for second in 0..30_usize {
+            goals.push(applied(site.leader()));
+            let is_far_behind = applied(behind) < goals[second.saturating_sub(10)];
+            assert!(
+                !(is_far_behind && site.status(behind).serving),
+                "K51: a replica that is over 10 s behind says that it serves"
+            );
+            sleep(seconds(1)).await;
+        }
+    });
+}

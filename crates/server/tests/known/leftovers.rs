@@ -1,0 +1,58 @@
+//! Purged text must leave every file of a running replica within 35 s, plus the rewrite.
+
+use guildhall_protocol::Policy;
+
+use crate::harness::*;
+use crate::stage::*;
+
+const REGRET: &str = "REGRETTED TEXT";
+
+async fn purge(scene: &Scene, position: u64) {
+    scene.owner.purge(scene.stream, Vec::from_iter(Some(position..position + 1))).await.unwrap();
+}
+
+#[test]
+#[should_panic(expected = "K49: ten minutes after its purge, the text is on the authority's disks")]
+fn a_group_that_has_come_back_from_a_retired_server_leaves_no_old_copy() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (position, second) = (scene.say(REGRET).await, scene.site("second").await);
+        second.crash((second.leader() + 1) % 3);
+        scene.owner.hand_off(&second.hint()).await.unwrap();
+        scene.owner.hand_off(&scene.first.hint()).await.unwrap();
+        // This is what "Retire a server" waits for.
+        let is_empty =
+            || second.statuses().iter().all(|it| it.groups == 0 && it.unsettled.is_empty());
+        within(seconds(60), "no groups and no handoffs", is_empty).await;
+        second.crash_all();
+
+        purge(&scene, position).await;
+        sleep(seconds(600)).await;
+        let files = scene.first.files_with(REGRET.as_bytes());
+        assert!(
+            files.is_empty(),
+            "K49: ten minutes after its purge, the text is on the authority's disks: {files:?}"
+        );
+    });
+}
+
+#[test]
+#[should_panic(expected = "K49: a minute after its purge, the text is on the target's disks")]
+fn text_that_is_purged_during_a_long_copy_does_not_stay_at_the_target() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (position, target) = (scene.say(REGRET).await, scene.site("second").await);
+        write_mb(&scene, scene.stream, 6).await;
+        scene.world.set_uplink(&target.config.replicas, link_of(400_000));
+        let _order = order(&scene, &target);
+        sleep(seconds(5)).await;
+        purge(&scene, position).await;
+        sleep(seconds(60)).await;
+        assert!(target.is_in_phase("receiving"));
+        let files = target.files_with(REGRET.as_bytes());
+        assert!(
+            files.is_empty(),
+            "K49: a minute after its purge, the text is on the target's disks: {files:?}"
+        );
+    });
+}

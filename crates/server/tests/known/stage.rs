@@ -1,0 +1,77 @@
+//! What several of these tests do, beyond the harness.
+
+use guildhall_client::Error;
+use guildhall_protocol::{Addressed, Content, Frame, Policy, StreamId, Tenure, Verdict};
+use guildhall_server::Config;
+use guildhall_testhost::{Uplink, World};
+use tokio::task::JoinHandle;
+
+use crate::harness::*;
+
+pub const MIB: u64 = 1 << 20;
+
+/// A group on a server of `config`, whose machines `prepare` has seen to before they start.
+pub async fn scene_with(config: Config, prepare: impl FnOnce(&World)) -> Scene {
+    let world = World::new(1);
+    world.set_delay(ms(1), ms(2));
+    prepare(&world);
+    let first = Site::new(&world, config, false).await;
+    Scene::on(world, first, Policy::Full).await
+}
+
+/// A group on disks of so many MiB.
+pub async fn scene_on_disks_of(mib: u64) -> Scene {
+    let disks = |world: &World| {
+        let replicas = config("first", 3).replicas;
+        replicas.iter().for_each(|it| world.node(it).disk().set_capacity("/", mib * MIB));
+    };
+    scene_with(config("first", 3), disks).await
+}
+
+pub fn link_of(bits_per_s: u64) -> Uplink {
+    Uplink { bits_per_s: Some(bits_per_s), ..Uplink::default() }
+}
+
+/// Holds up all traffic between two servers.
+pub fn part(scene: &Scene, one: &Site, other: &Site) {
+    one.each(|from| other.each(|to| scene.world.cut(from.address(), to.address())));
+}
+
+/// Whether `holds` comes true within `limit`.
+pub async fn comes_true(limit: Duration, mut holds: impl FnMut() -> bool) -> bool {
+    let wait = async {
+        while !holds() {
+            sleep(ms(100)).await;
+        }
+    };
+    timeout(limit, wait).await.is_ok()
+}
+
+/// The owner says so many MB in `stream`. Returns the last position.
+pub async fn write_mb(scene: &Scene, stream: StreamId, count: usize) -> u64 {
+    scene.repeat(stream, &"x".repeat(50_000), 20 * count).await
+}
+
+/// Has `user` make `count` circles, of which their client knows nothing. Returns whether all were made.
+pub async fn make_circles(scene: &Scene, user: &User, count: usize) -> bool {
+    let wire = scene.wire(None);
+    let circles = (0..count).map(|_| {
+        let (name, history, profile) = ("new".into(), Policy::Full, <_>::default());
+        let create = Content::Create { name, history, profile };
+        let entry = wire.entry(&user.key, StreamId::ZERO, create).entry;
+        Addressed { stream: entry.circle(wire.group), entry }
+    });
+    let mut are_made = true;
+    for circles in Vec::from_iter(circles).chunks(256) {
+        let answer = wire.call((&scene.first, 0), &wire.submit(circles.to_vec())).await;
+        are_made &= matches!(answer, Frame::Verdicts(_))
+            && verdicts(&answer).iter().all(|it| matches!(it, Verdict::Committed(_)));
+    }
+    are_made
+}
+
+/// The owner orders a handoff, and waits for it in a task of its own.
+pub fn order(scene: &Scene, target: &Site) -> JoinHandle<Result<Tenure, Error>> {
+    let (owner, hint) = (scene.owner.clone(), target.hint());
+    tokio::spawn(async move { owner.hand_off(&hint).await })
+}
