@@ -1,7 +1,6 @@
 # K49: Purged text stays in copies of a group
 
-**Open. No fix has been tried.** Found by the testers of handoffs and of the core, both models, with their scripts `handoff/02`,
-`handoff/08` and `log/6`.
+**Open. No fix has been tried.** Found by the tester of handoffs, a model, with their scripts `handoff/02` and `handoff/08`.
 
 ## How it shows
 
@@ -21,4 +20,5 @@ reads one view to its end, so a purge travels only in the next.
 
 Also run once with the trigger left out. With no replica down, or with the purge before the order, the text is in no file.
 
-No test shows what a failed checkpoint leaves of a stream that then goes.
+A third way in was what a failed checkpoint left of a stream that then went (the script `log/6`). That has a fix of its own: a failed
+checkpoint is now followed by a search for stray blocks.

@@ -6,7 +6,8 @@ their scripts `stress/08`, `stress/12` and `stress/13`.
 ## How it shows
 
 Replicas that are told that they have 16 MiB of memory let four keys from one link make 4,000 circles. By the measure that refuses handoffs
-those take 27 MiB. The test asks for the refusal, and does not run a process out of memory.
+those take 27 MiB. A home that is told that it has 8 MiB keeps 12,288 records of one user's made-up chains, also after a restart, which
+count 12 MiB. The tests ask for a refusal, and run no process out of memory.
 
 ## Cause
 
@@ -16,5 +17,6 @@ snapshots, or an authority's unfinished frames at a home.
 ## Expected failures
 
 - `a_group_cannot_grow_past_its_servers_memory`, in `crates/server/tests/known/greedy_users.rs`
+- `one_users_chains_cannot_outgrow_their_homes_memory`, in `crates/server/tests/known/greedy_users.rs`
 
-No test shows the last three.
+No test shows the last two.

@@ -1,8 +1,11 @@
 //! One replica that is out of reach must cost users no more than the time to go around it.
 
+use guildhall_client::View;
 use guildhall_protocol::Policy;
+use guildhall_server::Config;
 
 use crate::harness::*;
+use crate::stage::*;
 
 #[test]
 #[should_panic(expected = "K48: for a minute every write failed, the last as Unreachable")]
@@ -46,5 +49,48 @@ fn an_idle_tail_soon_leaves_a_replica_that_freezes() {
         let last = scene.say("news").await;
         let has_come = timeout(seconds(20), reach(&mut session, scene.stream, last)).await.is_ok();
         assert!(has_come, "K56: the tail stayed at a frozen replica for 20 s");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K48: a commit took over a second to reach the tail")]
+fn a_home_takes_its_trunk_from_a_replica_that_cannot_serve_the_group() {
+    run(async {
+        let scene = scene_with(Config { logs: 3, ..config("first", 3) }, |_| {}).await;
+        let (site, log) = (&scene.first, scene.first.config.log_of(scene.owner.id()));
+        let home = scene.home("home").await;
+        let user = scene.resident(&home).await;
+        read_for(&mut scene.join(&user).await, seconds(20)).await;
+        let preferred = site.replicas().find(|&it| site.status(it).open_trunks == 1).unwrap();
+        // The trunk closes, and the next has no head to show which that replica lacks.
+        sleep(seconds(120)).await;
+        // A cut can move leaders. It must leave that replica some logs, but not the group's.
+        let lacks_only_some = || {
+            let logs = site.status(preferred).logs;
+            !logs[log].available && logs.iter().any(|it| it.available)
+        };
+        let mut peers =
+            [1, 2, 1, 2, 1, 2].map(|step| site.node((preferred + step) % 3)).into_iter();
+        while !lacks_only_some() {
+            scene.world.heal();
+            sleep(seconds(30)).await;
+            let peer = peers.next().expect("a cut that does it");
+            scene.world.cut(site.node(preferred).address(), peer.address());
+            scene.say("a replica that lacks this is not elected").await;
+            sleep(seconds(5)).await;
+        }
+        let mut session = user.group.resume(&View::default()).await.unwrap();
+        read_for(&mut session, seconds(10)).await;
+        assert!(session.is_via_home());
+        for _ in 0..10 {
+            let (last, began) = (scene.say("news").await, Instant::now());
+            reach(&mut session, scene.stream, last).await;
+            let lag = began.elapsed();
+            assert!(
+                lag < seconds(1),
+                "K48: a commit took over a second to reach the tail: {lag:?}"
+            );
+            read_for(&mut session, seconds(1)).await;
+        }
     });
 }
