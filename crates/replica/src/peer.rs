@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use guildhall_flow::CALL_LIMIT;
-use guildhall_host::{Call, Frames, Host, Lane, Route};
+use guildhall_host::{Call, Frames, Host, Lane, NetError, Reply, Route};
 use guildhall_machine::history::{Block, ReadError, Reader};
 use guildhall_machine::{Hashed, NextStep, Refused, Run, TenureId};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
@@ -17,6 +18,7 @@ use guildhall_protocol::{
     encode_versioned,
 };
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::Config;
 use crate::disk::Reading;
@@ -172,15 +174,19 @@ impl Heard {
     }
 }
 
-/// Asks a fellow replica. `None` if it gave no answer in time.
+/// Asks a fellow replica. `None` if it fell silent. An answer that keeps coming may take any time.
 pub async fn ask_replica(
     host: &Host,
     config: &Config,
     replica: usize,
     request: &ReplicaRequest,
 ) -> Option<PeerFrame> {
-    let mut frames = call_replica(host, config, replica, request);
-    tokio::time::timeout(CALL_LIMIT, frames.next()).await.ok()?
+    let reply =
+        timeout(CALL_LIMIT, begin_call(host, config, replica, request)?).await.ok()?.ok()?;
+    let chunks = stream::unfold(reply, async |mut reply| {
+        Some((timeout(CALL_LIMIT, reply.next()).await.ok()??, reply))
+    });
+    answers(chunks.boxed()).next().await
 }
 
 /// A fellow replica's answers, up to the first failure.
@@ -190,7 +196,17 @@ pub fn call_replica(
     replica: usize,
     request: &ReplicaRequest,
 ) -> BoxStream<'static, PeerFrame> {
-    let call = config.replicas.get(replica).map(|address| {
+    let call = begin_call(host, config, replica, request);
+    stream::iter(call).filter_map(|call| async { call.await.ok() }).flat_map(answers).boxed()
+}
+
+fn begin_call(
+    host: &Host,
+    config: &Config,
+    replica: usize,
+    request: &ReplicaRequest,
+) -> Option<BoxFuture<'static, Result<Reply, NetError>>> {
+    config.replicas.get(replica).map(|address| {
         host.net.call(Call {
             server: config.key.public().0,
             address: address.as_str().into(),
@@ -198,15 +214,17 @@ pub fn call_replica(
             route: Route::Replica,
             body: encode(&(REPLICA_TAG, WIRE_VERSION, request)).into(),
         })
-    });
+    })
+}
+
+fn answers(reply: Reply) -> BoxStream<'static, PeerFrame> {
     let next = async |mut frames: Frames| match Heard::from_prefixed(
         &frames.next_prefixed().await.ok()??,
     )? {
         Heard::Peer(frame) => Some((frame, frames)),
         Heard::Client(_) => None,
     };
-    let replies = stream::iter(call).filter_map(|call| async { call.await.ok() });
-    replies.flat_map(move |reply| stream::unfold(Frames::new(reply, FRAME_BYTES_MAX), next)).boxed()
+    stream::unfold(Frames::new(reply, FRAME_BYTES_MAX), next).boxed()
 }
 
 /// Whether every fellow replica answers `request` with a yes.

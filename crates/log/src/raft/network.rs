@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use futures::future::{BoxFuture, ready};
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
-use guildhall_flow::WAIT_LIMIT;
+use guildhall_flow::{UPKEEP_PERIOD, WAIT_LIMIT};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -15,7 +16,7 @@ use openraft::raft::{
 };
 use openraft::type_config::alias::{SnapshotOf, VoteOf};
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{SnapshotData, Types};
 use crate::echoes;
@@ -60,6 +61,20 @@ impl PeerClient {
         request.prev_log_id.map(Position::from) < self.replica.wal.progress().trimmed
     }
 
+    /// Returns once nothing has moved to or from the peer for [`WAIT_LIMIT`]. Entries may take any
+    /// time to cross a slow link, and sending them again would only take as long again.
+    async fn until_still(&self) {
+        let progress = || self.replica.host.net.progress(&self.replica.config.addresses[self.peer]);
+        let (mut moved, mut moved_at) = (None, Instant::now());
+        while moved_at.elapsed() < WAIT_LIMIT {
+            sleep(UPKEEP_PERIOD).await;
+            let now = progress();
+            if moved.replace(now).is_some_and(|before| before != now) {
+                moved_at = Instant::now();
+            }
+        }
+    }
+
     async fn replicate(
         &self,
         request: AppendEntriesRequest<Types>,
@@ -100,8 +115,15 @@ impl PeerClient {
                 purpose,
                 omitted,
             };
-            let limit = if self.is_for_heartbeats { SHORT_CALL } else { WAIT_LIMIT };
-            replica.call(*peer, Request::Append(append), limit).await
+            match (self.is_for_heartbeats, entries.is_empty()) {
+                (true, _) => replica.call(*peer, Request::Append(append), SHORT_CALL).await,
+                (false, true) => replica.call(*peer, Request::Append(append), WAIT_LIMIT).await,
+                (false, false) => tokio::select! {
+                    biased;
+                    answer = replica.call(*peer, Request::Append(append), Duration::MAX) => answer,
+                    () = self.until_still() => Err(CallError::Silent),
+                },
+            }
         };
         let origin = replica.echoes.origins.lock()[*peer];
         let mut answer = send(origin).await?;

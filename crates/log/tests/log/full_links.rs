@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use guildhall_testhost::run;
+use guildhall_testhost::{Uplink, run};
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{Cluster, ms, seconds};
+use crate::cluster::{Cluster, ms, seconds, within};
 
 fn set_queue(cluster: &Cluster, replica: usize, wait: Duration) {
     cluster.world.set_queue(cluster.node(replica).address(), wait);
@@ -56,6 +56,24 @@ fn a_leader_whose_link_alone_is_full_does_not_keep_the_others_slow() {
                 assert!(began.elapsed() < ms(100), "seed {seed}: {:?}", began.elapsed());
                 sleep(ms(100)).await;
             }
+        });
+    }
+}
+
+#[test]
+fn a_replica_catches_up_on_a_link_that_takes_long_over_each_request() {
+    for bits_per_s in [1_000_000, 8_000_000] {
+        run(async {
+            let cluster = Cluster::running(1).await;
+            cluster.kill(2);
+            for _ in 0..200 {
+                cluster.propose(0, &[7; 60_000]).await.unwrap();
+            }
+            let uplink = Uplink { bits_per_s: Some(bits_per_s), ..Uplink::default() };
+            cluster.world.set_uplink(&["r2"], uplink);
+            cluster.start(2).await;
+            let once = seconds(200 * 60_000 * 8 / bits_per_s);
+            within(2 * once, "the entries", || cluster.lines(2).len() == 200).await;
         });
     }
 }

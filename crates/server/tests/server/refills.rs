@@ -1,6 +1,7 @@
 //! A refill that takes long, beside the replica's own checkpoints.
 
 use guildhall_protocol::{Policy, Slot};
+use guildhall_testhost::Uplink;
 
 use crate::harness::*;
 
@@ -33,4 +34,26 @@ fn a_checkpoint_of_the_old_state_during_a_refill_brings_no_purged_text_back() {
             within(seconds(35), "erasure", || site.files_with(b"SECRET").is_empty()).await;
         });
     }
+}
+
+#[test]
+fn a_refill_of_many_streams_ends_on_a_link_that_takes_long_over_each_part() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let site = &scene.first;
+        site.crash(2);
+        for _ in 0..8 {
+            let circle = scene.circle(&[]).await;
+            scene.repeat(circle, &"x".repeat(30_000), 40).await;
+        }
+        let last = scene.say("trims the log").await;
+        scene.owner.retract(scene.stream, last).await.unwrap();
+        sleep(seconds(60)).await;
+
+        let uplink = Uplink { bits_per_s: Some(2_000_000), ..Uplink::default() };
+        scene.world.set_uplink(&[site.node(2).address()], uplink);
+        site.start(2).await;
+        let once = seconds(8 * 40 * 30_000 * 8 / 2_000_000);
+        within(once * 3 / 2, "the refill", || site.status(2).serving).await;
+    });
 }
