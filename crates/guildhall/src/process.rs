@@ -1,9 +1,11 @@
 //! What the program sets up about its own process: panics, threads, logs and signals.
 
 use std::num::NonZero;
+use std::time::Duration;
 
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::prelude::*;
 
@@ -13,14 +15,27 @@ use crate::failure::{Failure, OrFail, Outcome};
 pub const LOG_VARIABLE: &str = "GUILDHALL_LOG";
 /// Sizes the thread pools.
 pub const THREADS_VARIABLE: &str = "TOKIO_WORKER_THREADS";
+/// The lines that wait for whoever reads the log. Any more are dropped.
+const LOG_LINES_MAX: usize = 8192;
+/// How long a process that is ending waits for someone to read why.
+const LAST_WORDS: Duration = Duration::from_secs(2);
 
 /// A panic means a broken invariant. A replica that ran on without one of its tasks could look
 /// healthy and never commit again, whereas its peers take over from one that has ended.
 pub fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        end_soon(|| std::process::abort());
         report(panic);
         std::process::abort();
+    }));
+}
+
+/// Calls `end` unless the process has ended by then, as it has if its output is being read.
+pub fn end_soon(end: impl FnOnce() + Send + 'static) {
+    drop(std::thread::Builder::new().spawn(|| {
+        std::thread::sleep(LAST_WORDS);
+        end();
     }));
 }
 
@@ -44,16 +59,18 @@ pub fn single_thread() -> Outcome<Runtime> {
     Builder::new_current_thread().enable_all().build().cannot("start the runtime")
 }
 
-/// Sends logs to standard error, filtered by `GUILDHALL_LOG` or else by `default`.
-pub fn start_logging(default: &str) -> Outcome {
+/// Sends logs to standard error, filtered by `GUILDHALL_LOG` or else by `default`. One thread
+/// writes them, so nothing else waits for their reader. Dropping the result writes what is left.
+pub fn start_logging(default: &str) -> Outcome<WorkerGuard> {
     let wanted = std::env::var(LOG_VARIABLE).unwrap_or_else(|_| default.into());
-    // The Raft library's lines print log entries, which hold messages and tenure keys.
     let filter = EnvFilter::try_new(wanted).cannot(format_args!("read {LOG_VARIABLE}"))?;
-    let private =
-        tracing_subscriber::filter::filter_fn(|line| !line.target().starts_with("openraft"));
-    let lines = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);
-    tracing_subscriber::registry().with(private).with(filter).with(lines).init();
-    Ok(())
+    // Libraries' lines print log entries, with messages and keys, and come at a stranger's will.
+    let own = tracing_subscriber::filter::filter_fn(|line| line.target().starts_with("guildhall"));
+    let queue = NonBlockingBuilder::default().lossy(true).buffered_lines_limit(LOG_LINES_MAX);
+    let (queue, writer) = queue.thread_name("log-output").finish(std::io::stderr());
+    let lines = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(queue);
+    tracing_subscriber::registry().with(own).with(filter).with(lines).init();
+    Ok(writer)
 }
 
 /// The signals that ask a program to end. They are caught from the moment this is made.

@@ -134,16 +134,19 @@ impl Arguments {
     }
 
     pub async fn run(self, output: Output) -> Outcome {
-        process::start_logging(if matches!(self.command, Command::Serve(_)) {
-            "info"
-        } else {
-            "off"
-        })?;
+        let is_serving = matches!(self.command, Command::Serve(_));
+        let _log = process::start_logging(if is_serving { "info" } else { "off" })?;
         match self.command {
             Command::Demo(demo) => demo.run(output.until_closed()).await,
             Command::Evidence(command) => command.run(output),
             Command::Server(command) => command.run(output),
-            Command::Serve(serve) => serve.run().await,
+            Command::Serve(serve) => {
+                let outcome = serve.run().await;
+                // Until it has ended, the replica holds its directories and may hold a lead.
+                let code = outcome.as_ref().map_or_else(|failure| failure.kind as i32, |()| 0);
+                process::end_soon(move || std::process::exit(code));
+                outcome
+            }
             Command::Status(status) => status.run(output),
             Command::Completions { shell } => {
                 let mut script = Vec::new();

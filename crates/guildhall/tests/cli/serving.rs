@@ -1,6 +1,9 @@
 //! One `serve` process, seen from outside.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::process::{Child, Stdio};
 
 use guildhall::failure::Kind;
 use guildhall::fetch;
@@ -80,4 +83,56 @@ fn a_server_with_a_public_address_does_not_call_loopback() {
     edit_config(&hearth, "# allow_private_addresses", "allow_private_addresses");
     start(&mut hearth);
     assert!(home_finds_group());
+}
+
+/// Kills its process when the test ends.
+struct Owned(Child);
+
+impl Drop for Owned {
+    fn drop(&mut self) {
+        drop(self.0.kill());
+        drop(self.0.wait());
+    }
+}
+
+#[test]
+fn a_replica_whose_log_nobody_reads_serves_and_stops() {
+    let world = World::new();
+    let server = world.stopped_server("hearth", 1);
+    let (_unread, output) = std::io::pipe().unwrap();
+    let mut filler = output.try_clone().unwrap();
+    // This ends with the test, when the reading end closes.
+    std::thread::spawn(move || while filler.write_all(&[b'x'; 1 << 20]).is_ok() {});
+    let mut serve = world.user("operator").command("serve --config hearth/guildhall.toml");
+    serve.stdin(Stdio::null()).stdout(output.try_clone().unwrap()).stderr(output);
+    let mut replica = Owned(serve.spawn().unwrap());
+
+    let port = server.config.replicas[0].operator.clone().unwrap().0;
+    eventually("it serves", || fetch(port, "/health").is_ok());
+    world.user("ada").ok(&format!("register {} ada", server.hint));
+    rustix::process::kill_process(rustix::process::Pid::from_child(&replica.0), Signal::TERM)
+        .unwrap();
+    eventually("it ends", || replica.0.try_wait().unwrap().is_some());
+    assert!(replica.0.wait().unwrap().success());
+}
+
+#[test]
+fn a_stranger_cannot_write_to_the_log() {
+    const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+    const PING: &[u8] = b"\0\0\x08\x06\0\0\0\0\0the last";
+    const PONG: &[u8] = b"\0\0\x08\x06\x01\0\0\0\0unasked!";
+    let world = World::new();
+    let mut server = world.server("hearth", 1);
+    let mut socket = TcpStream::connect(server.config.replicas[0].web.clone().unwrap().0).unwrap();
+    socket.write_all(&[PREFACE, &PONG.repeat(1000), PING].concat()).unwrap();
+    let mut heard = Vec::new();
+    while !heard.ends_with(b"the last") {
+        let mut byte = [0];
+        socket.read_exact(&mut byte).unwrap();
+        heard.extend(byte);
+    }
+    drop(socket);
+    stop_all(&mut server, Signal::TERM);
+    let log = fs::read_to_string(server.log_file(0)).unwrap();
+    assert!(log.lines().count() < 20 && log.contains("stopped"), "{log:.2000}");
 }
