@@ -26,3 +26,7 @@ see, so it goes by `Net::progress` for that peer, as copies and trunks do. Heart
 
 **Tests.** `log/full_links.rs`, `a_replica_catches_up_on_a_link_that_takes_long_over_each_request`, and `server/refills.rs`,
 `a_refill_of_many_streams_ends_on_a_link_that_takes_long_over_each_part`. Both failed before.
+
+## Still open
+
+A refill in which even an empty round takes over 20 s cannot end while purges never pause, since each purge trims the log within that time. No fix has been tried.

@@ -19,7 +19,6 @@ async fn catches_up(site: &Site, replica: usize, limit: Duration) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "K44: after two minutes the replica has not caught up")]
 fn a_replica_that_has_missed_12_mb_catches_up_at_8_mbit_a_second() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
