@@ -5,8 +5,8 @@ independent check.
 
 ## How it shows
 
-Idle replicas with a round trip of 300 ms go through 22 terms in two minutes. A server of one replica that is given two more, as the program
-advises, does not start: its log "belongs to another server, log or number of replicas".
+Idle replicas with a round trip of 300 ms go through about 20 terms in two minutes, on 3 seeds of 12. A server of one replica that is given
+two more, as the program advises, does not start: its log "belongs to another server, log or number of replicas".
 
 ## Cause
 
@@ -17,7 +17,5 @@ it.
 
 - `replicas_that_are_300_ms_apart_keep_their_leader`, in `crates/server/tests/known/set_ups.rs`
 - `a_server_of_one_replica_keeps_its_accounts_when_two_are_added`, in `crates/server/tests/known/set_ups.rs`
-
-Also run once with the trigger left out. At 100 ms there is no election.
 
 No test shows stock nginx, one balancer for three replicas, or names with only IPv6 addresses.

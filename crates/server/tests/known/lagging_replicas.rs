@@ -72,8 +72,9 @@ fn a_replica_whose_link_is_slower_than_the_writes_does_not_say_that_it_serves() 
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let (site, behind) = (&scene.first, follower(&scene.first));
-        scene.world.set_uplink(&[site.node(behind).address()], link_of(4_000_000));
-        let (owner, stream, body) = (scene.owner.clone(), scene.stream, "x".repeat(50_000));
+        scene.world.set_uplink(&[site.node(behind).address()], link_of(1_000_000));
+        let owner = scene.through(site, site.leader());
+        let (stream, body) = (scene.stream, "x".repeat(12_500));
         let _load = Task::spawn(async move {
             loop {
                 let (_, ()) = tokio::join!(owner.send_text(stream, &body), sleep(ms(50)));
@@ -81,14 +82,14 @@ fn a_replica_whose_link_is_slower_than_the_writes_does_not_say_that_it_serves() 
         });
         let (applied, mut goals) =
             (|replica| site.status(replica).logs[0].applied_index, Vec::new());
-        for second in 0..30_usize {
+        for tenth in 0..600_usize {
             goals.push(applied(site.leader()));
-            let is_far_behind = applied(behind) < goals[second.saturating_sub(10)];
+            let is_far_behind = applied(behind) < goals[tenth.saturating_sub(100)];
             assert!(
                 !(is_far_behind && site.status(behind).serving),
                 "K51: a replica that is over 10 s behind says that it serves"
             );
-            sleep(seconds(1)).await;
+            sleep(ms(100)).await;
         }
     });
 }

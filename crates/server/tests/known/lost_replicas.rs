@@ -58,32 +58,34 @@ fn a_home_takes_its_trunk_from_a_replica_that_cannot_serve_the_group() {
     run(async {
         let scene = scene_with(Config { logs: 3, ..config("first", 3) }, |_| {}).await;
         let (site, log) = (&scene.first, scene.first.config.log_of(scene.owner.id()));
-        let home = scene.home("home").await;
-        let user = scene.resident(&home).await;
-        read_for(&mut scene.join(&user).await, seconds(20)).await;
-        let preferred = site.replicas().find(|&it| site.status(it).open_trunks == 1).unwrap();
-        // The trunk closes, and the next has no head to show which that replica lacks.
-        sleep(seconds(120)).await;
-        // A cut can move leaders. It must leave that replica some logs, but not the group's.
-        let lacks_only_some = || {
-            let logs = site.status(preferred).logs;
-            !logs[log].available && logs.iter().any(|it| it.available)
+        sleep(seconds(30)).await;
+        let leader = site.status(0).logs[log].leader.unwrap();
+        // Which replica a home prefers follows from its key.
+        let mut names = 0..20;
+        let (_home, user, preferred) = loop {
+            let home = scene.home(&format!("home-{}", names.next().unwrap())).await;
+            let user = scene.resident(&home).await;
+            read_for(&mut scene.join(&user).await, seconds(20)).await;
+            let preferred = site.replicas().find(|&it| site.status(it).open_trunks == 1).unwrap();
+            // The trunk closes, and the next has no head to show which that replica lacks.
+            sleep(seconds(120)).await;
+            if preferred != leader {
+                break (home, user, preferred);
+            }
         };
-        let mut peers =
-            [1, 2, 1, 2, 1, 2].map(|step| site.node((preferred + step) % 3)).into_iter();
-        while !lacks_only_some() {
-            scene.world.heal();
-            sleep(seconds(30)).await;
-            let peer = peers.next().expect("a cut that does it");
-            scene.world.cut(site.node(preferred).address(), peer.address());
-            scene.say("a replica that lacks this is not elected").await;
-            sleep(seconds(5)).await;
-        }
+        let owner = scene.through(site, leader);
+        owner.send_text(scene.stream, "before").await.unwrap();
+        scene.world.cut(site.node(preferred).address(), site.node(leader).address());
+        owner.send_text(scene.stream, "a replica that lacks this is not elected").await.unwrap();
+        sleep(seconds(5)).await;
+        let logs = site.status(preferred).logs;
+        assert!(!logs[log].available && logs.iter().any(|it| it.available));
         let mut session = user.group.resume(&View::default()).await.unwrap();
         read_for(&mut session, seconds(10)).await;
         assert!(session.is_via_home());
         for _ in 0..10 {
-            let (last, began) = (scene.say("news").await, Instant::now());
+            let (last, began) =
+                (owner.send_text(scene.stream, "news").await.unwrap().position(), Instant::now());
             reach(&mut session, scene.stream, last).await;
             let lag = began.elapsed();
             assert!(

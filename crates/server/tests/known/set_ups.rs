@@ -4,26 +4,33 @@ use std::sync::Arc;
 
 use guildhall_protocol::Policy;
 use guildhall_server::{Config, Server};
-use guildhall_testhost::Uplink;
+use guildhall_testhost::{Uplink, World};
 
 use crate::harness::*;
 
+/// It shows on about one seed in four.
 #[test]
 #[should_panic(expected = "K59: idle replicas went on electing")]
 fn replicas_that_are_300_ms_apart_keep_their_leader() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let site = &scene.first;
-        // Each message crosses two of these, and a round trip four.
-        let uplink = Uplink { delay: ms(75), ..Uplink::default() };
-        site.each(|node| scene.world.set_uplink(&[node.address()], uplink));
-        sleep(seconds(60)).await;
-        let term = || site.statuses().iter().map(|it| it.logs[0].term).max().unwrap();
-        let before = term();
-        sleep(seconds(120)).await;
-        let terms = term() - before;
-        assert!(terms == 0, "K59: idle replicas went on electing: {terms} terms in two minutes");
-    });
+    for seed in 0..40 {
+        run(async {
+            let world = World::new(seed);
+            world.set_delay(ms(1), ms(2));
+            let site = Site::new(&world, config("first", 3), false).await;
+            // Each message crosses two of these, and a round trip four.
+            let uplink = Uplink { delay: ms(75), ..Uplink::default() };
+            site.each(|node| world.set_uplink(&[node.address()], uplink));
+            sleep(seconds(60)).await;
+            let term = || site.statuses().iter().map(|it| it.logs[0].term).max().unwrap();
+            let before = term();
+            sleep(seconds(120)).await;
+            let terms = term() - before;
+            assert!(
+                terms == 0,
+                "K59: idle replicas went on electing: {terms} terms in two minutes"
+            );
+        });
+    }
 }
 
 #[test]
