@@ -15,3 +15,4 @@ the HTTP/2 library warned of each stray frame, so a stranger could write 80 MB t
 
 **Tests.** `cli/serving.rs`: `a_replica_whose_log_nobody_reads_serves_and_stops` and `a_stranger_cannot_write_to_the_log`. Both failed before. No test makes a replica panic with its output blocked.
 Both scripts pass with and without their controls.
+`known/unread_logs.rs`, `handoffs_end_although_nobody_reads_the_sources_log`, began as this bug's expected failure: the first handoff had not ended after 15 s.

@@ -5,7 +5,6 @@ use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::process::Command;
-use std::time::{Duration, Instant};
 
 use rustix::fs::OFlags;
 
@@ -21,7 +20,6 @@ fn pipe(path: &Path) -> File {
 /// All three pipes are full, so that it does not matter which replica leads. On a busy machine one
 /// command may hear of the release from another replica, so there are several.
 #[test]
-#[should_panic(expected = "K47: a handoff has not ended within 15 s")]
 fn handoffs_end_although_nobody_reads_the_sources_log() {
     let world = World::new();
     let (mut source, target) = (world.stopped_server("ember", 3), world.server("frost", 3));
@@ -36,14 +34,6 @@ fn handoffs_end_although_nobody_reads_the_sources_log() {
     }
 
     for group in groups {
-        let mut handoff = ada.command(&format!("handoff {group} {}", target.hint)).spawn().unwrap();
-        let began = Instant::now();
-        while began.elapsed() < Duration::from_secs(15) && handoff.try_wait().unwrap().is_none() {
-            std::thread::sleep(Duration::from_millis(20));
-        }
-        handoff.kill().unwrap();
-        let output = handoff.wait_with_output().unwrap();
-        assert!(output.status.code().is_some(), "K47: a handoff has not ended within 15 s");
-        assert!(output.status.success(), "{output:?}");
+        assert!(ada.spawn(&format!("handoff {group} {}", target.hint)).wait().success());
     }
 }

@@ -28,10 +28,7 @@ fn a_replica_that_has_missed_12_mb_catches_up_at_8_mbit_a_second() {
         scene.world.set_uplink(&[site.node(behind).address()], link_of(8_000_000));
         let has_caught_up = catches_up(site, behind, seconds(120)).await;
         let [_, bytes] = scene.world.uplink_bytes(site.node(behind).address());
-        assert!(
-            has_caught_up,
-            "K44: after two minutes the replica has not caught up, on {bytes} bytes"
-        );
+        assert!(has_caught_up, "not caught up after two minutes, on {bytes} bytes");
     });
 }
 
