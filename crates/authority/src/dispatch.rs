@@ -94,6 +94,9 @@ impl Authority {
             PeerRequest::Refusals { tenure, attempt, rows } => {
                 handoff::refusals(&self.tenure(tenure), caller, attempt, rows).await?
             }
+            PeerRequest::Misdated { tenure, attempt, misdated } => {
+                handoff::misdated(&self.tenure(tenure), caller, attempt, misdated).await?
+            }
             PeerRequest::Fits { tenure, attempt, bytes, footprint } => {
                 handoff::fits(&self.tenure(tenure), caller, attempt, (bytes, footprint)).await?
             }

@@ -55,4 +55,5 @@ pub use log::{Log, Unavailable};
 pub use machine::Machine;
 pub use proposals::COMMAND_BYTES_MAX;
 pub use status::{FollowerStatus, Phase, Role, Status};
+pub use time::FOREIGN_LEAD_S_MAX;
 pub use wal::seed;

@@ -1,5 +1,6 @@
 //! The handle that a server holds.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -120,10 +121,10 @@ impl<M: Machine> Log<M> {
         self.0.replica.time.lock().confirm(self.0.replica.host.clock.wall(), time)
     }
 
-    /// The latest command time that is certainly `age_s` in the past. Commands from before a leap
-    /// was confirmed bear too early a time, so this can be less than `now() - age_s`.
-    pub fn cutoff(&self, age_s: u32) -> Option<u32> {
-        self.0.replica.time.lock().cutoff(self.0.replica.host.clock.wall(), age_s)
+    /// The spans of time that ended in a leap, up to the last call of [`Self::now`]. A command that
+    /// bears a time within one may have been made as late as its end.
+    pub fn leaps(&self) -> Vec<Range<u32>> {
+        self.0.replica.time.lock().leaps()
     }
 
     /// The latest time that something made by another server may bear.

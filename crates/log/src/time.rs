@@ -5,6 +5,7 @@
 //! operator confirms them. It never falls: when it is a little ahead of the clocks, it runs slower.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -171,12 +172,8 @@ impl AgreedTime {
         self.bounds(wall).filter(fits).map(|bounds| self.leap(bounds.earliest)).is_some()
     }
 
-    pub fn cutoff(&mut self, wall: Duration, age_s: u32) -> Option<u32> {
-        let cutoff = self.now(wall).checked_sub(age_s)?;
-        // A command from within a span counts as made when that ended.
-        self.doubts.leaps.iter().rev().try_fold(cutoff, |cutoff, &(start, end)| {
-            if (start..end).contains(&cutoff) { start.checked_sub(1) } else { Some(cutoff) }
-        })
+    pub fn leaps(&self) -> Vec<Range<u32>> {
+        self.doubts.leaps.iter().map(|&(start, end)| start..end).collect()
     }
 
     fn bounds(&self, wall: Duration) -> Option<Bounds> {

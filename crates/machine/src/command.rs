@@ -2,11 +2,11 @@
 
 use guildhall_protocol::{
     Addressed, Card, EntryHashes, Facts, Handoff, HandoffOutcome, Hash, Header, Hint, Order,
-    PublicKey, Refusal, Salt, SecretKey, Signed, StreamId, Succession,
+    PublicKey, Refusal, Salt, SecretKey, Signed, StreamId, Succession, Time,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Checked, Halt, HomeStep, Incoming, Known, Refused, TenureId};
+use super::{Checked, Halt, HomeStep, Incoming, Known, Misdated, Refused, TenureId};
 
 /// Signatures, chains and links in a command were checked by the replica that proposed it. Any
 /// command may be applied twice. A `salt` seeds the entries that the tenure key signs.
@@ -77,13 +77,28 @@ pub struct Write {
 /// The outgoing server's steps. `tenure` is the one that ends.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum SourceStep {
-    Begin { order: Signed<Order>, target: Hint },
-    Accepted { succession: Signed<Succession>, card: Signed<Card> },
+    Begin {
+        order: Signed<Order>,
+        target: Hint,
+    },
+    Accepted {
+        succession: Signed<Succession>,
+        card: Signed<Card>,
+    },
+    /// As earlier formats logged it.
     Freeze,
-    Release { heads: Hash, salt: Salt },
-    Abort { outcome: HandoffOutcome, salt: Salt },
+    Release {
+        heads: Hash,
+        salt: Salt,
+    },
+    Abort {
+        outcome: HandoffOutcome,
+        salt: Salt,
+    },
     Activated,
     Erase,
+    /// A release that comes later than this time of the group's aborts instead.
+    FreezeUntil(Time),
 }
 
 /// The incoming server's steps. `tenure` is the one that begins.
@@ -104,6 +119,8 @@ pub enum TargetStep {
     },
     /// What earlier tenures refused, and this one must refuse too.
     Refusals(Vec<Refused>),
+    /// Which of their commits are younger than their dates say.
+    Misdated(Vec<Misdated>),
 }
 
 /// What the target does after importing.

@@ -11,6 +11,7 @@ use imbl::{HashSet, OrdMap};
 use serde::{Deserialize, Serialize};
 
 use super::circles::Circles;
+use super::dating::Dating;
 use super::homes::{Cards, Homes};
 use super::refusals::Refusals;
 use crate::history::Stream;
@@ -50,6 +51,9 @@ pub struct TenureState {
     /// Why that attempt was aborted, if it was.
     pub aborted: Option<HandoffOutcome>,
     pub refusals: Refusals,
+    /// The latest time that the seals of that attempt may bear, once it is frozen.
+    pub release_by: Time,
+    pub dating: Dating,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -134,6 +138,8 @@ impl TenureState {
             attempt: 0,
             aborted: None,
             refusals: Refusals::default(),
+            release_by: Time::MAX,
+            dating: Dating::default(),
         }
     }
 
@@ -238,11 +244,6 @@ impl Group {
 
     pub fn circles_of(&self, user: &PublicKey) -> &[StreamId] {
         self.circles.of(user)
-    }
-
-    /// The group's time when the log's is `time`. It does not fall across a handoff.
-    pub fn time(&self, time: Time) -> Time {
-        self.group_wide().map_or(time, |stream| stream.tip().time().max(time))
     }
 
     /// Stands for the private list of all heads.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use guildhall_protocol::limits::CHAIN_RECORDS_MAX;
-use guildhall_protocol::{Content, Handoff, HandoffOutcome, Record, Refusal, Salt};
+use guildhall_protocol::{Content, Handoff, HandoffOutcome, Record, Refusal, Salt, Time};
 
 use super::{Attempt, Changes, Known, Outcome, Phase, SourceStep, TenureId, View};
 
@@ -31,6 +31,7 @@ impl View {
                 }
                 let tenure = Arc::make_mut(&mut self.group_mut(id)?.tenure);
                 (tenure.attempt, tenure.aborted) = (attempt, None);
+                tenure.release_by = Time::MAX;
                 Phase::Copying(Attempt { order, target, accepted: None })
             }
             (SourceStep::Accepted { succession, card }, Phase::Copying(now))
@@ -40,6 +41,17 @@ impl View {
             }
             (SourceStep::Freeze, Phase::Copying(now)) if now.accepted.is_some() => {
                 Phase::Frozen(now)
+            }
+            (SourceStep::FreezeUntil(time), Phase::Copying(now)) if now.accepted.is_some() => {
+                Arc::make_mut(&mut self.group_mut(id)?.tenure).release_by = time;
+                Phase::Frozen(now)
+            }
+            // The target might refuse such seals, and nothing could take the group back.
+            (SourceStep::Release { salt, .. }, Phase::Frozen(now))
+                if self.groups[&id].time(self.time) > tenure.release_by =>
+            {
+                self.abort(id, &now, HandoffOutcome::Stalled, salt, changes)?;
+                Phase::Serving
             }
             (SourceStep::Release { heads, salt }, Phase::Frozen(now))
                 if heads == self.groups[&id].heads_digest() =>

@@ -83,6 +83,10 @@ impl View {
                 rows.into_iter().for_each(|row| tenure.refusals.insert(row));
                 Some(Outcome::Done)
             }
+            TargetStep::Misdated(misdated) => {
+                Arc::make_mut(&mut self.group_mut(id)?.tenure).dating.inherit(misdated);
+                Some(Outcome::Done)
+            }
             TargetStep::Import { runs, then } => {
                 // Only this clone is changed, so a command that fails leaves nothing.
                 let (mut group, mut bytes) = ((**held).clone(), 0);
@@ -206,6 +210,10 @@ impl View {
         };
         if !fits {
             return Some(self.reject(group, Fault::Unfinished, changes));
+        }
+        if matches!(then, NextStep::Activate(_)) && self.format() >= 3 {
+            let sealed = group.time(self.time);
+            Arc::make_mut(&mut group.tenure).dating.begin(self.time, sealed);
         }
         let chain = group.tenure.chain.clone();
         self.groups.insert(id, Arc::new(group));

@@ -309,6 +309,26 @@ pub enum HandoffOutcome {
     /// The group does not fit on the target's disks, or in its memory.
     #[error("the target server has no room for the group")]
     NoRoom,
+    /// The move would have changed the group's deadlines, or the target could not take its dates.
+    #[error("the servers' clocks rule it out: {0}")]
+    Clocks(ClockFault),
+}
+
+/// See [`HandoffOutcome::Clocks`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ClockFault {
+    /// The authority's clocks have leapt, and its operator has not confirmed them.
+    #[error("the time of the group's authority is not confirmed")]
+    SourceUnconfirmed,
+    /// The same, of the target.
+    #[error("the target server's time is not confirmed")]
+    TargetUnconfirmed,
+    /// By so many seconds.
+    #[error("the target server's time is {0} s ahead of the group's")]
+    TargetAhead(u32),
+    /// By at least so many seconds.
+    #[error("the target server's time is {0} s behind the group's")]
+    TargetBehind(u32),
 }
 
 /// Consecutive slots that can be checked alone against a head.

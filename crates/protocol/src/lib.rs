@@ -47,8 +47,8 @@ pub use entry::{Addressed, Class, Content, Entry, EntryHashes, Positions, Salt};
 pub use evidence::{Evidence, EvidenceError, Finding};
 pub use fold::Facts;
 pub use frame::{
-    Attestation, Frame, HandoffOutcome, Head, HeadProof, Inclusion, Listing, Offer, Page, Problem,
-    Span, Statement, Status, Step, StreamSnapshot, TailFrame, Verdict,
+    Attestation, ClockFault, Frame, HandoffOutcome, Head, HeadProof, Inclusion, Listing, Offer,
+    Page, Problem, Span, Statement, Status, Step, StreamSnapshot, TailFrame, Verdict,
 };
 pub use ids::{CommitId, GroupId, Hash, ParseIdError, PublicKey, Signature, StreamId, Time};
 pub use invite::{Hint, InviteLink, LinkError};

@@ -9,12 +9,13 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use guildhall_flow::CALL_LIMIT;
 use guildhall_host::{Call, Frames, Host, Lane, NetError, Reply, Route};
+pub use guildhall_log::FOREIGN_LEAD_S_MAX;
 use guildhall_machine::history::{Block, ReadError, Reader};
-use guildhall_machine::{Hashed, NextStep, Refused, Run, TenureId};
+use guildhall_machine::{Hashed, Misdated, NextStep, Refused, Run, TenureId};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
-    Card, DecodeError, Frame, Hash, Hint, Opening, Order, Positions, Record, Signature, Signed,
-    StreamId, Succession, Time, WIRE_VERSION, decode_message, decode_versioned, encode,
+    Card, ClockFault, DecodeError, Frame, Hash, Hint, Opening, Order, Positions, Record, Signature,
+    Signed, StreamId, Succession, Time, WIRE_VERSION, decode_message, decode_versioned, encode,
     encode_versioned,
 };
 use serde::{Deserialize, Serialize};
@@ -52,6 +53,8 @@ pub enum PeerRequest {
     Fragment { tenure: TenureId, attempt: u64, fragment: Fragment },
     /// By a handoff's source, to time the link: does this replica lead the copy's log?
     Ping { tenure: TenureId, attempt: u64 },
+    /// By a handoff's source, before the freeze: the commits that are younger than their dates say.
+    Misdated { tenure: TenureId, attempt: u64, misdated: Vec<Misdated> },
 }
 
 #[doc(hidden)]
@@ -138,6 +141,8 @@ pub enum PeerFrame {
     Promised {
         time_limit: Time,
     },
+    /// The target will not take the group at its present time.
+    Clocks(ClockFault),
 }
 
 #[doc(hidden)]

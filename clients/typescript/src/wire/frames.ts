@@ -30,11 +30,27 @@ export type Refusal = Infer<typeof Refusal>;
 export const Offer = struct({ circle: Hash, name: string, maker: Key, expires: u32 });
 export type Offer = Infer<typeof Offer>;
 
+const ClockFault = variants({
+  SourceUnconfirmed: {},
+  TargetUnconfirmed: {},
+  TargetAhead: { value: u32 },
+  TargetBehind: { value: u32 },
+});
+
+const HandoffOutcome = variants({
+  Declined: {},
+  Stalled: {},
+  CopyFailed: {},
+  Incompatible: { value: u8 },
+  NoRoom: {},
+  Clocks: { value: ClockFault },
+});
+
 export const Verdict = variants({
   Committed: { value: Header },
   Joined: {},
   Refused: { value: Refusal },
-  Handoff: { value: variants({ Declined: {}, Stalled: {}, CopyFailed: {}, Incompatible: { value: u8 }, NoRoom: {} }) },
+  Handoff: { value: HandoffOutcome },
   Pages: { value: Hash },
   Offers: { value: list(Offer, 256) },
   Homes: { homes: list(Hint, 3), last: Hash },

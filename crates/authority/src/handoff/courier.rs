@@ -294,6 +294,9 @@ impl Courier {
         let checked = self.replica.versions.check_answer(self.target, &frame);
         checked.map_err(|version| Failure::Final(HandoffOutcome::Incompatible(version)))?;
         Err(match Heard::from_prefixed(&frame) {
+            Some(Heard::Peer(PeerFrame::Clocks(fault))) => {
+                Failure::Final(HandoffOutcome::Clocks(fault))
+            }
             Some(Heard::Peer(frame)) => return Ok(Some(frame)),
             Some(Heard::Client(Frame::Problem(Problem::NotAllowed | Problem::BadRequest(_)))) => {
                 Failure::Final(HandoffOutcome::Declined)

@@ -1,5 +1,6 @@
 //! Carries out a handoff. The decisions are the machine's; this moves the bytes and keeps time.
 
+mod clocks;
 mod copy;
 mod courier;
 mod fate;
@@ -27,7 +28,7 @@ use crate::Authority;
 pub use fragments::fragment;
 pub use order::{fate, order};
 pub use shares::send as send_share;
-pub use target::{cards, copy, fits, offer, ping, refusals, settled, take_checked};
+pub use target::{cards, copy, fits, misdated, offer, ping, refusals, settled, take_checked};
 pub use tell::tell_homes;
 
 /// On the leader, keeps one task running for each handoff that the log is part of.

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use guildhall_flow::{RETRY_MAX, backoff};
-use guildhall_machine::{Attempt, Command, Group, NextStep, Outcome, Phase, SourceStep};
-use guildhall_protocol::{Claim, HandoffOutcome, Record};
+use guildhall_machine::{Attempt, Command, Group, Misdated, NextStep, Outcome, Phase, SourceStep};
+use guildhall_protocol::{Claim, ClockFault, HandoffOutcome, Record, Time};
 use guildhall_replica::peer::{PeerFrame, PeerRequest, ReplicaRequest, all_replicas_say};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::clocks;
 use super::copy::CHUNK_BYTES;
 use super::courier::{Courier, Failure, Pace, again};
 use super::remainder::LEFT_BYTES_MAX;
@@ -91,11 +92,13 @@ impl Driver {
             }
             let is_released = matches!(group.tenure.phase, Phase::Released { .. });
             self.courier.patience.follow(&group.tenure.phase);
+            let is_offer = sender.is_none();
             let stepped = self.step(group, &mut sender).await;
             let stalled = self.courier.patience.has_ended().then_some(HandoffOutcome::Stalled);
             let (outcome, cause) = match stepped {
                 Ok(()) => {
-                    failures = 0;
+                    // Each failure is followed by an offer, which the target may well take.
+                    failures *= u32::from(is_offer);
                     continue;
                 }
                 Err(Failure::Final(outcome)) => (Some(outcome), None),
@@ -143,7 +146,13 @@ impl Driver {
         group: Arc<Group>,
         sender: &mut Option<Sender>,
     ) -> Result<(), Failure> {
+        // Its commits may bear any date, and only a confirmation here says how old they are.
+        let is_renewal = self.attempt.target.server == self.local.replica().config.key.public();
+        let is_in_doubt = self.local.shard().log.unconfirmed_time().is_some() && !is_renewal;
         match (&group.tenure.phase, sender) {
+            (Phase::Copying(_) | Phase::Frozen(_), _) if is_in_doubt => {
+                return Err(Failure::Final(HandoffOutcome::Clocks(ClockFault::SourceUnconfirmed)));
+            }
             (Phase::Released { activated: true, .. }, _) => {
                 let request = PeerRequest::Settled { tenure: self.local.id.next() };
                 let PeerFrame::Yes = self.call(request).await? else {
@@ -279,11 +288,12 @@ impl Driver {
                 sender.pass(group.clone(), NextStep::Promise(group.heads_digest()), true).await?;
             }
             // Later runs would move the heads that a promise is about to check.
-            sender.finish().await.map(|_| (bytes, is_level))
+            sender.finish().await.map(|answer| (bytes, is_level, answer))
         }
         .await;
         self.passes += u32::from(sent.is_ok() || self.courier.patience.moved_at() != moved_at);
-        let ((bytes, is_level), took, waits) = (sent?, began.elapsed(), sender.take_waits());
+        let ((bytes, is_level, answer), took, waits) =
+            (sent?, began.elapsed(), sender.take_waits());
         tracing::debug!(group = %self.local.id.group, bytes, ?took, ?waits, "a pass of a copy has ended");
         self.last_pass = Some((bytes, took));
         // As if the seals and a pass like this one had to cross within the shortest notice.
@@ -292,6 +302,7 @@ impl Driver {
         if !is_level {
             return Ok(());
         }
+        let release_by = self.agree_on_time(&group, answer).await?;
         if !self.is_announced {
             self.announce();
             self.is_announced = true;
@@ -300,9 +311,37 @@ impl Driver {
             tokio::try_join!(biased; self.send_cards(&group), self.follow(sender))?;
         if is_close || has_levelled(bytes) && sender.unconfirmed_bytes() <= 2 * bytes {
             self.trace("freezing");
-            self.propose(SourceStep::Freeze).await?;
+            self.propose(SourceStep::FreezeUntil(release_by)).await?;
         }
         Ok(())
+    }
+
+    /// Compares the group's time with that in the target's `promise`, and tells the target how to
+    /// read the group's dates. Returns the latest time for the release.
+    async fn agree_on_time(
+        &self,
+        group: &Group,
+        promise: Option<PeerFrame>,
+    ) -> Result<Time, Failure> {
+        let time_limit = match promise {
+            Some(PeerFrame::Promised { time_limit }) => Some(time_limit),
+            _ => None,
+        };
+        let log = &self.local.shard().log;
+        let terms = clocks::terms(group.time(log.now()), time_limit)
+            .map_err(|fault| Failure::Final(HandoffOutcome::Clocks(fault)))?;
+        let mut misdated = group.misdated(&log.leaps());
+        misdated
+            .extend((terms.target_lead_s > 0).then(|| Misdated::everything(terms.target_lead_s)));
+        if !misdated.is_empty() {
+            let (tenure, attempt) = (self.local.id.next(), self.number);
+            let PeerFrame::Yes =
+                self.call(PeerRequest::Misdated { tenure, attempt, misdated }).await?
+            else {
+                return Err(Failure::Final(HandoffOutcome::CopyFailed));
+            };
+        }
+        Ok(terms.release_by)
     }
 
     /// Sets off a pass, and returns its bytes. One that is shared with fellow replicas has also ended.

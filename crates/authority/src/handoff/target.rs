@@ -1,16 +1,18 @@
 //! What the incoming server answers.
 
-use std::error::Error;
 use std::sync::Arc;
 
 use guildhall_machine::{
-    Command, Group, Hashed, HomeStep, Incoming, Known, NextStep, Outcome, Refused, TargetStep,
-    TenureId, View, footprint,
+    Command, Flaw, Group, Hashed, HomeStep, Incoming, Known, MISDATED_MAX, Misdated, NextStep,
+    Outcome, Refused, TargetStep, TenureId, View, footprint,
 };
 use guildhall_protocol::{
-    Card, Chain, ChainError, Hint, Order, Problem, PublicKey, Record, SecretKey, Signed, Succession,
+    Card, Chain, ChainError, ClockFault, Hint, Order, Problem, PublicKey, Record, SecretKey,
+    Signed, Succession,
 };
-use guildhall_replica::peer::{Part, PeerFrame, ReplicaRequest, all_replicas_say};
+use guildhall_replica::peer::{
+    FOREIGN_LEAD_S_MAX, Part, PeerFrame, ReplicaRequest, all_replicas_say,
+};
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, HeldRequest, Load, Ticket, bad_request};
 use tokio::time::Instant;
 
@@ -77,6 +79,7 @@ pub async fn offer(
     if !config.can_govern() || !(is_renewal || is_admitted) {
         return Err(Problem::NotAllowed.into());
     }
+    check_time(&authority.tenure(id), caller)?;
     let _booking =
         authority.replica.space.book(Floor::Copies, records.len() * COMMAND_BYTES).await?;
     let _memory = authority.replica.memory.book(footprint::of_offer(records.len())).await?;
@@ -94,6 +97,16 @@ pub async fn offer(
         TargetStep::Accept { known, key, incoming: Incoming { source, succession, ready: None } };
     shard.propose(&Command::Target { tenure: id, attempt, step }).await?;
     Ok(held(&shard.view()).unwrap_or(PeerFrame::No))
+}
+
+/// Ends the request while nobody can say what time it is here. A renewal stays with the same clocks.
+fn check_time(local: &LocalTenure, caller: PublicKey) -> Answer<()> {
+    match local.shard().log.unconfirmed_time() {
+        Some(_) if caller != local.replica().config.key.public() => {
+            Err(PeerFrame::Clocks(ClockFault::TargetUnconfirmed).into())
+        }
+        _ => Ok(()),
+    }
 }
 
 /// `Full` if the caller's copy would not fit the disks or the memory. It is counted again as it comes.
@@ -119,7 +132,7 @@ async fn verify(
     local: &LocalTenure,
     parts: Vec<Part>,
     then: &NextStep,
-) -> Result<Vec<Hashed>, impl Error + use<>> {
+) -> Result<Vec<Hashed>, Flaw> {
     let (group, time_limit) = (local.id.group, local.shard().log.time_limit());
     let bytes = weight(&parts);
     let all = move || Hashed::verified(group, parts, time_limit);
@@ -144,10 +157,18 @@ pub async fn copy(
     let bytes = weight(&parts);
     let _ticket = admit_piece(local, caller, attempt, bytes).await?;
     let propose = async |step| shard.propose(&Command::Target { tenure: id, attempt, step }).await;
+    if matches!(then, NextStep::Promise(_)) {
+        check_time(local, caller)?;
+    }
     let came = Instant::now();
     let is_remainder = matches!(then, NextStep::Ready(_)) && remainder::is_covered(&parts);
     let runs = match verify(local, parts, &then).await {
         Ok(runs) => runs,
+        // The copy stays until the source gives it up, or its other requests would be told another cause.
+        Err(Flaw::Ahead(excess_s)) => {
+            let behind_s = excess_s.saturating_add(FOREIGN_LEAD_S_MAX);
+            return Ok(PeerFrame::Clocks(ClockFault::TargetBehind(behind_s)));
+        }
         Err(flaw) => {
             tracing::warn!(group = %id.group, %flaw, "a handoff's copy does not verify");
             propose(TargetStep::Discard { even_ready: false }).await?;
@@ -262,6 +283,25 @@ pub async fn refusals(
     let _booking = local.replica().space.book(Floor::Copies, size_of_val(&rows[..])).await?;
     let _memory = book_memory(local, footprint::of_refusals(rows.len())).await?;
     let command = Command::Target { tenure: local.id, attempt, step: TargetStep::Refusals(rows) };
+    let is_taken = matches!(local.shard().propose(&command).await?, Outcome::Done);
+    Ok(if is_taken { PeerFrame::Yes } else { PeerFrame::No })
+}
+
+/// Takes what the source knows of its commits' ages.
+pub async fn misdated(
+    local: &LocalTenure,
+    caller: PublicKey,
+    attempt: u64,
+    misdated: Vec<Misdated>,
+) -> Answer<PeerFrame> {
+    if misdated.len() > MISDATED_MAX {
+        return Err(bad_request("too many spans of dates"));
+    }
+    let bytes = size_of_val(&misdated[..]);
+    let _ticket = admit_piece(local, caller, attempt, bytes).await?;
+    let _booking = local.replica().space.book(Floor::Copies, bytes).await?;
+    let command =
+        Command::Target { tenure: local.id, attempt, step: TargetStep::Misdated(misdated) };
     let is_taken = matches!(local.shard().propose(&command).await?, Outcome::Done);
     Ok(if is_taken { PeerFrame::Yes } else { PeerFrame::No })
 }

@@ -1,7 +1,7 @@
 //! What only an owner does: passing ownership on, and handing a group to another server.
 
 use guildhall_client::Error;
-use guildhall_protocol::{HandoffOutcome, Hint};
+use guildhall_protocol::{ClockFault, HandoffOutcome, Hint};
 use serde_json::json;
 
 use super::members::Subject;
@@ -61,6 +61,14 @@ async fn hand_off(account: &mut Account, group: &str, server: Option<Hint>) -> O
         Error::HandoffFailed(HandoffOutcome::NoRoom) => {
             Failure::from(error).next("purge history, or ask its operator for more room")
         }
+        Error::HandoffFailed(HandoffOutcome::Clocks(fault)) => Failure::from(error).next(match fault {
+            ClockFault::SourceUnconfirmed | ClockFault::TargetUnconfirmed => {
+                "ask that server's operator to set its clocks right, or to run `guildhall server confirm-time`"
+            }
+            ClockFault::TargetAhead(_) | ClockFault::TargetBehind(_) => {
+                "ask the operators to compare the times in `guildhall status`, and to set the wrong clocks right"
+            }
+        }),
         Error::HandoffFailed(HandoffOutcome::Incompatible(_)) => Failure::from(error)
             .next("the older of the two servers must be upgraded; `guildhall status` shows each one's build"),
         _ => error.into(),

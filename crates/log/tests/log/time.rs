@@ -154,7 +154,8 @@ fn ordinary_outages_and_corrections_need_no_operator_even_on_an_idle_log() {
         log.switch_off(offset).await;
         log.set_clocks(&[0], offset + 300).await;
         log.assert_time(offset + 299..=offset + 300, None).await;
-        assert_eq!(log.cluster.log(0).cutoff(60), Some(log.cluster.log(0).now() - 60));
+        let (now, leaps) = (log.cluster.log(0).now(), log.cluster.log(0).leaps());
+        assert!(leaps.iter().all(|leap| leap.end <= now - 60), "{leaps:?} at {now}");
     });
 }
 
@@ -176,10 +177,14 @@ fn after_a_long_outage_it_serves_and_what_it_dated_too_early_does_not_age_by_the
             log.assert_time(outage - 1..=outage, None).await;
             log.switch_off(outage).await;
             for replica in log.cluster.replicas() {
-                assert!((old..new).contains(&log.cluster.log(replica).cutoff(60).unwrap()));
+                let log = log.cluster.log(replica);
+                let (now, leaps) = (log.now(), log.leaps());
+                assert!(leaps.iter().all(|leap| leap.start > old));
+                assert!(leaps.iter().any(|leap| leap.contains(&new) && leap.contains(&(now - 60))));
             }
             sleep(seconds(60)).await;
-            assert!(log.cluster.log(0).cutoff(60).unwrap() > new);
+            let (now, leaps) = (log.cluster.log(0).now(), log.cluster.log(0).leaps());
+            assert!(now - 60 > new && leaps.iter().all(|leap| leap.end <= now - 60));
         });
     }
 }

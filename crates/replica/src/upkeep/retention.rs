@@ -19,9 +19,9 @@ pub async fn enforce(shard: Shard) {
             if schedule.has_work(&view, log.now()) {
                 let state = shard.state.clone();
                 let round = move || {
-                    let cutoff = |age_s| log.cutoff(age_s);
-                    schedule.follow(view, log.now());
-                    let commands = schedule.round(&state, log.now(), cutoff);
+                    let (now, leaps) = (log.now(), log.leaps());
+                    schedule.follow(view, now);
+                    let commands = schedule.round(&state, now, &leaps);
                     (schedule, commands)
                 };
                 let commands;

@@ -18,6 +18,7 @@ mod former_authority;
 mod full_disks;
 mod greed;
 mod guards;
+mod handoff_times;
 mod handoffs;
 mod harness;
 mod homes;

@@ -2,6 +2,7 @@
 //! views, so a stream that is neither written nor due costs nothing.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use guildhall_machine::history::{Reach, ReadError, Reader, Stream};
@@ -86,8 +87,12 @@ impl Schedule {
         if oldest.position < stream.expired() {
             *oldest = Oldest { position: stream.expired(), time: None };
         }
-        let overdue =
-            |time: Time| time.saturating_add(retention_s).saturating_add(grace_s(retention_s));
+        // Timers go by the log's time. The lead only shrinks, so none is late.
+        let lead_s = self.view.groups[&id.0].tenure.dating.lead_s(earliest);
+        let overdue = |time: Time| {
+            let overdue = time.saturating_add(retention_s).saturating_add(grace_s(retention_s));
+            overdue.saturating_sub(lead_s)
+        };
         let at = oldest.time.map_or(earliest, overdue).max(earliest);
         let at = (oldest.position < stream.size()).then_some(at);
         self.set_timer(id, at);
@@ -112,21 +117,17 @@ impl Schedule {
         Some((tenure, name))
     }
 
-    /// Looks at some of the streams that are due, and returns their purges. Blocks. `cutoff` gives
-    /// the latest time that is so many seconds ago.
-    pub fn round(
-        &mut self,
-        state: &ShardState,
-        now: Time,
-        cutoff: impl Fn(u32) -> Option<Time>,
-    ) -> Vec<Command> {
+    /// Looks at some of the streams that are due, and returns their purges. Blocks. `now` and `leaps`
+    /// are the log's.
+    pub fn round(&mut self, state: &ShardState, now: Time, leaps: &[Range<Time>]) -> Vec<Command> {
         let (view, mut commands) = (self.view.clone(), Vec::new());
         let ids = Vec::from_iter(std::iter::from_fn(|| self.next_due()).take(ROUND_STREAMS));
         for id in ids {
             let Some(watch) = self.watches.get_mut(&id) else { continue };
             watch.is_due = false;
-            let stream = &view.groups[&id.0].streams[&id.1];
-            let looked = look(state, id, stream, &mut watch.oldest, &cutoff);
+            let group = &view.groups[&id.0];
+            let (stream, cutoff) = (&group.streams[&id.1], |age_s| group.cutoff(now, leaps, age_s));
+            let looked = look(state, id, stream, &mut watch.oldest, cutoff);
             let goes_on = looked.is_ok() && watch.oldest.time.is_none();
             commands.extend(looked.ok().flatten());
             self.plan(id, Some(stream), now.saturating_add((!goes_on).into()));
@@ -169,7 +170,7 @@ mod tests {
 
     fn round(rig: &Rig, schedule: &mut Schedule) -> Vec<Command> {
         schedule.follow(rig.view(), rig.now);
-        schedule.round(&rig.state, rig.now, |age_s| Some(rig.now - age_s))
+        schedule.round(&rig.state, rig.now, &[])
     }
 
     #[test]

@@ -1,0 +1,106 @@
+//! A group's time and the age of its commits, which a handoff must not change.
+//!
+//! Dates travel with a group, but the log whose time they were does not. So a tenure keeps what it
+//! needs to read them: how far the group was ahead when it came, and which dates are too early.
+
+use std::ops::Range;
+
+use guildhall_protocol::Time;
+use serde::{Deserialize, Serialize};
+
+use crate::Group;
+
+/// While a group is ahead of its log, its time loses one part in this many.
+const SLEW: u32 = 16;
+/// The most of [`Misdated`] that a handoff carries.
+pub const MISDATED_MAX: usize = 64;
+
+/// Commits dated from `start` and before `end` are younger than their dates say: by `by_s`, or as if
+/// they were dated `end`, whichever is less.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[doc(hidden)]
+pub struct Misdated {
+    pub start: Time,
+    pub end: Time,
+    pub by_s: u32,
+}
+
+impl Misdated {
+    /// All that a group holds when it goes to a server whose time is `by_s` ahead of its own.
+    pub fn everything(by_s: u32) -> Self {
+        Self { start: 0, end: Time::MAX, by_s }
+    }
+}
+
+/// How a tenure's dates relate to its log's time. In a group's first tenure they are the same.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Dating {
+    /// The log's time at the activation.
+    began: Time,
+    /// How far the group's time was ahead of that.
+    lead_s: u32,
+    /// What the source has said of earlier tenures' commits.
+    inherited: Vec<Misdated>,
+}
+
+impl Dating {
+    pub(super) fn inherit(&mut self, misdated: Vec<Misdated>) {
+        self.inherited = misdated;
+    }
+
+    /// The tenure begins at the log's time `now`, after seals of the time `sealed`.
+    pub(super) fn begin(&mut self, now: Time, sealed: Time) {
+        (self.began, self.lead_s) = (now, sealed.saturating_sub(now));
+        // A source has no say in the age of what comes after it.
+        self.inherited.iter_mut().for_each(|it| it.end = it.end.min(now.max(sealed)));
+    }
+
+    /// How far the group's time is ahead when the log's is `time`.
+    pub fn lead_s(&self, time: Time) -> u32 {
+        self.lead_s.saturating_sub(time.saturating_sub(self.began) / SLEW)
+    }
+
+    fn date(&self, time: Time) -> Time {
+        time.saturating_add(self.lead_s(time))
+    }
+}
+
+impl Group {
+    /// The group's time when the log's is `time`. It neither falls nor stands still across a handoff.
+    pub fn time(&self, time: Time) -> Time {
+        let date = self.tenure.dating.date(time);
+        self.group_wide().map_or(date, |stream| stream.tip().time().max(date))
+    }
+
+    /// The dates that are too early, latest first, if the log's were in the spans `leaps`.
+    pub fn misdated(&self, leaps: &[Range<Time>]) -> Vec<Misdated> {
+        let dating = &self.tenure.dating;
+        let own = leaps.iter().filter(|leap| leap.end > dating.began).map(|leap| Misdated {
+            start: dating.date(leap.start),
+            end: dating.date(leap.end),
+            by_s: u32::MAX,
+        });
+        let mut all = Vec::from_iter(own.chain(dating.inherited.iter().copied()));
+        all.sort_by_key(|it| std::cmp::Reverse(it.end));
+        // One place is left for the next handoff's own. To join the oldest makes nothing older.
+        while all.len() >= MISDATED_MAX
+            && let Some(oldest) = all.pop()
+            && let Some(next) = all.last_mut()
+        {
+            next.start = next.start.min(oldest.start);
+            next.by_s = next.by_s.saturating_add(oldest.by_s);
+        }
+        all
+    }
+
+    /// The latest date that is certainly `age_s` old at the log's time `now`.
+    pub fn cutoff(&self, now: Time, leaps: &[Range<Time>], age_s: u32) -> Option<Time> {
+        let cutoff = self.tenure.dating.date(now).checked_sub(age_s)?;
+        self.misdated(leaps).iter().try_fold(cutoff, |cutoff, &Misdated { start, end, by_s }| {
+            match (start..end).contains(&cutoff) {
+                true => cutoff.checked_sub(by_s).max(start.checked_sub(1)),
+                false => Some(cutoff),
+            }
+        })
+    }
+}
