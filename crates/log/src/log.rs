@@ -116,7 +116,7 @@ impl<M: Machine> Log<M> {
     }
 
     /// Takes the operator's word that it is about `time`. Returns whether the clocks say so too, in
-    /// which case they are believed from here on.
+    /// which case they are believed from here on. That is durable once a later proposal commits.
     pub fn confirm_time(&self, time: u32) -> bool {
         self.0.replica.time.lock().confirm(self.0.replica.host.clock.wall(), time)
     }

@@ -53,11 +53,6 @@ pub struct SavedTime {
 }
 
 impl SavedTime {
-    /// Whether `next` is worth saving in its place.
-    pub fn is_outdated_by(&self, next: &Self) -> bool {
-        self.doubts != next.doubts || next.time - self.time >= SAVE_PAUSE_S
-    }
-
     /// Takes in the time of an entry, which may be later than the last save.
     pub fn reach(&mut self, time: u32) {
         self.time = self.time.max(time);
@@ -85,6 +80,9 @@ pub struct AgreedTime {
     /// Until both peers were heard, one of them may have a better basis.
     has_heard_both: bool,
     doubts: Doubts,
+    /// The doubts that are on disk or on their way there, and the time of this run's last save.
+    saved_doubts: Doubts,
+    saved_at: Option<u32>,
 }
 
 fn seconds(time: Duration) -> u32 {
@@ -95,6 +93,7 @@ impl AgreedTime {
     /// `reached` is the time of the last command in the checkpoint.
     pub fn new(alone: bool, reached: u32, saved: Option<SavedTime>) -> Self {
         let time = saved.as_ref().map_or(reached, |saved| saved.time.max(reached));
+        let doubts = saved.as_ref().map(|saved| saved.doubts.clone()).unwrap_or_default();
         Self {
             clocks: Clocks::new(alone),
             time: Duration::from_secs(time.into()),
@@ -102,7 +101,9 @@ impl AgreedTime {
             excess: Duration::ZERO,
             basis: if saved.is_some() { Basis::Saved } else { Basis::Nothing },
             has_heard_both: alone,
-            doubts: saved.map(|saved| saved.doubts).unwrap_or_default(),
+            saved_doubts: doubts.clone(),
+            saved_at: None,
+            doubts,
         }
     }
 
@@ -229,8 +230,18 @@ impl AgreedTime {
         }
     }
 
-    pub fn saved(&mut self, wall: Duration) -> Option<SavedTime> {
+    /// Whether it knows more of which commands bear too early a time than a restart would.
+    pub fn has_unsaved_doubts(&self) -> bool {
+        self.doubts != self.saved_doubts
+    }
+
+    /// What is worth saving, if anything is. It counts as saved from here on.
+    pub fn take_unsaved(&mut self, wall: Duration) -> Option<SavedTime> {
         let time = self.now(wall);
-        (self.basis > Basis::Nothing).then(|| SavedTime { time, doubts: self.doubts.clone() })
+        let is_old = self.saved_at.is_none_or(|saved_at| time - saved_at >= SAVE_PAUSE_S);
+        (self.basis > Basis::Nothing && (is_old || self.has_unsaved_doubts())).then(|| {
+            (self.saved_doubts, self.saved_at) = (self.doubts.clone(), Some(time));
+            SavedTime { time, doubts: self.doubts.clone() }
+        })
     }
 }

@@ -6,21 +6,30 @@ use guildhall_flow::UPKEEP_PERIOD;
 use tokio::time::sleep;
 
 use crate::replica::Replica;
-use crate::time::SavedTime;
 
 pub async fn run(replica: Arc<Replica>) {
-    let mut last: Option<SavedTime> = None;
     loop {
         sleep(UPKEEP_PERIOD).await;
-        let wall = replica.host.clock.wall();
-        let Some(next) = replica.time.lock().saved(wall) else { continue };
-        if last.as_ref().is_none_or(|last| last.is_outdated_by(&next)) {
-            if let Some(claimed) = replica.time.lock().unconfirmed(wall) {
-                let (log, time) = (replica.config.number, next.time);
-                tracing::warn!(log, time, claimed, "the clocks have leapt; see `guildhall status`");
-            }
-            replica.wal.save_time(next.clone()).await;
-            last = Some(next);
-        }
+        save(&replica);
+    }
+}
+
+/// Must come before each append. An entry's time outlasts a crash, and without the doubts that go
+/// with it, a leap would pass for time in which earlier commands have aged.
+pub fn save_doubts(replica: &Replica) {
+    if replica.time.lock().has_unsaved_doubts() {
+        save(replica);
+    }
+}
+
+fn save(replica: &Replica) {
+    // The lock keeps saves in order, and each ahead of the appends that rely on it.
+    let (wall, mut agreed) = (replica.host.clock.wall(), replica.time.lock());
+    let Some(saved) = agreed.take_unsaved(wall) else { return };
+    let (log, time, claimed) = (replica.config.number, saved.time, agreed.unconfirmed(wall));
+    replica.wal.save_time(saved);
+    drop(agreed);
+    if let Some(claimed) = claimed {
+        tracing::warn!(log, time, claimed, "the clocks have leapt; see `guildhall status`");
     }
 }

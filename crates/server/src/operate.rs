@@ -1,15 +1,31 @@
 //! What an operator can ask of a running replica.
 
+use guildhall_machine::Command;
 use guildhall_protocol::Time;
 
 use crate::Server;
 
+/// Why [`Server::confirm_time`] failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ConfirmTimeError {
+    /// The clocks say otherwise, or too few replicas have been heard.
+    #[error("two replicas' clocks are not known to be within an hour of that time")]
+    Differs,
+    /// A log could not commit.
+    #[error("the confirmation may not have been saved; repeat it once the server serves")]
+    Unsaved,
+}
+
 impl Server {
-    /// Takes the operator's word that it is about `time`. Returns whether the replicas' clocks say
-    /// so too, in which case their leap is believed, here and by the other replicas.
-    pub fn confirm_time(&self, time: Time) -> bool {
-        self.replica.shards.iter().filter(|shard| shard.log.confirm_time(time)).count()
-            == self.replica.shards.len()
+    /// Takes the operator's word that it is about `time`. If the replicas' clocks say so too, their
+    /// leap is believed, here and by the other replicas. It returns once that is on two disks.
+    pub async fn confirm_time(&self, time: Time) -> Result<(), ConfirmTimeError> {
+        let shards = &self.replica.shards;
+        if shards.iter().filter(|shard| shard.log.confirm_time(time)).count() < shards.len() {
+            return Err(ConfirmTimeError::Differs);
+        }
+        let ticks = shards.iter().map(|shard| shard.propose(&Command::Tick));
+        futures::future::try_join_all(ticks).await.map(drop).or(Err(ConfirmTimeError::Unsaved))
     }
 
     /// Waits until a log has stopped by itself, and says why. The process should then end.

@@ -163,10 +163,7 @@ async fn confirm_time(
     if !claim.holds() {
         return Err((StatusCode::FORBIDDEN, "that is not signed with this server's key\n".into()));
     }
-    if !server.confirm_time(time) {
-        let why = "two replicas' clocks are not known to be within an hour of that time\n";
-        return Err((StatusCode::CONFLICT, why.into()));
-    }
+    server.confirm_time(time).await.map_err(|why| (StatusCode::CONFLICT, format!("{why}\n")))?;
     tracing::info!(time, "the operator has confirmed the time");
     Ok(())
 }

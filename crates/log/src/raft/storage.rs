@@ -77,6 +77,7 @@ impl RaftLogStorage<Types> for Entries {
             return Err(io::Error::other("a planted failure"));
         }
         let entries = entries.into_iter().map(Into::into).collect();
+        crate::time_saver::save_doubts(&self.0);
         self.0.wal.append(entries, move || callback.io_completed(Ok(())));
         #[cfg(feature = "planted")]
         if crate::planted::has(crate::planted::Fault::AcknowledgeBeforeQuorum)

@@ -33,7 +33,7 @@ use crate::{Config, timing};
 /// The pause before a leader that refused is asked again.
 const RETRY: Duration = Duration::from_millis(5);
 
-/// `state` is locked before `time` or anything in `wal`.
+/// `state` is locked before `time`, and both before anything in `wal`.
 pub struct Replica {
     pub host: Host,
     pub config: Config,

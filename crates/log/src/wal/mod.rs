@@ -209,10 +209,9 @@ impl Wal {
         }
     }
 
-    /// Notes the agreed time for the next start.
-    pub async fn save_time(&self, time: SavedTime) {
+    /// Notes the agreed time for the next start. It reaches the disk before any later entry.
+    pub fn save_time(&self, time: SavedTime) {
         self.change(|state| state.queue.push_back(Change::Time(time)));
-        self.sync().await;
     }
 
     /// Ends the segment here, so that a later trim to about this point has little to copy.

@@ -35,7 +35,7 @@ async fn site_at(scene: &Scene, name: &str, offset_s: i64) -> Site {
 
 async fn confirm(site: &Site) {
     let claimed = site.status(0).logs[0].unconfirmed_time.unwrap();
-    assert!(site.server(0).confirm_time(claimed));
+    site.server(0).confirm_time(claimed).await.unwrap();
     sleep(seconds(1)).await;
 }
 

@@ -2,6 +2,7 @@
 
 use guildhall_client::{Error, View};
 use guildhall_protocol::{InviteLink, Policy, Refusal, Setting};
+use guildhall_server::ConfirmTimeError;
 
 use crate::harness::*;
 
@@ -65,11 +66,40 @@ fn after_a_long_outage_it_serves_and_neither_admits_nor_purges_wrongly() {
         assert_eq!(said(&scene).await, ["old", "new"]);
 
         let today = scene.wire(None).now() + 30 * DAY_S as u32;
-        assert!(!site.server(1).confirm_time(today - DAY_S as u32));
-        assert!(site.server(1).confirm_time(today));
+        let wrong = site.server(1).confirm_time(today - DAY_S as u32).await;
+        assert_eq!(wrong, Err(ConfirmTimeError::Differs));
+        site.server(1).confirm_time(today).await.unwrap();
         sleep(seconds(70)).await;
         assert!(site.statuses().iter().all(|it| it.logs[0].unconfirmed_time.is_none()));
         assert_eq!(join(&scene, &expired).await, Err(Refusal::InviteInvalid.into()));
         assert_eq!(said(&scene).await, ["new"]);
     });
+}
+
+#[test]
+fn a_confirmation_outlasts_a_power_cut_at_once() {
+    for (replica, writes) in (0..3).flat_map(|replica| [(replica, false), (replica, true)]) {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let site = &scene.first;
+            scene.owner.set(scene.stream, Setting::RetentionS(Some(DAY_S as u32))).await.unwrap();
+            sleep(seconds(3)).await;
+            site.crash_all();
+            site.each(|node| node.set_clock_offset(30 * DAY_S));
+            site.start_all().await;
+            scene.say("new").await;
+
+            let today = scene.wire(None).now() + 30 * DAY_S as u32;
+            site.server(replica).confirm_time(today).await.unwrap();
+            if writes {
+                said(&scene).await;
+                invite(&scene, seconds(60)).await;
+            }
+            site.crash_all();
+            site.start_all().await;
+            sleep(seconds(10)).await;
+            assert!(site.statuses().iter().all(|it| it.logs[0].unconfirmed_time.is_none()));
+            assert_eq!(said(&scene).await, ["new"]);
+        });
+    }
 }

@@ -202,7 +202,7 @@ fn a_handoff_to_a_server_whose_clocks_are_behind_blocks_no_write() {
         let second = scene.site("second").await;
         scene.first.each(|node| node.set_clock_offset(3600));
         sleep(seconds(2)).await;
-        assert!(scene.first.server(0).confirm_time(scene.wire(None).now() + 3600));
+        scene.first.server(0).confirm_time(scene.wire(None).now() + 3600).await.unwrap();
         sleep(seconds(59)).await;
         let before = scene.owner.send_text(circle, "early").await.unwrap();
         assert!(before.header().time >= scene.wire(None).now() + 3599);
