@@ -58,6 +58,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         | PeerRequest::Ping { tenure, .. }
         | PeerRequest::Settled { tenure }
         | PeerRequest::Fits { tenure, .. }
+        | PeerRequest::Misdated { tenure, .. }
         | PeerRequest::Fate { tenure, .. } => Some(tenure.group),
     }
 }

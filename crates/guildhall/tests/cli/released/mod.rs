@@ -3,6 +3,7 @@
 mod servers;
 
 use std::fs;
+use std::time::SystemTime;
 
 use guildhall::failure::Kind;
 use guildhall::local::LocalServer;
@@ -63,6 +64,15 @@ impl Released {
             }
         }
         Self { ember, frost, hearth, world }
+    }
+
+    /// The data is long past, and no group changes servers until their time is confirmed.
+    fn confirm_time(&self) {
+        let now = humantime::format_rfc3339_seconds(SystemTime::now());
+        for config in [&self.ember, &self.frost].map(LocalServer::config_file) {
+            let command = format!("server confirm-time {now} --config {}", config.display());
+            self.world.user("ada").ok(&command);
+        }
     }
 
     fn read(&self, file: &str) -> String {
@@ -195,6 +205,7 @@ fn old_history_takes_new_writes_and_is_handed_off(released: Released) {
     for place in ["Guild", "Guild/Staff", "Guild/Orphaned", "Stays", "Leaving"] {
         ada.ok(&format!("send {place} before"));
     }
+    released.confirm_time();
     let newer = released.world.server("newer", 3);
     assert_eq!(bob.column(&format!("--direct handoff Guild {}", newer.hint), "tenure"), [2]);
     assert_eq!(ada.column(&format!("handoff Stays {}", released.frost.hint), "tenure"), [1]);
@@ -240,9 +251,10 @@ fn assert_handoff_and_offer_stand(released: Released) {
     newcomer.ok(&format!("register {} newcomer", frost.hint));
     newcomer.ok(&format!("join {}", released.read("links/moved")));
     assert_eq!(newcomer.messages("Moved"), ["after a handoff that only the log holds"]);
-    assert_eq!(ada.column(&format!("handoff Moved {}", ember.hint), "tenure"), [2]);
     assert!(dee.ok("offers Guild").contains("Staff"));
     dee.ok("decline Guild/Staff");
     assert!(dee.json("offers Guild").is_empty());
+    released.confirm_time();
+    assert_eq!(ada.column(&format!("handoff Moved {}", ember.hint), "tenure"), [2]);
     released.audit();
 }
