@@ -177,6 +177,7 @@ impl HomeEnd {
             Event::Closed => self.lose_trunk(now),
             Event::Reached(nonce) => self.reached(nonce, now),
             Event::Moved { siblings, replicas } => {
+                self.withdraw_actions();
                 (0..self.peers.len()).for_each(|peer| self.recall(peer));
                 self.release_held(true);
                 self.peers = Vec::from_iter((0..siblings + replicas).map(|_| Peer::default()));
@@ -185,6 +186,23 @@ impl HomeEnd {
                 (self.tries, self.turn, self.retry_at) = (0, 0, now);
             }
             Event::Wanted => self.used = now,
+        }
+    }
+
+    /// Drops what the owner has yet to do at a peer, whose number is about to mean another or none.
+    fn withdraw_actions(&mut self) {
+        for action in std::mem::take(&mut self.actions) {
+            match action {
+                Action::Send { id, .. } => self.uncount_send(id),
+                Action::Ping(_)
+                | Action::Open { .. }
+                | Action::Abandon(_)
+                | Action::Disconnect(_)
+                | Action::Change(_) => {}
+                Action::Fail(..) | Action::Remind(_) | Action::Idle => {
+                    self.actions.push_back(action)
+                }
+            }
         }
     }
 

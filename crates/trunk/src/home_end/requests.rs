@@ -51,6 +51,11 @@ impl HomeEnd {
         Some(peer)
     }
 
+    /// Its last send was never made.
+    pub(super) fn uncount_send(&mut self, id: RequestId) {
+        self.requests.entry(id).and_modify(|request| request.sends -= 1);
+    }
+
     pub(super) fn request_failed(
         &mut self,
         (id, send): (RequestId, u32),

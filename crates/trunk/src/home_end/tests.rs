@@ -301,3 +301,23 @@ fn changes_go_one_call_at_a_time_and_lapse_with_their_trunk() {
     rig.wait(20);
     assert!(rig.tell(Event::Confirmed(1)).is_empty() && rig.wait(1000).is_empty());
 }
+
+#[test]
+fn what_was_decided_for_the_old_addresses_is_not_done_at_the_new() {
+    let mut rig = Rig::new(0);
+    for peer in [0, 1] {
+        rig.tell(Event::ProbeFailed { peer, refusal: None });
+        assert!(rig.wait(100)[0].ends_with(&format!("open {}", peer + 1)));
+    }
+    assert!(rig.request(WRITE).is_empty());
+    // The acceptance brings a newer card, which the owner takes before it polls.
+    rig.end.handle(Event::Confirmed(2), rig.now, &rig.paths);
+    assert_eq!(rig.tell(Event::Moved { siblings: 0, replicas: 1 }), ["open 0", "ride 0 to 0"]);
+    assert!(rig.pong(0).is_empty());
+    // It still has all of its three sends.
+    for send in [1, 2] {
+        let mut actions = rig.tell(Event::RequestFailed { id: 0, send, is_refused: false });
+        actions.extend(rig.pong(0));
+        assert_eq!(actions, ["ping 0", "send 0 to 0"]);
+    }
+}
