@@ -92,8 +92,8 @@ impl LocalTenure {
         #[cfg(feature = "planted")]
         let grants = crate::planted::tear(&self, user, grants).await?;
 
-        // `Busy` says that nothing was done.
-        let has_joined = written.iter().any(|written| matches!(written, Written::New(_)));
+        // `Busy` says that nothing was done. A command that is applied twice finds its own join earlier.
+        let has_joined = written.iter().any(|written| !matches!(written, Written::Refused(_)));
         let no_room = |busy| if has_joined { Problem::Unavailable.into() } else { busy };
         // One that is sure to be large is not even built while there is no room for it.
         if grants.iter().map(Grant::state_bytes_min).sum::<usize>() >= SNAPSHOT_PART_BYTES {

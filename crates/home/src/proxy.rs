@@ -17,7 +17,7 @@ use tokio::time::Instant;
 
 use crate::Home;
 use crate::caller::OwnAsk;
-use crate::upstream::Upstream;
+use crate::upstream::{Upstream, unless_busy};
 
 /// A request that is known to be for this home.
 #[derive(Clone)]
@@ -42,6 +42,22 @@ impl Home {
         request: Relayed,
         deadline: Instant,
         ahead: impl Fn(Frame) + Sync,
+    ) -> Answer {
+        let mut has_moved = false;
+        let answer = self.carry_on(lookup, request, (deadline, ahead), &mut has_moved).await;
+        match answer {
+            Err(Reply(frame)) if has_moved => Err(Reply(unless_busy(frame)?)),
+            answer => answer,
+        }
+    }
+
+    /// Sets `has_moved` once a tenure that may have carried the request out is found to be over.
+    async fn carry_on(
+        self: Arc<Self>,
+        lookup: Signed<Lookup>,
+        request: Relayed,
+        (deadline, ahead): (Instant, impl Fn(Frame) + Sync),
+        has_moved: &mut bool,
     ) -> Answer {
         let request = match request {
             Relayed::Submit(submit) => Carried::Submit(submit),
@@ -92,6 +108,7 @@ impl Home {
             };
             match answer {
                 Err(reply) if is_elsewhere(&reply.0) && !request.is_order() => {
+                    *has_moved = true;
                     if let Ok(Frame::Chain(part)) = decode_frame(&reply.0) {
                         self.replica.hear(known.chain.current().server, group, &part).await?;
                     }
@@ -128,7 +145,8 @@ impl Home {
             let up = Up::Pass { tenure, record, time_left_ms, request, held: None, opening: None };
             let answer = self.upstreams.call(upstream, class, up).await?;
             let version = self.replica.versions.check_answer(known.chain.current().server, &answer);
-            if version.is_err() || is_elsewhere(&answer) { Err(Reply(answer)) } else { Ok(answer) }
+            let is_end = Frame::is_chain(&answer) || Frame::problem(&answer).is_some();
+            if version.is_err() || is_end { Err(Reply(answer)) } else { Ok(answer) }
         };
         let signed = match request {
             Carried::Ask(ask) => ask.as_ask(),

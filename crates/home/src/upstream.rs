@@ -82,6 +82,15 @@ impl Drop for Ending<'_> {
     }
 }
 
+/// The answer to a request that an earlier send may have carried out. `Busy` would say that nothing
+/// was done, and the replica that says it cannot know that.
+pub(crate) fn unless_busy(answer: Bytes) -> Result<Bytes, Problem> {
+    match Frame::problem(&answer) {
+        Some(Problem::Busy { .. }) => Err(Problem::Unavailable),
+        _ => Ok(answer),
+    }
+}
+
 impl Upstream {
     pub(crate) fn new(net: Arc<dyn Net>, card: Signed<Card>) -> (Self, UnboundedReceiver<Command>) {
         let (commands, received) = mpsc::unbounded();
@@ -195,7 +204,8 @@ impl Upstream {
                 answer = call => match answer.map(|(frame, _)| frame) {
                     Ok(frame) if Frame::problem(&frame) != Some(Problem::Unavailable) => {
                         ending.1 = Event::Answered(id);
-                        return Ok(frame);
+                        let may_be_done = send > 1 && !matches!(class, Class::History(_));
+                        return if may_be_done { unless_busy(frame) } else { Ok(frame) };
                     }
                     failure => {
                         self.report(Event::RequestFailed { id, send, is_refused: failure.is_ok() });

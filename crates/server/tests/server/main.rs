@@ -45,6 +45,7 @@ mod retiring;
 mod rival_branches;
 mod rival_homes;
 mod sealed_history;
+mod sent_again;
 mod shared_pages;
 mod slow_copies;
 mod slow_links;
