@@ -6,10 +6,9 @@ use std::sync::Arc;
 use futures::future::{join_all, try_join_all};
 use guildhall_machine::history::{ReadError, Reader};
 use guildhall_machine::{Command, Halt, Known, Outcome, TenureId};
-use guildhall_protocol::verify::check_statement;
 use guildhall_protocol::{
-    Chain, ChainPart, Charter, Endorsement, Frame, Genesis, GroupId, Problem, SecretKey, Signed,
-    Statement, Tagged,
+    Chain, ChainPart, Charter, Claim, Endorsement, Frame, Genesis, GroupId, Problem, SecretKey,
+    Signed, Statement, Tagged,
 };
 use guildhall_replica::{Answer, BATCH_CLAIMS, COMMAND_BYTES, Floor, Load, Shard, bad_request};
 use guildhall_trunk::SEEN_MAX;
@@ -88,12 +87,18 @@ impl Authority {
         {
             self.replica.hear(own, group, &part).await?;
         }
-        if let Some(statement) =
-            statement.as_ref().and_then(|signed| check_statement(&ours.chain, signed).ok())
+        if let Some(signed) = statement.filter(|signed| signed.value.group == group)
+            && self.claim_to_be_own(&signed).is_some_and(|claim| claim.holds())
         {
-            self.stop_if_lacking(statement, false).await?;
+            self.stop_if_lacking(&signed.value, false).await?;
         }
         Ok(Frame::Done)
+    }
+
+    /// That the tenure which governs here signed this. A chain may give its number to a rival.
+    fn claim_to_be_own(self: &Arc<Self>, signed: &Signed<Statement>) -> Option<Claim> {
+        let cut = self.tenure(tenure_of(&signed.value)).glance()?;
+        cut.group.tenure.governs().then(|| signed.claim(cut.group.tenure.key.public()))
     }
 
     /// Whether `known` ends in a tenure of this server's that it does not hold. A true record follows
@@ -125,7 +130,8 @@ impl Authority {
             return Err(bad_request("the endorsement names another server"));
         }
         self.witness(group, chain.clone(), None).await?;
-        let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
+        // Not refused, since the chain may have been filed by now.
+        let _ticket = self.replica.admission.force(vec![Load::Errands]);
         let owner = self.replica.known(group).ok_or(Problem::UnknownGroup)?.chain.owner();
         if self.replica.signatures.holds(group, signed.claim(owner)).await {
             self.replica.hear(owner, group, chain).await?;
@@ -147,11 +153,7 @@ impl Authority {
         let logs = BTreeSet::from_iter(unheld.map(|it| self.replica.config.log_of(it.value.group)));
         try_join_all(logs.into_iter().map(|log| self.replica.shards[log].log.confirm())).await?;
         let mut claims = Vec::new();
-        seen.retain(|signed| {
-            let cut = self.tenure(tenure_of(&signed.value)).glance();
-            let cut = cut.filter(|cut| cut.group.tenure.governs());
-            cut.map(|cut| claims.push(signed.claim(cut.group.tenure.key.public()))).is_some()
-        });
+        seen.retain(|signed| self.claim_to_be_own(signed).map(|it| claims.push(it)).is_some());
         let checks = claims.chunks(BATCH_CLAIMS);
         let checks =
             checks.map(|claims| self.replica.signatures.check(GroupId::ZERO, claims.to_vec()));
@@ -165,7 +167,7 @@ impl Authority {
         Ok(())
     }
 
-    /// `shown` must be verified, and the view confirmed.
+    /// `shown` must be [the tenure's own](Self::claim_to_be_own), and the view confirmed.
     async fn stop_if_lacking(self: &Arc<Self>, shown: &Statement, is_live: bool) -> Answer<()> {
         if self.lacks(shown, is_live).await? {
             let (group, tenure) = (shown.group, tenure_of(shown));

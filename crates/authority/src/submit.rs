@@ -28,13 +28,22 @@ impl LocalTenure {
         let digest = submit.digest();
         let streams: Vec<StreamId> =
             submit.entries.iter().map(|addressed| addressed.stream).collect();
+        let by_authority =
+            Vec::from_iter(submit.entries.iter().map(|it| it.entry.content.is_by_authority()));
         let (checked, _) = self.check_signatures(submit.entries, None).await;
         drop(turn);
         // Entries count against their streams only from here, so forgeries that wait fill none.
         let cut = self.recent().await?;
         self.check_room(&cut, checked.0.iter().map(|(write, _)| &write.addressed))?;
         let _counted = admission.force(streams.iter().copied().map(Load::Entries).collect());
-        let (cut, written) = self.commit(cut, checked).await?;
+        let (cut, mut written) = self.commit(cut, checked).await?;
+        // Nobody submits an authority's entry, so it has no retry. It can follow the closing of its
+        // circle, and a receipt for it would then show a commit that is rightly erased.
+        for (written, by_authority) in written.iter_mut().zip(by_authority) {
+            if by_authority && matches!(written, Written::Earlier(_)) {
+                *written = Written::Refused(Refusal::NoAccess);
+            }
+        }
         let group = cut.group.clone();
         let verdicts = self.shard().state.read(move |archive, reach| {
             let verdict = |(written, stream): (&Written, &StreamId)| match *written {
@@ -70,8 +79,7 @@ impl LocalTenure {
             let Addressed { stream, entry } = entries[index];
             let hashes = entry.hashes(group, *stream);
             // A former member may hold entries that are committed and still fresh.
-            let is_new =
-                || cut.group.streams[stream].position_of(&hashes.entry, entry.deadline).is_none();
+            let is_new = || cut.group.streams[stream].position_of(entry, &hashes).is_none();
             if *stream == group.stream() || is_new() && entry.author_claim(&hashes).holds() {
                 return Err(admission.refuse(loads[index]));
             }
@@ -180,11 +188,8 @@ fn prejudge(cut: &Cut, write: &Write, authentic: bool) -> Option<Written> {
     if !authentic {
         return Some(Written::Refused(Refusal::BadSignature));
     }
-    let earlier = cut
-        .group
-        .streams
-        .get(stream)
-        .and_then(|stream| stream.position_of(&write.hashes.entry, entry.deadline));
+    let earlier =
+        cut.group.streams.get(stream).and_then(|stream| stream.position_of(entry, &write.hashes));
     let refusal =
         entry.check_form(cut.time).err().filter(|refusal| *refusal != Refusal::DeadlineTooFar);
     // Whether an expired entry is still remembered depends on how busy its stream has been since.

@@ -31,7 +31,7 @@ impl View {
             Command::Learn(known) => Some(self.learn(known, changes)),
             Command::ChangeBranch { known, left } => self.change_branch(known, left, changes),
             Command::Register { user, handle } => Some(self.register(user, handle)),
-            Command::Halt { tenure, halt } => self.set_phase(tenure, Phase::Halted(halt), changes),
+            Command::Halt { tenure, halt } => self.halt(tenure, halt, changes),
             Command::Source { tenure, attempt, step } => {
                 self.source_step(tenure, attempt, step, changes)
             }
@@ -43,6 +43,13 @@ impl View {
             }
         };
         outcome.unwrap_or(Outcome::NotNow)
+    }
+
+    /// `None` unless the tenure still governs. One that was released meanwhile signs nothing more,
+    /// and its successor cannot begin without its seals.
+    fn halt(&mut self, id: TenureId, halt: Halt, changes: &mut Changes) -> Option<Outcome> {
+        (self.format() < 3 || self.groups.get(&id)?.tenure.governs()).then_some(())?;
+        self.set_phase(id, Phase::Halted(halt), changes)
     }
 
     /// `None` if the charter has founded a group already.

@@ -110,8 +110,9 @@ impl Sequencer<'_> {
     fn write(&mut self, write: Write) -> Written {
         let (deadline, entry) = (write.addressed.entry.deadline, write.hashes.entry);
         let stream = self.group.streams.get(&write.addressed.stream);
-        let earlier =
-            stream.and_then(|stream| Some((stream, stream.position_of(&entry, deadline)?)));
+        let earlier = stream.and_then(|stream| {
+            Some((stream, stream.position_of(&write.addressed.entry, &write.hashes)?))
+        });
         // A retry has put the text in the log again.
         *self.erasures += u64::from(earlier.is_some_and(|(stream, at)| stream.purged_since(at)));
         let form = write.addressed.entry.check_form(self.time);

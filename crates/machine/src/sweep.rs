@@ -26,11 +26,13 @@ impl Group {
     }
 
     /// Whether `head`, from `statement`, is of a circle that can have been erased by `now`. Only a
-    /// receipt says when its commit was made, and so that its circle must still be here.
+    /// receipt says when its commit was made, and so that its circle must still be here. It must be
+    /// this tenure's commit, since an earlier one's seal follows the closing of a circle.
     pub fn may_have_erased(&self, head: &Head, statement: &Statement, now: Time) -> bool {
         let is_recent = |verdict: &Verdict| {
             matches!(verdict, Verdict::Committed(header)
-                if header.stream == head.stream && now <= header.time.saturating_add(DEADLINE_S_MAX))
+                if (header.stream, header.tenure) == (head.stream, self.id().number)
+                    && now <= header.time.saturating_add(DEADLINE_S_MAX))
         };
         head.stream != self.id().group.stream()
             && !self.streams.contains_key(&head.stream)

@@ -72,3 +72,21 @@ fn a_log_holds_only_so_many_copies_and_still_takes_a_later_attempt_of_one() {
     assert!((0..target::COPIES_MAX).all(|number| is_accepted(number, 1)));
     assert_eq!([is_accepted(target::COPIES_MAX, 1), is_accepted(0, 2)], [false, true]);
 }
+
+#[test]
+fn a_halt_that_comes_behind_a_release_leaves_the_seals_to_be_sent() {
+    let (chain, server) = (chain(), key(SERVER).public());
+    let (id, order) = (TenureId::current(&chain), key(OWNER).sign(chain.order(server)));
+    let target = guildhall_protocol::Hint { server, addresses: Vec::new() };
+    let attempt = Attempt { order, target, accepted: None };
+    let released = Phase::Released { attempt, activated: false };
+    let is_halted = |phase, older_format| {
+        let tenure = TenureState::new(id, 0, chain.clone(), key(TENURE), phase);
+        let mut view = View { older_format, ..view_of(Group::new(tenure)) };
+        let halt = Command::Halt { tenure: id, halt: Halt::LostCommits };
+        view.apply(NOW, halt, &mut Changes::default());
+        matches!(view.groups[&id].tenure.phase, Phase::Halted(_))
+    };
+    assert!(is_halted(Phase::Serving, None) && !is_halted(released.clone(), None));
+    assert!(is_halted(released, Some(2)), "an earlier release's log replays as it did");
+}

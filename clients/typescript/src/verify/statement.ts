@@ -1,5 +1,5 @@
 import { check } from "../lie.js";
-import { entryHash } from "../rules/entry.js";
+import { authorHash, classOf, entryHash } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
 import { signedBy } from "../rules/keys.js";
 import { headNamedBy } from "../rules/tip.js";
@@ -47,8 +47,11 @@ export function verifyReceipts(
     const verdict = verdicts[index];
     if (verdict?.kind === "Refused") return verdict.value;
     check(verdict?.kind === "Committed", "Shape");
-    check(verdict.value.stream === sent.stream && verdict.value.entry === entryHash(chain.group, sent), "Receipt");
-    return verified(headNamedBy(verdict.value));
+    const header = verdict.value;
+    check(header.stream === sent.stream && header.entry === entryHash(chain.group, sent), "Receipt");
+    // A withheld slot can name any entry hash. These say what it counts as, and who may retract it.
+    check(header.class === classOf(sent.entry.content) && header.author === authorHash(sent.entry), "Receipt");
+    return verified(headNamedBy(header));
   });
   return verified({ statement, results });
 }

@@ -1,7 +1,7 @@
 //! Which entries a stream committed lately, so that a retry lands once.
 
 use guildhall_protocol::limits::DEADLINE_S_MAX;
-use guildhall_protocol::{Hash, Slot, Time};
+use guildhall_protocol::{Class, Entry, EntryHashes, Hash, Slot, Tag, Time, hash};
 use imbl::OrdMap;
 
 /// Entries by deadline, and then by hash. A clone shares nothing that either can change. Entries
@@ -29,16 +29,27 @@ fn key(entry: &Hash) -> Key {
     [words[0], words[1]].map(u64::from_le_bytes)
 }
 
+/// A withheld slot's two hashes are only the word of whoever sent it, so it stands for no entry but
+/// the one that has both.
+fn withheld_key(entry: &Hash, author: &Hash) -> Key {
+    key(&hash(Tag::Server, &("withheld", entry, author)))
+}
+
 /// A withheld slot shows no deadline. It goes in a coarse bucket, so that two lookups find it.
 fn coarse(deadline: Time) -> Time {
     deadline.div_ceil(DEADLINE_S_MAX).saturating_mul(DEADLINE_S_MAX)
 }
 
 impl Retries {
-    /// The position of the entry with this hash and deadline.
-    pub fn find(&self, entry: &Hash, deadline: Time) -> Option<u64> {
-        let buckets = [deadline, coarse(deadline), coarse(deadline.saturating_add(DEADLINE_S_MAX))];
-        let found = buckets.iter().filter_map(|at| self.buckets.get(at)?.entries.get(&key(entry)));
+    /// The position of `entry`, which has these `hashes`. Only a message can have been withheld.
+    pub fn find(&self, entry: &Entry, hashes: &EntryHashes) -> Option<u64> {
+        let (deadline, is_message) = (entry.deadline, entry.content.class() == Class::Message);
+        let whole = self.buckets.get(&deadline).and_then(|it| it.entries.get(&key(&hashes.entry)));
+        let withheld = [deadline, deadline.saturating_add(DEADLINE_S_MAX)].map(|latest| {
+            let bucket = self.buckets.get(&coarse(latest)).filter(|_| is_message)?;
+            bucket.entries.get(&withheld_key(&hashes.entry, &hashes.author))
+        });
+        let found = withheld.into_iter().chain([whole]).flatten();
         found.filter(|(_, latest)| deadline <= *latest).map(|(position, _)| *position).max()
     }
 
@@ -52,7 +63,11 @@ impl Retries {
         if latest >= now {
             let new = || Bucket { first_position: position, entries: OrdMap::new() };
             let bucket = self.buckets.entry(deadline.unwrap_or(coarse(latest))).or_insert_with(new);
-            let is_new = bucket.entries.insert(key(&entry()), (position, latest)).is_none();
+            let key = match slot {
+                Slot::Full { .. } => key(&entry()),
+                Slot::Withheld { entry, author, .. } => withheld_key(entry, author),
+            };
+            let is_new = bucket.entries.insert(key, (position, latest)).is_none();
             self.count += usize::from(is_new);
         }
     }

@@ -85,8 +85,12 @@ impl Verifier<'_> {
         let result = |(Addressed { stream, entry }, verdict): (&Addressed, &Verdict)| match verdict
         {
             Verdict::Committed(header) => {
-                let sent = (*stream, entry.hashes(submit.group, *stream).entry);
-                ensure((header.stream, header.entry) == sent, Lie::Receipt)?;
+                // A withheld slot can name any entry hash. The class and the author then say what
+                // the slot counts as, and who may retract it.
+                let hashes = entry.hashes(submit.group, *stream);
+                let sent = (*stream, hashes.entry, entry.content.class(), hashes.author);
+                let named = (header.stream, header.entry, header.class, header.author);
+                ensure(named == sent, Lie::Receipt)?;
                 Ok(Ok(Receipt(*header)))
             }
             Verdict::Refused(refusal) => Ok(Err(*refusal)),

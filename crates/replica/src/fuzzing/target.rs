@@ -137,8 +137,7 @@ impl Target {
         let streams = streams.map(|it| (it.head(), it.state(), it.expired(), &it.owed));
         let live = entries.iter().filter(|it| it.entry.deadline >= self.time);
         let retries = live.map(|Addressed { stream, entry }| {
-            let hash = entry.hashes(self.id.group, *stream).entry;
-            group.streams.get(stream)?.position_of(&hash, entry.deadline)
+            group.streams.get(stream)?.position_of(entry, &entry.hashes(self.id.group, *stream))
         });
         let circles = [OWNER, GUEST, STRANGER].map(|who| group.circles_of(&key(who).public()));
         Some(encode(&(&group.tenure, Vec::from_iter(streams), Vec::from_iter(retries), circles)))

@@ -14,6 +14,7 @@ mod failover;
 mod false_peers;
 mod false_purges;
 mod false_removals;
+mod false_sources;
 mod former_authority;
 mod full_disks;
 mod greed;

@@ -113,8 +113,9 @@ fn a_linked_import_makes_the_same_stream_and_knows_the_same_retries() {
         let plain = story.import(slots, &Links::default(), now).unwrap();
         assert_eq!(linked.tip().opening(), plain.tip().opening());
         assert!(everything(&linked) == everything(&plain) && linked.is_settled());
-        let sent = slots[80].entry().unwrap().hashes(story.chain.group(), story.id).entry;
-        assert_eq!(linked.position_of(&sent, THEN), (now == THEN).then_some(80));
+        let sent = slots[80].entry().unwrap();
+        let hashes = sent.hashes(story.chain.group(), story.id);
+        assert_eq!(linked.position_of(sent, &hashes), (now == THEN).then_some(80));
     }
 }
 

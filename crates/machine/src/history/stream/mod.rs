@@ -137,10 +137,10 @@ impl Stream {
         self.owed.settled().is_ok()
     }
 
-    /// Where the entry with this hash and deadline was committed. Replicas agree on the answer
+    /// Where `entry`, which has these `hashes`, was committed. Replicas agree on the answer
     /// until the log's time passes the deadline.
-    pub fn position_of(&self, entry: &Hash, deadline: Time) -> Option<u64> {
-        self.retries.find(entry, deadline).filter(|_| deadline >= self.tip().time())
+    pub fn position_of(&self, entry: &Entry, hashes: &EntryHashes) -> Option<u64> {
+        self.retries.find(entry, hashes).filter(|_| entry.deadline >= self.tip().time())
     }
 
     pub fn commit(

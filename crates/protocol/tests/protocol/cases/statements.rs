@@ -74,6 +74,10 @@ fn receipts(cases: &mut Cases) {
     cases.authority("Receipt", "receipt: in another stream", &base, |it| {
         header(it).stream = group.circle()
     });
+    cases.authority("Receipt", "receipt: of another class", &base, |it| {
+        header(it).class = Class::State
+    });
+    cases.authority("Receipt", "receipt: by another author", &base, |it| header(it).author = JUNK);
     cases.authority("Receipt", "receipt: swapped", &base, |it| it.statement().verdicts.reverse());
     cases.authority("Shape", "receipt: one missing", &base, |it| {
         it.statement().verdicts.truncate(1)

@@ -1,0 +1,273 @@
+//! The source of a handoff writes the history that it hands over, and knows all of it. Neither lets
+//! it stop its honest successor, or have that sign what is not so.
+
+use std::collections::BTreeMap;
+
+use guildhall_host::Route;
+use guildhall_protocol::limits::DEADLINE_S_MAX;
+use guildhall_protocol::*;
+use guildhall_server::peers::{Heard, NextStep, PeerFrame, PeerRequest, Run, TenureId};
+
+use crate::harness::*;
+
+/// A group that exists only at the server "source", which hands it to the scene's first server.
+struct Source {
+    scene: Scene,
+    chain: Chain,
+    streams: BTreeMap<StreamId, (Ledger, Vec<Slot>)>,
+    /// Of the next commit.
+    time: Time,
+    /// Anyone, calling the tenure that follows.
+    caller: Wire,
+}
+
+impl Source {
+    /// Its owner began it `age_s` ago.
+    async fn new(age_s: Time) -> Self {
+        let scene = Scene::new(Policy::Full).await;
+        let (owner, server) = (key_of("owner"), key_of("source"));
+        let (version, salt) = (RECORD_VERSION, [0; 16]);
+        let charter = Charter { version, owner: owner.public(), server: server.public(), salt };
+        let genesis = Genesis::sign(owner.sign(charter), key_of("tenure").public(), &server);
+        let (chain, mut caller) = (Chain::found(genesis).unwrap(), scene.wire(None));
+        (caller.group, caller.tenure) = (chain.group(), 1);
+        let time = caller.now() - age_s;
+        let mut source = Self { scene, chain, streams: BTreeMap::new(), time, caller };
+        source.commit("owner", source.wide(), creation());
+        source
+    }
+
+    fn wide(&self) -> StreamId {
+        self.chain.group().stream()
+    }
+
+    fn sign(&self, author: &str, stream: StreamId, content: Content) -> Addressed {
+        let mut signed = self.caller.entry_until(&key_of(author), stream, content, self.time + 200);
+        if stream == StreamId::ZERO {
+            signed.stream = signed.entry.circle(self.chain.group());
+        }
+        signed
+    }
+
+    fn commit(&mut self, author: &str, stream: StreamId, content: Content) -> Addressed {
+        let (signed, group) = (self.sign(author, stream, content), self.chain.group());
+        let Addressed { stream, entry } = signed.clone();
+        let new = || (Ledger::start(group, stream, 0), Vec::new());
+        let (ledger, slots) = self.streams.entry(stream).or_insert_with(new);
+        let cited = entry.content.cites().map(|at| slots[at as usize].facts());
+        let hashes = entry.hashes(group, stream);
+        slots.push(ledger.commit(&self.chain, entry, &hashes, self.time, cited).unwrap().0);
+        signed
+    }
+
+    /// Puts a withheld slot with this entry hash in the group-wide stream. It names "accomplice" as
+    /// its author, who retracts it.
+    fn plant(&mut self, entry: Hash) {
+        let (wide, salt_hash) = (self.wide(), Hash([7; 32]));
+        let (ledger, slots) = self.streams.get_mut(&wide).unwrap();
+        let author = Entry::author_hash(key_of("accomplice").public(), salt_hash);
+        let position = slots.len() as u64;
+        slots.push(Slot::Withheld { time: self.time, author, entry, purge: position + 1 });
+        ledger.replay(&self.chain, &slots[position as usize], None).unwrap();
+        self.commit("accomplice", wide, Content::Retract { position, salt_hash });
+    }
+
+    fn admit_accomplice(&mut self) {
+        let (wide, invite) = (self.wide(), key_of("invite"));
+        let terms = InviteTerms { expires: Time::MAX, uses: None };
+        self.commit("owner", wide, Content::Invite { key: invite.public(), terms });
+        let joiner = key_of("accomplice").public();
+        let join = Content::join(self.chain.group(), wide, &invite, joiner, Profile::default());
+        self.commit("accomplice", wide, join);
+    }
+
+    async fn step(&self, request: PeerRequest) -> PeerFrame {
+        let wire = self.scene.wire(Some(key_of("source").public()));
+        let answer = wire.raw((&self.scene.first, 0), Route::Server, request.to_bytes()).await;
+        let Some(Heard::Peer(frame)) = Heard::from_prefixed(&answer) else { panic!("{answer:?}") };
+        frame
+    }
+
+    /// Sends the last `count` slots of each stream.
+    fn copy(&self, count: usize, then: NextStep) -> PeerRequest {
+        let runs = self.streams.iter().map(|(&stream, (_, slots))| {
+            let start = slots.len().saturating_sub(count);
+            let slots = Slots::from_iter(&slots[start..]);
+            (Run { stream, born: 0, start: start as u64, slots }, None)
+        });
+        let tenure = TenureId::current(&self.chain).next();
+        PeerRequest::Copy { tenure, attempt: 1, runs: runs.collect(), then }
+    }
+
+    /// Has the target take the copy. Returns the request that activates it, and the seals.
+    async fn release(&mut self) -> (PeerRequest, Vec<Addressed>) {
+        let (server, source) = (self.scene.first.key(), config("source", 1).hint());
+        let order = key_of("owner").sign(self.chain.order(server));
+        let records = self.chain.records().to_vec();
+        let answer = self.step(PeerRequest::Offer { attempt: 1, records, order, source }).await;
+        let PeerFrame::Accepted { succession, .. } = answer else { panic!("{answer:?}") };
+        let tips = Vec::from_iter(self.streams.values().map(|(ledger, _)| ledger.tip().clone()));
+        let heads = Vec::from_iter(tips.iter().map(Tip::previous));
+        let heads = hash(Tag::Server, &("heads", self.chain.group(), heads));
+        let answer = self.step(self.copy(usize::MAX, NextStep::Ready(heads))).await;
+        assert!(matches!(answer, PeerFrame::Ready { .. }), "{answer:?}");
+        self.time = self.caller.now();
+        let seals = Vec::from_iter(tips.iter().map(|tip| {
+            let seal = Content::Seal { position: tip.size(), previous: tip.previous(), server };
+            self.commit("tenure", tip.stream(), seal)
+        }));
+        (self.copy(1, NextStep::Activate(Handoff::release(succession, &key_of("tenure")))), seals)
+    }
+
+    /// Returns the seals.
+    async fn hand_off(&mut self) -> Vec<Addressed> {
+        let (activation, seals) = self.release().await;
+        assert!(matches!(self.step(activation).await, PeerFrame::Yes));
+        seals
+    }
+
+    async fn call(&self, request: &Request) -> Frame {
+        self.caller.call((&self.scene.first, 0), request).await
+    }
+
+    async fn submit(&self, entry: Addressed) -> Frame {
+        self.call(&self.caller.submit(vec![entry])).await
+    }
+
+    async fn show(&self, chain: ChainPart, statement: Signed<Statement>) {
+        let (group, statement) = (self.chain.group(), Some(statement));
+        self.call(&Request::Witness { group, chain, statement }).await;
+    }
+
+    async fn takes_writes(&self) -> bool {
+        let answer =
+            self.submit(self.caller.entry(&key_of("owner"), self.wide(), text("on"))).await;
+        matches!(answer, Frame::Verdicts(_)) && matches!(verdicts(&answer), [Verdict::Committed(_)])
+    }
+}
+
+fn creation() -> Content {
+    Content::Create { name: "stream".into(), history: Policy::Full, profile: Profile::default() }
+}
+
+/// Hands over a circle that was closed so long ago that its successor soon erases it. Returns its seal.
+async fn hand_off_spent_circle() -> (Source, Addressed) {
+    let mut source = Source::new(DEADLINE_S_MAX + 100).await;
+    let circle = source.commit("owner", StreamId::ZERO, creation()).stream;
+    source.commit("owner", circle, Content::Leave);
+    let closing = Closing { user: key_of("owner").public(), time: source.time };
+    source.commit("tenure", circle, Content::Close(closing));
+    let seal = source.hand_off().await.into_iter().find(|seal| seal.stream == circle).unwrap();
+    (source, seal)
+}
+
+#[test]
+fn an_authoritys_own_entry_gets_no_receipt() {
+    run(async {
+        let (source, seal) = hand_off_spent_circle().await;
+        assert_eq!(refusal(&source.submit(seal).await), Some(Refusal::NoAccess));
+    });
+}
+
+#[test]
+fn a_receipt_for_an_earlier_tenures_commit_in_an_erased_circle_stops_nothing() {
+    run(async {
+        let (source, seal) = hand_off_spent_circle().await;
+        let (group, (ledger, slots)) = (source.chain.group(), &source.streams[&seal.stream]);
+        let mut tip = Tip::start(group, seal.stream, 0);
+        let header = slots.iter().map(|slot| tip.append(slot).unwrap().0).last().unwrap();
+        assert_eq!(header.id(), ledger.tip().previous());
+        // The last release signed such receipts.
+        let Frame::Verdicts(answer) = source.submit(seal).await else { panic!() };
+        let is_signer = |key: &SecretKey| answer.claim(key.public()).holds();
+        let key = source.scene.first.secrets().into_iter().find(is_signer).unwrap();
+        let verdicts = vec![Verdict::Committed(header)];
+        sleep(seconds(30)).await;
+        source
+            .show(source.chain.part(0, None), key.sign(Statement { verdicts, ..answer.value }))
+            .await;
+        assert!(source.takes_writes().await);
+    });
+}
+
+#[test]
+fn a_head_that_a_rival_tenure_signed_stops_nothing() {
+    run(async {
+        let mut source = Source::new(0).await;
+        let (group, server) = (source.chain.group(), key_of("source"));
+        // The target knows the group, as the home of any of its members does.
+        let member = source.scene.resident(&source.scene.first).await;
+        let mut homeward = source.scene.wire(None);
+        (homeward.group, homeward.via) = (group, Some(source.scene.first.key()));
+        let mut introduction = homeward.ask(&member.key, Operation::Heads);
+        let Request::ViaHome { chain, .. } = &mut introduction else { unreachable!() };
+        *chain = Some(source.chain.part(0, None));
+        homeward.call((&source.scene.first, 0), &introduction).await;
+
+        let (activation, _) = source.release().await;
+        let order = key_of("owner").sign(source.chain.order(server.public()));
+        let renewal = server.sign(Succession { order, key: key_of("rival").public() });
+        let record = Record::Handoff(Handoff::release(renewal, &key_of("tenure")));
+        let rival = source.chain.clone().appended(&[record]).unwrap();
+        let head = Head { stream: source.wide(), position: 1000, id: CommitId::ZERO };
+        let head = key_of("rival").sign(Statement::of_tail(group, 1, source.time, head));
+        // A newer card makes each wait for the log, between reading the chain and checking the head.
+        let witnesses = (1..200).map(async |serial| {
+            sleep(ms(serial)).await;
+            let hint = config("source", 1).hint();
+            let card = server.sign(Card { hint, serial, name: "source".into(), web: None });
+            source.show(rival.part(0, Some(card)), head.clone()).await;
+        });
+        let activated = async {
+            sleep(ms(50)).await;
+            source.step(activation).await
+        };
+        tokio::join!(futures::future::join_all(witnesses), activated);
+        assert!(source.takes_writes().await);
+    });
+}
+
+#[test]
+fn a_withheld_slot_that_names_another_entrys_hash_does_not_answer_for_it() {
+    let ban = Content::Ban { user: key_of("accomplice").public() };
+    for (content, bytes_alike) in [(ban.clone(), 32), (ban, 16), (text("hers"), 32)] {
+        run(async {
+            let mut source = Source::new(0).await;
+            source.admit_accomplice();
+            let kept_back = source.sign("owner", source.wide(), content);
+            let hashes = kept_back.entry.hashes(source.chain.group(), source.wide());
+            let mut planted = hashes.entry;
+            planted.0[bytes_alike..].fill(0);
+            source.plant(planted);
+            source.hand_off().await;
+
+            let class = kept_back.entry.content.class();
+            let answer = source.submit(kept_back).await;
+            let [Verdict::Committed(header)] = verdicts(&answer) else { panic!("{answer:?}") };
+            assert_eq!((header.tenure, header.class), (1, class));
+            assert_eq!((header.entry, header.author), (hashes.entry, hashes.author));
+        });
+    }
+}
+
+#[test]
+fn a_withheld_slot_answers_the_retry_of_a_message_and_of_nothing_else() {
+    let ban = Content::Ban { user: key_of("accomplice").public() };
+    for (content, tenure) in [(text("purged"), 0), (ban, 1)] {
+        run(async {
+            let mut source = Source::new(0).await;
+            let (wide, time) = (source.wide(), source.time);
+            let sent = source.sign("owner", wide, content);
+            let EntryHashes { entry, author, .. } = sent.entry.hashes(source.chain.group(), wide);
+            let (ledger, slots) = source.streams.get_mut(&wide).unwrap();
+            slots.push(Slot::Withheld { time, author, entry, purge: 2 });
+            ledger.replay(&source.chain, &slots[1], None).unwrap();
+            source.commit("owner", wide, Content::Purge { ranges: Vec::from_iter(Some(1..2)) });
+            source.hand_off().await;
+
+            let answer = source.submit(sent).await;
+            let [Verdict::Committed(header)] = verdicts(&answer) else { panic!("{answer:?}") };
+            assert_eq!(header.tenure, tenure);
+        });
+    }
+}
