@@ -84,7 +84,9 @@ function scene(rival: Branch, options?: Partial<Options>) {
   const misled = (hasServed: boolean) => {
     const heads = hasServed ? [{ stream: id, position: 7n, id, tenure: 1 }] : [];
     const hints = [hintOf(source), hintOf(target)];
-    return client.restore(writeSaved({ group: id, chain: rival.part, hints, heads, receipts: [], cursors: [] }));
+    return client.restore(
+      writeSaved({ group: id, chain: rival.part, hints, heads, receipts: [], cursors: [], isResumed: false }),
+    );
   };
   return { client, sent, misled };
 }

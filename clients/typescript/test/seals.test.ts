@@ -2,9 +2,11 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
+import type { Cursor } from "../src/client/cursors.js";
 import type { Held } from "../src/client/receipts.js";
 import { readSaved, writeSaved } from "../src/client/saved.js";
 import { sealWithout } from "../src/client/seals.js";
+import type { GroupParts } from "../src/client/session.js";
 import { Forked, SecretKey, Unreachable } from "../src/index.js";
 import type { StreamView } from "../src/verify/snapshot.js";
 import { type Cluster, startCluster } from "./cluster.js";
@@ -50,6 +52,25 @@ test("a receipt of the present authority outlives a former one's false head", li
   for (const group of [duped, robbed]) await assert.rejects(group.snapshot(), Forked);
   await duped.snapshot();
   await assert.rejects(robbed.snapshot(), Forked);
+});
+
+test("an open session delivers again what another call has given up", limit, async ({ signal }) => {
+  const { group, former, client } = await handedOff("Open", signal);
+  const saved = readSaved(group.save());
+  const next = former.position + 1n;
+  const cursors: [string, Cursor][] = [[group.id, { commits: next, messages: next }]];
+  const duped = client.restore(writeSaved({ ...saved, cursors }));
+  const events = (await duped.resume({ signal }))[Symbol.asyncIterator]();
+  const nextPosition = async () => {
+    for (;;) {
+      const { value } = await events.next();
+      if (value.kind === "Commits") return value.commits[0].position;
+    }
+  };
+  assert.equal(await nextPosition(), next);
+  (duped as unknown as { parts: GroupParts }).parts.reader.giveUp(former, former.position);
+  await group.sendText(group.id, "later");
+  assert.equal(await nextPosition(), former.position);
 });
 
 test("a seal that is set on another tree shows nothing against its signer", limit, async ({ signal }) => {

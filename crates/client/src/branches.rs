@@ -16,7 +16,7 @@ impl Knowledge {
     /// Drops the heads of `stream` that `tenure` signed, and has it delivered again from `position`.
     pub fn rewind(&mut self, stream: StreamId, tenure: u32, position: u64) {
         self.heads.forget_tenure(stream, tenure);
-        self.cursors.0.entry(stream).and_modify(|it| *it = it.capped(position));
+        self.cursors.rewind(stream, position);
         self.rewinds.push((stream, position));
     }
 

@@ -26,9 +26,11 @@ pub enum Event {
     },
     /// Everything up to the last snapshot's heads has been delivered.
     CaughtUp,
-    /// The user is in a stream that they were not in. Its commits follow from their admission.
+    /// The user is in a stream that they were not in. Its commits follow from their admission, or
+    /// from a first screen that begins before it.
     StreamAdded(StreamId),
-    /// The user is no longer in a stream.
+    /// The user is no longer in a stream. If they have come back with a hole before their new
+    /// floor, the group keeps a [cursor](crate::Group::cursor), and [`Event::StreamAdded`] is next.
     StreamRemoved(StreamId),
     /// The group has a new authority.
     Handoff(Tenure),

@@ -104,7 +104,7 @@ pub struct Counts {
 
 impl Group {
     pub(crate) fn new(client: Client, state: GroupState) -> Self {
-        let GroupState { id, least_tenure, chain, card, hints, heads, cursors } = state;
+        let GroupState { id, least_tenure, chain, card, hints, heads, cursors, .. } = state;
         let chain = chain.filter(|chain| chain.group() == id);
         let knowledge = Mutex::new(Knowledge {
             directory: Directory::new(chain, least_tenure, card, hints),
@@ -156,7 +156,7 @@ impl Group {
 
     /// What to store, for [`Client::restore`].
     pub fn state(&self) -> GroupState {
-        let Knowledge { directory, heads, cursors, .. } = &*self.knowledge();
+        let Knowledge { directory, heads, cursors, rewinds, .. } = &*self.knowledge();
         GroupState {
             id: self.id(),
             least_tenure: directory.least_tenure,
@@ -165,32 +165,31 @@ impl Group {
             hints: directory.hints.clone(),
             heads: heads.store(),
             cursors: cursors.clone(),
+            rewinds: rewinds.clone(),
         }
     }
 
     /// Sets the next position that the next session delivers of `stream`. With `None` the stream
-    /// counts as unread. The verified heads stay, so a rollback is still caught.
+    /// counts as unread, like one that the user has just entered. The verified heads stay, so a
+    /// rollback is still caught.
     pub fn set_cursor(&self, stream: StreamId, next: Option<u64>) {
-        match next {
-            Some(next) => self.restore_cursor(stream, Cursor::at(next)),
-            None => drop(self.knowledge().cursors.0.remove(&stream)),
-        }
+        self.knowledge().cursors.set(stream, next.map(Cursor::at));
     }
 
     /// How far `stream` has been delivered, for an application that stores this apart.
     pub fn cursor(&self, stream: StreamId) -> Option<Cursor> {
-        self.knowledge().cursors.0.get(&stream).copied()
+        self.knowledge().cursors.get(stream)
     }
 
     /// Puts back what [`Group::cursor`] gave.
     pub fn restore_cursor(&self, stream: StreamId, cursor: Cursor) {
         let commits = cursor.commits.min(cursor.messages);
-        self.knowledge().cursors.0.insert(stream, Cursor { commits, ..cursor });
+        self.knowledge().cursors.set(stream, Some(Cursor { commits, ..cursor }));
     }
 
     /// Forgets every read position, so that the next session starts with first screens.
     pub fn clear_cursors(&self) {
-        self.knowledge().cursors.0.clear();
+        self.knowledge().cursors = Cursors::default();
     }
 
     /// What its requests have cost.

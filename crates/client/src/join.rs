@@ -6,6 +6,7 @@ use guildhall_protocol::limits::ENTRIES_MAX;
 use guildhall_protocol::verify::VerifiedSnapshot;
 use guildhall_protocol::{InviteLink, Refusal, SecretKey, StreamId, TailMode, Window};
 
+use crate::delivery::Delivery;
 use crate::open::Opener;
 use crate::{Client, Error, Group, Session};
 
@@ -74,8 +75,8 @@ impl Group {
         if invites.len() > ENTRIES_MAX {
             return Err(Refusal::TooLarge.into());
         }
-        let cursors = self.knowledge().cursors.starts(view.tail.unwrap_or(TailMode::Full));
-        let mut opener = Opener::resuming(&cursors, view.tail, self.client().pace());
+        let delivery = Delivery::new(self.clone(), view.tail.unwrap_or(TailMode::Full));
+        let mut opener = Opener::resuming(&delivery.starts(), view.tail, self.client().pace());
         let joined = invites.iter().map(|(stream, _)| *stream);
         let usual = || joined.chain([self.id().stream()]).collect();
         for stream in view.streams.clone().unwrap_or_else(usual) {
@@ -86,6 +87,6 @@ impl Group {
         if opened.snapshot.streams().is_empty() {
             return Err(Error::NotMember);
         }
-        Ok(Session::new(self.clone(), view.tail, cursors, opened))
+        Ok(Session::new(self.clone(), view.tail, delivery, opened))
     }
 }

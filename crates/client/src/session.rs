@@ -1,7 +1,7 @@
 //! A member's view of a group over time, whatever happens to the connection under it.
 
 use std::cell::LazyCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use guildhall_protocol::verify::{Commit, Follower, VerifiedSnapshot, VerifiedStr
 use guildhall_protocol::{Entry, Head, Refusal, StreamId, TailMode};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::delivery::Delivery;
 use crate::gaps::Gaps;
 use crate::heads::SignedHead;
 use crate::open::{Opened, Opener};
@@ -18,21 +19,9 @@ use crate::parallel::spawn;
 use crate::question::Routing;
 use crate::router::Way;
 use crate::spot_check::SpotChecks;
+use crate::start::{Admission, Start};
 use crate::tail::{End, News, Tail};
-use crate::{Cursor, Error, Event, Fault, Group, Incident, Origin};
-
-struct Queued {
-    event: Event,
-    /// For [`Event::Commits`], the first position that it covers, delivered or skipped. For the two
-    /// events of a rejoin, the new floor.
-    start: Option<u64>,
-}
-
-impl From<Event> for Queued {
-    fn from(event: Event) -> Self {
-        Self { event, start: None }
-    }
-}
+use crate::{Error, Event, Fault, Group, Incident, Origin};
 
 /// Notes when a wait for the tail ends, also one that the application cancels.
 struct Reading<'a>(&'a mut Instant);
@@ -43,16 +32,17 @@ impl Drop for Reading<'_> {
     }
 }
 
-/// A stream of [`Event`]s. Dropping it closes its connection.
+/// A stream of [`Event`]s. Dropping it closes its connection. Each session of a group delivers
+/// everything from where the group's cursors were when it began.
 pub struct Session {
     group: Group,
     mode: Option<TailMode>,
     snapshot: Arc<VerifiedSnapshot>,
-    events: VecDeque<Queued>,
+    delivery: Delivery,
     /// For each of the user's streams, the first position that is not in an event yet.
     cursors: BTreeMap<StreamId, u64>,
-    /// How many of the group's rewinds `cursors` have followed.
-    rewinds: usize,
+    /// Whether the last snapshot was given up, and no opening has brought another yet.
+    is_outdated: bool,
     gaps: Gaps,
     tail: Option<Tail>,
     /// Runs by itself, so that cancelling [`Session::next`] loses no progress, and no server is
@@ -77,7 +67,7 @@ impl Session {
     pub(crate) fn new(
         group: Group,
         mode: Option<TailMode>,
-        cursors: BTreeMap<StreamId, u64>,
+        delivery: Delivery,
         opened: Opened,
     ) -> Self {
         let Opened { snapshot, pages, connection } = opened;
@@ -86,21 +76,21 @@ impl Session {
             spot_checks: SpotChecks::new(&group),
             is_upstream_down: false,
             is_reachable: true,
-            rewinds: group.rewinds().len(),
+            is_outdated: false,
             group,
             mode,
             tenure: snapshot.statement().value.tenure,
             tail: mode.map(|mode| Tail::new(connection, &snapshot, mode)),
             snapshot,
-            events: VecDeque::new(),
-            cursors,
+            cursors: delivery.starts(),
+            delivery,
             gaps: Gaps::default(),
             opening: None,
             relocating: None,
             unread_since: now,
             was_direct: false,
         };
-        session.absorb(pages, None);
+        session.absorb(pages);
         session
     }
 
@@ -144,13 +134,15 @@ impl Session {
     /// caught up. After an error, calling again tries again with no gap. Safe to cancel.
     pub async fn next(&mut self) -> Result<Option<Event>, Error> {
         loop {
-            if let Some(queued) = self.events.pop_front() {
-                return Ok(Some(self.hand_over(queued)));
+            if let Some(event) = self.delivery.next() {
+                return Ok(Some(event));
             }
             if let Some(opening) = &mut self.opening {
                 let opened = opening.await;
                 self.opening = None;
                 self.take_opened(opened?);
+            } else if self.is_outdated || self.delivery.is_rewound() {
+                self.reopen();
             } else if !self.gaps.is_empty() {
                 match self.gaps.next(&self.group).await {
                     Err(Error::Refused(Refusal::NoAccess)) => self.reopen(),
@@ -174,7 +166,7 @@ impl Session {
                 match news {
                     Ok(News::Advanced(head, commits)) => self.advanced(head, commits),
                     Ok(News::Chain) => self.announce_tenures(u32::MAX),
-                    Ok(News::Offers) => self.events.push_back(Event::Offers.into()),
+                    Ok(News::Offers) => self.delivery.tell(Event::Offers),
                     Ok(News::Status(status)) => self.set_upstream_down(status.is_down()),
                     Ok(News::Checked) => self.tell_reachable(),
                     Err(end) => self.ended(end)?,
@@ -185,120 +177,82 @@ impl Session {
         }
     }
 
-    /// Moves the group's cursor past what the application is about to get.
-    fn hand_over(&self, Queued { mut event, start }: Queued) -> Event {
-        let cursors = &mut self.group.knowledge().cursors.0;
-        match (&mut event, start) {
-            (Event::Commits { stream, head, commits, origin }, Some(start)) => {
-                let cursor = cursors.entry(*stream).or_insert(Cursor::at(start));
-                // A removal in the tail ends the stream, so nothing is left to a later session.
-                // One in a gap does not: the user has come back since.
-                let is_last = *origin == Origin::Tail
-                    && commits.last().is_some_and(|commit| self.removes_user(commit));
-                let mode = self.mode.filter(|_| !is_last).unwrap_or(TailMode::Full);
-                cursor.deliver(mode, (start, head.position + 1), commits);
-            }
-            (Event::StreamRemoved(stream), None) => drop(cursors.remove(stream)),
-            // What was delivered from the new floor on stays delivered.
-            (Event::StreamAdded(stream), Some(floor)) => {
-                cursors.entry(*stream).and_modify(|it| *it = it.map(|next| next.max(floor)));
-            }
-            _ => {}
-        }
-        event
-    }
-
     fn take_opened(&mut self, Opened { snapshot, pages, connection }: Opened) {
         let is_direct = self.was_direct && connection.way == Way::Direct;
         if is_direct && snapshot.statement().value.tenure == self.tenure {
             self.relocating = Some(Task::spawn(relocate(self.group.clone())));
         }
         self.tail = self.mode.map(|mode| Tail::new(connection, &snapshot, mode));
-        let previous = std::mem::replace(&mut self.snapshot, Arc::new(snapshot));
+        (self.snapshot, self.is_outdated) = (Arc::new(snapshot), false);
         self.unread_since = Instant::now();
         self.spot_checks.settle();
         self.set_upstream_down(false);
         // The group may have moved on since the snapshot, which must not look like going back.
         self.announce_tenures(self.snapshot.statement().value.tenure);
-        self.absorb(pages, Some(&previous));
+        self.absorb(pages);
         self.announce_tenures(u32::MAX);
     }
 
     /// Turns a new snapshot into events and gaps.
-    fn absorb(&mut self, pages: Vec<Vec<Commit>>, previous: Option<&VerifiedSnapshot>) {
+    fn absorb(&mut self, pages: Vec<Vec<Commit>>) {
         let snapshot = self.snapshot.clone();
         let mut before = std::mem::take(&mut self.cursors);
-        let resumed = !before.is_empty();
         // It names every stream's head, so all gaps share one copy.
         let statement = LazyCell::new(|| Arc::new(snapshot.statement().clone()));
-        self.events.push_back(Event::Snapshot(snapshot.clone()).into());
+        self.delivery.tell(Event::Snapshot(snapshot.clone()));
         for (stream, page) in snapshot.streams().iter().zip(pages) {
-            let (id, member) = (stream.id(), stream.member());
-            let cursor = before.remove(&id);
-            let rejoined =
-                cursor.is_some_and(|cursor| match previous.and_then(|old| old.stream(id)) {
-                    Some(old) => old.member().joined != member.joined,
-                    // A light session starts later than the first commit that was not delivered.
-                    None => (1..member.floor)
-                        .contains(&self.group.cursor(id).map_or(cursor, |it| it.commits)),
-                });
-            if rejoined {
-                let events = [Event::StreamRemoved(id), Event::StreamAdded(id)];
-                self.events.extend(events.map(|event| Queued { event, start: Some(member.floor) }));
-            } else if resumed && cursor.is_none() {
-                self.events.push_back(Event::StreamAdded(id).into());
-            }
-            self.absorb_stream(stream, page, cursor, resumed);
-            let head = stream.head();
+            let (id, head) = (stream.id(), stream.head());
+            self.absorb_stream(stream, page, before.remove(&id));
             if self.cursors[&id] <= head.position {
                 self.gaps
                     .add(self.cursors[&id], SignedHead { head, statement: Arc::clone(&statement) });
             }
         }
-        self.events.extend(before.into_keys().map(|id| Event::StreamRemoved(id).into()));
+        before.into_keys().for_each(|id| self.delivery.remove(id));
         if self.gaps.is_empty() {
-            self.events.push_back(Event::CaughtUp.into());
+            self.delivery.tell(Event::CaughtUp);
         }
     }
 
-    fn absorb_stream(
-        &mut self,
-        stream: &VerifiedStream,
-        page: Vec<Commit>,
-        cursor: Option<u64>,
-        resumed: bool,
-    ) {
+    /// `page` is what follows `next`, or else any first screen.
+    fn absorb_stream(&mut self, stream: &VerifiedStream, mut page: Vec<Commit>, next: Option<u64>) {
         let (id, head, member) = (stream.id(), stream.head(), stream.member());
         let end = head.position + 1;
-        let (start, origin) = match cursor {
-            Some(cursor) => (cursor.clamp(member.floor, end), Origin::Gap),
-            None if resumed && page.is_empty() => (member.joined, Origin::Gap),
-            None => (page.first().map_or(end, Commit::position), Origin::FirstScreen),
-        };
-        self.cursors.insert(id, start);
+        let screen = page.first().map_or(end, Commit::position);
+        let removals = page.iter().filter(|it| self.removes_user(it)).map(Commit::position);
+        let admission = Admission { floor: member.floor, joined: member.joined, end };
+        let (cursor, is_resumed) = (self.delivery.cursor(id), self.delivery.is_resumed());
+        let start = Start::of(admission, cursor, is_resumed, screen, removals);
+        self.delivery.begin(id, start);
+        // A tail of heads is ahead of its cursor.
+        let first = next.map_or(start.cursor().commits, |next| next.clamp(member.floor, end));
+        self.cursors.insert(id, first);
+        page.retain(|commit| screen <= first && first <= commit.position());
+        let is_screen = next.is_none() && !(is_resumed && page.is_empty());
+        let origin = if is_screen { Origin::FirstScreen } else { Origin::Gap };
         if let Some(last) = page.last() {
             self.deliver(last.header().head(), page, origin);
-        } else if start == end {
-            let mut knowledge = self.group.knowledge();
-            let cursor = knowledge.cursors.0.entry(id).or_insert(Cursor::at(end));
-            *cursor = cursor.map(|next| next.min(end));
-        } else if self.mode == Some(TailMode::Heads) {
+        } else if first < end && self.mode == Some(TailMode::Heads) {
             self.deliver(head, Vec::new(), origin);
         }
     }
 
     fn deliver(&mut self, head: Head, commits: Vec<Commit>, origin: Origin) {
-        let (stream, end) = (head.stream, head.position + 1);
-        let start = self.cursors.insert(stream, end).unwrap_or(end);
-        let event = Event::Commits { stream, head, commits, origin };
-        self.events.push_back(Queued { event, start: Some(start) });
+        let start = self.cursors.insert(head.stream, head.position + 1);
+        // A removal in the tail ends the stream. One in a gap does not: the user has come back since.
+        let is_last = origin == Origin::Tail
+            && commits.last().is_some_and(|commit| self.removes_user(commit));
+        let start = start.unwrap_or(head.position + 1);
+        self.delivery.deliver(start, head, commits, origin, is_last);
     }
 
     fn fill_gap(&mut self, commits: Vec<Commit>) {
         // With none, the user's floor has moved since the snapshot, so they left and came back.
         let Some(last) = commits.last() else { return self.reopen() };
         self.deliver(last.header().head(), commits, Origin::Gap);
-        self.events.extend(self.gaps.is_empty().then_some(Event::CaughtUp.into()));
+        if self.gaps.is_empty() {
+            self.delivery.tell(Event::CaughtUp);
+        }
     }
 
     fn removes_user(&self, commit: &Commit) -> bool {
@@ -314,7 +268,7 @@ impl Session {
         self.deliver(removal, commits, Origin::Tail);
         self.cursors.remove(&head.stream);
         self.tail.iter_mut().for_each(|tail| tail.unfollow(removal));
-        self.events.push_back(Event::StreamRemoved(head.stream).into());
+        self.delivery.remove(head.stream);
     }
 
     fn set_upstream_down(&mut self, is_down: bool) {
@@ -327,7 +281,7 @@ impl Session {
     fn tell_reachable(&mut self) {
         let is_reachable = !self.is_upstream_down && self.spot_checks.is_answered();
         if std::mem::replace(&mut self.is_reachable, is_reachable) != is_reachable {
-            self.events.push_back(Event::Reachable(is_reachable).into());
+            self.delivery.tell(Event::Reachable(is_reachable));
         }
     }
 
@@ -336,7 +290,7 @@ impl Session {
         let Some(chain) = self.group.chain() else { return };
         let new = chain.tenures().iter().skip(self.tenure as usize + 1);
         for tenure in new.take_while(|tenure| tenure.number <= last) {
-            self.events.push_back(Event::Handoff(*tenure).into());
+            self.delivery.tell(Event::Handoff(*tenure));
             self.tenure = tenure.number;
         }
     }
@@ -360,10 +314,9 @@ impl Session {
     }
 
     fn reopen(&mut self) {
-        (self.tail, self.gaps) = (None, Gaps::default());
-        for (stream, position) in self.group.rewinds().into_iter().skip(self.rewinds) {
+        (self.tail, self.gaps, self.is_outdated) = (None, Gaps::default(), true);
+        for (stream, position) in self.delivery.follow_rewinds() {
             self.cursors.entry(stream).and_modify(|next| *next = position.min(*next));
-            self.rewinds += 1;
         }
         let (group, pace) = (self.group.clone(), self.group.client().pace());
         let mut opener = Opener::resuming(&self.cursors, self.mode, pace);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use guildhall_protocol::verify::check_statement;
-use guildhall_protocol::{Card, Chain, GroupId, Head, Hint, Signed, Statement};
+use guildhall_protocol::{Card, Chain, GroupId, Head, Hint, Signed, Statement, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -21,12 +21,24 @@ pub struct GroupState {
     pub(crate) hints: Vec<Hint>,
     pub(crate) heads: StoredHeads,
     pub(crate) cursors: Cursors,
+    /// Those of the [`crate::Group`] that this came from, which a merge must not undo.
+    #[serde(skip)]
+    pub(crate) rewinds: Vec<(StreamId, u64)>,
 }
 
 impl GroupState {
     pub(crate) fn new(id: GroupId, least_tenure: u32, hints: &[Hint]) -> Self {
         let (hints, heads, cursors) = (hints.to_vec(), StoredHeads::default(), Cursors::default());
-        Self { id, least_tenure, chain: None, card: None, hints, heads, cursors }
+        Self {
+            id,
+            least_tenure,
+            chain: None,
+            card: None,
+            hints,
+            heads,
+            cursors,
+            rewinds: Vec::new(),
+        }
     }
 
     /// The state of a member who knows `chain`, and has verified no head yet.
@@ -56,9 +68,10 @@ impl GroupState {
         self.merge_since(&Self::new(self.id, 0, &[]), other);
     }
 
-    /// The same for a process that saves again and again. `base` is its own state when it last
-    /// loaded or saved. Those heads are not taken back from `other`, where they would pile up.
-    pub fn merge_since(&mut self, base: &Self, other: Self) {
+    /// The same for a process that began from a stored state. `base` is its own state when it last
+    /// loaded or saved, before any merge. Only what differs from that is taken from `other`, so
+    /// heads do not pile up, and a read position that was dropped or set back stays so.
+    pub fn merge_since(&mut self, base: &Self, mut other: Self) {
         if other.id != self.id {
             return;
         }
@@ -84,7 +97,10 @@ impl GroupState {
         let mut heads = Heads::from(std::mem::take(&mut self.heads));
         heads.merge(other.heads.into(), &base.heads.clone().into());
         self.heads = heads.store();
-        self.cursors.merge(other.cursors);
+        let rewinds = self.rewinds.strip_prefix(&base.rewinds[..]).unwrap_or(&self.rewinds);
+        // The other's position in those streams may lie in the history that was given up.
+        rewinds.iter().for_each(|&(stream, _)| other.cursors.set(stream, self.cursors.get(stream)));
+        self.cursors.merge(&other.cursors, &base.cursors);
     }
 
     /// The group.

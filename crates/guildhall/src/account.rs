@@ -21,8 +21,8 @@ struct Opened {
     group: Group,
     /// Set once this run has seen it.
     name: Option<String>,
-    /// How far this run's `tail` has got.
-    unread: BTreeMap<StreamId, Cursor>,
+    /// How far this run's `tail` has got, in order. A stream that it has seen end has no cursor.
+    unread: Vec<(StreamId, Option<Cursor>)>,
     /// The saved state that this run builds on, to tell whether another has saved since.
     basis: Option<GroupState>,
 }
@@ -93,12 +93,7 @@ impl Account {
         let group = state.map_or_else(fresh, |state| client.restore(state));
         // Read positions are kept in `unread`, because a session moves those of every stream.
         group.clear_cursors();
-        self.opened.push(Opened {
-            group: group.clone(),
-            name: None,
-            unread: BTreeMap::new(),
-            basis,
-        });
+        self.opened.push(Opened { group: group.clone(), name: None, unread: Vec::new(), basis });
         Ok(group)
     }
 
@@ -147,10 +142,15 @@ impl Account {
             .for_each(|stream| self.name_group(&stream.settings().name));
     }
 
-    /// Notes that a stream of the group opened last has been shown up to its cursor.
+    /// Where `tail` or `join` last stopped in each stream of a group.
+    pub fn resume_points(&self, group: GroupId) -> Outcome<BTreeMap<StreamId, Cursor>> {
+        Ok(self.store.group(group)?.map(|saved| saved.cursors()).unwrap_or_default())
+    }
+
+    /// Notes that a stream of the group opened last has been shown up to its cursor, or to its end.
     pub fn shown(&mut self, stream: StreamId) {
         if let Some(Opened { group, unread, .. }) = self.opened.last_mut() {
-            unread.extend(group.cursor(stream).map(|cursor| (stream, cursor)));
+            unread.push((stream, group.cursor(stream)));
         }
     }
 
@@ -229,7 +229,7 @@ impl Opened {
         shown.into_iter().for_each(|(stream, cursor)| saved.set_cursor(stream, cursor));
         for (stream, position) in self.group.rewinds() {
             if let Some(cursor) = saved.cursor(stream) {
-                saved.set_cursor(stream, cursor.capped(position));
+                saved.set_cursor(stream, Some(cursor.capped(position)));
             }
         }
         saved

@@ -38,16 +38,30 @@ pub struct SavedGroup {
 }
 
 impl SavedGroup {
-    /// How far `tail` has shown a stream.
+    /// How far `tail` has shown each stream.
+    pub fn cursors(&self) -> BTreeMap<StreamId, Cursor> {
+        self.unread.keys().filter_map(|&stream| Some((stream, self.cursor(stream)?))).collect()
+    }
+
     pub fn cursor(&self, stream: StreamId) -> Option<Cursor> {
         let messages = *self.unread.get(&stream)?;
         Some(Cursor { commits: self.skipped.get(&stream).copied().unwrap_or(messages), messages })
     }
 
-    pub fn set_cursor(&mut self, stream: StreamId, Cursor { commits, messages }: Cursor) {
-        self.unread.insert(stream, messages);
-        self.skipped.remove(&stream);
-        self.skipped.extend((commits < messages).then_some((stream, commits)));
+    /// The last cursor is never dropped: with none, the group would look as if it had not been read.
+    pub fn set_cursor(&mut self, stream: StreamId, cursor: Option<Cursor>) {
+        match cursor {
+            Some(Cursor { commits, messages }) => {
+                self.unread.insert(stream, messages);
+                self.skipped.remove(&stream);
+                self.skipped.extend((commits < messages).then_some((stream, commits)));
+            }
+            None if self.unread.len() > 1 => {
+                self.unread.remove(&stream);
+                self.skipped.remove(&stream);
+            }
+            None => {}
+        }
     }
 }
 

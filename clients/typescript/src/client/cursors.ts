@@ -3,6 +3,7 @@
 import type { Commit } from "../verify/slots.js";
 import { type Infer, struct, u64 } from "../wire/bcs.js";
 import type { TailMode } from "../wire/requests.js";
+import type { Hash } from "../wire/state.js";
 
 /**
  * Only delivery moves a cursor, so it stays before what a light tail skips. `commits` is the first commit that was not
@@ -10,6 +11,22 @@ import type { TailMode } from "../wire/requests.js";
  */
 export const Cursor = struct({ commits: u64, messages: u64 });
 export type Cursor = Infer<typeof Cursor>;
+
+/** Each stream's cursor. */
+export class Cursors extends Map<Hash, Cursor> {
+  /** Whether the group has been read before, so that a stream with no cursor is a new one. It outlasts a removal. */
+  isResumed = false;
+
+  override set(stream: Hash, cursor: Cursor): this {
+    this.isResumed = true;
+    return super.set(stream, cursor);
+  }
+
+  override clear(): void {
+    this.isResumed = false;
+    super.clear();
+  }
+}
 
 export function cursorAt(next: bigint): Cursor {
   return { commits: next, messages: next };
@@ -60,6 +77,6 @@ export function smaller(one: bigint, other: bigint): bigint {
   return one < other ? one : other;
 }
 
-function larger(one: bigint, other: bigint): bigint {
+export function larger(one: bigint, other: bigint): bigint {
   return one > other ? one : other;
 }

@@ -17,7 +17,7 @@ import type { Card, Hint } from "../wire/records.js";
 import type { MapName, Window } from "../wire/requests.js";
 import type { Hash, Signed } from "../wire/state.js";
 import { servedAfter, takeChain } from "./branches.js";
-import type { Cursor } from "./cursors.js";
+import { Cursors } from "./cursors.js";
 import { Directory, type User } from "./directory.js";
 import { errorForEntry, Full, Incompatible, OutcomeUnknown, Refused, Stopped, Unreachable } from "./errors.js";
 import { GroupReader } from "./reader.js";
@@ -34,6 +34,8 @@ export class Group {
   private readonly writes: Writes;
   /** The snapshot that sets the clock, which writes that are made together share. */
   private timing: Promise<unknown> | null = null;
+  /** A session that is open keeps its cursors all the same, or it would repeat itself. */
+  private areCursorsCleared = false;
 
   /** Use `Client.group` or `Client.restore`. */
   constructor(
@@ -51,7 +53,7 @@ export class Group {
       (entries, signal, limitMs) => requester.submit(entries, { signal, limitMs }),
       user.timeLimitMs,
     );
-    const cursors = new Map<Hash, Cursor>();
+    const cursors = new Cursors();
     this.parts = { user, directory, requester, reader: new GroupReader(requester, cursors), cursors };
   }
 
@@ -63,12 +65,14 @@ export class Group {
     for (const head of saved.heads) reader.hold(head);
     for (const receipt of saved.receipts) requester.ledger.receipts.add(receipt);
     for (const [stream, cursor] of saved.cursors) cursors.set(stream, cursor);
+    cursors.isResumed = saved.isResumed;
     return group;
   }
 
   /** What to store between runs: the chain, the verified heads, receipts, and how far events were delivered. No secret. */
   save(): string {
-    const { directory, requester, reader, cursors } = this.parts;
+    const { directory, requester, reader } = this.parts;
+    const cursors = this.areCursorsCleared ? new Cursors() : this.parts.cursors;
     return writeSaved({
       group: this.id,
       chain: directory.known,
@@ -76,6 +80,7 @@ export class Group {
       heads: [...reader.heads.values()],
       receipts: requester.ledger.receipts.all(),
       cursors: [...cursors],
+      isResumed: cursors.isResumed,
     });
   }
 
@@ -128,7 +133,7 @@ export class Group {
 
   /** Makes the next session start each stream with a first screen. The verified heads are kept. */
   clearCursors(): void {
-    this.parts.cursors.clear();
+    this.areCursorsCleared = true;
   }
 
   /** The user's streams as they are now, with no pages. A non-member gets none. */
@@ -229,6 +234,8 @@ export class Group {
 
   private async follow(view: View, joins: () => Addressed[]): Promise<Session> {
     const follower = new Follower(this.parts, view);
+    if (this.areCursorsCleared) this.parts.cursors.clear();
+    this.areCursorsCleared = false;
     try {
       let sent = joins();
       let opened = await follower.open(sent);

@@ -1,17 +1,20 @@
 // What `Group.save` writes.
 
 import { base64urlnopad } from "@scure/base";
-import { decode, encode, type Infer, list, pair, struct, u8, u64 } from "../wire/bcs.js";
+import { bool, decode, encode, type Infer, list, pair, struct, u8, u64 } from "../wire/bcs.js";
 import { Head } from "../wire/entries.js";
 import { ChainPart, Hint } from "../wire/records.js";
 import { Hash } from "../wire/state.js";
 import { Cursor, cursorAt } from "./cursors.js";
 import { Held } from "./receipts.js";
 
-const VERSION = 2;
+const VERSION = 3;
 const common = { group: Hash, chain: ChainPart, hints: list(Hint) };
-const Saved = struct({ ...common, heads: list(Held), receipts: list(Held), cursors: list(pair(Hash, Cursor)) });
+const held = { ...common, heads: list(Held), receipts: list(Held), cursors: list(pair(Hash, Cursor)) };
+const Saved = struct({ ...held, isResumed: bool });
 type Saved = Infer<typeof Saved>;
+/** Written by releases 0.2.0 and 0.3.0. */
+const Version2 = struct(held);
 /** Written by release 0.1.0. */
 const Version1 = struct({ ...common, heads: list(Head), cursors: list(pair(Hash, u64)) });
 
@@ -23,12 +26,17 @@ export function readSaved(text: string): Saved {
   try {
     const bytes = base64urlnopad.decode(text.trim());
     if (bytes[0] === VERSION) return decode(Saved, bytes.subarray(1));
+    if (bytes[0] === 2) {
+      const old = decode(Version2, bytes.subarray(1));
+      return { ...old, isResumed: old.cursors.length > 0 };
+    }
     if (bytes[0] === 1) {
       const old = decode(Version1, bytes.subarray(1));
       // It did not say who signed each head, which at the latest was its chain's last tenure.
       const tenure = old.chain.records.filter(({ kind }) => kind === "Handoff").length;
       const heads = old.heads.map((head) => ({ ...head, tenure }));
-      return { ...old, heads, receipts: [], cursors: old.cursors.map(([stream, next]) => [stream, cursorAt(next)]) };
+      const cursors = old.cursors.map(([stream, next]): [Hash, Cursor] => [stream, cursorAt(next)]);
+      return { ...old, heads, receipts: [], cursors, isResumed: cursors.length > 0 };
     }
   } catch {
     // Reported below, since no server is to blame.

@@ -6,17 +6,18 @@ import type { Chain } from "../verify/chain.js";
 import type { Commit } from "../verify/slots.js";
 import { type Snapshot, type StreamState, type StreamView, windowRange } from "../verify/snapshot.js";
 import { verifyTail } from "../verify/tail.js";
-import type { Addressed } from "../wire/entries.js";
+import type { Addressed, Head } from "../wire/entries.js";
 import type { Frame } from "../wire/frames.js";
 import type { TailMode, Window } from "../wire/requests.js";
 import type { Hash, Key } from "../wire/state.js";
-import { type Cursor, cursorAfter, cursorAt, isDue, raised } from "./cursors.js";
+import { type Cursor, type Cursors, cursorAfter, cursorAt, isDue } from "./cursors.js";
 import type { Directory, User } from "./directory.js";
 import { Declined, Forked, Full, Incompatible, Refused, Stopped } from "./errors.js";
 import type { Terms, Won } from "./exchange.js";
 import { type GroupReader, NO_SLOTS, newest } from "./reader.js";
 import type { Reply, Requester } from "./requester.js";
 import { SpotChecks } from "./spot-check.js";
+import { type Start, startOf } from "./start.js";
 import { backoffMs, sleep, within } from "./timing.js";
 
 /** Of each stream's gap, with the snapshot. The rest is paged, since a snapshot is of no use until all of it has come. */
@@ -45,7 +46,10 @@ export type Event =
   | { readonly kind: "Reconnecting"; readonly cause: unknown };
 
 export interface View {
-  /** How many of the newest slots a stream starts with, unless it has a cursor. The default is 50. */
+  /**
+   * How many of the newest slots a stream starts with, unless it has a cursor. The default is 50. In a group that has
+   * been read before, a new stream also gets all since the user's admission, and nothing of an earlier stay.
+   */
   readonly screen?: number;
   /** `Messages` skips state changes with proof, and `Heads` delivers no commits. The default is `Full`. */
   readonly mode?: TailMode;
@@ -58,7 +62,7 @@ export interface GroupParts {
   readonly directory: Directory;
   readonly requester: Requester;
   readonly reader: GroupReader;
-  readonly cursors: Map<Hash, Cursor>;
+  readonly cursors: Cursors;
   /** Those of the open session. */
   spotChecks?: SpotChecks;
 }
@@ -75,6 +79,8 @@ export interface Session extends AsyncIterable<Event> {
 }
 
 type Opened = Won<Reply<Snapshot>>;
+/** An event. One that moves a cursor is made only as it is handed over, so a closed session moves none. */
+type Pending = Event | (() => Event);
 
 export class Follower {
   private readonly closed = new AbortController();
@@ -136,7 +142,7 @@ export class Follower {
   }
 
   session(first: Opened): Session {
-    const events = this.events(first);
+    const events = this.handOver(this.events(first));
     return {
       snapshot: first.value.answer,
       spotCheck: () => this.spotChecks.hasten(),
@@ -152,20 +158,36 @@ export class Follower {
   private windowOf(stream: Hash): Window {
     if (this.mode === "Heads") return NO_SLOTS;
     const cursor = this.parts.cursors.get(stream);
-    if (!cursor) return this.screen;
-    return { kind: "From", start: this.mode === "Full" ? cursor.commits : cursor.messages, count: GAP_SLOTS };
+    return cursor ? { kind: "From", start: this.nextOf(cursor), count: GAP_SLOTS } : this.screen;
   }
 
-  private async *events(first: Opened): AsyncGenerator<Event, void> {
+  private nextOf({ commits, messages }: Cursor): bigint {
+    return this.mode === "Full" ? commits : messages;
+  }
+
+  /** Whether the stream's cursor is behind `start`, as after another call has given up a false history. */
+  private wouldSkip(stream: Hash, start: bigint): boolean {
+    const cursor = this.parts.cursors.get(stream);
+    return this.mode !== "Heads" && cursor !== undefined && this.nextOf(cursor) < start;
+  }
+
+  private async *handOver(events: AsyncIterable<Pending>): AsyncGenerator<Event, void> {
+    for await (const pending of events) {
+      if (this.closed.signal.aborted) return;
+      yield typeof pending === "function" ? pending() : pending;
+    }
+  }
+
+  private async *events(first: Opened): AsyncGenerator<Pending, void> {
     let opened: Opened | null = first;
     try {
       for (let failures = 0, isAsked = false; !this.closed.signal.aborted; ) {
         try {
           opened ??= yield* this.reopen(isAsked ? "Plain" : "Reopen");
           failures = 0;
-          yield* this.catchUp(opened.value.answer, opened.value.chain);
+          const isWhole = yield* this.catchUp(opened.value.answer, opened.value.chain);
           if (this.followed.size === 0) return;
-          yield* this.tail(opened);
+          if (isWhole) yield* this.tail(opened);
           opened.end();
         } catch (cause) {
           if (!this.round.signal.aborted) {
@@ -217,7 +239,9 @@ export class Follower {
     yield { kind: "Handoff", chain };
   }
 
-  private async *catchUp(snapshot: Snapshot, chain: Chain): AsyncGenerator<Event> {
+  /** Returns false if a gap can no longer be read as the snapshot has it, so that a new one is needed. */
+  private async *catchUp(snapshot: Snapshot, chain: Chain): AsyncGenerator<Pending, boolean> {
+    const { cursors } = this.parts;
     this.spotChecks.settle();
     this.isSilent = false;
     yield* this.setUpstreamDown(false);
@@ -225,44 +249,81 @@ export class Follower {
     yield* this.announce(chain);
     this.followed.clear();
     for (const { state } of snapshot.streams) this.followed.set(state.head.stream, state);
-    for (const stream of [...this.parts.cursors.keys()]) if (!this.followed.has(stream)) yield this.remove(stream);
-    for (const view of snapshot.streams) yield* this.skipToFloor(view);
-    yield { kind: "Snapshot", snapshot };
-    yield* this.announce();
-    for (const view of snapshot.streams) {
-      const { state, member } = view;
-      const { stream, position } = state.head;
-      const size = position + 1n;
-      if (this.mode === "Heads") {
-        // A later session in another mode starts with the screen that this one would have shown.
-        const { start } = windowRange(this.screen, member.floor, size);
-        if (!this.parts.cursors.has(stream)) this.parts.cursors.set(stream, cursorAt(start));
-        continue;
-      }
-      for await (const commits of this.backlog(view)) {
-        yield this.deliver(this.mode, commits, state, commits[0]?.position ?? size, commits.at(-1));
-      }
-      if (!this.parts.cursors.has(stream)) this.parts.cursors.set(stream, cursorAt(size));
+    for (const stream of [...cursors.keys()]) if (!this.followed.has(stream)) yield () => this.remove(stream);
+    const starts: (Start & { view: StreamView; page: readonly Commit[] })[] = [];
+    for (const view of snapshot.streams) starts.push({ view, ...(await this.start(view)) });
+    // The cursor is taken as it is by then, since another call may set it back.
+    const place = ({ view, cursor }: (typeof starts)[number]) => {
+      const { stream } = view.state.head;
+      cursors.set(stream, cursors.has(stream) ? this.startAfter(view, []).cursor : cursor);
+    };
+    for (const start of starts.filter(({ kind }) => kind === "Returned")) {
+      yield () => {
+        place(start);
+        return { kind: "StreamRemoved", stream: start.view.state.head.stream };
+      };
     }
+    yield () => {
+      starts.forEach(place);
+      return { kind: "Snapshot", snapshot };
+    };
+    yield* this.announce();
+    for (const { view, cursor, page } of this.mode === "Heads" ? [] : starts) {
+      const { state } = view;
+      let next = this.nextOf(cursor);
+      for await (const commits of this.backlog(view, page, next)) {
+        const [start, last] = [next, commits.at(-1)];
+        if (!last || this.wouldSkip(last.stream, start)) return false;
+        yield () => this.deliver(this.mode, commits, state, start, last);
+        next = last.position + 1n;
+      }
+      if (next <= state.head.position) return false;
+    }
+    if (starts.some(({ view: { state } }) => this.wouldSkip(state.head.stream, state.head.position + 1n))) return false;
     yield { kind: "CaughtUp" };
+    return true;
   }
 
-  /** A cursor below the floor means that the user left and came back. What was delivered from there on stays so. */
-  private *skipToFloor({ state: { head }, member }: StreamView): Generator<Event> {
-    const cursor = this.parts.cursors.get(head.stream);
-    if (!cursor || cursor.commits >= member.floor) return;
-    this.parts.cursors.set(head.stream, raised(cursor, member.floor));
-    yield { kind: "StreamRemoved", stream: head.stream };
+  /** Where a stream starts, with the page that is at hand of it. */
+  private async start(view: StreamView): Promise<Start & { page: readonly Commit[] }> {
+    const start = this.startAfter(view, []);
+    if (start.kind !== "Entered" || start.cursor.commits === view.member.joined) return { ...start, page: view.page };
+    // A tail of heads reads no screen, which alone would show an earlier stay.
+    if (this.mode === "Heads") return { ...start, cursor: cursorAt(view.member.joined), page: [] };
+    const page: Commit[] = [];
+    for await (const commits of this.backlog(view, view.page, start.cursor.commits)) page.push(...commits);
+    if (page.at(-1)?.position !== view.state.head.position) throw new Refused("NoAccess");
+    return { ...this.startAfter(view, page), page };
   }
 
-  /** From the cursor, or the start of the first screen, to the head. The snapshot's page may be any part of that. */
-  private async *backlog({ state: { head }, member, page }: StreamView): AsyncGenerator<readonly Commit[]> {
-    const { reader } = this.parts;
-    const size = head.position + 1n;
-    const { start } = windowRange(this.windowOf(head.stream), member.floor, size);
-    yield* reader.pages(head.stream, start, page[0]?.position ?? size, this.round.signal, true);
-    if (page.length > 0) yield page;
-    yield* reader.pages(head.stream, (page.at(-1) ?? head).position + 1n, size, this.round.signal, true);
+  private startAfter({ state: { head }, member: { floor, joined } }: StreamView, screen: readonly Commit[]): Start {
+    const [{ cursors, user }, end] = [this.parts, head.position + 1n];
+    const removals = screen.filter((commit) => removes(commit, user.key.public)).map(({ position }) => position);
+    const { start } = windowRange(this.screen, floor, end);
+    return startOf({ floor, joined, end }, cursors.get(head.stream), cursors.isResumed, start, removals);
+  }
+
+  /**
+   * From `start` to the head, of which `page` may be any part. It stops before a hole, which means that the user has
+   * left and come back since the snapshot.
+   */
+  private async *backlog(
+    { state: { head } }: StreamView,
+    page: readonly Commit[],
+    start: bigint,
+  ): AsyncGenerator<readonly Commit[]> {
+    const read = (from: bigint, end: bigint) =>
+      this.parts.reader.pages(head.stream, from, end, this.round.signal, true);
+    const [held, size] = [page.filter(({ position }) => position >= start), head.position + 1n];
+    const parts = [read(start, held[0]?.position ?? size), [held], read((held.at(-1) ?? head).position + 1n, size)];
+    let next = start;
+    for (const part of parts) {
+      for await (const commits of part) {
+        if (commits[0]?.position !== next) return;
+        next += BigInt(commits.length);
+        yield commits;
+      }
+    }
   }
 
   /** `commits` are what `mode` has of the positions from `start` up to `through`. */
@@ -271,7 +332,7 @@ export class Follower {
     commits: readonly Commit[],
     state: StreamState,
     start: bigint,
-    through = state.head,
+    through: Head = state.head,
   ): Event {
     const { stream, position } = through;
     const before = this.parts.cursors.get(stream) ?? cursorAt(start);
@@ -313,7 +374,7 @@ export class Follower {
   }
 
   /** Returns when it is time to resume, and throws if this way is at fault. */
-  private async *tail(opened: Opened): AsyncGenerator<Event> {
+  private async *tail(opened: Opened): AsyncGenerator<Pending> {
     const { directory, requester, reader, user } = this.parts;
     const openedUnder = opened.value.chain;
     for (let isIdle = false; this.followed.size > 0; ) {
@@ -344,10 +405,13 @@ export class Follower {
       reader.hold({ ...state.head, tenure: statement.value.tenure }, from, commits);
       // A removal in the tail ends the stream, so nothing is left to a later session.
       const removal = commits.find((commit) => removes(commit, user.key.public));
-      if (start <= state.head.position) yield this.deliver(removal ? "Full" : this.mode, commits, state, start);
-      if (!removal) continue;
-      this.spotChecks.noteRemoval(removal);
-      yield this.remove(stream);
+      if (this.wouldSkip(stream, start)) return;
+      if (removal) {
+        const last = commits.slice(0, commits.indexOf(removal) + 1);
+        yield () => this.deliver("Full", last, state, start, removal);
+        this.spotChecks.noteRemoval(removal);
+        yield () => this.remove(stream);
+      } else if (start <= state.head.position) yield () => this.deliver(this.mode, commits, state, start);
     }
   }
 }

@@ -1,10 +1,12 @@
 //! The client against real servers, in memory and on a clock that skips waits.
 
+mod cursors;
 mod federation;
 mod forks;
 mod history;
 mod joins;
 mod lies;
+mod mixed;
 mod order;
 mod outages;
 mod purged;

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use guildhall_client::{Diagnosis, Event, SourceReport, View};
+use guildhall_client::{Cursor, Diagnosis, Event, SourceReport, View};
 use guildhall_protocol::{InviteLink, MapName};
 use serde_json::json;
 
 use super::groups::{stream_json, stream_line};
-use super::reading::Screen;
+use super::reading::{PAST_THE_HEAD, Screen};
 use super::{invite_list, saved, values};
 use crate::account::Account;
 use crate::failure::{Failure, Kind, OrFail, Outcome};
@@ -48,6 +48,14 @@ impl Join {
         account.ensure_key()?;
         let client = account.client(self.name)?;
         let group = account.open(&client, link.group, || client.invited(&link))?;
+        // In a group that has been read before, the link's streams go on where they stopped, and
+        // the others are left to `tail --resume`.
+        let saved = account.resume_points(link.group)?;
+        let invited = Vec::from_iter(link.invites.iter().map(|(stream, _)| *stream));
+        for (&id, &cursor) in &saved {
+            let is_shown = invited.contains(&id);
+            group.restore_cursor(id, if is_shown { cursor } else { Cursor::at(PAST_THE_HEAD) });
+        }
         let joining = group.join(&link, &View { tail: None, ..View::default() }).await;
         let mut session = joining.map_err(|error| match Failure::from(error) {
             failure if failure.kind != Kind::Unreachable => failure,
@@ -70,7 +78,11 @@ impl Join {
             [joined].into_iter().chain(streams.map(stream_line)),
         )?;
         let mut screen = Screen::new(output, &group).await?;
+        screen.only = (!saved.is_empty()).then_some(invited);
         while let Some(event) = session.next().await? {
+            if saved.is_empty() && matches!(event, Event::Snapshot(_)) {
+                snapshot.streams().iter().for_each(|stream| account.shown(stream.id()));
+            }
             if !matches!(event, Event::CaughtUp) {
                 screen.show(account, event)?;
             }

@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use guildhall_client::{Cursor, Event, Group, Session, View};
+use guildhall_client::{Event, Group, Session, View};
 use guildhall_protocol::verify::Commit;
 use guildhall_protocol::{StreamId, TailMode};
 use serde_json::json;
@@ -21,14 +21,16 @@ use crate::visit::{self, Place};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
 const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
+/// As a cursor, it spares a session the reading of a stream that is not shown.
+pub const PAST_THE_HEAD: u64 = u64::MAX;
 
 /// Prints a session's events.
 pub struct Screen {
     output: Output,
     names: Names,
     streams: BTreeMap<StreamId, String>,
-    /// The one stream to show, if not all.
-    only: Option<StreamId>,
+    /// The streams to show, if not all.
+    pub only: Option<Vec<StreamId>>,
     /// The stream whose commits were printed last.
     current: Option<StreamId>,
 }
@@ -40,8 +42,13 @@ impl Screen {
         Ok(Self { output, names, streams: BTreeMap::new(), only: None, current: None })
     }
 
+    pub fn shows(&self, stream: StreamId) -> bool {
+        self.only.as_ref().is_none_or(|only| only.contains(&stream))
+    }
+
     fn label(&self, stream: StreamId) -> String {
-        format!("{} {}", short(stream), quoted(self.streams.get(&stream).map_or("", |name| name)))
+        let name = self.streams.get(&stream).map(|name| format!(" {}", quoted(name)));
+        format!("{}{}", short(stream), name.unwrap_or_default())
     }
 
     pub fn show(&mut self, account: &mut Account, event: Event) -> Outcome {
@@ -72,7 +79,7 @@ impl Screen {
             Event::Commits { stream, .. }
             | Event::StreamAdded(stream)
             | Event::StreamRemoved(stream)
-                if self.only.is_some_and(|only| only != stream) =>
+                if !self.shows(stream) =>
             {
                 Ok(())
             }
@@ -89,14 +96,22 @@ impl Screen {
             }
             Event::CaughtUp if output.json => output.emit(json!({ "event": "caught_up" }), ""),
             Event::CaughtUp => Ok(()),
-            Event::StreamAdded(stream) => output.emit(
-                json!({ "event": "added", "stream": stream }),
-                format_args!("-- you are now in {}", self.label(stream)),
-            ),
-            Event::StreamRemoved(stream) => output.emit(
-                json!({ "event": "removed", "stream": stream }),
-                format_args!("-- you are no longer in {}", self.label(stream)),
-            ),
+            Event::StreamAdded(stream) => {
+                output.emit(
+                    json!({ "event": "added", "stream": stream }),
+                    format_args!("-- you are now in {}", self.label(stream)),
+                )?;
+                account.shown(stream);
+                Ok(())
+            }
+            Event::StreamRemoved(stream) => {
+                output.emit(
+                    json!({ "event": "removed", "stream": stream }),
+                    format_args!("-- you are no longer in {}", self.label(stream)),
+                )?;
+                account.shown(stream);
+                Ok(())
+            }
             Event::Handoff(tenure) => output.emit(
                 json!({ "event": "handoff", "tenure": tenure.number, "server": tenure.server }),
                 format_args!(
@@ -147,18 +162,24 @@ impl Tail {
     pub async fn run(self, account: &mut Account) -> Outcome {
         let visit = account.visit(&self.place).await?;
         let group = &visit.group;
-        let only = self.place.circle.as_ref().map(|_| visit.stream);
+        let only = self.place.circle.as_ref().map(|_| vec![visit.stream]);
         let mut screen = Screen { only, ..Screen::new(account.output, group).await? };
-        let saved = account.store.group(group.id())?.filter(|_| self.resume);
+        let saved = account.resume_points(group.id())?;
+        let is_resumed = self.resume && !saved.is_empty();
+        if is_resumed {
+            let shown = saved.iter().filter(|(id, _)| screen.shows(**id));
+            shown.for_each(|(id, cursor)| group.restore_cursor(*id, *cursor));
+        }
         for stream in visit.snapshot.streams() {
             let (id, readable) = (stream.id(), stream.readable());
-            let newest = readable.end.saturating_sub(self.last.into()).max(readable.start);
-            if only.is_none_or(|only| only == id) {
-                let cursor = saved.as_ref().and_then(|saved| saved.cursor(id));
-                group.restore_cursor(id, cursor.unwrap_or(Cursor::at(newest)));
+            // The first run marks where reading began in every stream, also those it does not show.
+            if !is_resumed && (saved.is_empty() || screen.shows(id)) {
+                let newest = readable.end.saturating_sub(self.last.into()).max(readable.start);
+                group.set_cursor(id, Some(newest));
                 account.shown(id);
-            } else {
-                group.set_cursor(id, Some(readable.end));
+            }
+            if !screen.shows(id) {
+                group.set_cursor(id, Some(PAST_THE_HEAD));
             }
         }
         let mode = if self.light { TailMode::Messages } else { TailMode::Full };
@@ -190,7 +211,10 @@ async fn follow(
         match next {
             Ok(None) => return Ok(()),
             Ok(Some(event)) => {
-                let is_last = matches!(event, Event::StreamRemoved(id) if Some(id) == screen.only);
+                // A stream that the user has come back to keeps its cursor.
+                let is_over = |id| screen.shows(id) && session.group().cursor(id).is_none();
+                let is_last = screen.only.is_some()
+                    && matches!(event, Event::StreamRemoved(id) if is_over(id));
                 screen.show(account, event)?;
                 if is_last {
                     return Ok(());

@@ -10,5 +10,6 @@ mod open_files;
 mod operating;
 mod outages;
 mod released;
+mod resuming;
 mod route_times;
 mod serving;

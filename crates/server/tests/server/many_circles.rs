@@ -93,15 +93,19 @@ fn a_snapshot_lists_a_whole_allowance_with_the_largest_settings_and_pages_follow
         let contents = Vec::from_iter(settings.chain([text(&"x".repeat(32 << 10))]));
         let circles = make(&scene, &member, CIRCLES_MAX, &contents).await;
 
-        let (gaps, screens) = circles.split_at(1000);
-        gaps.iter().for_each(|circle| member.group.set_cursor(*circle, Some(10)));
-        let view = View { first_screen: 1, streams: Some(screens.into()), tail: None };
-        let before = member.group.counts().received_bytes;
-        let mut session = member.group.resume(&view).await.unwrap();
-        assert!(member.group.counts().received_bytes - before < SNAPSHOT_BYTES_MAX);
-        assert_eq!(session.snapshot().streams().len(), 1 + CIRCLES_MAX);
-        let events = catch_up(&mut session).await;
-        assert!(circles.iter().all(|circle| positions(&delivered(&events, *circle)) == [10]));
+        // The screens too weigh more than a snapshot's pages may.
+        for (gaps, screens) in [(&circles[..], &[][..]), (&[], &circles[..88])] {
+            member.group.clear_cursors();
+            gaps.iter().for_each(|circle| member.group.set_cursor(*circle, Some(10)));
+            let view = View { first_screen: 1, streams: Some(screens.into()), tail: None };
+            let before = member.group.counts().received_bytes;
+            let mut session = member.group.resume(&view).await.unwrap();
+            assert!(member.group.counts().received_bytes - before < SNAPSHOT_BYTES_MAX);
+            assert_eq!(session.snapshot().streams().len(), 1 + CIRCLES_MAX);
+            let events = catch_up(&mut session).await;
+            let mut wanted = gaps.iter().chain(screens);
+            assert!(wanted.all(|circle| positions(&delivered(&events, *circle)) == [10]));
+        }
     });
 }
 

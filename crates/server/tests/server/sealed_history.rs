@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use guildhall_client::{Error, Options, View};
+use guildhall_client::{Cursor, Error, Options, Session, View};
 use guildhall_protocol::verify::{Commit, Lie};
 use guildhall_protocol::{
     Addressed, Class, Entry, Frame, Hash, HeadProof, Inclusion, Opening, Operation, Policy,
@@ -238,5 +238,55 @@ fn a_disputed_circle_with_no_seal_holds_up_nothing_once_it_is_left() {
         }
         member.group.leave(circle).await.unwrap();
         member.group.resume(&View::default()).await.unwrap();
+    });
+}
+
+/// A member whose session has been given ten commits that the first server made after the handoff.
+/// Returns the position of the first.
+async fn misread() -> (Scene, User, Session, u64) {
+    let scene = Scene::new(Policy::Full).await;
+    let (member, second) = (scene.member().await, scene.site("second").await);
+    pretend(&scene, &second).await;
+    let mut last = 0;
+    for _ in 0..10 {
+        last = member.group.send_text(scene.stream, "false").await.unwrap().position();
+    }
+    let session = member.group.resume(&View { tail: None, ..View::default() }).await.unwrap();
+    scene.first.crash_all();
+    member.group.add_hint(second.hint());
+    (scene, member, session, last - 9)
+}
+
+#[test]
+fn a_merge_does_not_undo_a_rewind() {
+    for is_read_elsewhere in [false, true] {
+        run(async {
+            let (scene, member, mut session, first) = misread().await;
+            let unread = member.group.state();
+            catch_up(&mut session).await;
+            let stored = member.group.state();
+            let base = if is_read_elsewhere { unread } else { stored.clone() };
+            let group = member.group.client().restore(base.clone());
+            let last = scene.say("true").await;
+            assert!(matches!(group.snapshot().await, Err(Error::Forked(_))));
+            reach(&mut group.resume(&View::default()).await.unwrap(), scene.stream, last).await;
+            let mut state = group.state();
+            state.merge_since(&base, stored);
+            let cursor = group.client().restore(state).cursor(scene.stream);
+            assert_eq!((last, cursor), (first + 1, Some(Cursor::at(last + 1))));
+        });
+    }
+}
+
+#[test]
+fn a_session_follows_a_rewind_that_another_call_has_made() {
+    run(async {
+        let (scene, member, mut session, first) = misread().await;
+        let last = scene.say("true").await;
+        assert!(matches!(member.group.snapshot().await, Err(Error::Forked(_))));
+        catch_up(&mut session).await;
+        assert_eq!(member.group.cursor(scene.stream), Some(Cursor::at(first)));
+        let events = catch_up(&mut session).await;
+        assert_eq!(positions(&delivered(&events, scene.stream)), span(first..=last));
     });
 }

@@ -1,0 +1,82 @@
+//! Where a session starts a stream. `docs/protocol.md` has the rule, and `vectors/starts.json` holds
+//! both clients to it.
+
+use crate::Cursor;
+
+/// The user's place in a stream, by a snapshot.
+#[derive(Clone, Copy)]
+pub(crate) struct Admission {
+    pub floor: u64,
+    pub joined: u64,
+    /// The position after the head.
+    pub end: u64,
+}
+
+/// The cursor that a stream starts with, and why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Start {
+    /// Nothing of the group has been read before.
+    First(Cursor),
+    /// The stream goes on where it stopped.
+    Continued(Cursor),
+    /// The user has left and come back, and may not read all that lies between.
+    Returned(Cursor),
+    /// The user has entered it since the group was last read.
+    Entered(Cursor),
+}
+
+impl Start {
+    /// `screen` is where the stream's first screen begins, or its end if it has none. `removals`
+    /// are the positions in that screen which remove the user.
+    pub fn of(
+        Admission { floor, joined, end }: Admission,
+        cursor: Option<Cursor>,
+        is_resumed: bool,
+        screen: u64,
+        removals: impl Iterator<Item = u64>,
+    ) -> Self {
+        match cursor {
+            // A cursor at 0 has delivered nothing that a hole could follow.
+            Some(cursor) if (1..floor).contains(&cursor.commits) => {
+                Self::Returned(cursor.raised(floor).capped(end))
+            }
+            Some(cursor) => Self::Continued(cursor.raised(floor).capped(end)),
+            // All that an earlier stay has delivered lies before the removal that ended it.
+            None if is_resumed => {
+                let unread = removals.map(|position| position + 1).fold(screen, u64::max);
+                Self::Entered(Cursor::at(unread.min(joined)))
+            }
+            None => Self::First(Cursor::at(screen)),
+        }
+    }
+
+    pub fn cursor(self) -> Cursor {
+        let (Self::First(cursor)
+        | Self::Continued(cursor)
+        | Self::Returned(cursor)
+        | Self::Entered(cursor)) = self;
+        cursor
+    }
+}
+
+#[test]
+fn streams_start_as_the_vectors_say() {
+    use serde_json::{Value, from_str, from_value};
+
+    let vectors: Value = from_str(include_str!("../../../vectors/starts.json")).unwrap();
+    for case in vectors["cases"].as_array().unwrap() {
+        let number = |name: &str| case[name].as_u64().unwrap();
+        let cursor = |name: &str| {
+            let pair: Option<[u64; 2]> = from_value(case[name].clone()).unwrap();
+            pair.map(|[commits, messages]| Cursor { commits, messages })
+        };
+        let [floor, joined, end, screen] = ["floor", "joined", "end", "screen"].map(number);
+        let removals: Vec<u64> = from_value(case["removals"].clone()).unwrap();
+        let (admission, is_resumed) = (Admission { floor, joined, end }, case["resumed"] == true);
+        let start =
+            Start::of(admission, cursor("cursor"), is_resumed, screen, removals.into_iter());
+        let expected =
+            format!("{}({:?})", case["kind"].as_str().unwrap(), cursor("start").unwrap());
+        assert_eq!(format!("{start:?}"), expected, "{}", case["name"]);
+    }
+}

@@ -1,0 +1,92 @@
+//! `tail --resume` shows each message once, whatever the user has entered or left meanwhile.
+
+use std::ops::Range;
+
+use serde_json::Value;
+
+use crate::fixture::*;
+
+/// The texts and the comings and goings that a command prints.
+fn shown(user: &User, line: &str) -> Vec<String> {
+    let word = |line: &Value| line["text"].as_str().or(line["event"].as_str()).map(String::from);
+    let words = user.json(line).iter().filter_map(word).collect::<Vec<_>>();
+    words.into_iter().filter(|word| !["caught_up", "offers"].contains(&&**word)).collect()
+}
+
+/// With `-n 1`, so that two messages are more than a run without a cursor would show.
+fn resume(user: &User, place: &str) -> Vec<String> {
+    shown(user, &format!("tail {place} --resume --no-follow -n 1"))
+}
+
+fn send(user: &User, place: &str, numbers: Range<u32>) -> Vec<String> {
+    let texts = Vec::from_iter(numbers.map(|number| number.to_string()));
+    texts.iter().for_each(|text| drop(user.ok(&format!("send {place} {text}"))));
+    texts
+}
+
+#[test]
+fn a_tail_of_a_circle_goes_on_after_a_return() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, _) = world.guild(&server);
+    ada.ok("circle create Guild Plans");
+    let bob = world.member("bob", &ada.invite("Guild --with Plans"));
+    let come_back = || drop((ada.ok("add Guild/Plans bob"), bob.ok("accept Guild/Plans")));
+    bob.ok("leave Guild/Plans");
+    come_back();
+    send(&ada, "Guild/Plans", 0..2);
+    assert_eq!(resume(&bob, "Guild/Plans"), ["removed", "added", "0", "1"]);
+
+    let tail = bob.spawn("tail Guild/Plans --resume");
+    tail.until(|line| line["event"] == "caught_up");
+    ada.ok("kick Guild/Plans bob");
+    assert!(tail.wait().success());
+    come_back();
+    send(&ada, "Guild/Plans", 2..4);
+    assert_eq!(resume(&bob, "Guild/Plans"), ["added", "2", "3"]);
+    assert!(resume(&bob, "Guild").is_empty());
+}
+
+#[test]
+fn a_circle_that_was_entered_or_left_between_two_runs_is_told_once() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, link) = world.guild(&server);
+    let bob = world.member("bob", &link);
+    ada.ok("circle create Guild Plans");
+    ada.ok("add Guild/Plans bob");
+    bob.ok("accept Guild/Plans");
+    send(&ada, "Guild/Plans", 0..3);
+    assert_eq!(resume(&bob, "Guild"), ["added", "0", "1", "2"]);
+    ada.ok("kick Guild/Plans bob");
+    assert_eq!(resume(&bob, "Guild"), ["removed"]);
+    assert!(resume(&bob, "Guild").is_empty());
+}
+
+#[test]
+fn a_return_to_the_group_on_another_machine_skips_nothing() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, link) = world.guild(&server);
+    let (bob, laptop) = (world.member("bob", &link), world.user("laptop"));
+    copy_tree(&bob.profile, &laptop.profile);
+    let tail = bob.spawn("tail Guild --resume");
+    tail.until(|line| line["event"] == "caught_up");
+    ada.ok("kick Guild bob");
+    assert!(tail.wait().success());
+    laptop.ok(&format!("join {link}"));
+    let sent = send(&ada, "Guild", 0..3);
+    assert_eq!(resume(&bob, "Guild"), sent);
+}
+
+#[test]
+fn joining_a_circle_leaves_the_other_streams_unread() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, link) = world.guild(&server);
+    let bob = world.member("bob", &link);
+    ada.ok("circle create Guild Plans --history full");
+    let (unread, earlier) = (send(&ada, "Guild", 0..52), send(&ada, "Guild/Plans", 60..62));
+    assert_eq!(shown(&bob, &format!("join {}", ada.invite("Guild/Plans")))[1..], earlier);
+    assert_eq!(resume(&bob, "Guild"), unread);
+}

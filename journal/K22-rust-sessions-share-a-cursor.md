@@ -1,0 +1,25 @@
+# Rust: a second session lost messages, one ended early, and merges undid rewinds
+
+**Found by** the testers of the clients and of members who return, both models, with the scripts `clients/13`, `clients/14`,
+`clients/15` and `returns/1`.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| The slower of two sessions delivered 1 of 10 messages | Both filtered by the group's one cursor, and the slower lowered it | Each session has its own copy (`delivery.rs`). The group keeps the furthest. |
+| `None` at position 130 of 1,002 | A reopening dropped the gaps and then failed, which looked like having caught up | The session remembers that its snapshot is outdated |
+| One kick gave `StreamRemoved` at every start, and true messages were skipped after a fork | `merge_since` took the larger cursor, whatever `base` was | A three-way merge. A stream that this process has rewound keeps this process's cursor. |
+
+Reading found two more. A session with events queued carried the cursor past a rewind that another call had made. It now stays under
+the rewind, and opens again. A first screen of a new stream skipped or repeated, and now follows [the rule](where-a-stream-starts.md).
+
+Refusing a second session, as TypeScript does, would have broken the documented "may be used at once". Rewinds are still not stored:
+a merge that brings another process's false cursor brings its false head too, so the fork is found and rewound again.
+
+**Tests.** `crates/client/tests/client/cursors.rs`, the seeded `mixed.rs`, and the two about rewinds in the server's
+`sealed_history.rs`. All eight failed without the fix. The scripts pass now, with and without their controls.
+
+**A test that changed.** `a_snapshot_lists_a_whole_allowance_...` asked for screens of one commit in 24 new circles of a group that had
+been read, and so expected the very skip that is the bug. It now opens once with 1,024 gaps and once, unread, with 88 screens, which
+outweigh a snapshot's pages too. Each opening keeps the limit on bytes.
+
+**Cost.** Each session holds a copy of the cursors.
