@@ -14,12 +14,12 @@ mod standing;
 mod status;
 mod status_frames;
 
+#[cfg(feature = "planted")]
 pub use guildhall_machine::planted;
 #[cfg(feature = "fuzzing")]
 #[doc(hidden)]
 pub use guildhall_replica::fuzzing;
 pub use guildhall_replica::{Allow, Build, Config, DiskStatus, Mismatches, OpenError, seed};
-#[cfg(feature = "planted")]
 pub use operate::ConfirmTimeError;
 pub use server::Server;
 pub use status::{GroupStatus, Status};
