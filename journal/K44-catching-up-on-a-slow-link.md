@@ -30,3 +30,7 @@ see, so it goes by `Net::progress` for that peer, as copies and trunks do. Heart
 ## Still open
 
 A refill in which even an empty round takes over 20 s cannot end while purges never pause, since each purge trims the log within that time. No fix has been tried.
+
+The expected failure `a_refill_of_many_streams_on_a_slow_link_ends_although_purges_never_pause`, in `crates/server/tests/known/lagging_replicas.rs`, shows it. With 4,000 circles,
+40 kbit/s and a retraction every 5 s, the replica has not caught up after ten minutes, and does once the purges pause. An empty round carries about 80 bytes for each stream.
+With 2,000 circles it failed at 32 kbit/s, and caught up at 48, 64 and 100. So it takes a link that is very slow for the number of streams.

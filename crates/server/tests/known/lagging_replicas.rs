@@ -90,3 +90,37 @@ fn a_replica_whose_link_is_slower_than_the_writes_does_not_say_that_it_serves() 
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "K44: after ten minutes of purges the replica has not caught up")]
+fn a_refill_of_many_streams_on_a_slow_link_ends_although_purges_never_pause() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, behind) = (&scene.first, follower(&scene.first));
+        for _ in 0..4 {
+            assert!(make_circles(&scene, &scene.member().await, 1000).await);
+        }
+        site.settle().await;
+        site.crash(behind);
+        let (owner, stream) = (scene.through(site, site.leader()), scene.stream);
+        let purges = Task::spawn(async move {
+            loop {
+                let typo = owner.send_text(stream, "typo").await.unwrap();
+                owner.retract(stream, typo.position()).await.unwrap();
+                sleep(seconds(5)).await;
+            }
+        });
+        sleep(seconds(60)).await;
+        // The list of the streams' heads alone takes a minute.
+        scene.world.set_uplink(&[site.node(behind).address()], link_of(40_000));
+        site.start(behind).await;
+        let keeps_up = || {
+            let applied = |replica| site.status(replica).logs[0].applied_index;
+            site.status(behind).serving && applied(behind) == applied(site.leader())
+        };
+        let has_caught_up = comes_true(seconds(600), keeps_up).await;
+        drop(purges);
+        within(seconds(300), "it catches up once they pause", keeps_up).await;
+        assert!(has_caught_up, "K44: after ten minutes of purges the replica has not caught up");
+    });
+}
