@@ -104,9 +104,11 @@ pub trait Store: Send + Sync + 'static {
     /// Does what rewriting is worth its cost: merges small files and frees mostly dead ones.
     fn tidy(&self) -> Result<(), StoreError>;
 
-    /// The keys of the damaged values that rewrites have met since this was last called.
+    /// The keys of the damaged values that rewrites, or a check that failed, have met since this
+    /// was last called.
     fn take_damaged(&self) -> Vec<Key>;
 
-    /// Reads every value, and returns the keys of the damaged ones.
+    /// Reads every value, and returns the keys of the damaged ones. Mends all else that would stop
+    /// the next open. An error comes only after every file has been tried.
     fn check(&self) -> Result<Vec<Key>, StoreError>;
 }

@@ -188,31 +188,39 @@ impl PackStore {
         let groups = choose(self.ledger.lock().manifest());
         let mut left_behind = None;
         for group in groups {
-            let (mut entries, mut values) = (Vec::new(), Vec::new());
-            for (key, place) in self.live_entries(&group) {
-                let found = self.read(key, place)?;
-                // A commit may have replaced it meanwhile, and removed its pack.
-                let is_live = self.index.read().get(key) == Some(place);
-                if is_live && !matches!(found, Found::Sound(_)) {
-                    self.damaged.lock().insert(key);
-                }
-                if matches!(found, Found::Unreadable) {
-                    left_behind = left_behind.or(is_live.then_some(key));
-                } else {
-                    entries.push((key, place));
-                    values.push(found.sound());
-                }
-            }
-            if !entries.is_empty() {
-                let id = self.new_pack_id(group[0].life());
-                let copy = self.copy(id, &entries, &values);
-                let moved = copy.and_then(|copy| self.adopt_copy(&entries, copy));
-                self.clean_up(&[id]);
-                moved?;
-            }
+            left_behind = left_behind.or(self.rewrite_group(&group)?);
         }
         self.ledger.lock().sweep(&self.files)?;
         left_behind.map_or(Ok(()), |key| Err(StoreError::DamagedValue(key)))
+    }
+
+    /// Moves the live values of `group` to one new pack. Names one that had to stay, if any did.
+    /// The caller holds `rewriting`.
+    fn rewrite_group(&self, group: &[PackId]) -> io::Result<Option<Key>> {
+        let mut left_behind = None;
+        let (mut entries, mut values) = (Vec::new(), Vec::new());
+        for (key, place) in self.live_entries(group) {
+            let found = self.read(key, place)?;
+            // A commit may have replaced it meanwhile, and removed its pack.
+            let is_live = self.index.read().get(key) == Some(place);
+            if is_live && !matches!(found, Found::Sound(_)) {
+                self.damaged.lock().insert(key);
+            }
+            if matches!(found, Found::Unreadable) {
+                left_behind = left_behind.or(is_live.then_some(key));
+            } else {
+                entries.push((key, place));
+                values.push(found.sound());
+            }
+        }
+        if !entries.is_empty() {
+            let id = self.new_pack_id(group[0].life());
+            let copy = self.copy(id, &entries, &values);
+            let moved = copy.and_then(|copy| self.adopt_copy(&entries, copy));
+            self.clean_up(&[id]);
+            moved?;
+        }
+        Ok(left_behind)
     }
 
     /// Writes a pack, and reads it back, since the originals go on its word.
@@ -261,25 +269,20 @@ impl PackStore {
         Ok(())
     }
 
-    /// A pack whose table is damaged would stop the next open. All its values then count as
-    /// damaged, because putting them again is what gets rid of it.
-    fn check_pack(&self, id: PackId, shape: Shape) -> Result<Vec<Key>, StoreError> {
+    /// Notes the pack's damaged values. One that is gone, or whose table is damaged, would stop
+    /// the next open, so its values are moved to another.
+    fn check_pack(&self, id: PackId, shape: Shape) -> io::Result<()> {
         let file = self.files.open_pack(id)?;
-        let sound_file = match file.as_deref().map(|file| pack::read_table(file, id, shape)) {
-            Some(Ok(_)) => file,
-            Some(Err(StoreError::Io(error))) if !pack::is_device_error(&error) => {
-                return Err(error.into());
-            }
-            _ => None,
+        let Some(file) = file.filter(|file| pack::read_table(&**file, id, shape).is_ok()) else {
+            tracing::warn!(pack = id.file_name(), "a pack does not read back; writing it again");
+            return self.rewrite_group(&[id]).map(drop);
         };
-        let mut damaged = Vec::new();
         for (key, place) in self.live_entries(&[id]) {
-            let value = sound_file.as_deref().map(|file| pack::read_value(file, key, place));
-            if value.transpose()?.flatten().is_none() {
-                damaged.push(key);
+            if pack::read_value(&*file, key, place)?.is_none() {
+                self.damaged.lock().insert(key);
             }
         }
-        Ok(damaged)
+        Ok(())
     }
 }
 
@@ -404,16 +407,17 @@ impl Store for PackStore {
             }
         }
         // An erasure may run between two packs. What it moves goes to a later pack.
-        let (mut damaged, mut after) = (BTreeSet::new(), Bound::Unbounded);
+        let (mut checked, mut after) = (Ok(()), Bound::Unbounded);
         loop {
             let _alone = self.rewriting.lock();
             let ledger = self.ledger.lock();
             let next = ledger.manifest().packs.range((after, Bound::Unbounded)).next();
             let Some((&id, &Listing { shape, .. })) = next else { break };
             drop(ledger);
-            damaged.extend(self.check_pack(id, shape)?);
+            checked = checked.and(self.check_pack(id, shape));
             after = Bound::Excluded(id);
         }
-        Ok(damaged.into_iter().collect())
+        checked?;
+        Ok(self.take_damaged())
     }
 }

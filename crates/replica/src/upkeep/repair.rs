@@ -14,19 +14,25 @@ use tokio::time::sleep;
 use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
 use crate::shard_state::ShardState;
 
-/// Every stored byte is read this long after a start, and then once a day.
+/// Every stored byte is read this long after a start or a check that failed, and then once a day.
 const FIRST_PATROL: Duration = Duration::from_secs(600);
 const PATROL_PAUSE: Duration = Duration::from_secs(24 * 3600);
 
 pub async fn patrol(state: Arc<ShardState>) {
     sleep(FIRST_PATROL).await;
     loop {
-        let store = state.archive.store.clone();
-        match state.host.threads.background(move || store.check()).await {
-            Ok(damaged) => damaged.into_iter().for_each(|key| state.archive.report_damage(key)),
-            Err(error) => tracing::warn!(%error, "cannot check the store"),
+        let shared = state.clone();
+        let check = move || shared.archive.rewrite(|store| store.check());
+        match state.host.threads.background(check).await {
+            Ok(damaged) => {
+                damaged.into_iter().for_each(|key| state.archive.report_damage(key));
+                sleep(PATROL_PAUSE).await;
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot check the store");
+                sleep(FIRST_PATROL).await;
+            }
         }
-        sleep(PATROL_PAUSE).await;
     }
 }
 

@@ -80,3 +80,21 @@ fn what_a_rewrite_cannot_ever_read_comes_from_a_peer_before_the_next_one_fails()
         assert_eq!(texts.iter().filter(|text| *text == KEPT).count(), 280);
     });
 }
+
+#[test]
+fn rotten_tables_on_two_replicas_are_mended_before_the_next_start() {
+    run(async {
+        let (scene, _) = with_shared_pack().await;
+        let site = &scene.first;
+        for replica in [0, 1] {
+            site.node(replica).disk().flip_bit(&sealed_packs(site, replica)[0], 200);
+        }
+        sleep(seconds(660)).await;
+        site.crash_all();
+        for replica in site.replicas() {
+            site.start(replica).await;
+        }
+        within(seconds(30), "all serve", || site.statuses().iter().all(|it| it.serving)).await;
+        assert_each_has_all(&scene).await;
+    });
+}

@@ -147,9 +147,9 @@ fn check_finds_damage_to_an_open_store_in_time_for_the_next_start() {
                 None => disk.mount().remove(path).unwrap(),
             }
             let damaged = store.check().unwrap();
-            assert!(damaged_keys(&store, &model).iter().all(|key| damaged.contains(key)));
-            if !path.ends_with("manifest") {
-                assert!(!damaged.is_empty(), "{path:?}, byte {byte:?}");
+            // A replica repairs only what it cannot read, so the store must mend the rest.
+            assert_eq!(damaged_keys(&store, &model), damaged, "{path:?}, byte {byte:?}");
+            if !damaged.is_empty() {
                 repair(&store, &model, &damaged);
             }
             disk.power_loss();
