@@ -13,6 +13,8 @@ pub struct Reading {
     pub reserve_bytes: i64,
     /// What the stores would then hold.
     pub held_bytes: i64,
+    /// The slack and the reserve of the volume for history, if that is another.
+    pub sealed: Option<(i64, i64)>,
 }
 
 /// What is known of a fellow replica's room.
@@ -23,6 +25,12 @@ pub enum Peer {
     Unasked,
     Silent,
     Heard(Reading),
+}
+
+impl Peer {
+    pub(crate) fn for_history(self) -> Self {
+        if let Self::Heard(reading) = self { Self::Heard(reading.for_history()) } else { self }
+    }
 }
 
 /// How far a kind of request may fill the disk, in quarters of the reserve that it leaves free.
@@ -40,8 +48,14 @@ impl Reading {
         self.slack_bytes - self.reserve_bytes / 4 * floor as i64
     }
 
+    /// The same of the volume that history goes to.
+    pub(crate) fn for_history(self) -> Self {
+        let Some((slack_bytes, reserve_bytes)) = self.sealed else { return self };
+        Self { slack_bytes, reserve_bytes, sealed: None, ..self }
+    }
+
     pub(crate) fn is_low(self) -> bool {
-        self.slack_bytes < LOW_RESERVES * self.reserve_bytes
+        [self, self.for_history()].iter().any(|it| it.slack_bytes < LOW_RESERVES * it.reserve_bytes)
     }
 
     /// After more commands, each of which is written twice: to the log, and to the store.
@@ -50,6 +64,7 @@ impl Reading {
         Self {
             slack_bytes: self.slack_bytes - 2 * bytes,
             held_bytes: self.held_bytes + bytes,
+            sealed: self.sealed.map(|(slack, reserve)| (slack - bytes, reserve)),
             ..self
         }
     }
@@ -73,8 +88,14 @@ impl Reading {
     /// take half of its reserve, and both are clearly better off.
     pub(crate) fn should_sit_out(self, peers: &[Peer]) -> bool {
         let [Peer::Heard(one), Peer::Heard(other)] = peers else { return false };
-        let caught_up = self.slack_bytes + self.held_bytes - one.held_bytes.min(other.held_bytes);
-        caught_up < self.reserve_bytes / 2
-            && caught_up + self.reserve_bytes / 4 < one.slack_bytes.min(other.slack_bytes)
+        let is_short = |[own, one, other]: [Self; 3], lacking_bytes: i64| {
+            let caught_up = own.slack_bytes - lacking_bytes;
+            caught_up < own.reserve_bytes / 2
+                && caught_up + own.reserve_bytes / 4 < one.slack_bytes.min(other.slack_bytes)
+        };
+        let all = [self, *one, *other];
+        let lacking_bytes = one.held_bytes.min(other.held_bytes) - self.held_bytes;
+        is_short(all.map(Self::for_history), lacking_bytes)
+            || self.sealed.is_some() && is_short(all, 0)
     }
 }

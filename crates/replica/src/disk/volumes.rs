@@ -65,11 +65,14 @@ impl Volumes {
         }
     }
 
-    /// The volume that is nearest to its reserve, or furthest into it.
-    pub fn tightest(&self) -> io::Result<Volume> {
-        let volumes = self.directories.iter().map(|directory| Ok(self.measure(directory)?.0));
-        let volumes = volumes.collect::<io::Result<Vec<_>>>()?.into_iter();
-        Ok(volumes.min_by_key(|it| it.free_bytes - it.reserve_bytes).expect("there is a directory"))
+    /// The volume that is nearest to its reserve, or furthest into it. Then the one for blocks, if
+    /// that is another.
+    pub fn tightest(&self) -> io::Result<(Volume, Option<Volume>)> {
+        let data = self.measure(&self.directories[0])?.0;
+        let Some(sealed) = self.directories.get(1) else { return Ok((data, None)) };
+        let (sealed, room) =
+            (self.measure(sealed)?.0, |it: Volume| it.free_bytes - it.reserve_bytes);
+        Ok(if room(data) < room(sealed) { (data, Some(sealed)) } else { (sealed, None) })
     }
 
     /// The volume and the size of its ballast, after making or removing that as is due.

@@ -112,6 +112,14 @@ impl Space {
         (own.quorum_room(&peers, floor), own.reserve_bytes)
     }
 
+    /// As [`Self::room`], on the volumes that a copy's history ends up on.
+    fn room_for_copies(&self) -> (i64, i64) {
+        let (own, peers) = self.readings();
+        let (own, peers) =
+            (own.for_history(), Vec::from_iter(peers.into_iter().map(Peer::for_history)));
+        (own.quorum_room(&peers, Floor::Copies), own.reserve_bytes)
+    }
+
     pub fn has_room(&self, floor: Floor) -> bool {
         self.room(floor).0 >= 0
     }
@@ -124,8 +132,10 @@ impl Space {
     /// Whether a copy of this size would fit. The room is rounded down to quarters of the reserve,
     /// or a source could follow this server's growth by asking about one size after another.
     pub fn fits(&self, bytes: u64) -> bool {
-        let (room, reserve) = self.room(Floor::Copies);
-        u64::try_from(room - room.rem_euclid((reserve / 4).max(1))).is_ok_and(|room| bytes <= room)
+        let (room, reserve) = self.room_for_copies();
+        let step = (reserve / 4).max(1);
+        self.has_room(Floor::Copies)
+            && u64::try_from(room - room.rem_euclid(step)).is_ok_and(|room| bytes <= room)
     }
 
     /// Lets in `bytes` that only add. A refusal does not depend on their number, which would
@@ -134,7 +144,11 @@ impl Space {
         let turn = async {
             loop {
                 let (landed, (room, reserve)) = (self.landed.notified(), self.room(floor));
-                if room < 0 {
+                // A copy can fill the logs' volume faster than checkpoints move it to the sealed one.
+                if room < 0 && matches!(floor, Floor::Copies) && self.room_for_copies().0 >= 0 {
+                    let _ = self.measured.subscribe().changed().await;
+                    continue;
+                } else if room < 0 {
                     return Err(self.refuse());
                 }
                 {
@@ -148,7 +162,8 @@ impl Space {
                 landed.await;
             }
         };
-        timeout(CALL_LIMIT, turn).await.unwrap_or(Err(Problem::Unavailable))
+        let late = |_| Err(if self.has_room(floor) { Problem::Unavailable } else { self.refuse() });
+        timeout(CALL_LIMIT, turn).await.unwrap_or_else(late)
     }
 
     /// Lets in a request's entries, whose signatures hold. The answer depends on their content and

@@ -27,13 +27,14 @@ pub fn measure(volumes: &Volumes, shards: &[Shard]) -> io::Result<(Reading, u64)
         failing += if usage.is_failing.load(Ordering::Relaxed) { waiting } else { 0 };
         stored += archive.store.size() as i64;
     }
-    let volume = volumes.tightest()?;
+    let (volume, sealed) = volumes.tightest()?;
     let mut slack_bytes = volume.free_bytes - unsaved;
     if failing > 0 {
         slack_bytes = slack_bytes.min(volume.reserve_bytes + FAILING_BYTES_MAX - failing);
     }
     let (reserve_bytes, held_bytes) = (volume.reserve_bytes, stored + unsaved);
-    Ok((Reading { slack_bytes, reserve_bytes, held_bytes }, applied))
+    let sealed = sealed.map(|it| (it.free_bytes - unsaved, it.reserve_bytes));
+    Ok((Reading { slack_bytes, reserve_bytes, held_bytes, sealed }, applied))
 }
 
 impl Space {

@@ -242,3 +242,32 @@ fn a_copy_that_outgrows_the_room_is_refused_and_dropped_even_with_no_byte_free()
         within(seconds(60), "and its room is free", || free_mib(&small, 0) >= 6).await;
     });
 }
+
+/// A server whose data volumes hold less than its history, beside large sealed ones.
+async fn site_with_history_apart(world: &World, name: &str) -> Site {
+    let config = config(name, 3);
+    config.replicas.iter().for_each(|it| world.node(it).disk().set_capacity("/sealed", 1024 * MIB));
+    site(world, config, "/data", [64; 3]).await
+}
+
+#[test]
+fn history_is_measured_against_the_sealed_volume_in_a_refill_and_a_handoff() {
+    run(async {
+        let world = World::new(1);
+        let first = site_with_history_apart(&world, "first").await;
+        let scene = Scene::on(world, first, Policy::Full).await;
+        for _ in 0..10 {
+            let last = scene.repeat(scene.stream, &"x".repeat(30_000), 256).await;
+            scene.owner.retract(scene.stream, last).await.unwrap();
+            sleep(seconds(30)).await;
+        }
+        scene.first.crash(2);
+        scene.first.node(2).disk().wipe();
+        scene.first.node(2).set_disk_delay(ms(50), ms(50));
+        scene.first.start(2).await;
+        within(seconds(120), "the refill", || scene.first.status(2).serving).await;
+
+        let second = site_with_history_apart(&scene.world, "second").await;
+        scene.owner.hand_off(&second.hint()).await.unwrap();
+    });
+}
