@@ -43,8 +43,6 @@ pub(super) struct Sequencer<'a> {
     salt: Salt,
     changes: &'a mut Changes,
     erasures: &'a mut u64,
-    /// Who entered the group in this command. No tail of theirs is open yet.
-    newcomer: Option<PublicKey>,
     /// The format of members' entries: the latest, unless an earlier release logged the command.
     format: u8,
 }
@@ -60,7 +58,7 @@ impl View {
         let group = Arc::make_mut(self.groups.get_mut(&id)?);
         let time = group.time(self.time);
         let erasures = &mut self.erasures;
-        Some(Sequencer { group, time, salt, changes, erasures, newcomer: None, format })
+        Some(Sequencer { group, time, salt, changes, erasures, format })
     }
 
     pub(super) fn write(
@@ -175,8 +173,7 @@ impl Sequencer<'_> {
             self.changes.readers.push((self.group.id(), entry.author));
         }
         let (removed, chain) = (entry.removes(), self.chain_after(entry)?);
-        self.newcomer = entry.admits().filter(|user| self.group.member(user).is_none());
-        let header = self.commit(write).inspect_err(|_| self.newcomer = None)?;
+        let header = self.commit(write)?;
         if let Some(chain) = chain {
             Arc::make_mut(&mut self.group.tenure).chain = Arc::new(chain);
         }
@@ -281,7 +278,8 @@ impl Sequencer<'_> {
     fn commit(&mut self, write: Write) -> Result<Header, Refusal> {
         let Write { addressed: Addressed { stream: id, entry }, hashes, cited } = write;
         let (tenure, change) = (&self.group.tenure, RosterChange::of(&entry));
-        let admitted = entry.admits().filter(|user| self.newcomer != Some(*user));
+        // Also one who enters the group may have a tail here, opened through a replica that is ahead.
+        let admitted = entry.admits();
         let is_profile = matches!(entry.content, Content::SetProfile(_));
         let mover = entry.admits().or(entry.removes()).or(is_profile.then_some(entry.author));
         let mover = mover.filter(|_| id == tenure.id.group.stream());

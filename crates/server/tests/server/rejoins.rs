@@ -2,6 +2,7 @@
 
 use guildhall_client::{Event, Options, View};
 use guildhall_protocol::{Policy, Setting, TailMode};
+use guildhall_trunk::Change;
 
 use crate::harness::*;
 
@@ -42,4 +43,29 @@ fn a_floor_between_the_two_positions_of_a_cursor_repeats_nothing() {
             assert_eq!((removed, added, got), (1, 1, span(floor..=two + 1)), "{modes:?}");
         });
     }
+}
+
+/// What a replica that lags is told: the new tail's reader comes before the removal has been applied.
+#[test]
+fn a_trunk_that_has_a_reader_from_before_their_removal_goes_on_after_their_return() {
+    run(async {
+        let scene = Scene::new(Policy::SinceJoin).await;
+        let (home, id) = (scene.home("home").await, scene.stream);
+        let (user, view) = (scene.resident(&home).await, View { tail: None, ..View::default() });
+        user.group.join(&scene.link, &view).await.unwrap();
+        let changes =
+            [Change::AddReader(user.key.public()), Change::Follow { stream: id, from: u64::MAX }];
+        let mut trunk = scene.wire(Some(home.key())).trunk((&scene.first, 0), 1, changes).await;
+        drain(&mut trunk, ms(200)).await;
+        user.group.leave(id).await.unwrap();
+        drain(&mut trunk, ms(200)).await;
+        scene.say("MEANWHILE").await;
+        user.group.join(&scene.link, &view).await.unwrap();
+        scene.say("AFTERWARDS").await;
+        let (bytes, _) = drain(&mut trunk, seconds(2)).await;
+        assert_eq!(
+            (contains(&bytes, b"MEANWHILE"), contains(&bytes, b"AFTERWARDS")),
+            (false, true)
+        );
+    });
 }
