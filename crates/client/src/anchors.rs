@@ -146,7 +146,8 @@ impl Anchors {
             }
         }
         let lost = self.beyond(&statement.value).chain(self.all().filter(|_| lie == Lie::Fork));
-        let mut statements: Vec<_> = lost.map(|old| old.statement.clone()).collect();
+        let mut statements: Vec<_> =
+            lost.filter(|old| old.is_provable()).map(|old| old.statement.clone()).collect();
         statements.dedup_by(|one, other| Arc::ptr_eq(one, other));
         statements.truncate(WITNESSES_MAX);
         Setback::Disowned(lie, statements)

@@ -202,6 +202,9 @@ impl Inquiry<'_> {
     }
 
     fn beyond_seal(&self, old: &SignedHead, entry: Entry) -> Error {
+        if let Some(tenure) = self.chain.tenure(old.tenure()).filter(|_| !old.is_provable()) {
+            return Error::Lied { server: tenure.server, lie: Lie::Fork };
+        }
         let (chain, statement) = (self.chain.clone(), (*old.statement).clone());
         let seal = Addressed { stream: self.stream, entry };
         Error::Forked(Box::new(Evidence::BeyondSeal { chain, statement, seal }))

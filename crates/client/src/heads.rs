@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use guildhall_protocol::verify::Commit;
 #[cfg(feature = "planted")]
 use guildhall_protocol::verify::planted;
+use guildhall_protocol::verify::{Commit, Lie};
 use guildhall_protocol::{Chain, Evidence, Head, Header, Signed, Statement, StreamId};
 use serde::{Deserialize, Serialize};
 
@@ -56,11 +56,12 @@ impl Heads {
         let stream = new.head.stream;
         self.receipts.confirm(stream, commits);
         self.receipts.remove(stream, |old| *old == new.head || Some(*old) == from);
-        match self.proven.get(&stream).map(|old| old.head) {
-            Some(old) if old == new.head => {}
-            Some(old) if Some(old) != from && is_among(&old, commits) != Some(true) => {
-                self.receipts.insert(new)
-            }
+        let is_linked =
+            |old| old == new.head || Some(old) == from || is_among(&old, commits) == Some(true);
+        // The same head takes the new statement, so that all streams share that of the last snapshot.
+        match self.proven.get(&stream) {
+            Some(old) if old.head == new.head && old.tenure() != new.tenure() => {}
+            Some(old) if !is_linked(old.head) => self.receipts.insert(new),
             _ => drop(self.proven.insert(stream, new)),
         }
         Ok(())
@@ -84,12 +85,15 @@ impl Heads {
         Ok(())
     }
 
-    /// Fails with evidence if another head is kept for the same position.
+    /// Fails, with evidence if it can, if another head is kept for the same position.
     pub fn agree(&self, chain: &Chain, new: &SignedHead) -> Result<(), Error> {
         let rival =
             |old: &&SignedHead| old.head.position == new.head.position && old.head != new.head;
         match self.of(new.head.stream).find(rival) {
-            Some(old) => Err(Error::Forked(Box::new(fork(chain, old, &new.statement)))),
+            Some(old) if old.is_provable() => {
+                Err(Error::Forked(Box::new(fork(chain, old, &new.statement))))
+            }
+            Some(_) => Err(Error::Lied { server: chain.current().server, lie: Lie::Fork }),
             None => Ok(()),
         }
     }

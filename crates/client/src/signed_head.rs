@@ -15,4 +15,16 @@ impl SignedHead {
     pub fn tenure(&self) -> u32 {
         self.statement.value.tenure
     }
+
+    /// Whether its statement can still be shown to others, unlike one that was [`abridged`].
+    pub fn is_provable(&self) -> bool {
+        let Statement { heads, verdicts, .. } = &self.statement.value;
+        !heads.is_empty() || !verdicts.is_empty()
+    }
+}
+
+/// Who made `statement` and when, without what it said. Its signature no longer holds.
+pub(crate) fn abridged(statement: &Signed<Statement>) -> Arc<Signed<Statement>> {
+    let value = Statement { heads: Vec::new(), verdicts: Vec::new(), ..statement.value };
+    Arc::new(Signed { value, signature: statement.signature })
 }

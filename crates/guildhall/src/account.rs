@@ -74,10 +74,22 @@ impl Account {
         Ok(Client::new(self.key()?, environment(), options))
     }
 
+    /// Every saved group's id and name. One whose file cannot be read has only its id.
+    pub fn groups(&self) -> Outcome<Vec<(GroupId, String)>> {
+        let named = |(id, name): (GroupId, Outcome<String>)| {
+            let warn = |failure: &Failure| {
+                let mend = format!("restore it from a backup, or: guildhall group forget {id:.8}");
+                self.output.warn(format_args!("{}; {mend}", failure.cause));
+            };
+            (id, name.inspect_err(warn).unwrap_or_default())
+        };
+        Ok(self.store.groups()?.into_iter().map(named).collect())
+    }
+
     /// The saved group with this name or id prefix.
     pub fn find_group(&self, wanted: &str) -> Outcome<GroupId> {
         let mut search = Search::new("group", wanted);
-        self.store.groups()?.iter().for_each(|(id, name)| search.offer(*id, name));
+        self.groups()?.iter().for_each(|(id, name)| search.offer(*id, name));
         search.finish("group list")
     }
 

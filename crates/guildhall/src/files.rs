@@ -24,7 +24,16 @@ pub fn read_bytes(source: impl Read) -> std::io::Result<Vec<u8>> {
 
 /// Reads text as people save it: UTF-8, or whatever its byte-order mark says.
 pub fn read_text(source: impl Read) -> std::io::Result<String> {
-    match encoding_rs::UTF_8.decode(&read_bytes(source)?) {
+    decode_text(&read_bytes(source)?)
+}
+
+/// [`read_text_file`] for one that this program has written, which it must read back at any size.
+pub fn read_own_file(path: &Path) -> Outcome<String> {
+    fs::read(path).and_then(|bytes| decode_text(&bytes)).at("read", path)
+}
+
+fn decode_text(bytes: &[u8]) -> std::io::Result<String> {
+    match encoding_rs::UTF_8.decode(bytes) {
         (text, _, false) => Ok(text.into_owned()),
         (_, _, true) => Err(std::io::Error::other("it is not UTF-8 text; save it as UTF-8")),
     }

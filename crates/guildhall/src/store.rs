@@ -110,8 +110,8 @@ impl Store {
         load(&self.group_file(group))
     }
 
-    /// Every saved group's id and name.
-    pub fn groups(&self) -> Outcome<Vec<(GroupId, String)>> {
+    /// Every saved group's id, with its name or the reason why its file cannot be read.
+    pub fn groups(&self) -> Outcome<Vec<(GroupId, Outcome<String>)>> {
         #[derive(Deserialize)]
         struct Named {
             name: String,
@@ -123,7 +123,8 @@ impl Store {
         let mut groups = Vec::new();
         for file in SystemDisk.list(&directory).at("list", &directory)? {
             let Some(Ok(id)) = file.strip_suffix(".json").map(str::parse) else { continue };
-            groups.extend(load::<Named>(&self.group_file(id))?.map(|named| (id, named.name)));
+            let named = load::<Named>(&self.group_file(id)).transpose();
+            groups.extend(named.map(|named| (id, named.map(|named| named.name))));
         }
         Ok(groups)
     }
@@ -158,17 +159,20 @@ fn save(path: &Path, contents: impl Serialize) -> Outcome {
 }
 
 fn load<T: DeserializeOwned>(path: &Path) -> Outcome<Option<T>> {
-    path.exists().then(|| read(path)).transpose().map_err(|failure| {
-        failure.next("restore that file from a backup, or remove it to start afresh")
-    })
+    path.exists().then(|| parse(&files::read_own_file(path)?, path)).transpose().map_err(
+        |failure| failure.next("restore that file from a backup, or remove it to start afresh"),
+    )
 }
 
-/// Reads a file in the profile's format.
+/// Reads someone else's file in the profile's format.
 pub fn read<T: DeserializeOwned>(path: &Path) -> Outcome<T> {
-    let text = files::read_text_file(path)?;
-    let outline: Versioned<serde::de::IgnoredAny> = serde_json::from_str(&text).at("read", path)?;
+    parse(&files::read_text_file(path)?, path)
+}
+
+fn parse<T: DeserializeOwned>(text: &str, path: &Path) -> Outcome<T> {
+    let outline: Versioned<serde::de::IgnoredAny> = serde_json::from_str(text).at("read", path)?;
     if outline.version != FORMAT_VERSION {
         return Err(format!("it has format version {}", outline.version)).at("read", path);
     }
-    Ok(serde_json::from_str::<Versioned<T>>(&text).at("read", path)?.contents)
+    Ok(serde_json::from_str::<Versioned<T>>(text).at("read", path)?.contents)
 }

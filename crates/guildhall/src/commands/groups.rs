@@ -84,7 +84,7 @@ impl GroupCommand {
                 );
                 Ok(())
             }
-            Self::List => account.store.groups()?.iter().try_for_each(|(id, name)| {
+            Self::List => account.groups()?.iter().try_for_each(|(id, name)| {
                 output.emit(
                     json!({ "group": id, "name": name }),
                     format_args!("{id} {}", quoted(name)),

@@ -125,7 +125,7 @@ async fn settle(account: &mut Account, home: Option<Home>) -> Outcome {
     }
     account.store.set_home(home.as_ref())?;
     let mut missed = None;
-    for (id, name) in account.store.groups()? {
+    for (id, name) in account.groups()? {
         if let Err(failure) = tell_group(account, &client, id).await {
             account.output.warn(format_args!("{} was not told: {}", quoted(&name), failure.cause));
             missed = Some(failure);

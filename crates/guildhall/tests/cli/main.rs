@@ -9,6 +9,7 @@ mod offline;
 mod open_files;
 mod operating;
 mod outages;
+mod profiles;
 mod released;
 mod resuming;
 mod route_times;

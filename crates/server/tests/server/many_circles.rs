@@ -1,8 +1,11 @@
 //! A member's allowance of circles: only they can use it up, and all of it fits in a snapshot.
 
-use guildhall_client::View;
+use guildhall_client::{Error, Options, View};
 use guildhall_protocol::limits::{CIRCLES_MAX, DEADLINE_S_MAX};
-use guildhall_protocol::{Addressed, Content, Policy, Refusal, Setting, StreamId, Verdict};
+use guildhall_protocol::verify::Lie;
+use guildhall_protocol::{
+    Addressed, Content, Policy, Refusal, Setting, StreamId, Verdict, decode, encode,
+};
 
 use crate::harness::*;
 
@@ -106,6 +109,43 @@ fn a_snapshot_lists_a_whole_allowance_with_the_largest_settings_and_pages_follow
             let mut wanted = gaps.iter().chain(screens);
             assert!(wanted.all(|circle| positions(&delivered(&events, *circle)) == [10]));
         }
+    });
+}
+
+#[test]
+fn a_stored_state_grows_in_step_with_the_circles_that_were_entered_or_left() {
+    const COUNT: usize = 300;
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let member = scene.member().await;
+        let mut circles = Vec::new();
+        for _ in 0..COUNT {
+            circles.extend(make(&scene, &member, 1, &[]).await);
+            member.group.snapshot().await.unwrap();
+        }
+        let bytes = encode(&member.group.state()).len();
+        assert!(bytes < 200 * COUNT, "{bytes}");
+
+        scene.first.settle().await;
+        let before = scene.first.back_up();
+        member.group.send_text(circles[0], "SAVED").await.unwrap();
+        let other = scene.device(&member.key, Options::default());
+        for &circle in &circles {
+            member.group.snapshot().await.unwrap();
+            other.group.leave(circle).await.unwrap();
+            sleep(ms(100)).await;
+        }
+        member.group.snapshot().await.unwrap();
+        let stored = encode(&member.group.state());
+        assert!(stored.len() < 320_000 + 400 * COUNT, "{}", stored.len());
+
+        // The oldest head still binds, although nothing is left that could prove it to others.
+        scene.first.restore(&before).await;
+        let other = scene.device(&member.key, Options::default());
+        other.group.send_text(circles[0], "other").await.unwrap();
+        let group = member.group.client().restore(decode(&stored).unwrap());
+        let lied = Error::Lied { server: scene.first.key(), lie: Lie::Fork };
+        assert_eq!(group.snapshot().await.err(), Some(lied));
     });
 }
 

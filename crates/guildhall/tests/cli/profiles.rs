@@ -1,0 +1,42 @@
+//! A profile opens whatever the program has written, and one bad file stops no other group.
+
+use std::fs;
+use std::path::PathBuf;
+
+use guildhall::failure::Kind;
+
+use crate::fixture::*;
+
+/// The id and the file of the user's only group.
+fn only_group(user: &User) -> (String, PathBuf) {
+    let id = user.column("group list", "group")[0].as_str().unwrap().to_owned();
+    let file = user.profile.join(format!("groups/{id}.json"));
+    (id, file)
+}
+
+#[test]
+fn a_groups_file_opens_at_any_size() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, _) = world.guild(&server);
+    let (_, file) = only_group(&ada);
+    fs::write(&file, fs::read_to_string(&file).unwrap() + &" ".repeat(17 << 20)).unwrap();
+    ada.ok("send Guild hello");
+    assert!(fs::metadata(&file).unwrap().len() < 1 << 20);
+}
+
+#[test]
+fn a_damaged_file_stops_its_own_group_alone_and_can_be_forgotten() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, _) = world.guild(&server);
+    let (id, file) = only_group(&ada);
+    ada.ok(&format!("group create Other --server {}", server.hint));
+    fs::write(&file, "{").unwrap();
+    let (code, _, errors) = ada.run("send Other hello", b"");
+    assert!(code == 0 && errors.contains(&id), "{code}: {errors}");
+    assert_eq!(ada.json("group list").len(), 2);
+    ada.fails(&format!("send {id} hello"), Kind::Local, "cannot read");
+    ada.ok(&format!("group forget {}", &id[..8]));
+    assert_eq!(ada.column("group list", "name"), ["Other"]);
+}
