@@ -6,7 +6,7 @@ import { closeSync, openSync, readdirSync, readFileSync, writeFileSync } from "n
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { reservePort } from "../../clients/typescript/test/ports.js";
-import { must, owned, program } from "./program.js";
+import { must, owned, program, run } from "./program.js";
 import { marksIn, type Note, now } from "./record.js";
 
 const RECOVERY_LIMIT_MS = 30_000;
@@ -58,6 +58,15 @@ export class Replica {
       if ((await this.operator("health")) !== null) return;
     }
     this.note({ kind: "trouble", what: `${this.name} did not serve within ${RECOVERY_LIMIT_MS} ms` });
+  }
+
+  /** Gives the operator's word that the copies on which its server is starting lack nothing. */
+  async confirmCopies(): Promise<void> {
+    const words = ["server", "confirm-copies", "--config", join(this.directory, "guildhall.toml")];
+    for (const limit = now() + RECOVERY_LIMIT_MS; now() < limit; await sleep(50)) {
+      if ((await run(...words)).code === 0) return;
+    }
+    this.note({ kind: "trouble", what: `${this.name} did not notice that it is on a copy` });
   }
 
   /** What its status says of each group that is in a handoff. */

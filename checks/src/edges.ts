@@ -17,7 +17,7 @@ import {
 } from "guildhall";
 import { PinnedTransport } from "guildhall/node";
 import { restartAll, startServer } from "./cluster.js";
-import { backUp, rollBack } from "./faults.js";
+import { backUp, rollBackAll } from "./faults.js";
 import { Founder, QuickKey } from "./founder.js";
 import { type FrameHead, FrameHeads } from "./frames.js";
 import { must, run } from "./program.js";
@@ -330,7 +330,7 @@ async function restore(): Promise<void> {
   await restartAll(replicas, () => Promise.all(replicas.map(backUp)));
   await must("--profile", founder.profile, "send", founder.id, "This one is lost.");
   await must("--profile", founder.profile, "history", founder.id);
-  await restartAll(replicas, () => Promise.all(replicas.map(rollBack)));
+  await rollBackAll(replicas);
   for (const setting of ["the member who shows the lost head", "the same member again"])
     note({ kind: "trial", story: "restore", setting, outcome: `exit ${(await command("history", founder.id)).code}` });
   for (let round = 0; round < 2; round++) {

@@ -5,7 +5,7 @@ import { appendFile, cp, readFile, rm, writeFile } from "node:fs/promises";
 import { dirname } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseHint } from "guildhall";
-import type { Replica, Server } from "./cluster.js";
+import { type Replica, restartAll, type Server } from "./cluster.js";
 import { Dice } from "./dice.js";
 import { run } from "./program.js";
 import { type Note, now } from "./record.js";
@@ -28,9 +28,19 @@ export async function backUp({ data }: Replica): Promise<void> {
   await cp(data, `${data}.old`, { recursive: true });
 }
 
-export async function rollBack({ data }: Replica): Promise<void> {
+async function rollBack({ data }: Replica): Promise<void> {
   await erase(data);
   await cp(`${data}.old`, data, { recursive: true });
+}
+
+/** Puts a whole server back to its backups, which its operator falsely calls the latest. `others` only restart. */
+export async function rollBackAll(replicas: readonly Replica[], others: readonly Replica[] = []): Promise<void> {
+  let confirmed: Promise<void> | undefined;
+  await restartAll([...replicas, ...others], async () => {
+    await Promise.all(replicas.map(rollBack));
+    confirmed = replicas[0]?.confirmCopies();
+  });
+  await confirmed;
 }
 
 /** Flips one bit of a file, or cuts the file off. */

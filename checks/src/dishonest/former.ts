@@ -7,7 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { type Call, Client, formatLink, hash, parseHint, parseLink, SecretKey } from "guildhall";
 import { PinnedTransport } from "guildhall/node";
 import { type Replica, restartAll, startServer } from "../cluster.js";
-import { backUp, rollBack } from "../faults.js";
+import { backUp, rollBackAll } from "../faults.js";
 import { Founder } from "../founder.js";
 import { must } from "../program.js";
 import { newMark } from "../user.js";
@@ -77,7 +77,7 @@ export async function formerAuthority({ root, keep, dice, note }: Stage): Promis
   const heir = founder.at(keep.hint);
   for (const lodger of informed) await lodger.join(newLink);
   await guest.group.snapshot();
-  await restartAll(ash.replicas, () => Promise.all(ash.replicas.map(rollBack)));
+  await rollBackAll(ash.replicas);
 
   const late = heir.signCircle();
   await heir.commit([late, ...[guest, homeless].flatMap(({ key }) => heir.signPlace(late.stream, key))]);

@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Client, formatLink, type Group, hash, parseHint, parseLink, type SecretKey } from "guildhall";
 import { PinnedTransport } from "guildhall/node";
 import { type Replica, restartAll, startServer } from "../cluster.js";
-import { backUp, rollBack } from "../faults.js";
+import { backUp, rollBackAll } from "../faults.js";
 import { Founder } from "../founder.js";
 import { must } from "../program.js";
 import { newMark } from "../user.js";
@@ -115,7 +115,7 @@ async function keptOrder(stage: Stage): Promise<void> {
   await guest.group.snapshot();
   const secret = await say(heir, circle.stream);
 
-  await restartAll(source.replicas, () => Promise.all(source.replicas.map(rollBack)));
+  await rollBackAll(source.replicas);
   const atSource = new Spy(liar.mock, parseHint(source.hint).addresses[0] ?? "", group, []);
   const order = async (attempt: bigint | null) => {
     const operation = { kind: "HandOff", order: orderTo(lair.hint), target: parseHint(lair.hint), attempt } as const;

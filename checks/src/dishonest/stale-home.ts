@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Client, type Group, parseHint, type SecretKey, type Transport } from "guildhall";
 import { PinnedTransport } from "guildhall/node";
 import { restartAll, startServer } from "../cluster.js";
-import { backUp, rollBack } from "../faults.js";
+import { backUp, rollBackAll } from "../faults.js";
 import { Founder } from "../founder.js";
 import { must } from "../program.js";
 import { now } from "../record.js";
@@ -27,7 +27,7 @@ export async function staleHome({ root, note }: Stage): Promise<void> {
   await say(heir, founder.id);
   await wary.group.snapshot();
   for (const replica of heirs.replicas) replica.signal("SIGSTOP");
-  await restartAll([...ghost.replicas, ...cabin.replicas], () => Promise.all(ghost.replicas.map(rollBack)));
+  await rollBackAll(ghost.replicas, cabin.replicas);
 
   // These users cannot go around the home, so all that they get is its doing.
   const atHome = ({ key, group }: { key: SecretKey; group: Group }, replica: number) => {

@@ -5,6 +5,9 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use serde::{Deserialize, Serialize};
 
 use crate::OpenFiles;
 
@@ -47,6 +50,14 @@ pub struct FreeSpace {
 impl FreeSpace {
     /// Stands for the size of a file system that states none.
     pub const UNLIMITED_BYTES: u64 = 1 << 60;
+
+    pub(crate) fn of(volume: u64, stats: &rustix::fs::StatVfs) -> Self {
+        let bytes = |blocks: u64| match stats.f_blocks {
+            0 => Self::UNLIMITED_BYTES,
+            _ => blocks.saturating_mul(stats.f_frsize).min(Self::UNLIMITED_BYTES),
+        };
+        Self { volume, free_bytes: bytes(stats.f_bavail), total_bytes: bytes(stats.f_blocks) }
+    }
 }
 
 /// An open file.
@@ -61,6 +72,25 @@ pub trait File: Send + Sync + 'static {
     fn truncate(&self, size: u64) -> io::Result<()>;
     /// Makes the contents durable.
     fn sync(&self) -> io::Result<()>;
+    /// Which file this is.
+    fn id(&self) -> io::Result<FileId>;
+}
+
+/// Tells a file from its copies. It outlasts a rename, a power cut and a move of the disk to another
+/// host, and so has no device number in it. A snapshot of the whole file system keeps it too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileId {
+    /// A copy may get the number that its original has just given up.
+    pub inode: u64,
+    /// Since the Unix epoch, if the system says.
+    pub born: Option<Duration>,
+}
+
+impl FileId {
+    /// Whether both can be of one file. A sandbox or an older kernel may hide the time of birth.
+    pub fn is_same(self, other: Self) -> bool {
+        self.inode == other.inode && self.born.zip(other.born).is_none_or(|(a, b)| a == b)
+    }
 }
 
 /// The operating system's files.
@@ -102,16 +132,7 @@ impl Disk for SystemDisk {
 
     fn space(&self, path: &Path) -> io::Result<FreeSpace> {
         let path = path.ancestors().find(|path| path.exists()).unwrap_or(Path::new("."));
-        let (volume, stats) = (fs::metadata(path)?.dev(), rustix::fs::statvfs(path)?);
-        let bytes = |blocks: u64| match stats.f_blocks {
-            0 => FreeSpace::UNLIMITED_BYTES,
-            _ => blocks.saturating_mul(stats.f_frsize).min(FreeSpace::UNLIMITED_BYTES),
-        };
-        Ok(FreeSpace {
-            volume,
-            free_bytes: bytes(stats.f_bavail),
-            total_bytes: bytes(stats.f_blocks),
-        })
+        Ok(FreeSpace::of(fs::metadata(path)?.dev(), &rustix::fs::statvfs(path)?))
     }
 
     fn cached_files_max(&self) -> usize {
@@ -158,6 +179,12 @@ impl File for fs::File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    fn id(&self) -> io::Result<FileId> {
+        let metadata = self.metadata()?;
+        let born = metadata.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok());
+        Ok(FileId { inode: metadata.ino(), born })
     }
 }
 

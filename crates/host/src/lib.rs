@@ -7,6 +7,7 @@
 mod aside;
 mod disk;
 mod frames;
+mod locked;
 mod memory;
 mod net;
 mod open_files;
@@ -16,8 +17,9 @@ mod threads;
 use std::sync::Arc;
 
 pub use aside::{erase_set_aside, set_aside};
-pub use disk::{Disk, File, FreeSpace, SystemDisk};
+pub use disk::{Disk, File, FileId, FreeSpace, SystemDisk};
 pub use frames::Frames;
+pub use locked::LockedDisk;
 pub use memory::system_memory_bytes;
 pub use net::{
     Call, Expected, Handler, Incoming, Lane, Net, NetError, Reply, Response, Route, ServerKey,

@@ -90,7 +90,7 @@ fn start(directory: &std::path::Path) -> Vec<Replica> {
             for number in 0..LOGS {
                 let directory = directory.join(format!("{replica}-{number}"));
                 let (server, addresses) = (identity.key(), addresses.clone());
-                let config = Config { number, server, replica, addresses, directory };
+                let config = Config { number, logs: 3, server, replica, addresses, directory };
                 logs.push(Log::open(host.clone(), config, Sink::default()).await.unwrap());
             }
             let logs = Arc::new(Logs(logs));

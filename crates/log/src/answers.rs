@@ -15,7 +15,7 @@ use crate::orders::Order;
 use crate::replica::Replica;
 use crate::timing::HEARTBEAT;
 use crate::wal::Progress;
-use crate::wire::{Answer, Append, Letter, Purpose, Request, frame_prefix};
+use crate::wire::{Answer, Append, Letter, Purpose, Request, Unreadable, frame_prefix};
 use crate::{follower_commit, proposals, reads, votes};
 
 /// A replica with more entries than this left to apply would be a slow leader.
@@ -23,7 +23,15 @@ const BACKLOG_ENTRIES_MAX: u64 = 256;
 
 /// The response, which is empty if the request makes no sense.
 pub async fn respond(replica: Arc<Replica>, message: Bytes) -> Response {
-    let Some(letter) = Letter::<Request>::decode(&message) else { return stream::empty().boxed() };
+    let letter = match Letter::<Request>::decode(&message) {
+        Ok(letter) => letter,
+        Err(unreadable) => {
+            if let Unreadable::OtherRelease { from } = unreadable {
+                replica.hear_of(from, None);
+            }
+            return stream::empty().boxed();
+        }
+    };
     let Letter { from, to, nonce, .. } = letter;
     drop(message);
     let peer = usize::from(from);
@@ -32,7 +40,13 @@ pub async fn respond(replica: Arc<Replica>, message: Bytes) -> Response {
     if !is_ours || !letter.body.is_sound(from) || replica.state.lock().stopped {
         return stream::empty().boxed();
     }
-    let body = replica.open_letter(letter);
+    // The refusal names this replica's history. A peer that has agreed to that then goes on to it.
+    let Ok(body) = replica.open_letter(letter) else {
+        return stream::iter([replica.letter(peer, nonce, Answer::Refused).to_frame()]).boxed();
+    };
+    if let Request::Standing { offer: Some(offer) } = body {
+        replica.wal.note_offer(offer);
+    }
     if !matches!(body, Request::Append(_) | Request::Ping | Request::Watch) {
         replica.wake();
     }
@@ -49,7 +63,7 @@ async fn answer(
     rest: &mut Response,
 ) -> Option<Answer> {
     match request {
-        Request::Standing => standing(replica, peer).await.map(Answer::Standing),
+        Request::Standing { .. } => standing(replica, peer).await.map(Answer::Standing),
         Request::Vote { ballot, last, handed_by, is_trial } => {
             let request = VoteRequest {
                 vote: ballot.into(),
@@ -107,8 +121,10 @@ async fn standing(replica: &Replica, peer: usize) -> Option<Standing> {
 
 pub fn own_standing(replica: &Replica) -> Standing {
     // The term is read last, so that it is no older than the last entry.
-    let Progress { last, is_own, .. } = replica.wal.progress();
-    Standing { last, is_own, term: replica.wal.ballot().term }
+    let Progress { last, is_own, is_copy, .. } = replica.wal.progress();
+    let lineage = replica.wal.lineage();
+    let (history, offer) = (lineage.history, lineage.best_offer());
+    Standing { last, is_own, is_copy, history, offer, term: replica.wal.ballot().term }
 }
 
 async fn append(replica: &Replica, leader: usize, append: Append) -> Option<Answer> {

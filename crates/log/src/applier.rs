@@ -223,7 +223,8 @@ impl<M: Machine> Applier<M> {
     fn begin_checkpoint(&mut self) {
         let (sender, result) = oneshot::channel();
         let trim = Trim::new(self.applied, self.unsaved_weight, self.machine.awaits_erasure());
-        let save = self.machine.checkpoint(self.applied.encode());
+        let mark = self.applied.encode(self.replica.wal.progress().history);
+        let save = self.machine.checkpoint(mark);
         let _task = Task::spawn(save.map(|saved| _ = sender.send(saved)));
         self.saving = Some(Saving { trim, result, _task });
         if self.retry_at.is_none() {

@@ -11,6 +11,8 @@ use guildhall_host::ServerKey;
 pub struct Config {
     /// Which of the server's logs. It is the first byte of every request to a peer.
     pub number: u8,
+    /// How many logs the server has. Replicas that differ in this keep apart.
+    pub logs: u8,
     /// The key that all replicas prove.
     pub server: ServerKey,
     /// This replica's index in `addresses`.
@@ -72,6 +74,15 @@ pub enum OpenError {
         directory.display()
     )]
     Foreign {
+        /// The log's directory.
+        directory: PathBuf,
+    },
+    /// The machine's checkpoint comes from a log that has nothing in common with this one.
+    #[error(
+        "the log in {} and its store hold different histories; take both from one copy",
+        directory.display()
+    )]
+    Mixed {
         /// The log's directory.
         directory: PathBuf,
     },

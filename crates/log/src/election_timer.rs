@@ -56,7 +56,10 @@ impl ElectionTimer {
             replica.update(|state| (state.overdue_at(), state.is_handing_over));
         let raft = replica.raft();
         if raft.is_none() {
-            replica.state.lock().next_heartbeat_at = None;
+            let mut state = replica.state.lock();
+            state.next_heartbeat_at = None;
+            // It turns its leader away meanwhile, so the silence says nothing of that.
+            state.campaign_after = state.campaign_after.max(now + CAMPAIGN_AFTER);
         }
         if let Some(raft) = raft {
             if !is_handing_over && raft.runtime_config().is_elect_enabled() {

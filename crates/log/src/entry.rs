@@ -6,6 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::history::History;
+
 /// Names an entry. Of two logs, the one whose last position is less is behind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
@@ -108,20 +110,23 @@ pub struct Mark {
 }
 
 impl Mark {
-    pub const VERSION: u8 = 2;
+    pub const VERSION: u8 = 3;
 
-    pub fn encode(self) -> Vec<u8> {
-        bcs::to_bytes(&(Self::VERSION, self)).expect("a mark has a fixed shape")
+    /// As a checkpoint keeps it, with the history that the checkpoint is of.
+    pub fn encode(self, history: Option<History>) -> Vec<u8> {
+        bcs::to_bytes(&(Self::VERSION, self, history)).expect("a mark has a fixed shape")
     }
 
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        match bytes.split_first()? {
-            (&Self::VERSION, mark) => bcs::from_bytes(mark).ok(),
+    pub fn decode(bytes: &[u8]) -> Option<(Self, Option<History>)> {
+        let mark = match bytes.split_first()? {
+            (&Self::VERSION, mark) => return bcs::from_bytes(mark).ok(),
+            (2, mark) => bcs::from_bytes(mark).ok()?,
             (1, mark) => {
                 let (position, time) = bcs::from_bytes(mark).ok()?;
-                Some(Self { position, time, loss_term: 0 })
+                Self { position, time, loss_term: 0 }
             }
-            _ => None,
-        }
+            _ => return None,
+        };
+        Some((mark, Some(History::default())))
     }
 }

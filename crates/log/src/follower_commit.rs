@@ -45,8 +45,8 @@ pub async fn follow(
             biased;
             held = replica.wal.until(|held| held.synced != ours) => ours = held.synced,
             frame = reports.next() => {
-                let letter = frame?.and_then(|frame| Letter::decode(&frame));
-                let Some(Answer::Synced(synced)) = letter.map(|it| replica.open_letter(it)) else {
+                let letter = frame?.and_then(|frame| Letter::decode(&frame).ok());
+                let Some(Answer::Synced(synced)) = letter.and_then(|it| replica.open_letter(it).ok()) else {
                     return Ok(());
                 };
                 theirs = Some(synced);

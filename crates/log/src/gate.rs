@@ -16,12 +16,15 @@
 //!
 //! That is enough while two replicas have data of their own. So each stamps its directory, before
 //! the first entry or else once it has caught up, and the gate counts the stamps: see `loss`.
+//! A copy bears the stamp too, but may be of any age, so it counts only on the operator's word.
+//! All of this is among replicas of one history: see `history`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use crate::entry::Position;
+use crate::history::History;
 
 /// A replica's answer to a starting peer. All that it describes is synced.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,16 +33,29 @@ pub struct Standing {
     pub last: Option<Position>,
     /// Its data is whole and its own: not empty, still being filled, or a copy of another's.
     pub is_own: bool,
+    /// Its files were copied, and have not caught up since.
+    pub is_copy: bool,
+    pub history: Option<History>,
+    /// The greatest name that it has agreed to go on to.
+    pub offer: Option<History>,
 }
 
 /// What the three standings say of the log as a whole.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Finding {
     Sound,
+    /// They hold more than one history.
+    Apart,
+    /// This replica is empty, and the others hold this history.
+    Joinable(History),
+    /// All three are empty.
+    Unnamed,
     /// Nobody has an entry, and none may be made until all three have stamped their directories.
     New,
     /// These replicas, two or three, have no data of their own.
     Loss(Vec<usize>),
+    /// There is no loss only if copies are counted. These replicas, two or three, have no originals.
+    Copies(Vec<usize>),
 }
 
 #[derive(Debug)]
@@ -92,13 +108,28 @@ impl Gate {
         let mut all: BTreeMap<_, _> =
             self.answers.iter().filter_map(|(peer, answer)| Some((*peer, (*answer)?))).collect();
         all.insert(replica, own);
+        let mut histories = BTreeSet::from_iter(all.values().filter_map(|it| it.history));
+        match histories.pop_first() {
+            None => return Finding::Unnamed,
+            Some(_) if !histories.is_empty() => return Finding::Apart,
+            Some(history) if own.history.is_none() => return Finding::Joinable(history),
+            Some(_) => {}
+        }
         let is_new = all.values().all(|standing| standing.last.is_none());
+        all.retain(|_, standing| !standing.is_own || standing.is_copy);
+        let doubted = Vec::from_iter(all.keys().copied());
         all.retain(|_, standing| !standing.is_own);
-        match all.len() {
-            1.. if is_new => Finding::New,
-            2.. => Finding::Loss(all.into_keys().collect()),
+        match (all.len(), doubted.len()) {
+            (1.., _) if is_new => Finding::New,
+            (2.., _) => Finding::Loss(all.into_keys().collect()),
+            (_, 2..) => Finding::Copies(doubted),
             _ => Finding::Sound,
         }
+    }
+
+    /// The answers that have come.
+    pub fn standings(&self) -> impl Iterator<Item = Standing> {
+        self.answers.values().flatten().copied()
     }
 
     /// The spent vote is durable.
@@ -124,7 +155,7 @@ impl Gate {
     }
 
     pub fn best(&self) -> Option<Position> {
-        self.answers.values().flatten().filter_map(|standing| standing.last).max()
+        self.standings().filter_map(|standing| standing.last).max()
     }
 }
 
@@ -136,24 +167,28 @@ mod tests {
         Some(Position { term, index })
     }
 
+    fn own(term: u64, last: Option<Position>) -> Standing {
+        Standing { term, last, is_own: true, ..Standing::default() }
+    }
+
     #[test]
     fn needs_both_answers_to_this_start() {
         let mut gate = Gate::new(7, [1, 2].into_iter());
-        gate.hear(1, 7, Standing { term: 4, last: None, is_own: true });
-        gate.hear(2, 6, Standing { term: 9, last: None, is_own: true });
-        gate.hear(0, 7, Standing { term: 9, last: None, is_own: true });
+        gate.hear(1, 7, own(4, None));
+        gate.hear(2, 6, own(9, None));
+        gate.hear(0, 7, own(9, None));
         assert_eq!((gate.waiting_for(), gate.term_to_adopt(1)), (vec![2], None));
         gate.synced(at(9, 9));
         assert!(!gate.may_vote_for(at(9, 9)));
-        gate.hear(2, 7, Standing { term: 3, last: None, is_own: true });
+        gate.hear(2, 7, own(3, None));
         assert_eq!((gate.term_to_adopt(1), gate.term_to_adopt(5)), (Some(4), Some(5)));
     }
 
     #[test]
     fn holds_everyone_to_the_best_log_until_it_has_that_itself() {
         let mut gate = Gate::new(7, [1, 2].into_iter());
-        gate.hear(1, 7, Standing { term: 3, last: at(2, 50), is_own: true });
-        gate.hear(2, 7, Standing { term: 3, last: at(3, 10), is_own: true });
+        gate.hear(1, 7, own(3, at(2, 50)));
+        gate.hear(2, 7, own(3, at(3, 10)));
         gate.adopted();
         assert!(!gate.may_vote_for(at(2, 50)) && !gate.may_vote_for(at(3, 9)));
         assert!(gate.may_vote_for(at(3, 10)));

@@ -5,6 +5,7 @@
 //! | Job | Modules |
 //! |---|---|
 //! | The start rule | `gate` decides, `start` carries it out |
+//! | Keeping two histories apart | `history`, `strangers` |
 //! | Fewer than two replicas with data of their own | `loss` |
 //! | Durable entries and votes | `wal` |
 //! | Callers' writes and reads | `proposals`, `reads` |
@@ -27,6 +28,7 @@ mod election_timer;
 mod entry;
 mod follower_commit;
 mod gate;
+mod history;
 mod leader_watch;
 mod log;
 mod loss;
@@ -42,6 +44,7 @@ mod replica;
 mod rtt_probe;
 mod start;
 mod status;
+mod strangers;
 mod time;
 mod time_saver;
 mod timing;
@@ -51,9 +54,11 @@ mod wal;
 mod wire;
 
 pub use config::{Config, OpenError};
+pub use history::History;
 pub use log::{Log, Unavailable};
 pub use machine::Machine;
 pub use proposals::COMMAND_BYTES_MAX;
 pub use status::{FollowerStatus, Phase, Role, Status};
+pub use strangers::Difference;
 pub use time::FOREIGN_LEAD_S_MAX;
-pub use wal::seed;
+pub use wal::{inspect, seed};

@@ -14,6 +14,8 @@ use tokio::time::timeout;
 
 use crate::applier::Applier;
 use crate::entry::Mark;
+use crate::gate::Stage;
+use crate::history::History;
 use crate::orders::Order;
 use crate::proposals::Proposals;
 use crate::reads::{READERS_MAX, Reader};
@@ -52,8 +54,9 @@ impl<M: Machine> Log<M> {
     /// Reads the log's files and returns, without waiting for peers.
     pub async fn open(host: Host, config: Config, machine: M) -> Result<Self, OpenError> {
         config.check()?;
-        let mark = read_mark(&config, machine.opened_mark())?;
-        let Opened { wal, writer, time } = Wal::open(&host, &config, mark.position).await?;
+        let (mark, history) = read_mark(&config, machine.opened_mark())?;
+        let Opened { wal, writer, time } =
+            Wal::open(&host, &config, mark.position, history).await?;
         let proposals = Arc::new(Proposals::new(u64::from_le_bytes(host.random.bytes())));
         let (orders, order_queue) = mpsc::unbounded_channel();
         let (readers, reader_queue) = mpsc::channel(READERS_MAX);
@@ -138,6 +141,25 @@ impl<M: Machine> Log<M> {
         held.is_own && !held.damaged
     }
 
+    /// Waits until this replica has met both peers in another history than `known`, and returns that.
+    pub async fn history_after(&self, known: Option<History>) -> History {
+        let Replica { has_started, wal, .. } = &*self.0.replica;
+        let _ = has_started.subscribe().wait_for(|has_started| *has_started).await;
+        let history = wal.until(|held| held.history != known).await.history;
+        history.expect("a replica that has passed the gate has a history")
+    }
+
+    /// The history that this replica holds, unless it is empty.
+    pub fn history(&self) -> Option<History> {
+        self.0.replica.wal.progress().history
+    }
+
+    /// Takes the operator's word that the copies on which the replicas are starting lack nothing.
+    pub fn confirm_copies(&self) {
+        let mut state = self.0.replica.state.lock();
+        state.are_copies_confirmed = state.gate.stage() == Stage::Asking;
+    }
+
     /// Waits until this replica has stopped by itself, and says why. Its process should then end.
     pub async fn failure(&self) -> String {
         let mut failure = self.0.replica.failure.subscribe();
@@ -192,7 +214,7 @@ impl<M: Machine> Log<M> {
             if let Some(raft) = raft {
                 let _ = raft.shutdown().await;
             }
-            if replica.order(Order::Stop).await.is_some() {
+            if replica.order(Order::Stop).await.is_some() && !replica.wal.progress().is_kept_out {
                 replica.wal.pin();
                 replica.wal.sync().await;
             }
@@ -206,8 +228,11 @@ impl<M: Machine> Log<M> {
     }
 }
 
-fn read_mark(config: &Config, bytes: Option<Vec<u8>>) -> Result<Mark, OpenError> {
-    let Some(bytes) = bytes else { return Ok(Mark::default()) };
+fn read_mark(
+    config: &Config,
+    bytes: Option<Vec<u8>>,
+) -> Result<(Mark, Option<History>), OpenError> {
+    let Some(bytes) = bytes else { return Ok((Mark::default(), None)) };
     let directory = config.directory.clone();
     Mark::decode(&bytes).ok_or_else(|| match bytes.first() {
         Some(&version) if version > Mark::VERSION => {

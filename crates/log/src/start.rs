@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::entry::{Ballot, Mark};
 use crate::gate::{Finding, Gate, Standing};
+use crate::history::Offer;
 use crate::orders::Order;
 use crate::replica::{Raft, Replica};
 use crate::wire::{Answer, Request};
@@ -24,7 +25,7 @@ pub async fn run(replica: Arc<Replica>) {
             }
             if report_damage(&replica) {
                 // Until two others are whole, the damaged files may be the best there are.
-                ask_both(&replica, |standing| standing.is_own).await;
+                until_two_are_whole(&replica).await;
             }
             replica.wal.reset(checkpoint.position);
             // The machine may have applied more since that checkpoint.
@@ -33,6 +34,7 @@ pub async fn run(replica: Arc<Replica>) {
         // The wait for a peer may be long, and Raft, which trims otherwise, is not running.
         let trim = async {
             sleep(timing::TRIM_AFTER).await;
+            replica.wal.until(|held| !held.is_kept_out).await;
             checkpoint.position.inspect(|position| replica.wal.trim(*position));
             std::future::pending().await
         };
@@ -54,14 +56,17 @@ async fn pass_gate(replica: &Replica) -> bool {
     let mut finding = Finding::Sound;
     let is_loss = loop {
         let is_new = finding == Finding::New;
-        ask_both(replica, |standing| !is_new || standing.is_own || standing.last.is_some()).await;
-        let own = answers::own_standing(replica);
-        let found = replica.state.lock().gate.finding(replica.config.replica, own);
+        let is_settled = |standing: Standing| standing.is_own || standing.last.is_some();
+        ask_both(replica, None, |standing| !is_new || is_settled(standing)).await;
+        let found = find(replica);
         match &found {
             Finding::Sound => break false,
+            Finding::Apart => sleep(RETRY_MAX).await,
+            Finding::Joinable(history) => _ = replica.enter(*history, |own| own.history.is_none()),
+            Finding::Unnamed => _ = rename(replica).await,
             Finding::New => replica.wal.claim().await,
             // Asked twice, because one answer may be from before a refill and one from after.
-            Finding::Loss(replicas) if found == finding => {
+            Finding::Loss(replicas) if found == finding && rename(replica).await => {
                 let log = replica.config.number;
                 tracing::error!(
                     log,
@@ -71,6 +76,11 @@ async fn pass_gate(replica: &Replica) -> bool {
                 break true;
             }
             Finding::Loss(_) => {}
+            // If the operator is wrong, the true files may turn up, and must not meet these.
+            Finding::Copies(_) if replica.state.lock().are_copies_confirmed => {
+                rename(replica).await;
+            }
+            Finding::Copies(_) => sleep(RETRY_MAX).await,
         }
         finding = found;
     };
@@ -81,18 +91,69 @@ async fn pass_gate(replica: &Replica) -> bool {
         replica.losses.find(term);
     }
     replica.save_ballot(Ballot::spent(term)).await;
-    replica.state.lock().gate.adopted();
+    replica.has_started.send_replace(true);
+    {
+        let state = &mut *replica.state.lock();
+        state.gate.adopted();
+        (state.copies, state.are_copies_confirmed) = (Vec::new(), false);
+    }
+    replica.review_strangers();
     is_loss
 }
 
+/// What the answers add up to. Copies that keep the gate shut are noted for the operator.
+fn find(replica: &Replica) -> Finding {
+    let (own, state) = (answers::own_standing(replica), &mut *replica.state.lock());
+    let found = state.gate.finding(replica.config.replica, own);
+    let copies = if let Finding::Copies(copies) = &found { copies.clone() } else { Vec::new() };
+    if copies != state.copies && !copies.is_empty() {
+        let log = replica.config.number;
+        tracing::warn!(log, ?copies, "these may be on old copies; see `guildhall status`");
+    }
+    state.copies = copies;
+    found
+}
+
+/// Tries once to agree on a new name with both peers. Returns whether the history has one.
+async fn rename(replica: &Replica) -> bool {
+    let draw = || u64::from_le_bytes(replica.host.random.bytes());
+    let lineage = replica.wal.lineage();
+    let from = lineage.history;
+    let of_this_history = |standing: Standing| standing.offer.filter(|_| standing.history == from);
+    let heard = replica.state.lock().gate.standings().filter_map(of_this_history).max();
+    let to = heard.max(lineage.best_offer());
+    let to = to.unwrap_or_else(|| lineage.successor([draw(), draw()]));
+    replica.wal.note_offer(Offer { from, to });
+    replica.wal.sync().await;
+    // A peer that is still empty takes this replica's history at its own gate, and can agree then.
+    let can_agree = |standing: Standing| from.is_none() || standing.history.is_some();
+    ask_both(replica, Some(Offer { from, to }), can_agree).await;
+    let agrees = |standing: Standing| (standing.history, standing.offer) == (from, Some(to));
+    if replica.state.lock().gate.standings().all(agrees) {
+        replica.enter(to, |own| (own.history, own.best_offer()) == (from, Some(to)));
+    }
+    replica.wal.progress().history != from
+}
+
+/// Waits until both peers have data of their own, and of the history that the damaged files hold.
+async fn until_two_are_whole(replica: &Replica) {
+    loop {
+        ask_both(replica, None, |standing| standing.is_own).await;
+        if find(replica) != Finding::Apart {
+            return;
+        }
+        sleep(RETRY_MAX).await;
+    }
+}
+
 /// Closes the gate, and asks each peer until it gives an answer that `suffices`.
-async fn ask_both(replica: &Replica, suffices: impl Fn(Standing) -> bool) {
+async fn ask_both(replica: &Replica, offer: Option<Offer>, suffices: impl Fn(Standing) -> bool) {
     let nonce = close_gate(replica);
     let peers = replica.state.lock().gate.waiting_for();
     let ask = async |peer| {
         for failures in 1.. {
             if let Ok(Answer::Standing(standing)) =
-                replica.call(peer, Request::Standing, WAIT_LIMIT).await
+                replica.call(peer, Request::Standing { offer }, WAIT_LIMIT).await
                 && suffices(standing)
             {
                 return replica.state.lock().gate.hear(peer, nonce, standing);
@@ -112,7 +173,7 @@ async fn take_part(replica: &Arc<Replica>, checkpoint: Mark, is_loss: bool) -> i
     replica.update(|state| {
         state.raft = Some(raft.clone()).filter(|_| !state.stopped);
         let held = replica.wal.progress();
-        if held.is_own {
+        if held.is_original() {
             state.gate.synced(held.synced);
         }
         // If all three are starting, this lets the log's preferred leader win.
@@ -175,8 +236,13 @@ async fn ended(raft: &Raft) -> io::Error {
 fn close_gate(replica: &Replica) -> u64 {
     let (nonce, peers) = (u64::from_le_bytes(replica.host.random.bytes()), replica.config.peers());
     #[cfg(feature = "planted")]
-    let peers = peers.filter(|_| !crate::planted::has(crate::planted::Fault::SkipStartRule));
+    let peers = {
+        let is_planted = crate::planted::has(crate::planted::Fault::SkipStartRule);
+        replica.enter(<_>::default(), |own| is_planted && own.history.is_none());
+        peers.filter(move |_| !is_planted)
+    };
     replica.update(|state| (state.gate, state.raft) = (Gate::new(nonce, peers), None));
+    replica.review_strangers();
     nonce
 }
 

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::gate::Stage;
 use crate::replica::Replica;
+use crate::strangers::Difference;
 
 /// One replica's view of its log. Indexes count entries, so 0 means none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +41,8 @@ pub struct Status {
     pub unconfirmed_time: Option<u32>,
     /// The last damage that this process found in its files.
     pub damage_found: Option<String>,
+    /// What keeps replicas apart. While there is any, none of them can start.
+    pub differences: Vec<Difference>,
 }
 
 /// How far a replica has come since it started.
@@ -58,6 +61,12 @@ pub enum Phase {
         damage: String,
         /// The replicas that have not said so.
         waiting_for: Vec<usize>,
+    },
+    /// It takes no part, because fewer than two replicas have the very files that they wrote. Copies
+    /// may be old, and only the operator can know.
+    Copies {
+        /// The replicas that are empty or on a copy.
+        replicas: Vec<usize>,
     },
     /// It lacks entries that a peer has, and serves nobody.
     CatchingUp,
@@ -104,6 +113,10 @@ impl fmt::Display for Phase {
                 "damaged ({damage}); shut until both others are whole{}",
                 waiting(waiting_for)
             ),
+            Self::Copies { replicas } => {
+                let replicas = Vec::from_iter(replicas.iter().map(usize::to_string)).join(", ");
+                write!(formatter, "shut: replicas {replicas} lack their original files")
+            }
             Self::CatchingUp => write!(formatter, "catching up"),
             Self::Ready => write!(formatter, "ready"),
             Self::DiskTrouble { error } => write!(formatter, "disk trouble: {error}"),
@@ -130,6 +143,7 @@ pub fn status(replica: &Replica) -> Status {
     let (time, unconfirmed_time) = (replica.now(), replica.time.lock().unconfirmed(wall));
     let (held, applied_index) = (replica.wal.progress(), *replica.applied.borrow());
     let last_index = crate::entry::count_through(held.last);
+    let differences = replica.differences();
     let state = replica.state.lock();
     let trouble = replica.wal.trouble().or_else(|| state.checkpoint_error.clone());
     let phase = match (trouble, state.gate.stage()) {
@@ -138,6 +152,9 @@ pub fn status(replica: &Replica) -> Status {
             Phase::Damaged { damage, waiting_for: state.gate.waiting_for() }
         }
         (Some(error), _) => Phase::DiskTrouble { error },
+        (None, Stage::Asking) if !state.copies.is_empty() => {
+            Phase::Copies { replicas: state.copies.clone() }
+        }
         (None, Stage::Asking) => Phase::Starting { waiting_for: state.gate.waiting_for() },
         (None, _) if state.is_caught_up() => Phase::Ready,
         (None, _) => Phase::CatchingUp,
@@ -169,5 +186,6 @@ pub fn status(replica: &Replica) -> Status {
         time,
         unconfirmed_time,
         damage_found: state.damage_found.clone(),
+        differences,
     }
 }

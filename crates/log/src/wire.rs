@@ -1,7 +1,9 @@
 //! Messages between replicas.
 //!
-//! A request is the log's number, a format version and a [`Letter`]. A response is a frame with a
-//! [`Letter`], followed by a frame with the manifest if one was asked for, or by more letters for a watch.
+//! A request is the log's number, a heading and a [`Letter`]. The heading is the protocol's wire
+//! version, the sender's index and the letter's own version, so that any release can tell who differs.
+//! A response is a frame with a heading and a letter, followed by a frame with the manifest if one was
+//! asked for, or by more letters for a watch.
 
 use std::sync::Arc;
 
@@ -11,9 +13,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::entry::{Ballot, CommandBatch, Entry, Mark, Position, count_through};
 use crate::gate::Standing;
+use crate::history::Offer;
+use crate::strangers::Sender;
 use crate::time::Reading;
 
 /// The protocol's wire version, which a server checks before it passes a request to a log.
+const WIRE_VERSION: u8 = 3;
+/// Of letters, and of the commands in them. Letters with no version had an index here, so below 3.
 const VERSION: u8 = 3;
 /// Far more than any log reaches, and far enough from overflow.
 const COUNTER_MAX: u64 = 1 << 60;
@@ -21,8 +27,10 @@ const COUNTER_MAX: u64 = 1 << 60;
 #[derive(Serialize, Deserialize)]
 pub struct Letter<T> {
     /// Both ends are named, so that mixed-up addresses cannot make one replica count as two.
+    #[serde(skip)]
     pub from: u8,
     pub to: u8,
+    pub sender: Sender,
     /// The caller's start nonce, which the answer echoes.
     pub nonce: u64,
     pub clock: Reading,
@@ -31,10 +39,17 @@ pub struct Letter<T> {
     pub body: T,
 }
 
+pub enum Unreadable {
+    OtherRelease { from: u8 },
+    Malformed,
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     /// The start rule's question.
-    Standing,
+    Standing {
+        offer: Option<Offer>,
+    },
     Vote {
         ballot: Ballot,
         last: Option<Position>,
@@ -145,16 +160,23 @@ impl<T: Serialize + DeserializeOwned> Letter<T> {
     }
 
     /// Reads a request without its first byte, or a frame without its length.
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        bcs::from_bytes(bytes.strip_prefix(&[VERSION])?).ok()
+    pub fn decode(bytes: &[u8]) -> Result<Self, Unreadable> {
+        match *bytes {
+            [WIRE_VERSION, from, VERSION, ref rest @ ..] => {
+                Ok(Self { from, ..bcs::from_bytes(rest).map_err(|_| Unreadable::Malformed)? })
+            }
+            [WIRE_VERSION, from, _, ..] => Err(Unreadable::OtherRelease { from }),
+            _ => Err(Unreadable::Malformed),
+        }
     }
 
     fn encode<const N: usize>(&self, prefix: impl FnOnce(usize) -> [u8; N]) -> Bytes {
         const FITS: &str = "messages are far below the encoding's limits";
-        let size = 1 + bcs::serialized_size(self).expect(FITS);
+        let heading = [WIRE_VERSION, self.from, VERSION];
+        let size = heading.len() + bcs::serialized_size(self).expect(FITS);
         let mut bytes = Vec::with_capacity(N + size);
         bytes.extend(prefix(size));
-        bytes.push(VERSION);
+        bytes.extend(heading);
         bcs::serialize_into(&mut bytes, self).expect(FITS);
         bytes.into()
     }

@@ -1,18 +1,19 @@
 //! Opens a log and its store from disk.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_host::{Host, erase_set_aside};
-use guildhall_log::Log;
+use guildhall_log::{History, Log};
 use guildhall_machine::View;
 use guildhall_machine::history::Archive;
 use guildhall_store::{PackStore, StoreError};
 use guildhall_tail::Fanout;
 
 use crate::Config;
-use crate::disk::Volumes;
+use crate::disk::{Contents, Stamp, Volumes};
 use crate::driver::Machine;
 use crate::peer::{ReplicaRequest, all_replicas_say};
 use crate::shard::Shard;
@@ -33,9 +34,29 @@ pub enum OpenError {
     /// The store is damaged, and no other copy is known to be whole.
     #[error(
         "{0}. It was left as it is, because two other replicas did not confirm that they hold \
-         whole copies. Start them, or check that the data and sealed directories are mounted"
+         whole copies of the same history. Start them, or check that the data and sealed \
+         directories are mounted, and belong together"
     )]
     Damaged(StoreError),
+    /// A store's directory holds another server's history, or another than its log does.
+    #[error(
+        "{} holds the history of another server, or of another data directory. It was left as it \
+         is: check the data and sealed directories in the configuration, and that they are mounted",
+        .0.display()
+    )]
+    Foreign(PathBuf),
+    /// The store is damaged, or the sealed directory, which an earlier release wrote, is another's.
+    #[error(
+        "{damage}, and {} does not say whose it is. It was left as it is: check the data and \
+         sealed directories in the configuration. If they are right, move both aside and start empty",
+        directory.display()
+    )]
+    Unstamped {
+        /// What was found.
+        damage: StoreError,
+        /// The sealed directory.
+        directory: PathBuf,
+    },
     /// A directory's file system does not say how much room it has.
     #[error("cannot measure the free space: {0}")]
     Space(#[source] std::io::Error),
@@ -59,6 +80,68 @@ impl Config {
         match counts.map(|(_, count)| count).find(|count| *count != self.logs.to_string()) {
             Some(count) => wrong(format!("the data was made with {count} logs, not {}", self.logs)),
             None => Ok(()),
+        }
+    }
+}
+
+/// What one log's directories say of themselves.
+pub struct Survey {
+    settings: guildhall_log::Config,
+    history: Option<History>,
+    /// A separate sealed directory with packs and no stamp.
+    unstamped: Option<PathBuf>,
+}
+
+/// Finds out whose every directory is, and changes nothing. Opening a store would.
+pub async fn survey(host: &Host, config: &Arc<Config>) -> Result<Vec<Survey>, OpenError> {
+    let (shared, config) = (host.clone(), config.clone());
+    let all = move || (0..config.logs).map(|log| survey_log(&shared, &config, log)).collect();
+    host.threads.blocking(all).await
+}
+
+fn survey_log(host: &Host, config: &Config, number: u8) -> Result<Survey, OpenError> {
+    let settings = guildhall_log::Config {
+        number,
+        logs: config.logs,
+        server: config.key.public().0,
+        replica: config.replica,
+        addresses: config.replicas.iter().map(|address| address.as_str().into()).collect(),
+        directory: config.log_directory(number),
+    };
+    let (mut history, mut unstamped) = (guildhall_log::inspect(host, &settings)?, None);
+    let directories = config.store_directories(number);
+    for directory in &directories {
+        let Contents { stamps, has_packs } =
+            Contents::of(&*host.disk, directory).map_err(StoreError::Io)?;
+        for stamp in &stamps {
+            // The stamp follows the log, so a crash can leave it on an earlier branch.
+            let is_other =
+                has_packs && history.get_or_insert(stamp.history).root != stamp.history.root;
+            if is_other || stamp.server != config.key.public() {
+                return Err(OpenError::Foreign(directory.clone()));
+            }
+        }
+        if has_packs && stamps.is_empty() && *directory != directories[0] {
+            unstamped = Some(directory.clone());
+        }
+    }
+    Ok(Survey { settings, history, unstamped })
+}
+
+/// Keeps the stamps on a store's directories in step with its log.
+pub async fn stamp_store(shard: Shard) {
+    let (ShardState { host, config, .. }, mut stamped) = (&*shard.state, None);
+    loop {
+        let history = shard.log.history_after(stamped).await;
+        let (disk, stamp) = (host.disk.clone(), Stamp { server: config.key.public(), history });
+        let directories = config.store_directories(shard.log.status().number);
+        let put = move || directories.iter().try_for_each(|it| stamp.put(&*disk, it));
+        match host.threads.blocking(put).await {
+            Ok(()) => stamped = Some(history),
+            Err(error) => {
+                tracing::warn!(%error, "cannot stamp the store's directories");
+                tokio::time::sleep(UPKEEP_PERIOD).await;
+            }
         }
     }
 }
@@ -87,9 +170,9 @@ async fn load(
 }
 
 /// A mistake that looks like damage, such as a disk left unmounted, may have struck all three.
-async fn peers_are_whole(host: &Host, config: &Config) -> bool {
+async fn peers_are_whole(host: &Host, config: &Config, log: u8, history: Option<History>) -> bool {
     for _ in (0..PEER_WAIT_S).filter(|_| config.can_govern()) {
-        if all_replicas_say(host, config, &ReplicaRequest::Intact).await {
+        if all_replicas_say(host, config, &ReplicaRequest::Intact { log, history }).await {
             return true;
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
@@ -118,15 +201,19 @@ pub async fn open_shard(
     host: &Host,
     config: &Arc<Config>,
     volumes: &Arc<Volumes>,
-    number: u8,
+    Survey { settings, history, unstamped }: Survey,
     fanout: &Arc<Fanout>,
     report: &impl Fn(String),
 ) -> Result<Shard, OpenError> {
+    let number = settings.number;
     let (archive, view, mark) = match load(host, config, volumes.clone(), number, false).await {
         Err(damage @ (StoreError::Damaged(_) | StoreError::DamagedValue(_))) => {
+            if let Some(directory) = unstamped {
+                return Err(OpenError::Unstamped { damage, directory });
+            }
             tracing::warn!(log = number, %damage, "the store will be refilled once both other replicas are whole");
             report(format!("log {number}: {damage}; shut until both other replicas are whole"));
-            if !peers_are_whole(host, config).await {
+            if !peers_are_whole(host, config, number, history).await {
                 return Err(OpenError::Damaged(damage));
             }
             load(host, config, volumes.clone(), number, true).await?
@@ -135,13 +222,6 @@ pub async fn open_shard(
     };
     let state =
         Arc::new(ShardState::new(host.clone(), config.clone(), fanout.clone(), archive, view));
-    let settings = guildhall_log::Config {
-        number,
-        server: config.key.public().0,
-        replica: config.replica,
-        addresses: config.replicas.iter().map(|address| address.as_str().into()).collect(),
-        directory: config.log_directory(number),
-    };
     let log = Log::open(host.clone(), settings, Machine::new(state.clone(), mark)).await?;
     Ok(Shard { state, log })
 }

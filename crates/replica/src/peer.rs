@@ -10,6 +10,7 @@ use futures::stream::{self, BoxStream};
 use guildhall_flow::CALL_LIMIT;
 use guildhall_host::{Call, Frames, Host, Lane, NetError, Reply, Route};
 pub use guildhall_log::FOREIGN_LEAD_S_MAX;
+use guildhall_log::History;
 use guildhall_machine::history::{Block, ReadError, Reader};
 use guildhall_machine::{Hashed, Misdated, NextStep, Refused, Run, TenureId};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
@@ -96,8 +97,9 @@ pub enum ReplicaRequest {
     Block { tenure: TenureId, stream: StreamId, index: u64 },
     /// Has this replica activated the tenure?
     Holds { tenure: TenureId },
-    /// Are this replica's logs and stores whole, and its own?
-    Intact,
+    /// Are this replica's logs and stores whole, and its own? And is that the history of that log, if
+    /// the asker knows its own?
+    Intact { log: u8, history: Option<History> },
     /// The latest digests of the state of one log.
     Digests { log: u8 },
     /// Tell the homes that follow the tenure which server is about to take the group.

@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 use crate::admission::Admission;
 use crate::disk::Volumes;
 use crate::memory::Memory;
-use crate::open::open_shard;
+use crate::open::{open_shard, survey};
 use crate::shard::Shard;
 use crate::signatures::Signatures;
 use crate::space::Space;
@@ -101,13 +101,14 @@ impl Replica {
             metrics::counter!(format!("guildhall_{name}_total")).increment(0);
         }
         let config = Arc::new(config);
+        let surveys = survey(&host, &config).await?;
         let (disk, shared) = (host.disk.clone(), config.clone());
         let volumes = host.threads.blocking(move || Volumes::open(disk, &shared)).await;
         let volumes = Arc::new(volumes.map_err(OpenError::Space)?);
         let (live, stop) = (Handle::current(), CancellationToken::new());
         let fanout = Arc::new(Fanout::new(live.metrics().num_workers()));
-        let open = |log| open_shard(&host, &config, &volumes, log, &fanout, &report);
-        let shards = try_join_all((0..config.logs).map(open)).await?;
+        let open = |survey| open_shard(&host, &config, &volumes, survey, &fanout, &report);
+        let shards = try_join_all(surveys.into_iter().map(open)).await?;
         let measured = shards.clone();
         let space = host.threads.blocking(move || Space::new(volumes, measured)).await;
         let space = space.map_err(OpenError::Space)?;

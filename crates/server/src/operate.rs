@@ -1,5 +1,6 @@
 //! What an operator can ask of a running replica.
 
+use guildhall_log::Phase;
 use guildhall_machine::Command;
 use guildhall_protocol::Time;
 
@@ -26,6 +27,15 @@ impl Server {
         }
         let ticks = shards.iter().map(|shard| shard.propose(&Command::Tick));
         futures::future::try_join_all(ticks).await.map(drop).or(Err(ConfirmTimeError::Unsaved))
+    }
+
+    /// Takes the operator's word that the copies on which the replicas are starting lack nothing.
+    /// Returns whether a log was waiting for that.
+    pub fn confirm_copies(&self) -> bool {
+        let logs = || self.replica.shards.iter().map(|shard| &shard.log);
+        let is_awaited = logs().any(|log| matches!(log.status().phase, Phase::Copies { .. }));
+        logs().filter(|_| is_awaited).for_each(|log| log.confirm_copies());
+        is_awaited
     }
 
     /// Waits until a log has stopped by itself, and says why. The process should then end.

@@ -14,6 +14,9 @@ use crate::{Life, StoreError};
 
 const MANIFEST: &str = "manifest";
 const MANIFEST_DRAFT: &str = "manifest.draft";
+/// Begins the name of an empty file in a separate sealed directory. The rest is the `next_number` of
+/// the last manifest that added a pack there.
+const LISTED: &str = "listed-";
 /// Room for 60 million dead values.
 const MANIFEST_BYTES_MAX: u64 = 1 << 28;
 
@@ -23,6 +26,8 @@ pub struct Files {
     /// The main directory, then the one for sealed packs if that is another.
     directories: Vec<PathBuf>,
     open_files_max: usize,
+    /// The number in the name of the [`LISTED`] file, once that has been read or written.
+    listed: Mutex<Option<u64>>,
     /// Never held across a disk access.
     cache: Mutex<Cache>,
 }
@@ -47,7 +52,13 @@ impl Files {
         let mut directories = vec![directory.to_owned(), sealed_directory.to_owned()];
         directories.dedup();
         directories.iter().try_for_each(|directory| disk.create_dir(directory))?;
-        Ok(Self { disk, directories, open_files_max, cache: Mutex::default() })
+        Ok(Self {
+            disk,
+            directories,
+            open_files_max,
+            listed: Mutex::default(),
+            cache: Mutex::default(),
+        })
     }
 
     /// Where new packs of this life go.
@@ -75,7 +86,55 @@ impl Files {
         Ok(packs)
     }
 
+    /// Fails if a separate sealed directory has packs that another manifest lists. They would look
+    /// like those of a write that was cut short, and be removed.
+    pub fn check_sealed_directory(&self, manifest: &Manifest) -> Result<(), StoreError> {
+        let [_, directory] = &self.directories[..] else { return Ok(()) };
+        let names = self.disk.list(directory)?;
+        let listed = names.iter().filter_map(|name| name.strip_prefix(LISTED)?.parse().ok()).max();
+        let packs = names.iter().filter_map(|name| PackId::from_file_name(name));
+        let (known, strays): (Vec<_>, Vec<_>) =
+            packs.partition(|id| manifest.packs.contains_key(id));
+        let damaged = |fault| Err(StoreError::Damaged(format!("the sealed directory {fault}")));
+        match listed {
+            Some(listed) if listed > manifest.next_number => match strays.is_empty() {
+                true => Ok(self.disk.remove(&directory.join(format!("{LISTED}{listed}")))?),
+                false => damaged("is newer than the manifest"),
+            },
+            // Earlier releases kept no such file.
+            None if known.is_empty() && !strays.is_empty() => {
+                damaged("holds only packs that the manifest does not list")
+            }
+            _ => {
+                *self.listed.lock() = listed;
+                Ok(())
+            }
+        }
+    }
+
+    /// Notes in a separate sealed directory that a durable manifest has reached `next_number`.
+    pub fn note_listed(&self, next_number: u64) -> io::Result<()> {
+        let [_, directory] = &self.directories[..] else { return Ok(()) };
+        let path = |number| directory.join(format!("{LISTED}{number}"));
+        let mut listed = self.listed.lock();
+        if *listed >= Some(next_number) {
+            return Ok(());
+        }
+        // A call that failed may have left it under either name.
+        let renamed =
+            listed.map(|last| if_found(self.disk.rename(&path(last), &path(next_number))));
+        if renamed.transpose()?.flatten().is_none() {
+            if_found(self.disk.remove(&path(next_number)))?;
+            self.disk.create(&path(next_number))?;
+        }
+        *listed = Some(next_number);
+        Ok(())
+    }
+
     pub fn create_pack(&self, id: PackId) -> io::Result<Arc<dyn File>> {
+        if id.life() == Life::Sealed {
+            self.note_listed(0)?;
+        }
         self.disk.create(&self.home(id.life()).join(id.file_name()))
     }
 
@@ -166,7 +225,9 @@ impl Files {
 
     pub fn set_aside(&self) -> io::Result<()> {
         let is_ours = |name: &str| {
-            [MANIFEST, MANIFEST_DRAFT].contains(&name) || PackId::from_file_name(name).is_some()
+            [MANIFEST, MANIFEST_DRAFT].contains(&name)
+                || name.starts_with(LISTED)
+                || PackId::from_file_name(name).is_some()
         };
         self.directories.iter().try_for_each(|directory| set_aside(&*self.disk, directory, is_ours))
     }

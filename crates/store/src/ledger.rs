@@ -2,10 +2,10 @@
 
 use std::io;
 
-use crate::StoreError;
 use crate::files::Files;
 use crate::manifest::Manifest;
 use crate::pack::PackId;
+use crate::{Life, StoreError};
 
 /// The manifest in force, and the files that wait to be removed.
 pub struct Ledger {
@@ -25,6 +25,7 @@ impl Ledger {
                 // A killed process may have renamed it into place and no more. It must be
                 // durable before anything is read or removed on its word.
                 files.sync_directories()?;
+                files.check_sealed_directory(&manifest)?;
                 manifest
             }
             // The first manifest is durable before the first pack is made.
@@ -32,6 +33,7 @@ impl Ledger {
                 return Err(StoreError::Damaged("the manifest is missing".into()));
             }
             None => {
+                files.check_sealed_directory(&Manifest::default())?;
                 files.draft_manifest(&Manifest::default())?;
                 files.adopt_draft()?;
                 Manifest::default()
@@ -51,6 +53,12 @@ impl Ledger {
         self.in_doubt = true;
         files.adopt_draft()?;
         self.in_doubt = false;
+        let is_new =
+            |id: &PackId| id.life() == Life::Sealed && !self.manifest.packs.contains_key(id);
+        if next.packs.keys().any(is_new) {
+            // The change is made whatever becomes of this, and the next note covers it too.
+            let _ = files.note_listed(next.next_number);
+        }
         self.garbage.extend(self.manifest.packs.keys().filter(|id| !next.packs.contains_key(id)));
         self.manifest = next;
         Ok(())

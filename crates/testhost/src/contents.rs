@@ -7,8 +7,8 @@ use crate::SeededRandom;
 /// The units in which a disk may persist a write. The first is for the short writes of tests.
 const PAGE_BYTES: [usize; 3] = [16, 512, 4096];
 
-#[derive(Default)]
 pub struct Contents {
+    pub inode: u64,
     pub bytes: Vec<u8>,
     /// This much of `bytes` is durable.
     synced_bytes: usize,
@@ -17,8 +17,8 @@ pub struct Contents {
 }
 
 impl Contents {
-    pub fn durable(bytes: Vec<u8>) -> Self {
-        Self { synced_bytes: bytes.len(), bytes, cut_off: Vec::new() }
+    pub fn durable(inode: u64, bytes: Vec<u8>) -> Self {
+        Self { inode, synced_bytes: bytes.len(), bytes, cut_off: Vec::new() }
     }
 
     pub fn sync(&mut self) {

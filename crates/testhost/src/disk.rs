@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use guildhall_host::{Disk, File, FreeSpace};
+use guildhall_host::{Disk, File, FileId, FreeSpace};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::SeededRandom;
@@ -17,12 +17,32 @@ use crate::contents::Contents;
 #[derive(Clone)]
 pub struct MemoryDisk(Arc<Mutex<State>>);
 
-/// A copy of all that a disk held, like a backup.
-#[derive(Clone, Default, PartialEq, Eq)]
+/// All that a disk held, like a snapshot of its blocks.
+#[derive(Clone, Default)]
 pub struct Image {
     directories: BTreeSet<PathBuf>,
     /// Every file's contents.
     pub files: BTreeMap<PathBuf, Vec<u8>>,
+    inodes: BTreeMap<PathBuf, u64>,
+}
+
+/// Two images are equal if a reader of the files sees no difference.
+impl PartialEq for Image {
+    fn eq(&self, other: &Self) -> bool {
+        self.directories == other.directories && self.files == other.files
+    }
+}
+
+impl Image {
+    /// The files that hold something. The others are only names.
+    pub fn contents(&self) -> impl Iterator<Item = (&PathBuf, &Vec<u8>)> {
+        self.files.iter().filter(|(_, bytes)| !bytes.is_empty())
+    }
+
+    /// The same file by file, as `tar` or `cp` would make it: restoring it makes new files.
+    pub fn copied(self) -> Self {
+        Self { inodes: BTreeMap::new(), ..self }
+    }
 }
 
 /// How a change to the disk fails.
@@ -48,6 +68,7 @@ struct State {
     fault: Option<(WriteFault, u64, u64)>,
     unreadable: Option<Unreadable>,
     changes: u64,
+    last_inode: u64,
 }
 
 type Inode = Arc<Mutex<Contents>>;
@@ -70,6 +91,7 @@ impl MemoryDisk {
             fault: None,
             unreadable: None,
             changes: 0,
+            last_inode: seed,
         })))
     }
 
@@ -106,17 +128,20 @@ impl MemoryDisk {
         let state = self.0.lock();
         let files =
             state.names.iter().map(|(path, file)| (path.clone(), file.lock().bytes.clone()));
-        Image { directories: state.directories.clone(), files: files.collect() }
+        let inodes = state.names.iter().map(|(path, file)| (path.clone(), file.lock().inode));
+        let (files, inodes) = (files.collect(), inodes.collect());
+        Image { directories: state.directories.clone(), files, inodes }
     }
 
     /// Replaces everything with `image`. Edit its files first to cut or remove some.
     pub fn restore(&self, image: &Image) {
         let state = &mut *self.0.lock();
-        let inode = |bytes: &Vec<u8>| Arc::new(Mutex::new(Contents::durable(bytes.clone())));
         state.mount += 1;
         state.directories = image.directories.clone();
-        state.names =
-            image.files.iter().map(|(path, bytes)| (path.clone(), inode(bytes))).collect();
+        let file = |(path, bytes): (&PathBuf, &Vec<u8>)| {
+            (path.clone(), state.file(image.inodes.get(path).copied(), bytes.clone()))
+        };
+        state.names = image.files.iter().map(file).collect();
         state.synced_names = state.names.clone();
     }
 
@@ -174,6 +199,12 @@ fn parent(path: &Path) -> PathBuf {
 }
 
 impl State {
+    /// A durable file, with a new number unless it is given one.
+    fn file(&mut self, inode: Option<u64>, bytes: Vec<u8>) -> Inode {
+        self.last_inode = self.last_inode.wrapping_add(1);
+        Arc::new(Mutex::new(Contents::durable(inode.unwrap_or(self.last_inode), bytes)))
+    }
+
     fn sync_names(&mut self, directory: &Path) {
         self.synced_names.retain(|path, _| path.parent() != Some(directory));
         let names = self.names.iter().filter(|(path, _)| path.parent() == Some(directory));
@@ -265,7 +296,9 @@ impl Disk for Mount {
             if state.full {
                 return Err(ErrorKind::StorageFull.into());
             }
-            Ok(self.handle(path, state.names.entry(path.to_owned()).or_default().clone()))
+            let file = state.file(None, Vec::new());
+            state.names.insert(path.to_owned(), file.clone());
+            Ok(self.handle(path, file))
         })
     }
 
@@ -341,5 +374,9 @@ impl File for Handle {
             self.inode.lock().sync();
             Ok(())
         })
+    }
+
+    fn id(&self) -> io::Result<FileId> {
+        self.mount.state().map(|_| FileId { inode: self.inode.lock().inode, born: None })
     }
 }

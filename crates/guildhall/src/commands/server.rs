@@ -1,8 +1,9 @@
-//! `server init`, `server show` and `server confirm-time`.
+//! `server init`, `server show`, `server confirm-time` and `server confirm-copies`.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use guildhall_host::{Clock, SystemClock};
 use guildhall_protocol::Time;
 use serde_json::json;
 
@@ -11,7 +12,7 @@ use crate::config::{Address, Allowed, Config, Draft, DraftReplica, FILE_NAME, Wh
 use crate::failure::{Failure, Kind, Outcome};
 use crate::files;
 use crate::output::Output;
-use crate::serve::operator::{Confirmation, send_confirmation};
+use crate::serve::operator::{self, Matter};
 
 #[derive(clap::Subcommand)]
 pub enum ServerCommand {
@@ -25,6 +26,8 @@ pub enum ServerCommand {
     },
     /// Have a running server believe its clocks, after a leap or a long outage
     ConfirmTime(ConfirmTime),
+    /// Have a server start on copied directories. Only if no replica has run since they were copied
+    ConfirmCopies(Recipient),
 }
 
 #[derive(clap::Args)]
@@ -32,6 +35,13 @@ pub struct ConfirmTime {
     /// The present time in UTC, to within an hour, such as 2027-01-05T14:00:00Z
     #[arg(value_parser = time)]
     time: Time,
+    #[command(flatten)]
+    recipient: Recipient,
+}
+
+/// Whom the operator's word is for.
+#[derive(clap::Args)]
+pub struct Recipient {
     /// The server's config file
     #[arg(long, value_name = "FILE", default_value = FILE_NAME)]
     config: PathBuf,
@@ -82,7 +92,12 @@ impl ServerCommand {
     pub fn run(self, output: Output) -> Outcome {
         match self {
             Self::Init(init) => init.run(output),
-            Self::ConfirmTime(confirm) => confirm.run(output),
+            Self::ConfirmTime(ConfirmTime { time, recipient }) => {
+                recipient.tell(Matter::Time, time, output)
+            }
+            Self::ConfirmCopies(recipient) => {
+                recipient.tell(Matter::Copies, SystemClock.wall().as_secs() as Time, output)
+            }
             Self::Show { config } => {
                 let config = Config::load(&config)?;
                 let hint = config.hint(files::read_key(&config.key_file())?.public());
@@ -92,26 +107,32 @@ impl ServerCommand {
     }
 }
 
-impl ConfirmTime {
-    fn run(self, output: Output) -> Outcome {
+impl Recipient {
+    fn tell(self, matter: Matter, time: Time, output: Output) -> Outcome {
+        let (done, refused, next) = match matter {
+            Matter::Time => (
+                "believes the clocks",
+                "the time was not confirmed",
+                "compare the time with `guildhall status`, on a replica's host",
+            ),
+            Matter::Copies => (
+                "goes on from the copies",
+                "the copies were not confirmed",
+                "start all three replicas, and see `guildhall status`, on a replica's host",
+            ),
+        };
         let config = Config::load(&self.config)?;
-        let confirmation = Confirmation::sign(&files::read_key(&config.key_file())?, self.time);
-        let mut reasons = Vec::new();
+        let (key, mut reasons) = (files::read_key(&config.key_file())?, Vec::new());
         for replica in chosen_replicas(&config, self.replica)? {
-            match send_confirmation(operator_port(&config, replica)?, &confirmation) {
+            match operator::confirm(operator_port(&config, replica)?, &key, matter, time) {
                 Ok(()) => {
-                    let done =
-                        format!("replica {replica} believes the clocks, and tells the others");
+                    let done = format!("replica {replica} {done}, and tells the others");
                     return output.emit(json!({ "replica": replica, "confirmed": true }), done);
                 }
                 Err(reason) => reasons.push(format!("replica {replica}: {reason}")),
             }
         }
-        Err(Failure::new(
-            Kind::Refused,
-            format!("the time was not confirmed: {}", reasons.join("; ")),
-        )
-        .next("compare the time with `guildhall status`, on a replica's host"))
+        Err(Failure::new(Kind::Refused, format!("{refused}: {}", reasons.join("; "))).next(next))
     }
 }
 

@@ -1,9 +1,11 @@
 //! `guildhall status`: what replicas say on their operator ports.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use guildhall_log::{Difference, Phase};
 use guildhall_server::{DiskStatus, GroupStatus, Mismatches, Status};
 use serde_json::json;
 
@@ -47,6 +49,9 @@ impl StatusCommand {
             }
             std::thread::sleep(POLL_INTERVAL);
         };
+        let mut logs = answers.iter().flatten().flat_map(|status| &status.logs);
+        let is_advised =
+            logs.any(|log| !log.differences.is_empty() || describe_copies(log).is_some());
         for ((replica, port), answer) in ports.into_iter().zip(answers) {
             match answer {
                 Ok(status) => output.emit_lines(&status, describe(&status))?,
@@ -57,9 +62,12 @@ impl StatusCommand {
             }
         }
         all_serve.then_some(()).ok_or_else(|| {
-            Failure::new(Kind::Unreachable, "not every replica is serving").next(
-                "start or replace a missing one; one on another host is asked there, with --replica N",
-            )
+            Failure::new(Kind::Unreachable, "not every replica is serving").next(match is_advised {
+                true => "take the step that is named above",
+                false => {
+                    "start or replace a missing one; one on another host is asked there, with --replica N"
+                }
+            })
         })
     }
 }
@@ -104,6 +112,8 @@ fn describe(status: &Status) -> Vec<String> {
         reserve_bytes >> 20,
     ));
     lines.extend(status.logs.iter().map(describe_log));
+    lines.extend(describe_differences(&status.logs));
+    lines.extend(status.logs.iter().find_map(describe_copies));
     lines.extend(status.version_mismatches.iter().map(|(peer, seen)| {
         let Mismatches { calls, version, server } = seen;
         let key = server.map_or(String::new(), |server| format!(", key {}", short(server)));
@@ -142,6 +152,38 @@ fn describe(status: &Status) -> Vec<String> {
     lines
 }
 
+/// What keeps the replicas apart, and then the step that mends each kind of that.
+fn describe_differences(logs: &[guildhall_log::Status]) -> Vec<String> {
+    let (mut lines, mut steps) = (Vec::new(), BTreeSet::new());
+    for (log, difference) in
+        logs.iter().flat_map(|log| log.differences.iter().map(move |it| (log, it)))
+    {
+        lines.push(format!("  log {} DIFFERS between replicas: {difference}", log.number));
+        steps.insert(match difference {
+            Difference::Release { .. } => "  Run the same release on all three.",
+            Difference::Logs { .. } => {
+                "  Set `logs` to what the server was made with, and restart the replica that had it wrong."
+            }
+            Difference::Histories(_) => {
+                "  Histories never mix, and the one that two replicas hold may be the wrong one. Check that \
+                 every volume is mounted. Stop each replica that holds an unwanted history, move its data and \
+                 sealed directories aside, and start it on the right ones, or empty."
+            }
+        });
+    }
+    lines.extend(steps.into_iter().map(String::from));
+    lines
+}
+
+fn describe_copies(log: &guildhall_log::Status) -> Option<String> {
+    matches!(log.phase, Phase::Copies { .. }).then(|| {
+        "  COPIES NOT CONFIRMED: a copy may lack later commits. If the originals exist, start on those. \
+         If no replica has run since the copies were made, run `guildhall server confirm-copies`. \
+         Otherwise keep the newest directory and empty the other two, which holds the groups."
+            .into()
+    })
+}
+
 fn describe_leap(log: &guildhall_log::Status) -> Option<String> {
     let (claimed, believed) = (timestamp(log.unconfirmed_time?), timestamp(log.time));
     Some(format!(
@@ -164,7 +206,7 @@ fn describe_log(log: &guildhall_log::Status) -> String {
             None => line += ", never heard",
         }
     }
-    let is_waiting = matches!(phase, guildhall_log::Phase::Damaged { .. });
+    let is_waiting = matches!(phase, Phase::Damaged { .. });
     let mended = log.damage_found.iter().filter(|_| !is_waiting);
     line.extend(mended.map(|damage| format!("; refetched after damage: {damage}")));
     line

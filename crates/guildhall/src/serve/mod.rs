@@ -4,13 +4,14 @@ pub mod operator;
 mod own_calls;
 mod web;
 
-use std::fs::{File, TryLockError};
+use std::fs::TryLockError;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_host::{Host, OpenFiles, Task};
+use guildhall_host::{Host, LockedDisk, OpenFiles, Task};
 use guildhall_net::{
     HttpNet, Identity, Limits, NetOptions, ServeOptions, SystemThreads, WebCertificate, WebOptions,
 };
@@ -26,6 +27,8 @@ use crate::{files, process};
 
 /// Everything acknowledged is on disk already, so a drain that is stuck can be cut short.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// How often a replica looks whether its directories are still at their paths.
+const DISPLACEMENT_CHECK: Duration = Duration::from_secs(1);
 /// Two fellow replicas, with a connection for each lane.
 const REPLICA_CONNECTIONS: usize = 8;
 
@@ -61,14 +64,17 @@ impl Serve {
             // Right for a new server or a replacement, but a mistyped path looks the same.
             tracing::warn!(directory = %directories[0].display(), "starting with no data");
         }
-        lock(directories)?;
+        let disk = lock(directories)?;
+        let mut displaced = pin!(displacement(disk.clone()));
 
         let (server, _listeners) = tokio::select! {
-            started = start(&config, replica, key) => started?,
+            started = start(&config, replica, key, disk) => started?,
+            failure = &mut displaced => return Err(failure),
             () = stop.requested() => return Ok(()),
         };
         tokio::select! {
             () = stop.requested() => {}
+            failure = displaced => return Err(failure),
             reason = server.failure() => {
                 return Err(Failure::local(reason).next("start the replica again, and please report this"));
             }
@@ -84,31 +90,45 @@ impl Serve {
 }
 
 /// Locks each directory until the process has ended, and with it every thread that writes there.
-fn lock(directories: [PathBuf; 2]) -> Outcome {
-    let mut locked = Vec::new();
+fn lock(directories: [PathBuf; 2]) -> Outcome<Arc<LockedDisk>> {
+    let mut disk = LockedDisk::default();
     for directory in directories {
-        let file = files::lock_file(&directory)?;
-        let real = directory.canonicalize().at("open", &directory)?;
-        if !locked.contains(&real) {
-            try_lock(&file, &directory)?;
-            locked.push(real);
-            std::mem::forget(file);
+        match disk.lock(&directory) {
+            Err(TryLockError::WouldBlock) => {
+                let cause = format!("another process is using {}", directory.display());
+                return Err(Failure::local(cause)
+                    .next("stop it first, or check that --replica names this host's replica"));
+            }
+            result => result.at("lock", &directory)?,
         }
     }
-    Ok(())
+    let disk = Arc::new(disk);
+    std::mem::forget(disk.clone());
+    Ok(disk)
 }
 
-fn try_lock(file: &File, directory: &Path) -> Outcome {
-    match file.try_lock() {
-        Err(TryLockError::WouldBlock) => {
-            Err(Failure::local(format_args!("another process is using {}", directory.display()))
-                .next("stop it first, or check that --replica names this host's replica"))
+/// Ends once a locked directory is no longer at its path, where the next start would look for it.
+async fn displacement(disk: Arc<LockedDisk>) -> Failure {
+    loop {
+        tokio::time::sleep(DISPLACEMENT_CHECK).await;
+        let disk = disk.clone();
+        let look = tokio::task::spawn_blocking(move || disk.displaced().map(Path::to_owned));
+        if let Ok(Some(directory)) = look.await {
+            return Failure::local(format_args!(
+                "{} was removed, moved or mounted over while this replica was using it",
+                directory.display()
+            ))
+            .next("check that the right volume is mounted there, and start the replica again");
         }
-        result => result.at("lock", directory),
     }
 }
 
-async fn start(config: &Config, index: usize, key: SecretKey) -> Outcome<(Arc<Server>, Vec<Task>)> {
+async fn start(
+    config: &Config,
+    index: usize,
+    key: SecretKey,
+    disk: Arc<LockedDisk>,
+) -> Outcome<(Arc<Server>, Vec<Task>)> {
     let replica = &config.replicas[index];
     let certificate = config
         .certificate_files()
@@ -124,7 +144,7 @@ async fn start(config: &Config, index: usize, key: SecretKey) -> Outcome<(Arc<Se
     }
 
     let identity = Identity::new(key.seed());
-    let host = host(config, index, identity.clone())?;
+    let host = Host { disk, ..host(config, index, identity.clone())? };
     let options = ServeOptions { limits, ..ServeOptions::new(host.threads.clone()) };
     let connections = options.connections.clone();
     let hint = config.hint(key.public());

@@ -1,4 +1,4 @@
-//! The operator's private port: `/health`, `/status`, `/metrics` and `/confirm-time`.
+//! The operator's private port: `/health`, `/status`, `/metrics`, and what the operator confirms.
 
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
@@ -9,6 +9,7 @@ use axum::http::{Response, StatusCode, header};
 use axum::routing::{get, post};
 use axum::serve::Listener;
 use axum::{Json, Router};
+use guildhall_host::{Clock, SystemClock};
 use guildhall_log::Role;
 use guildhall_protocol::{Claim, Hash, SecretKey, Signature, Tag, Time, hash};
 use guildhall_server::{Build, Server, Status};
@@ -24,6 +25,8 @@ use crate::failure::{OrFail, Outcome};
 /// Further callers wait in the backlog, where they hold none of the process's descriptors.
 const CONNECTIONS_MAX: usize = 8;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// How far a word on copies may be dated from this host's clock, so that none can be kept for later.
+const COPIES_CONFIRMED_WITHIN: Duration = Duration::from_secs(60);
 /// Samples wait in memory until upkeep or a scrape folds them into their histograms.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
 const LATENCY_BUCKETS_S: [f64; 14] =
@@ -39,20 +42,46 @@ pub struct Opening {
 
 type Opened = Arc<Opening>;
 
-/// The operator's word on what time it is. Anyone may reach the port, so the server's key signs it.
+/// What an operator can confirm.
+#[derive(Clone, Copy)]
+pub enum Matter {
+    /// That it is about the confirmation's time.
+    Time,
+    /// That the copies on which the replicas are starting, at that time, lack nothing.
+    Copies,
+}
+
+impl Matter {
+    fn path(self) -> &'static str {
+        match self {
+            Self::Time => "/confirm-time",
+            Self::Copies => "/confirm-copies",
+        }
+    }
+
+    fn digest(self, time: Time) -> Hash {
+        let words = match self {
+            Self::Time => "confirm time",
+            Self::Copies => "confirm copies",
+        };
+        hash(Tag::Server, &(words, time))
+    }
+}
+
+/// The operator's word on a [`Matter`]. Anyone may reach the port, so the server's key signs it.
 #[derive(Serialize, Deserialize)]
-pub struct Confirmation {
+struct Confirmation {
     time: Time,
     signature: Signature,
 }
 
 impl Confirmation {
-    pub fn sign(key: &SecretKey, time: Time) -> Self {
-        Self { time, signature: key.sign_digest(&Self::digest(time)) }
-    }
-
-    fn digest(time: Time) -> Hash {
-        hash(Tag::Server, &("confirm time", time))
+    /// Its time, if `server`'s key has signed it.
+    fn check(self, server: &Server, matter: Matter) -> Result<Time, (StatusCode, String)> {
+        let Self { time, signature } = self;
+        let claim = Claim { key: server.status().server, digest: matter.digest(time), signature };
+        let why = "that is not signed with this server's key\n";
+        claim.holds().then_some(time).ok_or((StatusCode::FORBIDDEN, why.into()))
     }
 }
 
@@ -101,7 +130,8 @@ pub fn serve(listener: TcpListener, opening: Opened) -> Outcome<impl Future<Outp
         .route("/health", get(health))
         .route("/status", get(status))
         .route("/metrics", get(scrape))
-        .route("/confirm-time", post(confirm_time))
+        .route(Matter::Time.path(), post(confirm_time))
+        .route(Matter::Copies.path(), post(confirm_copies))
         .with_state(opening);
     let listener = Bounded(listener, Arc::new(Semaphore::new(CONNECTIONS_MAX)));
     Ok(async {
@@ -155,16 +185,29 @@ async fn status(State(opening): State<Opened>) -> Result<Json<Status>, (StatusCo
 
 async fn confirm_time(
     State(opening): State<Opened>,
-    Json(Confirmation { time, signature }): Json<Confirmation>,
+    Json(confirmation): Json<Confirmation>,
 ) -> Result<(), (StatusCode, String)> {
     let server = opening.opened()?;
-    let claim =
-        Claim { key: server.status().server, digest: Confirmation::digest(time), signature };
-    if !claim.holds() {
-        return Err((StatusCode::FORBIDDEN, "that is not signed with this server's key\n".into()));
-    }
+    let time = confirmation.check(server, Matter::Time)?;
     server.confirm_time(time).await.map_err(|why| (StatusCode::CONFLICT, format!("{why}\n")))?;
     tracing::info!(time, "the operator has confirmed the time");
+    Ok(())
+}
+
+async fn confirm_copies(
+    State(opening): State<Opened>,
+    Json(confirmation): Json<Confirmation>,
+) -> Result<(), (StatusCode, String)> {
+    let server = opening.opened()?;
+    let signed_at = Duration::from_secs(confirmation.check(server, Matter::Copies)?.into());
+    if SystemClock.wall().abs_diff(signed_at) > COPIES_CONFIRMED_WITHIN {
+        let why = "that was not signed within a minute of this host's clock\n";
+        return Err((StatusCode::FORBIDDEN, why.into()));
+    }
+    if !server.confirm_copies() {
+        return Err((StatusCode::CONFLICT, "it is not waiting for that\n".into()));
+    }
+    tracing::info!("the operator has confirmed the copies");
     Ok(())
 }
 
@@ -186,10 +229,16 @@ pub fn fetch_status(port: SocketAddr) -> Result<Status, String> {
         .map_err(|error| format!("it may run another release than this program: {error}"))
 }
 
-/// Has a replica believe its clocks, or says why it does not.
-pub fn send_confirmation(port: SocketAddr, confirmation: &Confirmation) -> Result<(), String> {
-    let request = agent(false).post(format!("http://{port}/confirm-time"));
-    let body = serde_json::to_string(confirmation).map_err(|error| error.to_string())?;
+/// Gives a replica the operator's word, or says why it does not take it.
+pub fn confirm(
+    port: SocketAddr,
+    key: &SecretKey,
+    matter: Matter,
+    time: Time,
+) -> Result<(), String> {
+    let request = agent(false).post(format!("http://{port}{}", matter.path()));
+    let confirmation = Confirmation { time, signature: key.sign_digest(&matter.digest(time)) };
+    let body = serde_json::to_string(&confirmation).map_err(|error| error.to_string())?;
     answer(request.content_type("application/json").send(body)).map(drop)
 }
 

@@ -31,6 +31,15 @@ pub fn start(server: &mut LocalServer) {
     eventually("the server serves", || server.is_ready().unwrap());
 }
 
+/// As [`start`], on copies of the directories, of which the operator says that they lack nothing.
+pub fn start_on_copies(server: &mut LocalServer) {
+    server.start_all().unwrap();
+    let mut confirm = Command::new(PROGRAM);
+    confirm.args(["server", "confirm-copies", "--config"]).arg(server.config_file());
+    eventually("the copies are confirmed", || confirm.output().unwrap().status.success());
+    start(server);
+}
+
 pub fn stop_all(server: &mut LocalServer, signal: Signal) {
     for replica in 0..server.config.replicas.len() {
         server.stop(replica, signal).unwrap();

@@ -5,7 +5,9 @@ use std::fs;
 use guildhall::failure::Kind;
 use rustix::process::Signal;
 
-use crate::fixture::{World, assert_consecutive, copy_tree, edit_config, start, stop_all};
+use crate::fixture::{
+    World, assert_consecutive, copy_tree, edit_config, start, start_on_copies, stop_all,
+};
 
 #[test]
 fn a_stale_invite_leads_through_a_handoff() {
@@ -99,7 +101,7 @@ fn a_receipt_in_the_profile_is_checked_after_others_write_past_it() {
     stop_all(&mut server, Signal::TERM);
     fs::remove_dir_all(&data).unwrap();
     copy_tree(&world.path().join("earlier"), &data);
-    start(&mut server);
+    start_on_copies(&mut server);
     bob.ok("send Guild another history");
     bob.ok("send Guild and more");
     ada.fails("tail Guild --resume --no-follow", Kind::ServerLied, "");
@@ -122,7 +124,7 @@ fn a_forking_server_is_caught_with_evidence() {
     stop_all(&mut server, Signal::TERM);
     fs::remove_dir_all(&data).unwrap();
     copy_tree(&world.path().join("earlier"), &data);
-    start(&mut server);
+    start_on_copies(&mut server);
     bob.ok("send Guild another history");
     fs::write(ada.profile.join("evidence"), "in the way").unwrap();
     let errors = ada.fails("history Guild", Kind::ServerLied, "two histories");

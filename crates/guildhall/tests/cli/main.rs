@@ -14,3 +14,4 @@ mod released;
 mod resuming;
 mod route_times;
 mod serving;
+mod slips;

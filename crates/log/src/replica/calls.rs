@@ -7,7 +7,10 @@ use guildhall_host::{Call, Frames, Lane, NetError, Route};
 use tokio::time::{Instant, timeout};
 
 use crate::entry::Mark;
+use crate::gate::Stage;
+use crate::history::{History, Lineage};
 use crate::replica::Replica;
+use crate::strangers::{Difference, Sender, Strangers};
 use crate::timing::SHORT_CALL;
 use crate::wire::{Answer, Letter, Request};
 
@@ -24,6 +27,8 @@ pub enum CallError {
     Refused,
     #[error("the answer does not fit the request; check the replicas' addresses and versions")]
     Unfitting,
+    #[error("the peer holds another history, or has another number of logs")]
+    Stranger,
     #[error("this replica's disk is in trouble")]
     OwnDisk,
     #[error("the peer lacks entries that were trimmed")]
@@ -33,15 +38,70 @@ pub enum CallError {
 impl Replica {
     pub fn letter<T>(&self, to: usize, nonce: u64, body: T) -> Letter<T> {
         let clock = self.time.lock().reading(self.host.clock.wall());
-        let loss_term = self.losses.latest();
-        Letter { from: self.config.replica as u8, to: to as u8, nonce, clock, loss_term, body }
+        let (sender, loss_term) = (self.as_sender(), self.losses.latest());
+        Letter {
+            from: self.config.replica as u8,
+            to: to as u8,
+            sender,
+            nonce,
+            clock,
+            loss_term,
+            body,
+        }
     }
 
-    /// Takes in what every message says, before anything is done about its body.
-    pub fn open_letter<T>(&self, letter: Letter<T>) -> T {
+    /// Takes in what every message says, before anything is done about its body. Nothing is taken
+    /// from a stranger, whose body comes back as the error.
+    pub fn open_letter<T>(&self, letter: Letter<T>) -> Result<T, T> {
+        let Letter { from, sender, .. } = letter;
+        if let Some(theirs) = sender.history.filter(|it| Some(*it) != self.wal.progress().history) {
+            self.enter(theirs, |own| own.offers.contains(&theirs));
+        }
+        self.hear_of(from, Some(sender));
+        if !self.as_sender().admits(sender) {
+            return Err(letter.body);
+        }
         self.time.lock().hear(letter.from.into(), letter.clock);
         self.losses.find(letter.loss_term);
-        letter.body
+        Ok(letter.body)
+    }
+
+    /// Notes what `peer` is. There is no `sender` in a letter of another release.
+    pub fn hear_of(&self, peer: u8, sender: Option<Sender>) {
+        if !self.strangers.lock().hear(peer.into(), sender) {
+            return;
+        }
+        self.review_strangers();
+        for difference in self.differences() {
+            let log = self.config.number;
+            tracing::warn!(log, %difference, "the replicas differ; see `guildhall status`");
+        }
+    }
+
+    /// Goes on to `history`, if the lineage `allows` that. Returns whether it did.
+    pub fn enter(&self, history: History, allows: impl FnOnce(&Lineage) -> bool) -> bool {
+        let has_entered = self.wal.enter(history, allows);
+        if has_entered {
+            *self.strangers.lock() = Strangers::default();
+            self.review_strangers();
+            tracing::info!(log = self.config.number, %history, "the history has a name");
+        }
+        has_entered
+    }
+
+    pub fn differences(&self) -> Vec<Difference> {
+        let own = self.as_sender();
+        self.strangers.lock().differences(self.config.replica, own)
+    }
+
+    /// Tells the write-ahead log whether a stranger keeps the gate shut, after a change in either.
+    pub fn review_strangers(&self) {
+        let state = self.state.lock();
+        self.wal.keep_out(state.gate.stage() == Stage::Asking && !self.differences().is_empty());
+    }
+
+    pub fn as_sender(&self) -> Sender {
+        Sender { logs: self.config.logs, history: self.wal.progress().history }
     }
 
     pub async fn call(
@@ -101,16 +161,19 @@ impl Replica {
         };
         let mut frames = Frames::new(self.host.net.call(call).await?, frame_bytes_max);
         let frame = frames.next().await?.ok_or(CallError::Unfitting)?;
-        let letter = Letter::<Answer>::decode(&frame).ok_or(CallError::Unfitting)?;
+        let letter = Letter::<Answer>::decode(&frame).map_err(|_| CallError::Unfitting)?;
         if usize::from(letter.from) != peer || letter.nonce != nonce {
             return Err(CallError::Unfitting);
         }
-        match self.open_letter(letter) {
-            Answer::Refused => {
-                let _ = frames.next().await;
-                Err(CallError::Refused)
-            }
-            answer => Ok((answer, frames)),
-        }
+        // An empty replica has to hear its peers before it can take their history.
+        let may_join = self.as_sender() == Sender { history: None, ..letter.sender };
+        let error = match self.open_letter(letter) {
+            Ok(Answer::Refused) => CallError::Refused,
+            Ok(answer) => return Ok((answer, frames)),
+            Err(answer @ Answer::Standing(_)) if may_join => return Ok((answer, frames)),
+            Err(_) => CallError::Stranger,
+        };
+        let _ = frames.next().await;
+        Err(error)
     }
 }

@@ -26,6 +26,7 @@ use crate::entry::{Ballot, Mark, count_through};
 use crate::gate::Gate;
 use crate::loss::Losses;
 use crate::orders::Order;
+use crate::strangers::Strangers;
 use crate::time::{AgreedTime, SavedTime};
 use crate::wal::Wal;
 use crate::{Config, timing};
@@ -33,7 +34,7 @@ use crate::{Config, timing};
 /// The pause before a leader that refused is asked again.
 const RETRY: Duration = Duration::from_millis(5);
 
-/// `state` is locked before `time`, and both before anything in `wal`.
+/// `state` is locked before `time` or `strangers`, and those before anything in `wal`.
 pub struct Replica {
     pub host: Host,
     pub config: Config,
@@ -41,9 +42,12 @@ pub struct Replica {
     pub state: Mutex<State>,
     pub time: Mutex<AgreedTime>,
     pub losses: Losses,
+    pub strangers: Mutex<Strangers>,
     pub echoes: Echoes,
     /// Why this replica has stopped by itself.
     pub failure: watch::Sender<Option<String>>,
+    /// Whether it has ever passed the gate.
+    pub has_started: watch::Sender<bool>,
     pub leads: watch::Sender<bool>,
     /// How many entries are known to be committed.
     pub committed: watch::Sender<u64>,
@@ -120,16 +124,20 @@ impl Replica {
             elections: 0,
             checkpoint_error: None,
             damage_found: None,
+            copies: Vec::new(),
+            are_copies_confirmed: false,
         };
         Self {
             time: Mutex::new(AgreedTime::new(config.is_alone(), mark.time, time)),
             losses: Losses::new(mark.loss_term),
+            strangers: Mutex::default(),
             echoes: Echoes::default(),
             failure: watch::Sender::new(None),
             host,
             config,
             wal,
             state: Mutex::new(state),
+            has_started: watch::Sender::new(false),
             leads: watch::Sender::new(false),
             committed: watch::Sender::new(count_through(mark.position)),
             applied: watch::Sender::new(count_through(mark.position)),

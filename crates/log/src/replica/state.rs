@@ -51,6 +51,10 @@ pub struct State {
     pub elections: u64,
     pub checkpoint_error: Option<String>,
     pub damage_found: Option<String>,
+    /// The replicas whose files are not originals, while that keeps the gate shut.
+    pub copies: Vec<usize>,
+    /// The operator has said that they lack nothing. It counts for one passing of the gate.
+    pub are_copies_confirmed: bool,
 }
 
 impl State {

@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 use guildhall_host::{Disk, File, Host, Random, erase_set_aside, set_aside};
 
-use super::format::{self, INDEX_NAME, Index, Owner, Record};
+use super::format::{self, INDEX_NAME, Index, Original, Owner, Record};
 use super::segment::{Place, Segment};
 use crate::Config;
 use crate::entry::{Ballot, Position, count_through};
+use crate::history::Lineage;
 use crate::time::SavedTime;
 
 /// Bounds what a trim has to copy, and what a start reads at once.
@@ -22,6 +23,9 @@ pub struct Files {
     pub owner: Owner,
     pub replica: u8,
     pub stamp: Option<u8>,
+    pub lineage: Lineage,
+    /// They are not the files that the last replica to catch up in them wrote.
+    pub is_copy: bool,
     pub time: Option<SavedTime>,
     pub ballot: Ballot,
     pub trimmed: Option<Position>,
@@ -54,6 +58,8 @@ impl Files {
             owner: Owner { log, replicas: config.addresses.len() as u8 },
             replica: config.replica as u8,
             stamp: config.is_alone().then_some(0),
+            lineage: Lineage::default(),
+            is_copy: false,
             time: None,
             ballot: Ballot::spent(0),
             trimmed: None,
@@ -68,8 +74,16 @@ impl Files {
         self.stamp == Some(self.replica)
     }
 
+    /// Nothing is written until the replica has met its peers, so a wrong start leaves no trace.
+    fn is_blank(&self) -> bool {
+        self.index == IndexState::Unwritten && self.lineage == Lineage::default()
+    }
+
     /// Makes durable whatever the last process left unsynced, since all that was read counts.
     pub fn settle(&mut self) -> io::Result<()> {
+        if self.is_blank() {
+            return Ok(());
+        }
         self.disk.create_dir(&self.directory)?;
         self.disk.sync_dir(&self.directory)?;
         if self.index == IndexState::Damaged {
@@ -90,7 +104,8 @@ impl Files {
 
     /// Writes `records` with one sync, and says where each went.
     pub fn append(&mut self, records: &[Record]) -> io::Result<Vec<Place>> {
-        let is_closed = |last: &Segment| last.size >= SEGMENT_BYTES || last.salt.is_none();
+        let history = self.lineage.history;
+        let is_closed = |last: &Segment| last.size >= SEGMENT_BYTES || !last.takes(history);
         if self.segments.last().is_none_or(is_closed) {
             self.roll()?;
         }
@@ -105,7 +120,7 @@ impl Files {
 
     /// Starts a new segment, unless the last is still empty.
     pub fn roll(&mut self) -> io::Result<()> {
-        let is_fresh = |last: &Segment| !last.has_records && last.salt.is_some();
+        let is_fresh = |last: &Segment| !last.has_records && last.takes(self.lineage.history);
         if self.index == IndexState::Damaged || self.segments.last().is_some_and(is_fresh) {
             return Ok(());
         }
@@ -134,7 +149,7 @@ impl Files {
 
     /// Notes the last segment's size in the index, so that cutting it shorter would show.
     pub fn pin(&mut self) -> io::Result<()> {
-        if self.index == IndexState::Damaged {
+        if self.index == IndexState::Damaged || self.is_blank() {
             return Ok(());
         }
         self.flush()?;
@@ -143,7 +158,7 @@ impl Files {
 
     /// Stamps the data as this replica's own and whole, after which what was set aside can go.
     pub fn claim(&mut self) -> io::Result<()> {
-        self.stamp = Some(self.replica);
+        (self.stamp, self.is_copy) = (Some(self.replica), false);
         self.pin()?;
         erase_set_aside(&*self.disk, &self.directory)
     }
@@ -172,9 +187,11 @@ impl Files {
     /// A durable segment with copies of `entries`, which the index does not name yet.
     fn prepare(&mut self, entries: &[Place]) -> io::Result<(Segment, Vec<Place>)> {
         if self.prepared.is_none() {
-            let bytes = format::empty_segment(u64::from_le_bytes(self.random.bytes()));
+            let salt = u64::from_le_bytes(self.random.bytes());
+            let bytes = format::empty_segment(salt, self.lineage.history);
             let start = format::read_segment_start(&bytes).expect("it was just written");
-            let file = self.create(&format::segment_name(self.next_number), &bytes)?;
+            let file = self.create(&format::segment_name(self.next_number))?;
+            file.append(&bytes)?;
             let mut segment = Segment::new(self.next_number, file, start);
             let places = segment.append_copies(entries)?;
             self.disk.sync_dir(&self.directory)?;
@@ -186,6 +203,8 @@ impl Files {
 
     /// Replaces the index. A crash leaves the old one or the new, each with all its segments.
     fn adopt(&mut self, segments: Vec<Segment>, trimmed: Option<Position>) -> io::Result<()> {
+        let draft = format!("{INDEX_NAME}.new");
+        let file = self.create(&draft)?;
         let index = Index {
             owner: self.owner,
             ballot: self.ballot,
@@ -193,9 +212,11 @@ impl Files {
             segments: segments.iter().map(|segment| (segment.number, segment.size)).collect(),
             stamp: self.stamp,
             time: self.time.clone(),
+            lineage: self.lineage.clone(),
+            original: if self.is_copy { Original::Elsewhere } else { Original::Is(file.id()?) },
         };
-        let draft = format!("{INDEX_NAME}.new");
-        self.create(&draft, &format::index_file(&index))?.sync()?;
+        file.append(&format::index_file(&index))?;
+        file.sync()?;
         self.disk.rename(&self.directory.join(draft), &self.directory.join(INDEX_NAME))?;
         self.disk.sync_dir(&self.directory)?;
         (self.segments, self.trimmed, self.prepared) = (segments, trimmed, None);
@@ -203,16 +224,18 @@ impl Files {
         Ok(())
     }
 
-    /// A new file of unsynced `bytes`, in place of any that a failed call left.
-    fn create(&self, name: &str, bytes: &[u8]) -> io::Result<Arc<dyn File>> {
+    /// A new, empty file, in place of any that a failed call left.
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        if self.index == IndexState::Unwritten {
+            self.disk.create_dir(&self.directory)?;
+        }
         let path = self.directory.join(name);
-        let file = match self.disk.create(&path) {
+        match self.disk.create(&path) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {
                 self.disk.remove(&path)?;
-                self.disk.create(&path)?
+                self.disk.create(&path)
             }
-            created => created?,
-        };
-        file.append(bytes).map(|()| file)
+            created => created,
+        }
     }
 }

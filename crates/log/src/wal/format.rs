@@ -3,7 +3,7 @@
 //! ```text
 //! header  = "guildwal" version:u32 crc:u32
 //! index   = header frame(Index)
-//! segment = header frame(salt:u64) (frame(Record) | sync_mark)*
+//! segment = header frame(salt:u64 history) (frame(Record) | sync_mark)*
 //! frame   = length:u32 crc(length):u32 body crc(body):u32 0xA5
 //! sync_mark = salt:u64 offset:u64
 //! ```
@@ -14,16 +14,22 @@
 //!
 //! In a segment each body's checksum continues from the one before, so a stale page cannot pass
 //! for the next record. Format 1 has no salt and no marks, and each of its checksums starts at 0.
+//!
+//! Each segment repeats the name of the history, so that it outlasts a damaged index. Formats 1 and 2
+//! name none, and their index does not say which file it was written as.
 
-use guildhall_host::ServerKey;
+use guildhall_host::{FileId, ServerKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{Ballot, Entry, Position};
+use crate::history::{History, Lineage};
 use crate::time::SavedTime;
 
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 pub const HEADER_BYTES: usize = 16;
+/// Enough of a segment for [`read_segment_start`].
+pub const SEGMENT_START_BYTES_MAX: usize = 64;
 pub const SYNC_MARK_BYTES: usize = 16;
 pub const INDEX_NAME: &str = "wal.index";
 const MAGIC: &[u8; 8] = b"guildwal";
@@ -50,10 +56,35 @@ pub struct Index {
     /// The replica whose own data this is. `None` while an empty directory is being filled.
     pub stamp: Option<u8>,
     pub time: Option<SavedTime>,
+    pub lineage: Lineage,
+    pub original: Original,
+}
+
+/// How to tell the files that a replica wrote from a copy of them, which may be old.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Original {
+    /// They are a seed, or of an earlier format.
+    Unknown,
+    /// The index was written as this file. Each index is a new file, and so is each copy of one.
+    Is(FileId),
+    /// They were found to be a copy, and have not caught up since.
+    Elsewhere,
+}
+
+/// What precedes a segment's records.
+#[derive(Clone, Copy)]
+pub struct SegmentStart {
+    /// Absent in format 1.
+    pub salt: Option<u64>,
+    pub history: Option<History>,
+    /// Segments of earlier formats are read, but never appended to.
+    pub is_current_format: bool,
 }
 
 /// The fields of an [`Index`] that format 1 has.
 type IndexFormat1 = (Owner, Ballot, Option<Position>, Vec<(u64, u64)>);
+/// Those that format 2 has.
+type IndexFormat2 = (IndexFormat1, Option<u8>, Option<SavedTime>);
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owner {
@@ -89,27 +120,34 @@ pub fn index_file(index: &Index) -> Vec<u8> {
 }
 
 pub fn read_index(file: &[u8]) -> Option<Index> {
-    if version(file)? > 1 {
-        return Some(read_frame(&file[HEADER_BYTES..], 0)?.body);
-    }
-    let (owner, ballot, trimmed, segments): IndexFormat1 =
-        read_frame(&file[HEADER_BYTES..], 0)?.body;
-    Some(Index { owner, ballot, trimmed, segments, stamp: None, time: None })
+    let ((owner, ballot, trimmed, segments), stamp, time): IndexFormat2 = match version(file)? {
+        1 => (read_frame(&file[HEADER_BYTES..], 0)?.body, None, None),
+        2 => read_frame(&file[HEADER_BYTES..], 0)?.body,
+        _ => return Some(read_frame(&file[HEADER_BYTES..], 0)?.body),
+    };
+    let (lineage, original) = (Lineage::of(History::default()), Original::Unknown);
+    Some(Index { owner, ballot, trimmed, segments, stamp, time, lineage, original })
 }
 
-pub fn empty_segment(salt: u64) -> Vec<u8> {
+pub fn empty_segment(salt: u64, history: Option<History>) -> Vec<u8> {
     let mut bytes = header();
-    push_frame(&mut bytes, 0, &salt);
+    push_frame(&mut bytes, 0, &(salt, history));
     bytes
 }
 
-/// What precedes a segment's records, with the salt if it has one.
-pub fn read_segment_start(file: &[u8]) -> Option<Frame<Option<u64>>> {
-    if version(file)? == 1 {
-        return Some(Frame { body: None, size: HEADER_BYTES, checksum: 0 });
-    }
-    let Frame { body, size, checksum } = read_frame(&file[HEADER_BYTES..], 0)?;
-    Some(Frame { body: Some(body), size: HEADER_BYTES + size, checksum })
+pub fn read_segment_start(file: &[u8]) -> Option<Frame<SegmentStart>> {
+    let (version, rest) = (version(file)?, &file[HEADER_BYTES..]);
+    let unnamed = Some(History::default());
+    let (salt, history, size, checksum) = match version {
+        1 => (None, unnamed, 0, 0),
+        2 => read_frame(rest, 0).map(|it| (Some(it.body), unnamed, it.size, it.checksum))?,
+        _ => {
+            let Frame { body: (salt, history), size, checksum } = read_frame(rest, 0)?;
+            (Some(salt), history, size, checksum)
+        }
+    };
+    let body = SegmentStart { salt, history, is_current_format: version == VERSION };
+    Some(Frame { body, size: HEADER_BYTES + size, checksum })
 }
 
 /// Says that all before `offset`, where it stands, was synced.

@@ -6,6 +6,7 @@
 
 mod files;
 mod format;
+mod inspect;
 mod recover;
 mod seed;
 mod segment;
@@ -24,10 +25,12 @@ use tokio::time::Instant;
 
 use self::files::Files;
 use self::format::Record;
+pub use self::inspect::inspect;
 use self::recover::{Recovered, recover};
 pub use self::seed::seed;
 use self::slots::{Slot, Slots};
 use crate::entry::{Ballot, Entry, Position, count_through};
+use crate::history::{History, Lineage, Offer};
 use crate::time::SavedTime;
 use crate::timing::DISK_STALL;
 use crate::{Config, OpenError};
@@ -48,6 +51,12 @@ pub struct Progress {
     pub damaged: bool,
     /// The files bear this replica's stamp: they are not empty, being filled, or another's copy.
     pub is_own: bool,
+    /// The files are a copy, of any age, and have not caught up since.
+    pub is_copy: bool,
+    /// It may not be synced yet, but will be before any later change.
+    pub history: Option<History>,
+    /// A stranger keeps the replica's gate shut, so the files are left as they are.
+    pub is_kept_out: bool,
 }
 
 struct State {
@@ -60,6 +69,9 @@ struct State {
     suspension: Option<String>,
     damage: Option<String>,
     is_own: bool,
+    is_copy: bool,
+    lineage: Lineage,
+    is_kept_out: bool,
 }
 
 enum Change {
@@ -70,6 +82,10 @@ enum Change {
     Trim,
     Pin,
     Time(SavedTime),
+    Lineage {
+        lineage: Lineage,
+        is_copy: bool,
+    },
     Claim,
     SetAside,
 }
@@ -85,10 +101,11 @@ impl Wal {
         host: &Host,
         config: &Config,
         checkpoint: Option<Position>,
+        checkpoint_history: Option<History>,
     ) -> Result<Opened, OpenError> {
         let files = Files::new(host, config);
         let Recovered { files, slots, damage } =
-            host.threads.blocking(move || recover(files, checkpoint)).await?;
+            host.threads.blocking(move || recover(files, checkpoint, checkpoint_history)).await?;
         let time = files.time.clone();
         let state = State {
             queue: (slots.trimmed > files.trimmed).then_some(Change::Trim).into_iter().collect(),
@@ -100,6 +117,9 @@ impl Wal {
             suspension: None,
             damage,
             is_own: files.is_own(),
+            is_copy: files.is_copy,
+            lineage: files.lineage.clone(),
+            is_kept_out: false,
         };
         let wal = Arc::new(Self {
             threads: host.threads.clone(),
@@ -202,11 +222,42 @@ impl Wal {
 
     /// Durably stamps the files as this replica's own, and erases what was set aside.
     pub async fn claim(&self) {
-        if !self.progress().is_own {
+        if !self.progress().is_original() {
             self.change(|state| state.queue.push_back(Change::Claim));
             self.sync().await;
-            self.change(|state| state.is_own = true);
+            self.change(|state| (state.is_own, state.is_copy) = (true, false));
         }
+    }
+
+    pub fn keep_out(&self, is_kept_out: bool) {
+        self.change(|state| state.is_kept_out = is_kept_out);
+    }
+
+    /// The latest lineage, which may not be synced yet.
+    pub fn lineage(&self) -> Lineage {
+        self.state.lock().lineage.clone()
+    }
+
+    /// Agrees to an offer, if it is for the present history.
+    pub fn note_offer(&self, Offer { from, to }: Offer) {
+        self.change(|state| {
+            if state.lineage.history == from && state.lineage.offers.insert(to) {
+                state.save_lineage();
+            }
+        });
+    }
+
+    /// Goes on to `history`, if the lineage `allows` that. Returns whether it did.
+    pub fn enter(&self, history: History, allows: impl FnOnce(&Lineage) -> bool) -> bool {
+        self.change(|state| {
+            let is_allowed = allows(&state.lineage);
+            if is_allowed {
+                // Whatever they were copied from, these are the first files of this history.
+                (state.lineage, state.is_copy) = (Lineage::of(history), false);
+                state.save_lineage();
+            }
+            is_allowed
+        })
     }
 
     /// Notes the agreed time for the next start. It reaches the disk before any later entry.
@@ -274,6 +325,9 @@ impl Wal {
             last: slots.last(),
             damaged,
             is_own: state.is_own,
+            is_copy: state.is_copy,
+            history: state.lineage.history,
+            is_kept_out: state.is_kept_out,
         };
         self.progress.send_if_modified(|progress| std::mem::replace(progress, now) != now);
         if !state.queue.is_empty() {
@@ -283,7 +337,19 @@ impl Wal {
     }
 }
 
+impl Progress {
+    /// Whether these are the very files in which this replica last caught up.
+    pub fn is_original(&self) -> bool {
+        self.is_own && !self.is_copy
+    }
+}
+
 impl State {
+    fn save_lineage(&mut self) {
+        let (lineage, is_copy) = (self.lineage.clone(), self.is_copy);
+        self.queue.push_back(Change::Lineage { lineage, is_copy });
+    }
+
     fn record(&mut self, record: Record) {
         self.queue.push_back(Change::Record(record, self.next_ticket));
         self.next_ticket += 1;

@@ -7,11 +7,14 @@ use std::sync::Arc;
 use guildhall_host::File;
 
 use super::files::{Files, IndexState};
-use super::format::{self, HEADER_BYTES, INDEX_NAME, Index, Record};
+use super::format::{
+    self, HEADER_BYTES, INDEX_NAME, Index, Original, Record, SEGMENT_START_BYTES_MAX,
+};
 use super::segment::Segment;
 use super::slots::{Slot, Slots};
 use crate::OpenError;
 use crate::entry::{Ballot, Position, count_through};
+use crate::history::History;
 
 pub struct Recovered {
     pub files: Files,
@@ -22,7 +25,11 @@ pub struct Recovered {
 
 /// Reads the log that should continue from the machine's `checkpoint`. With peers to refill from,
 /// a damaged log opens with no entries, and waits for them.
-pub fn recover(mut files: Files, checkpoint: Option<Position>) -> Result<Recovered, OpenError> {
+pub fn recover(
+    mut files: Files,
+    checkpoint: Option<Position>,
+    checkpoint_history: Option<History>,
+) -> Result<Recovered, OpenError> {
     let is_alone = files.owner.replicas == 1;
     let found = files.read_all().and_then(|slots| match slots.meets(checkpoint) {
         true => Ok(slots),
@@ -32,6 +39,11 @@ pub fn recover(mut files: Files, checkpoint: Option<Position>) -> Result<Recover
         }
         false => Err(files.damaged("it does not meet the checkpoint".into())),
     });
+    files.lineage.history = files.lineage.history.or(checkpoint_history);
+    // A checkpoint may be older than the log's branch.
+    if files.lineage.history.zip(checkpoint_history).is_some_and(|(a, b)| a.root != b.root) {
+        return Err(OpenError::Mixed { directory: files.directory });
+    }
     match found {
         Ok(slots) => Ok(Recovered { files, slots, damage: None }),
         // It never had a segment, so it is as good as empty.
@@ -56,7 +68,8 @@ pub fn recover(mut files: Files, checkpoint: Option<Position>) -> Result<Recover
 }
 
 impl Files {
-    fn read_all(&mut self) -> Result<Slots, OpenError> {
+    /// Reads the start of each segment, and the index unless the log is empty.
+    pub fn read_heads(&mut self) -> Result<Option<Index>, OpenError> {
         let names = match self.disk.list(&self.directory) {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
             listed => listed
@@ -67,12 +80,20 @@ impl Files {
         // A newer release's files are refused even if damage would end the reading before them.
         let mut holds_records = false;
         for name in names.iter().filter(|name| format::segment_number(name).is_some()) {
-            holds_records |= self.read_file(name, HEADER_BYTES + 1)?.1.len() > HEADER_BYTES;
+            let (_, head) = self.read_file(name, SEGMENT_START_BYTES_MAX)?;
+            holds_records |= head.len() > HEADER_BYTES;
+            // The newest segment's word stands if the index has none.
+            let history = format::read_segment_start(&head).and_then(|start| start.body.history);
+            self.lineage.history = history.or(self.lineage.history);
         }
         if !holds_records && !names.iter().any(|name| name == INDEX_NAME) {
-            return Ok(Slots::new(None));
+            return Ok(None);
         }
-        let index = self.read_index()?;
+        self.read_index().map(Some)
+    }
+
+    fn read_all(&mut self) -> Result<Slots, OpenError> {
+        let Some(index) = self.read_heads()? else { return Ok(Slots::new(None)) };
         (self.ballot, self.trimmed, self.time) = (index.ballot, index.trimmed, index.time);
         let mut entries = BTreeMap::new();
         for (rank, (number, size)) in index.segments.iter().enumerate() {
@@ -93,7 +114,7 @@ impl Files {
     }
 
     fn read_index(&mut self) -> Result<Index, OpenError> {
-        let (_, bytes) = self.read_file(INDEX_NAME, usize::MAX)?;
+        let (file, bytes) = self.read_file(INDEX_NAME, usize::MAX)?;
         let index = format::read_index(&bytes)
             .ok_or_else(|| self.damaged(format!("{INDEX_NAME} fails its checksum")))?;
         if !index.owner.admits(self.owner) {
@@ -104,6 +125,16 @@ impl Files {
             match format::version(&bytes) == Some(1) || index.owner.log.is_none() {
                 true => (Some(self.replica), IndexState::Unwritten),
                 false => (index.stamp, IndexState::Current),
+            };
+        self.lineage = index.lineage.clone();
+        let path = self.directory.join(INDEX_NAME);
+        let id = file.id().map_err(|source| OpenError::Unreadable { path, source })?;
+        // A log that is alone has no other way to be restored.
+        self.is_copy = self.owner.replicas > 1
+            && match index.original {
+                Original::Unknown => false,
+                Original::Is(original) => !original.is_same(id),
+                Original::Elsewhere => true,
             };
         Ok(index)
     }

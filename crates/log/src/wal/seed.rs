@@ -5,8 +5,9 @@ use std::path::Path;
 
 use guildhall_host::Disk;
 
-use super::format::{self, INDEX_NAME, Index, Owner};
+use super::format::{self, INDEX_NAME, Index, Original, Owner};
 use crate::entry::{Ballot, Mark, Position};
+use crate::history::{History, Lineage};
 
 /// Writes a new log, the same for each of 1 or 3 `replicas`, and returns the mark with which to
 /// checkpoint the machine. The state counts as trimmed entries, so a replica with an empty disk
@@ -23,10 +24,12 @@ pub fn seed(disk: &dyn Disk, directory: &Path, replicas: usize, time: u32) -> io
         segments: Vec::new(),
         stamp: None,
         time: None,
+        lineage: Lineage::of(History::default()),
+        original: Original::Unknown,
     };
     disk.create_dir(directory)?;
     let file = disk.create(&directory.join(INDEX_NAME))?;
     file.append(&format::index_file(&index))?;
     file.sync()?;
-    disk.sync_dir(directory).map(|()| mark.encode())
+    disk.sync_dir(directory).map(|()| mark.encode(index.lineage.history))
 }

@@ -5,15 +5,15 @@ use std::sync::Arc;
 
 use guildhall_host::File;
 
-use super::format::{self, Frame, Record, SYNC_MARK_BYTES};
+use super::format::{self, Frame, Record, SYNC_MARK_BYTES, SegmentStart};
 use crate::entry::{Entry, Position};
+use crate::history::History;
 
 #[derive(Clone)]
 pub struct Segment {
     pub number: u64,
     pub file: Arc<dyn File>,
-    /// Absent in format 1, which is read but never appended to.
-    pub salt: Option<u64>,
+    start: SegmentStart,
     /// How much is synced.
     pub size: u64,
     /// What the next record's checksum continues from.
@@ -44,17 +44,22 @@ pub struct Place {
 
 impl Segment {
     /// A segment that ends after `start`.
-    pub fn new(number: u64, file: Arc<dyn File>, start: Frame<Option<u64>>) -> Self {
+    pub fn new(number: u64, file: Arc<dyn File>, start: Frame<SegmentStart>) -> Self {
         Self {
             number,
             file,
-            salt: start.body,
+            start: start.body,
             size: start.size as u64,
             checksum: start.checksum,
             has_records: false,
             lowest_index: u64::MAX,
             tail: Tail::Nothing,
         }
+    }
+
+    /// Whether records of `history` may be appended.
+    pub fn takes(&self, history: Option<History>) -> bool {
+        self.start.is_current_format && self.start.history == history
     }
 
     /// Moves the end past the next record in `bytes`, the whole file. `None` if none is valid.
@@ -75,7 +80,7 @@ impl Segment {
 
     fn is_marked_at(&self, bytes: &[u8], offset: usize) -> bool {
         let found = bytes.get(offset..).and_then(<[u8]>::first_chunk);
-        self.salt.is_some_and(|salt| found == Some(&format::sync_mark(salt, offset as u64)))
+        self.start.salt.is_some_and(|salt| found == Some(&format::sync_mark(salt, offset as u64)))
     }
 
     /// Writes `records` with one sync, and says where each went.
@@ -85,7 +90,8 @@ impl Segment {
         let mut next = self.with_tail()?;
         let places = records.iter().map(|record| next.push(&mut buffer, record)).collect();
         self.write(&buffer, next)?;
-        let mark = format::sync_mark(self.salt.expect("format 1 is not appended to"), self.size);
+        let salt = self.start.salt.expect("format 1 is not appended to");
+        let mark = format::sync_mark(salt, self.size);
         // The sync mark may fail: the records are already safe, and the next mark covers them too.
         self.tail = if self.file.append(&mark).is_ok() { Tail::SyncMark } else { Tail::Unknown };
         Ok(places)
@@ -154,7 +160,7 @@ impl Segment {
             previous_checksum: self.checksum,
         };
         self.size += size as u64;
-        self.checksum = if self.salt.is_some() { checksum } else { 0 };
+        self.checksum = if self.start.salt.is_some() { checksum } else { 0 };
         self.has_records = true;
         if let Some(Record::Entry(entry)) = record {
             self.lowest_index = self.lowest_index.min(entry.position.index);

@@ -39,6 +39,14 @@ pub async fn run(wal: Arc<Wal>, files: Files, alone: bool) {
                 writer.files.lock().time = Some(time);
                 writer.persist(Files::pin).await;
             }
+            Some(Change::Lineage { lineage, is_copy }) => {
+                {
+                    let mut files = writer.files.lock();
+                    files.lineage = lineage;
+                    files.is_copy &= is_copy;
+                }
+                writer.persist(Files::pin).await;
+            }
             Some(Change::Claim) => writer.persist(Files::claim).await,
             Some(Change::SetAside) => writer.persist(Files::set_aside).await,
             None if wants_pin => {

@@ -44,6 +44,8 @@ impl Handler for Process {
 pub struct Cluster {
     pub world: World,
     pub number: u8,
+    /// How many logs each replica believes its server to have.
+    pub logs: Mutex<[u8; 3]>,
     pub addresses: Mutex<Vec<Arc<str>>>,
     pub checkpoint_every: Mutex<Option<usize>>,
     processes: Mutex<[Option<Process>; 3]>,
@@ -77,6 +79,7 @@ impl Cluster {
         Arc::new(Self {
             world,
             number,
+            logs: Mutex::new([3; 3]),
             addresses: Mutex::new((0..replicas).map(|index| format!("r{index}").into()).collect()),
             checkpoint_every: Mutex::default(),
             processes: Mutex::default(),
@@ -123,7 +126,14 @@ impl Cluster {
         let window = ledger.window.clone();
         window.lock().checkpoint_every = *self.checkpoint_every.lock();
         let (addresses, directory) = (self.addresses.lock().clone(), "/log".into());
-        let config = Config { number: self.number, server: KEY, replica, addresses, directory };
+        let config = Config {
+            number: self.number,
+            logs: self.logs.lock()[replica],
+            server: KEY,
+            replica,
+            addresses,
+            directory,
+        };
         let process = Process { log: Log::open(host, config, ledger).await?, window };
         self.node(replica).serve(Arc::new(process.clone()));
         self.processes.lock()[replica] = Some(process);

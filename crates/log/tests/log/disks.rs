@@ -105,12 +105,12 @@ fn files_of_a_newer_release_or_another_log_are_refused_and_left_alone() {
         for path in log_files(&image) {
             let mut newer = image.clone();
             let bytes = newer.files.get_mut(&path).unwrap();
-            bytes[8] = 3;
+            bytes[8] = 4;
             let checksum = crc32fast::hash(&bytes[..12]).to_le_bytes();
             bytes[12..16].copy_from_slice(&checksum);
             cluster.node(0).disk().restore(&newer);
             let opened = cluster.try_start(0).await;
-            assert!(matches!(opened, Err(OpenError::NewerFormat { version: 3, .. })), "{opened:?}");
+            assert!(matches!(opened, Err(OpenError::NewerFormat { version: 4, .. })), "{opened:?}");
             assert!(cluster.node(0).disk().image() == newer);
         }
         for (replicas, number) in [(3, 1), (1, 0)] {

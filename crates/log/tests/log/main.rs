@@ -9,6 +9,7 @@ mod disks;
 mod failover;
 mod follower_commits;
 mod full_links;
+mod histories;
 mod ledger;
 mod losses;
 mod power_cuts;

@@ -92,7 +92,7 @@ fn requests_that_make_no_sense_change_nothing() {
         let (random, _load) = (cluster.world.random(), cluster.load(ms(50)));
         for _ in 0..20_000 {
             // A valid start, so that the bytes reach the decoder of each kind of request.
-            let mut message = [&[3, random.below(4) as u8, 1][..], &[0; 36]].concat();
+            let mut message = [&[3, random.below(4) as u8, 3, 1, 3, 0][..], &[0; 36]].concat();
             message.push(random.below(9) as u8);
             let byte = || [0, 0, 0, 1, 255][random.below(5) as usize];
             message.extend((0..random.below(40)).map(|_| byte()));

@@ -1,9 +1,11 @@
 //! What is measured of the disk, and of the data on its way there.
 
 mod reading;
+mod stamps;
 mod usage;
 mod volumes;
 
 pub use reading::{Floor, Peer, Reading};
+pub use stamps::{Contents, Stamp};
 pub use usage::Usage;
 pub use volumes::Volumes;

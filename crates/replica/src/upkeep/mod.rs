@@ -28,6 +28,7 @@ pub fn start(replica: &Arc<Replica>, shard: &Shard) {
     replica.spawn(apply_lag::watch(shard.clone()));
     replica.spawn(erase(shard.state.clone()));
     replica.spawn(crate::open::erase_damaged_store(shard.clone()));
+    replica.spawn(crate::open::stamp_store(shard.clone()));
     replica.spawn(tidy(shard.state.clone()));
     replica.spawn(repair::patrol(shard.state.clone()));
     replica.spawn(repair::repair(shard.state.clone()));
@@ -66,8 +67,10 @@ async fn tidy(state: Arc<ShardState>) {
 
 pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answer<PeerFrame> {
     let (tenure, id, is_repair) = match request {
-        ReplicaRequest::Intact => {
-            let is_whole = replica.shards.iter().all(|shard| shard.log.is_whole());
+        ReplicaRequest::Intact { log, history } => {
+            let shard = replica.shards.get(usize::from(log)).ok_or(PeerFrame::No)?;
+            let is_whole = replica.shards.iter().all(|shard| shard.log.is_whole())
+                && (history.is_none() || history == shard.log.history());
             return Ok(if is_whole { PeerFrame::Yes } else { PeerFrame::No });
         }
         ReplicaRequest::Digests { log } => {

@@ -23,5 +23,6 @@ mod leftovers;
 mod long_handoffs;
 mod lost_replicas;
 mod set_ups;
+mod snapshots;
 mod stage;
 mod stranded_groups;

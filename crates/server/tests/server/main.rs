@@ -60,3 +60,4 @@ mod trunk_bytes;
 mod trunks;
 mod versions;
 mod warming;
+mod wrong_directories;

@@ -71,7 +71,7 @@ fn any_file_with_a_flipped_bit_or_a_lost_end_is_repaired_from_a_peer() {
         let scene = with_files().await;
         let (site, expected) = (&scene.first, all_ids(&scene).await);
         let whole = site.back_up();
-        let paths: Vec<_> = whole[0].files.keys().cloned().collect();
+        let paths: Vec<_> = whole[0].contents().map(|(path, _)| path.clone()).collect();
         assert!(paths.len() >= 5, "{paths:?}");
         let damages: [fn(&mut Vec<u8>); 5] = [
             |bytes| bytes[0] ^= 1,

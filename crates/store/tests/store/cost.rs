@@ -59,11 +59,11 @@ fn tidy_frees_a_pack_only_once_it_is_mostly_dead() {
 fn erase_rewrites_only_packs_with_dead_values() {
     let disk = MemoryDisk::new(0);
     let (store, _) = used_store(&disk, SEALED);
-    let before = disk.image().files;
+    let before = disk.image();
     store.erase().unwrap();
     let after = disk.image().files;
-    for (path, bytes) in before {
-        assert_eq!(after.contains_key(&path), !contains(&bytes, b"dead"), "{path:?}");
+    for (path, bytes) in before.contents() {
+        assert_eq!(after.contains_key(path), !contains(bytes, b"dead"), "{path:?}");
     }
 }
 

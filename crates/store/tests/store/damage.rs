@@ -74,7 +74,7 @@ fn images() -> [(Image, Model, bool); 2] {
 fn damage_each_file(variants: impl Fn(&[u8]) -> Vec<Option<Vec<u8>>>) {
     for (image, model, all_live) in images() {
         assert!(!reports_damage(&image, &model));
-        for (path, bytes) in &image.files {
+        for (path, bytes) in image.contents() {
             for (number, variant) in variants(bytes).into_iter().enumerate() {
                 let mut image = image.clone();
                 image.files.remove(path);
@@ -136,7 +136,7 @@ fn an_older_pack_of_the_same_shape_does_not_pass_for_a_newer_one() {
 #[test]
 fn check_finds_damage_to_an_open_store_in_time_for_the_next_start() {
     let [_, (image, model, _)] = images();
-    for (path, bytes) in &image.files {
+    for (path, bytes) in image.contents() {
         // `None` removes the file.
         for byte in (0..bytes.len() as u64).map(Some).chain([None]) {
             let disk = MemoryDisk::new(0);

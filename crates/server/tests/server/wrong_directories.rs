@@ -1,0 +1,116 @@
+//! A start on directories that do not belong together, or to this server, removes nothing.
+
+use std::path::Path;
+
+use futures::future::join_all;
+use guildhall_protocol::Policy;
+use guildhall_server::OpenError;
+use guildhall_testhost::Image;
+
+use crate::harness::*;
+
+/// Has a checkpoint store some more blocks in the sealed directory.
+async fn seal_more(scene: &Scene) {
+    let last = scene.chatter(200).await;
+    scene.owner.retract(scene.stream, last).await.unwrap();
+    sleep(seconds(60)).await;
+    scene.first.settle().await;
+}
+
+async fn sealed_scene() -> Scene {
+    let scene = Scene::new(Policy::Full).await;
+    seal_more(&scene).await;
+    scene
+}
+
+/// Each of `images`, with `directory` as it is in `others`.
+fn with(images: &[Image], directory: &str, others: &[Image]) -> Vec<Image> {
+    let mix = |(image, other): (&Image, &Image)| {
+        let (mut image, mut files) = (image.clone(), other.files.clone());
+        image.files.retain(|path, _| !path.starts_with(directory));
+        files.retain(|path, _| path.starts_with(directory));
+        image.files.extend(files);
+        image
+    };
+    images.iter().zip(others).map(mix).collect()
+}
+
+/// As the releases before the stamps left them.
+fn unstamped(mut images: Vec<Image>) -> Vec<Image> {
+    images.iter_mut().for_each(|image| image.files.retain(|_, bytes| !bytes.is_empty()));
+    images
+}
+
+/// Starts all three on `images`, and checks that none does, and that no file changes.
+async fn refusal(site: &Site, images: &[Image]) -> OpenError {
+    site.crash_all();
+    site.replicas().for_each(|replica| site.node(replica).disk().restore(&images[replica]));
+    let started = join_all(site.replicas().map(|replica| site.try_start(replica))).await;
+    assert!(site.back_up() == images, "files have changed");
+    started.into_iter().map(Result::unwrap_err).last().unwrap()
+}
+
+#[test]
+fn another_servers_data_or_sealed_directory_is_refused() {
+    run(async {
+        let scene = sealed_scene().await;
+        let (site, other) = (&scene.first, scene.site("other").await);
+        sleep(seconds(1)).await;
+        let (ours, theirs) = (site.back_up(), other.back_up());
+        let error = refusal(site, &with(&ours, "/data", &theirs)).await;
+        assert!(matches!(error, OpenError::Log(guildhall_log::OpenError::Foreign { .. })));
+        let error = refusal(&other, &with(&theirs, "/sealed", &ours)).await;
+        assert!(matches!(error, OpenError::Foreign(path) if path == Path::new("/sealed/store-0")));
+        let error = refusal(&other, &with(&theirs, "/sealed", &unstamped(ours.clone()))).await;
+        assert!(matches!(error, OpenError::Unstamped { .. }), "{error}");
+
+        // Its own directories need no stamp, and get one.
+        site.restore(&unstamped(ours)).await;
+        assert_eq!(history(&scene.owner, scene.stream).await.len(), 203);
+        let error = refusal(&other, &with(&theirs, "/sealed", &site.back_up())).await;
+        assert!(matches!(error, OpenError::Foreign(_)), "{error}");
+    });
+}
+
+#[test]
+fn a_data_directory_that_began_empty_does_not_sweep_the_real_sealed_one() {
+    run(async {
+        let scene = sealed_scene().await;
+        let (site, real) = (&scene.first, scene.first.back_up());
+        site.restore(&vec![Image::default(); 3]).await;
+        let error = refusal(site, &with(&site.back_up(), "/sealed", &real)).await;
+        assert!(matches!(error, OpenError::Foreign(_)), "{error}");
+    });
+}
+
+#[test]
+fn an_older_data_directory_sweeps_the_sealed_one_only_if_both_others_are_whole() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, early) = (&scene.first, scene.first.back_up());
+        seal_more(&scene).await;
+        let (late, expected) = (site.back_up(), ids(&history(&scene.owner, scene.stream).await));
+        let mixed = with(&early, "/sealed", &late);
+        assert!(matches!(refusal(site, &mixed).await, OpenError::Damaged(_)));
+
+        site.restore(&[mixed[0].clone(), late[1].clone(), late[2].clone()]).await;
+        assert_eq!(ids(&history(&scene.through(site, 0), scene.stream).await), expected);
+    });
+}
+
+#[test]
+fn a_damaged_store_is_not_given_up_on_the_word_of_another_history() {
+    for is_data_gone in [false, true] {
+        run(async {
+            let scene = sealed_scene().await;
+            let (site, mut only) = (&scene.first, scene.first.back_up().remove(2));
+            only.files.get_mut(Path::new("/data/store-0/manifest")).unwrap()[20] ^= 1;
+            only.files.retain(|path, _| !(is_data_gone && path.starts_with("/data")));
+            site.restore(&vec![Image::default(); 3]).await;
+            site.crash(2);
+            site.node(2).disk().restore(&only);
+            assert!(matches!(site.try_start(2).await, Err(OpenError::Damaged(_))));
+            assert!(site.back_up()[2] == only);
+        });
+    }
+}

@@ -1,0 +1,51 @@
+# K1: two histories mixed
+
+**Found by** the testers of the operator's procedures, of the log, of disks and of volumes, all models.
+
+**How it showed.** Three hosts booted once with the volume not mounted. A rolling restart then erased all three real disks, with
+`status` content at each step. A backup beside two replicas that had been started empty was served unheld, and forked. A disk from before
+a restore overwrote newer commits, and one from a trial of a backup held a healthy server for good. A damaged only copy was erased because
+two empty replicas called themselves whole.
+
+**Cause.** A directory's stamp named a replica, not a history. Raft takes entries at equal positions for equal, and lets the higher term win.
+
+**Fix.** A history has a name (`crates/log/src/history.rs`): a root drawn when the log is new, and a branch drawn at each loss. It is in the index,
+each segment, each checkpoint's mark and every letter. Nothing is taken from a letter of another history: no entry, vote, clock or loss.
+A starting replica that meets one stays at its gate, and does not trim, save the time or pin its end. An empty one takes its peers' name only if they
+agree. `Intact` and the damaged log's question need the same history. `status` lists the names, and the step.
+
+## Who draws the name
+
+| Option | Verdict |
+|---|---|
+| The leader, in a record of the log | Weighed on paper. A replica that crashes before it has the record looks just like a disk from before the restore. Telling them apart needs the branch's position, and an uncommitted record can be overwritten by another leader's. |
+| A hash of the old name and the loss's term | A trial of a backup and the real restore would get the same name. |
+| Terms that leap by a random amount | Too few bits, and unreadable terms. |
+| **All three, at the gate** | Built. The gate needs all three anyway. Each notes an offer durably before anyone uses it, so a crash leaves nobody behind. |
+
+Two of my mistakes were caught by the existing test of a survivor, as a log that never came back. An offer was read from an answer of the history before,
+and a request was repeated after its sender had gone on. Both made a history's own name its best offer. An offer now says what it is from.
+
+Data from earlier releases, and seeds, have the name zero until their next loss. Giving them a new one would have refused every backup from before
+the upgrade. So two histories that **both** date from an earlier release are still not told apart.
+
+A letter has its own version, in the place where earlier ones had the recipient's index. Each side drops the other's, and the newer one says so in `status`.
+
+## Tests
+
+`crates/log/tests/log/histories.rs`, `wrong_directories::a_damaged_store_is_not_given_up...` of the server, and `slips::volumes_that_are_mounted_one_by_one...` on real processes.
+
+The testers' scripts `operator/01`, `operator/02`, `log/2`, `log/3`, `disks/1` and `volumes/6` pass, with and without their triggers.
+
+## Cost
+
+- A backup from before a restore no longer replaces a replica: that one must start empty.
+- While one replica differs, neither of the others can restart.
+- A new log and a loss take two more syncs and a few more round trips. A letter is 19 bytes longer.
+- An upgrade from 0.3.0 needs all three stopped.
+
+## A test that depended on luck
+
+`queues::direct_joins_near_capacity_come_back_after_a_stop_of_twelve_seconds` began to fail, since founding a log draws more random numbers. After the stop,
+all three logs reported a stalled write, and turned heartbeats away. The first follower to recover campaigned at once on that silence, won, and handed the
+lead back three seconds later, which with syncs of 500 ms refused a write. A replica now listens for one election timeout after it has kept out of Raft. The test is unchanged.
