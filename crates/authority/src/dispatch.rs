@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use guildhall_machine::TenureId;
-use guildhall_protocol::{Ask, Operation, PublicKey, Signed, Submit};
+use guildhall_protocol::{Ask, Operation, PublicKey, Signed, Submit, decode_weighed};
 use guildhall_replica::peer::{PeerFrame, PeerRequest, ReplicaRequest};
 use guildhall_replica::{Answer, Shard, bad_request, one, upkeep};
 use guildhall_trunk::Held;
@@ -61,7 +61,12 @@ impl Authority {
 
     /// Answers the other side of a handoff.
     pub async fn answer_peer(self: Arc<Self>, caller: PublicKey, body: Bytes) -> Answer {
-        match PeerRequest::from_bytes(&body)? {
+        let (request, weight) = decode_weighed(&body)?;
+        drop(body);
+        // A copy has limits of its own, so that no stranger's requests can hold it up.
+        let is_piece = self.is_piece_of_copy(caller, &request);
+        let _ticket = self.replica.admission.hold_request(if is_piece { 0 } else { weight })?;
+        match request {
             PeerRequest::Fragment { tenure, attempt, fragment } => {
                 let local = self.tenure(tenure);
                 let whole = async move |body: Bytes| {
@@ -71,6 +76,18 @@ impl Authority {
             }
             request => Ok(one(self.answer_whole(caller, request).await?.to_bytes())),
         }
+    }
+
+    /// Whether `request` carries part of a copy that `caller` is sending here.
+    fn is_piece_of_copy(&self, caller: PublicKey, request: &PeerRequest) -> bool {
+        let (PeerRequest::Copy { tenure, attempt, .. }
+        | PeerRequest::Refusals { tenure, attempt, .. }
+        | PeerRequest::Fragment { tenure, attempt, .. }) = request
+        else {
+            return false;
+        };
+        let view = self.replica.shard(tenure.group).view();
+        view.groups.get(tenure).is_some_and(|group| handoff::is_from(group, caller, *attempt))
     }
 
     async fn answer_whole(

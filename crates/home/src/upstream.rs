@@ -19,12 +19,15 @@ use crate::way::Way;
 /// Requests under way on one trunk: 6,000 a second over a path of 80 ms.
 const LIVE_WINDOW: usize = 512;
 const HISTORY_WINDOW: usize = 128;
+/// Orders to hand off, which may take hours. With the live requests they must leave room for pings
+/// among the 1,024 calls that an authority allows on one connection.
+const ORDERS_WINDOW: usize = 256;
 /// Requests that wait for a place in one window, and those of one user.
 const WAITING_MAX: usize = 1 << 15;
 const WAITING_PER_USER_MAX: usize = 1024;
 
-/// A request's place in its window, if it needs one.
-pub(crate) type Place = Option<Turn<PublicKey>>;
+/// A request's place in its window.
+pub(crate) type Place = Turn<PublicKey>;
 
 /// See the module. The trunk stays open for as long as anyone holds this, and a little longer.
 pub struct Upstream {
@@ -38,6 +41,7 @@ pub struct Upstream {
     pub(crate) dictionary: Mutex<Dictionary>,
     live: Turns<PublicKey>,
     history: Turns<PublicKey>,
+    orders: Turns<PublicKey>,
 }
 
 /// What the trunk's task shows of its state. Nobody else writes it.
@@ -103,6 +107,7 @@ impl Upstream {
             dictionary: Mutex::default(),
             live: Turns::new(LIVE_WINDOW, WAITING_MAX, WAITING_PER_USER_MAX),
             history: Turns::new(HISTORY_WINDOW, WAITING_MAX, WAITING_PER_USER_MAX),
+            orders: Turns::new(ORDERS_WINDOW, WAITING_MAX, WAITING_MAX),
         };
         (upstream, received)
     }
@@ -175,9 +180,9 @@ impl Upstream {
         let turn = match class {
             Class::Live(user) | Class::Join(user) => self.live.take(user).await,
             Class::History(user) => self.history.take(user).await,
-            Class::Control => return Ok(None),
+            Class::Control => self.orders.take(PublicKey::ZERO).await,
         };
-        turn.map(Some).ok_or(Problem::Busy { retry_after_ms: 1000 })
+        turn.ok_or(Problem::Busy { retry_after_ms: 1000 })
     }
 
     /// As [`Self::call`], for a request whose turn it is.

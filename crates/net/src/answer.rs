@@ -30,11 +30,14 @@ pub(crate) async fn answer(
     if request.uri().path() == STRIPE_PATH {
         let (name, is_early) =
             (pieces.ok_or(StatusCode::NOT_FOUND), request.headers().contains_key(EARLY));
+        // HTTP/2 keeps a body for as long as someone could still read it.
+        drop(request);
         match name.and_then(|name| Ok((name, gate.places(&peer)?))) {
             Err(status) => drop(respond.send_response(head(status), true)),
             Ok((name, places)) => {
-                Box::pin(gate.dealers.hand_in(name, Stripe { respond, gauge, places }, is_early))
-                    .await;
+                let stripe = Stripe { respond, connection: (gauge, peer.account), places };
+                let patience = is_early.then_some(gate.limits.request_timeout);
+                Box::pin(gate.dealers.hand_in(name, stripe, patience)).await;
             }
         }
         return;
@@ -56,7 +59,7 @@ pub(crate) async fn answer(
         Err(status) => return drop(respond.send_response(head(status), true)),
     };
     let (chunks, stall_timeout) =
-        (&mut Chunks::new(&mut admitted.response), gate.limits.stall_timeout);
+        (&mut Chunks::new(&mut admitted.response, &peer.account), gate.limits.stall_timeout);
     // The head waits for the first chunk. Sent alone, it would cost both ends a wake of its own.
     let Ok(first) = next(chunks, |context| respond.poll_reset(context).map(drop)).await else {
         return;
@@ -73,8 +76,8 @@ pub(crate) async fn answer(
             let entry = named.unwrap_or_else(|| gate.dealers.enter((caller, draw_number())));
             head.headers_mut().insert(PIECES, entry.name.1.into());
             let Ok(stream) = respond.send_response(head, false) else { return };
-            let dealer =
-                Dealer::new(entry, Outlet::new((stream, gauge, Places::default())), stall_timeout);
+            let own = Outlet::new((stream, (gauge, peer.account.clone()), Places::default()));
+            let dealer = Dealer::new(entry, own, stall_timeout);
             return drop(Box::pin(dealer.run(first, chunks)).await);
         }
         if window.room < size.min(window.size) {

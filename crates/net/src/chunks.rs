@@ -6,6 +6,8 @@ use bytes::Bytes;
 use futures::StreamExt;
 use guildhall_host::Response;
 
+use crate::unsent::Account;
+
 /// Small chunks are joined up to this size. Larger ones are passed on without a copy.
 const JOINED_BYTES: usize = 8 << 10;
 const JOINED_CHUNKS_MAX: usize = 256;
@@ -16,13 +18,15 @@ pub(crate) struct Gone;
 /// It looks one chunk ahead, so that a response's end goes out with its last bytes.
 pub(crate) struct Chunks<'a> {
     response: &'a mut Response,
+    /// Is charged for the copies that joining makes.
+    account: &'a Account,
     ahead: Option<Bytes>,
     is_exhausted: bool,
 }
 
 impl<'a> Chunks<'a> {
-    pub fn new(response: &'a mut Response) -> Self {
-        Self { response, ahead: None, is_exhausted: false }
+    pub fn new(response: &'a mut Response, account: &'a Account) -> Self {
+        Self { response, account, ahead: None, is_exhausted: false }
     }
 
     /// Whether the last chunk has been returned.
@@ -50,7 +54,7 @@ impl<'a> Chunks<'a> {
             None if !self.is_exhausted => Poll::Pending,
             Some(last) if !joined.is_empty() => {
                 joined.extend_from_slice(&last);
-                Poll::Ready(joined.into())
+                Poll::Ready(self.account.hold(joined.into()))
             }
             last => Poll::Ready(last.unwrap_or_default()),
         }

@@ -13,7 +13,8 @@ use tokio::time::{Instant, timeout};
 use crate::chunks::{Chunks, Gone};
 use crate::gauge::{Gauge, Window};
 use crate::pieces::{CONNECTIONS_MAX, LINGER, PIECE_BYTES_MAX, Piece};
-use crate::stripes::{Entry, Places};
+use crate::stripes::{Connection, Entry, Places};
+use crate::unsent::Account;
 
 /// What goes at a time to a stream that has no room, and the least that goes to one that has.
 const QUEUED_PIECE_BYTES: usize = 8 << 10;
@@ -25,16 +26,20 @@ pub(crate) const FRAMING_BYTES: i64 = 256;
 pub(crate) struct Outlet {
     stream: SendStream<Bytes>,
     gauge: Arc<Gauge>,
+    account: Account,
     window: Window,
     used: Instant,
     _places: Places,
 }
 
 impl Outlet {
-    pub fn new((stream, gauge, places): (SendStream<Bytes>, Arc<Gauge>, Places)) -> Self {
+    pub fn new(
+        (stream, (gauge, account), places): (SendStream<Bytes>, Connection, Places),
+    ) -> Self {
         Self {
             stream,
             gauge,
+            account,
             window: Window { size: 0, room: 0 },
             used: Instant::now(),
             _places: places,
@@ -170,7 +175,7 @@ impl Dealer {
             outlet.window.room -= frame.len() as i64;
             outlet.used = Instant::now();
             outlet.gauge.handed(frame.len());
-            outlet.stream.send_data(frame, false).or(Err(Gone))?;
+            outlet.stream.send_data(outlet.account.hold(frame), false).or(Err(Gone))?;
             progress = Poll::Ready(Ok(bytes.is_empty()));
             if bytes.is_empty() {
                 return progress;

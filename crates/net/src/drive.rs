@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use futures::task::AtomicWaker;
 use h2::PingPong;
 
-use crate::session::SharedSession;
+use crate::session::{Backlog, SharedSession};
 use crate::watch::{Patience, Usage, Watch};
 
 /// A connection that keeps finding work lets other tasks run after this many rounds.
@@ -18,6 +18,8 @@ pub(crate) const FRAME_BYTES_MAX: u32 = 64 << 10;
 pub(crate) const HEADER_BYTES_MAX: u32 = 8 << 10;
 /// Calls that a replica may have open on one connection to another.
 pub(crate) const SERVER_CALLS_MAX: u32 = 1 << 18;
+/// The same for any other server, which may be a stranger. A home's trunk has 512 requests under way.
+pub(crate) const PEER_CALLS_MAX: u32 = 1 << 10;
 /// The library ends a connection after this many stream errors in its whole life. Data that
 /// crosses a cancellation can count as one, so its default of 1,024 is too few between servers.
 pub(crate) const STREAM_ERRORS_MAX: usize = 1 << 20;
@@ -27,6 +29,8 @@ pub(crate) trait Endpoint {
     /// Does what can be done now. Ready when the connection has ended.
     fn poll_work(&mut self, context: &mut Context) -> Poll<()>;
     fn usage(&self) -> Usage;
+    /// Follows each try to send all that was written. The socket may have left a `backlog`.
+    fn sent(&mut self, _backlog: Option<Backlog>) {}
 }
 
 /// Runs `endpoint` until it ends, fails or outlasts `patience`.
@@ -51,8 +55,10 @@ pub(crate) async fn drive(
                 break;
             }
         }
-        if let Poll::Ready(Err(_)) = link.poll_send(context) {
-            return Poll::Ready(());
+        match link.poll_send(context) {
+            Poll::Ready(Err(_)) => return Poll::Ready(()),
+            Poll::Ready(Ok(())) => endpoint.sent(None),
+            Poll::Pending => endpoint.sent(Some(link.backlog())),
         }
         if watch.poll_end(context, || link.take_activity(), || endpoint.usage()).is_ready() {
             return Poll::Ready(());

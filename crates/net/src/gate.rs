@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::path;
 use crate::seats::{InUse, Seat};
 use crate::stripes::{Dealers, Places};
+use crate::unsent::Account;
 
 /// Requests this small are not counted, so a flood of large ones cannot shut out joins.
 const SMALL_REQUEST_BYTES: usize = 4 << 10;
@@ -25,6 +26,10 @@ const SMALL_REQUEST_BYTES: usize = 4 << 10;
 const MODEST_CALLS_MAX: usize = 16;
 /// See [`Limits::request_timeout`].
 const STEP_BYTES: usize = 16 << 10;
+/// The memory that there must be for each open call, and for each connection. Either takes less
+/// even if its caller does their worst, apart from what is counted in bytes.
+const CALL_BYTES: usize = 32 << 10;
+const CONNECTION_BYTES: usize = 64 << 10;
 const REPLICA_REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// What one listener allows. Fellow replicas are exempt from the shared caps on calls and bytes.
@@ -45,6 +50,9 @@ pub struct Limits {
     pub handshakes_waiting_max: usize,
     /// Bytes of requests that are still arriving, past each one's first 4 KiB. More get 503.
     pub request_buffer_bytes_max: usize,
+    /// Bytes of responses that callers have not taken, on all listeners that share their
+    /// [`Connections`](crate::Connections). Past it, those whose bytes have waited most are closed.
+    pub unsent_bytes_max: usize,
     /// The time for TLS and the start of HTTP.
     pub handshake_timeout: Duration,
     /// The time for each 16 KiB of a request's body to arrive. A slower one gets 408.
@@ -57,6 +65,18 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// The same limits, or lower ones where a process with so much memory could not hold them.
+    pub fn within_memory(self, memory_bytes: u64) -> Self {
+        let memory = usize::try_from(memory_bytes).unwrap_or(usize::MAX);
+        Self {
+            connections_max: self.connections_max.min(memory / CONNECTION_BYTES),
+            calls_max: self.calls_max.min(memory / CALL_BYTES),
+            request_buffer_bytes_max: self.request_buffer_bytes_max.min(memory / 8),
+            unsent_bytes_max: self.unsent_bytes_max.min(memory / 4),
+            ..self
+        }
+    }
+
     pub(crate) fn kept_for_replicas(&self) -> usize {
         self.replica_connections.max(self.connections_max / 64)
     }
@@ -77,6 +97,7 @@ impl Default for Limits {
             key_calls_max: 1 << 15,
             handshakes_waiting_max: 1 << 14,
             request_buffer_bytes_max: 256 << 20,
+            unsent_bytes_max: 512 << 20,
             handshake_timeout: Duration::from_secs(10),
             request_timeout: Duration::from_secs(10),
             stall_timeout: Duration::from_secs(30),
@@ -104,6 +125,8 @@ pub(crate) struct Peer {
     pub(crate) key: Option<ServerKey>,
     seat: Seat,
     calls: Arc<Semaphore>,
+    /// Of this connection alone.
+    pub(crate) account: Account,
 }
 
 /// A response, and its place among the open calls.
@@ -130,7 +153,11 @@ impl Gate {
     /// The peer at the other end of a new connection.
     pub(crate) fn peer(&self, key: Option<ServerKey>, seat: Seat) -> Peer {
         let calls = Arc::new(Semaphore::new(self.limits.key_calls_max));
-        let Some(proved) = key else { return Peer { key, seat, calls } };
+        let account = match self.is_replica(key) {
+            true => Account::default(),
+            false => seat.open_account(self.limits.unsent_bytes_max),
+        };
+        let Some(proved) = key else { return Peer { key, seat, calls, account } };
         let (keys, tidy_at) = &mut *self.keys.lock();
         if keys.len() > *tidy_at {
             keys.retain(|_, calls| calls.strong_count() > 0);
@@ -138,7 +165,7 @@ impl Gate {
         }
         let calls = keys.get(&proved).and_then(Weak::upgrade).unwrap_or(calls);
         keys.insert(proved, Arc::downgrade(&calls));
-        Peer { key, seat, calls }
+        Peer { key, seat, calls, account }
     }
 
     pub(crate) fn places(&self, peer: &Peer) -> Result<Places, StatusCode> {
@@ -171,6 +198,8 @@ impl Gate {
         };
         let body = self.read(route, (trusted, time_limit), body).await?;
         let response = self.handler.clone().handle(Incoming { caller, route, body });
+        let account = peer.account.clone();
+        let response = response.map(move |chunk| account.hold(chunk)).boxed();
         Ok(Admitted { response, _places: places, _in_use: in_use })
     }
 

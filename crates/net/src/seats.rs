@@ -3,8 +3,11 @@
 //! A stranger can open sockets, make keys and hold calls. So a connection that may be a stranger's
 //! is closed to make room, the longest idle first. Those of replicas and of servers that the handler
 //! knows never are. Nor is a user's with an open call, but users cannot take the last places.
+//!
+//! Any but a replica's is closed if it has done most to fill the memory with what it does not read.
 
 use std::collections::{BTreeMap, HashMap};
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::pieces::CONNECTIONS_MAX;
+use crate::unsent::{Account, Unsent};
 
 /// Three replicas, each with full pools on three lanes. A known server's further connections count
 /// as a stranger's.
@@ -23,7 +27,7 @@ const WARN_PAUSE: Duration = Duration::from_secs(60);
 
 /// The open connections. Listeners that are given clones of it share one limit.
 #[derive(Clone, Debug, Default)]
-pub struct Connections(Arc<Mutex<Table>>);
+pub struct Connections(Arc<Mutex<Table>>, Arc<Unsent>);
 
 #[derive(Debug, Default)]
 struct Table {
@@ -41,6 +45,7 @@ struct Holder {
     standing: Standing,
     used: u64,
     close: watch::Sender<()>,
+    account: Account,
 }
 
 /// What is known of a caller.
@@ -102,10 +107,34 @@ impl Connections {
     pub(crate) fn enter(&self) -> (Seat, Lease) {
         let ((close, closed), table) = (watch::channel(()), &mut *self.0.lock());
         table.clock += 1;
-        let seat = Seat(self.clone(), table.clock);
-        table.insert(seat.1, Holder { standing: Standing::Connecting, used: seat.1, close });
+        let (seat, account) = (Seat(self.clone(), table.clock), Account::default());
+        table.insert(
+            seat.1,
+            Holder { standing: Standing::Connecting, used: seat.1, close, account },
+        );
         metrics::gauge!("guildhall_connections").increment(1);
         (seat.clone(), Lease(seat, closed))
+    }
+
+    /// Whenever more than `limit` bytes are unsent, closes the connections whose bytes have waited
+    /// most, until an eighth of that is free.
+    pub(crate) async fn shed(&self, limit: usize, refusals: &Refusals) -> Infallible {
+        loop {
+            self.1.is_over.notified().await;
+            let table = &mut *self.0.lock();
+            let backlogs = table.seats.iter().map(|(seat, it)| (it.account.backlog(), *seat));
+            let mut backlogs = Vec::from_iter(backlogs.filter(|((_, bytes), _)| *bytes > 0));
+            // Those that were closed last time may still be letting go, and are not among these.
+            let mut held: usize = backlogs.iter().map(|((_, bytes), _)| bytes).sum();
+            backlogs.sort_unstable();
+            while held > limit - limit / 8
+                && let Some(((_, bytes), seat)) = backlogs.pop()
+            {
+                held -= bytes;
+                table.remove(seat).inspect(|holder| holder.close.send_replace(()));
+                refusals.note_limit(limit, "unsent bytes");
+            }
+        }
     }
 }
 
@@ -116,6 +145,13 @@ impl Seat {
 
     pub fn prove(&self, standing: Standing) {
         self.table().update(self.1, |_| standing);
+    }
+
+    /// Begins to count what the connection has not sent, against a `limit` for all together.
+    pub fn open_account(&self, limit: usize) -> Account {
+        let account = Account::new(self.0.1.clone(), limit);
+        self.table().seats.entry(self.1).and_modify(|holder| holder.account = account.clone());
+        account
     }
 
     pub fn begin_call(&self) -> InUse {
@@ -211,7 +247,7 @@ impl Drop for InUse {
     }
 }
 
-/// Tells the operator of the connections that one listener's limit has closed.
+/// Tells the operator of the connections that one listener's limits have closed.
 pub(crate) struct Refusals {
     listener: &'static str,
     count: metrics::Counter,
@@ -227,12 +263,16 @@ impl Refusals {
     }
 
     fn note(&self, limit: usize) {
+        self.note_limit(limit, "connections");
+    }
+
+    fn note_limit(&self, limit: usize, what: &str) {
         self.count.increment(1);
         let mut warned_at = self.warned_at.lock();
         if warned_at.is_none_or(|at| at.elapsed() >= WARN_PAUSE) {
             *warned_at = Some(Instant::now());
             let listener = self.listener;
-            tracing::warn!(listener, limit, "closing callers: the limit on connections is reached");
+            tracing::warn!(listener, limit, "closing callers: the limit on {what} is reached");
         }
     }
 }

@@ -20,13 +20,17 @@ use crate::handshakes::{Arrival, Claim, Handshakes, hello};
 use crate::listen::accept_all;
 use crate::path::Path;
 use crate::seats::{Connections, Refusals, Seat, Standing};
-use crate::session::{Session, SharedSession};
+use crate::session::{Backlog, Session, SharedSession};
 use crate::tcp::{self, Descriptor};
+use crate::unsent::{Charge, STREAM_BYTES};
 use crate::watch::{Patience, Usage};
 use crate::{Identity, SERVER_PREFIX, lane_name};
 
 /// Longer than servers keep their own idle connections, so that the caller is the one to close.
 const SERVER_IDLE_FACTOR: u32 = 10;
+
+/// A frame's head and one byte, which is enough to have a stream made and refused.
+const CALL_BYTES_MIN: usize = 10;
 
 /// How [`serve`] works.
 #[derive(Clone)]
@@ -82,7 +86,11 @@ pub async fn serve(
         }
     };
     let fits = async |seat| server.make_room(&seat, 0).await;
-    match accept_all(listener, options.connections, fits, run).await {}
+    tokio::select! {
+        biased;
+        never = options.connections.shed(options.limits.unsent_bytes_max, &server.refusals) => match never {},
+        never = accept_all(listener, options.connections.clone(), fits, run) => match never {},
+    }
 }
 
 impl Server {
@@ -172,7 +180,7 @@ async fn converse(gate: Arc<Gate>, peer: Peer, link: SharedSession) {
         let start = settings(caller, &gate).handshake(link.clone());
         let Ok(Ok(http)) = Box::pin(timeout(limits.handshake_timeout, start)).await else { return };
         let peer = (peer, link.gauge().clone());
-        Box::new(Answering { http, peer, gate, calls: FuturesUnordered::new() })
+        Box::new(Answering { http, peer, gate, calls: FuturesUnordered::new(), backlog: None })
     };
     let factor = if caller.is_some() { SERVER_IDLE_FACTOR } else { 1 };
     let silence = limits.silence_timeout;
@@ -188,16 +196,26 @@ async fn converse(gate: Arc<Gate>, peer: Peer, link: SharedSession) {
     drive(&mut *answering, link, pings, patience).await;
 }
 
+/// How many calls one connection may have open. Further ones wait at the caller.
+fn calls_max(caller: Option<ServerKey>, gate: &Gate) -> u32 {
+    match caller {
+        None => gate.limits.anonymous_calls_max,
+        Some(_) if gate.is_replica(caller) => drive::SERVER_CALLS_MAX,
+        Some(_) => drive::PEER_CALLS_MAX,
+    }
+}
+
 fn settings(caller: Option<ServerKey>, gate: &Gate) -> h2::server::Builder {
     let mut settings = h2::server::Builder::new();
-    let (calls_max, window_bytes, unsent_bytes_max) = match caller {
-        None => (gate.limits.anonymous_calls_max, 1 << 20, 64 << 10),
+    let calls_max = calls_max(caller, gate);
+    let (window_bytes, unsent_bytes_max) = match caller {
+        None => (1 << 20, 64 << 10),
         Some(_) => {
             settings.max_frame_size(drive::FRAME_BYTES_MAX);
             settings.max_local_error_reset_streams(Some(drive::STREAM_ERRORS_MAX));
             // What another server's reply has handed over can no longer go by a stripe.
             let unsent_bytes_max = if gate.is_replica(caller) { 256 << 10 } else { 32 << 10 };
-            (drive::SERVER_CALLS_MAX, 16 << 20, unsent_bytes_max)
+            (16 << 20, unsent_bytes_max)
         }
     };
     settings
@@ -218,6 +236,8 @@ struct Answering {
     /// A user's few calls run inside the connection's task, so their frames cross no threads.
     /// A server's many calls get a task each, and use every core.
     calls: FuturesUnordered<BoxFuture<'static, ()>>,
+    /// For what waits behind a full socket and is no part of a response's body.
+    backlog: Option<Charge>,
 }
 
 impl Endpoint for Answering {
@@ -239,6 +259,20 @@ impl Endpoint for Answering {
                 return Poll::Pending;
             }
         }
+    }
+
+    /// HTTP/2 goes on reading while it cannot write, and keeps each stream that it has refused or
+    /// reset until it can say so. It does not tell how many those are, so the worst is assumed.
+    fn sent(&mut self, backlog: Option<Backlog>) {
+        let Some(Backlog { read_bytes, unsent_bytes }) = backlog else {
+            self.backlog = None;
+            return;
+        };
+        let Peer { key, account, .. } = &self.peer.0;
+        let streams = (read_bytes / CALL_BYTES_MIN).min(calls_max(*key, &self.gate) as usize);
+        self.backlog
+            .get_or_insert_with(|| account.open())
+            .set(streams * STREAM_BYTES + unsent_bytes);
     }
 
     fn usage(&self) -> Usage {

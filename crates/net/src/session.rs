@@ -28,6 +28,14 @@ pub trait ByteStream: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
 
 impl<T: AsyncRead + AsyncWrite + Unpin + Send + 'static> ByteStream for T {}
 
+/// What has crossed a session since its driver last had it send everything.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Backlog {
+    pub read_bytes: usize,
+    /// At least those that are still here.
+    pub unsent_bytes: usize,
+}
+
 /// TLS state without its socket, so that it can move to another runtime.
 pub(crate) struct Session {
     tls: rustls::Connection,
@@ -36,6 +44,8 @@ pub(crate) struct Session {
     /// Plaintext that waits for more.
     gathered: Vec<u8>,
     unsent_bytes: usize,
+    /// See [`Backlog`].
+    read_bytes: usize,
     blocked: bool,
     peer_was_active: bool,
     /// None during the handshake.
@@ -55,6 +65,7 @@ impl Session {
             unread: Bytes::new(),
             gathered: Vec::new(),
             unsent_bytes: 0,
+            read_bytes: 0,
             blocked: false,
             peer_was_active: false,
             gauge: None,
@@ -207,7 +218,13 @@ impl SharedSession {
         let (session, socket) = &mut *self.0.parts.lock();
         let sent = ready!(session.poll_send(socket.as_mut(), context));
         self.0.gauge.drained();
+        session.read_bytes = 0;
         Poll::Ready(sent)
+    }
+
+    pub(crate) fn backlog(&self) -> Backlog {
+        let Session { read_bytes, unsent_bytes, .. } = self.0.parts.lock().0;
+        Backlog { read_bytes, unsent_bytes }
     }
 
     /// Whether the peer gave a sign of life since this was last asked.
@@ -230,6 +247,7 @@ impl AsyncRead for SharedSession {
                     let count = plaintext.len().min(buffer.remaining());
                     buffer.put_slice(&plaintext[..count]);
                     reader.consume(count);
+                    session.read_bytes = session.read_bytes.saturating_add(count);
                     return Poll::Ready(Ok(()));
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
 use guildhall_host::ServerKey;
@@ -12,12 +13,17 @@ use h2::server::SendResponse;
 use http::{Response, StatusCode};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::time::timeout;
 
 use crate::gauge::Gauge;
 use crate::pieces::CONNECTIONS_MAX;
+use crate::unsent::Account;
 
 /// A call's share of the limits on open calls. A stripe counts as one.
 pub(crate) type Places = [Option<OwnedSemaphorePermit>; 3];
+
+/// What a stream needs of the connection that it is on.
+pub(crate) type Connection = (Arc<Gauge>, Account);
 
 /// A reply's caller and number.
 type Name = (ServerKey, u64);
@@ -31,15 +37,15 @@ pub(crate) fn head(status: StatusCode) -> Response<()> {
 /// One that has had no answer yet, so that its head can leave with its first piece.
 pub(crate) struct Stripe {
     pub respond: SendResponse<Bytes>,
-    pub gauge: Arc<Gauge>,
+    pub connection: Connection,
     pub places: Places,
 }
 
 impl Stripe {
-    pub fn accept(mut self) -> Option<(SendStream<Bytes>, Arc<Gauge>, Places)> {
+    pub fn accept(mut self) -> Option<(SendStream<Bytes>, Connection, Places)> {
         Some((
             self.respond.send_response(head(StatusCode::OK), false).ok()?,
-            self.gauge,
+            self.connection,
             self.places,
         ))
     }
@@ -75,13 +81,15 @@ impl Dealers {
         Entry { dealers: self.clone(), name, stripes }
     }
 
-    /// Declines `stripe` if its reply has ended or has too many waiting. One that `is_early` first
-    /// waits for its request, for as long as its caller does.
-    pub async fn hand_in(&self, name: Name, mut stripe: Stripe, is_early: bool) {
-        if is_early && let Some(entered) = self.expect(name) {
+    /// Declines `stripe` if its reply has ended or has too many waiting. One that is early first
+    /// waits for its request, for as long as its caller does and its `patience` lasts.
+    pub async fn hand_in(&self, name: Name, mut stripe: Stripe, patience: Option<Duration>) {
+        if let Some(patience) = patience
+            && let Some(entered) = self.expect(name)
+        {
             tokio::select! {
                 _ = entered => {}
-                _ = poll_fn(|context| stripe.respond.poll_reset(context)) => {
+                _ = timeout(patience, poll_fn(|context| stripe.respond.poll_reset(context))) => {
                     self.0.lock().early.remove(&name);
                 }
             }

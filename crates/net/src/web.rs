@@ -117,7 +117,11 @@ pub fn serve_web(
     Ok(async move {
         let (limit, refusals) = (limits.for_users(), &refusals);
         let fits = |seat: Seat| async move { seat.fit_user(limit, refusals).await };
-        match accept_all(listener, seats, fits, run).await {}
+        tokio::select! {
+            biased;
+            never = seats.shed(limits.unsent_bytes_max, refusals) => match never {},
+            never = accept_all(listener, seats.clone(), fits, run) => match never {},
+        }
     })
 }
 

@@ -44,10 +44,16 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
     value.map_err(|error| DecodeError::Malformed(error.to_string()))
 }
 
-/// The value at the start of `bytes`, and what follows it.
-pub(crate) fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<(T, &'a [u8])> {
+/// The value at the start of `bytes`, and what follows it. The memory of its lists is taken from `room`.
+pub(crate) fn decode_prefix<'a, T: Deserialize<'a>>(
+    bytes: &'a [u8],
+    room: &mut usize,
+) -> Result<(T, &'a [u8]), DecodeError> {
     let mut decoder = Decoder::new(bytes);
-    Some((T::deserialize(&mut decoder).ok()?, decoder.rest))
+    decoder.room = *room;
+    let value = T::deserialize(&mut decoder);
+    *room = decoder.room;
+    Ok((value.map_err(|error| DecodeError::Malformed(error.to_string()))?, decoder.rest))
 }
 
 /// The first byte of every hashed input, which keeps different kinds of input apart.

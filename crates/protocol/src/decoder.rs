@@ -33,12 +33,14 @@ pub(crate) struct Decoder<'de> {
     /// What has not been read.
     pub rest: &'de [u8],
     depth: usize,
+    /// The memory that items of lists and maps may still take. One byte can stand for hundreds.
+    pub room: usize,
 }
 
 impl<'de> Decoder<'de> {
     #[inline]
     pub fn new(bytes: &'de [u8]) -> Self {
-        Self { rest: bytes, depth: 0 }
+        Self { rest: bytes, depth: 0, room: usize::MAX }
     }
 
     #[inline]
@@ -83,6 +85,16 @@ impl<'de> Decoder<'de> {
     fn bytes(&mut self) -> Result<&'de [u8]> {
         let length = self.length()?;
         self.rest.split_off(..length).map_or_else(|| fail(bcs::Error::Eof), Ok)
+    }
+
+    /// Reads one item of a list, or half of a map's.
+    #[inline(always)]
+    fn item<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<T::Value> {
+        let Some(room) = self.room.checked_sub(size_of::<T::Value>()) else {
+            return Err(de::Error::custom("its lists would take too much memory"));
+        };
+        self.room = room;
+        seed.deserialize(self)
     }
 
     /// Reads a struct or an enum.
@@ -188,12 +200,12 @@ impl<'de> de::Deserializer<'de> for &mut Decoder<'de> {
     #[inline]
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
         let left = self.length()?;
-        self.deserialize_tuple(left, visitor)
+        visitor.visit_seq(Items::<true> { decoder: self, left })
     }
 
     #[inline(always)]
     fn deserialize_tuple<V: Visitor<'de>>(self, left: usize, visitor: V) -> Result<V::Value> {
-        visitor.visit_seq(Items { decoder: self, left })
+        visitor.visit_seq(Items::<false> { decoder: self, left })
     }
 
     #[inline]
@@ -237,19 +249,21 @@ impl<'de> de::Deserializer<'de> for &mut Decoder<'de> {
     }
 }
 
-struct Items<'a, 'de> {
+/// Those of a list, or else the fields of a tuple, which take no memory of their own.
+struct Items<'a, 'de, const IS_LIST: bool> {
     decoder: &'a mut Decoder<'de>,
     left: usize,
 }
 
-impl<'de> de::SeqAccess<'de> for Items<'_, 'de> {
+impl<'de, const IS_LIST: bool> de::SeqAccess<'de> for Items<'_, 'de, IS_LIST> {
     type Error = Error;
 
     #[inline(always)]
     fn next_element_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<Option<T::Value>> {
         let Some(left) = self.left.checked_sub(1) else { return Ok(None) };
         self.left = left;
-        seed.deserialize(&mut *self.decoder).map(Some)
+        if IS_LIST { self.decoder.item(seed) } else { seed.deserialize(&mut *self.decoder) }
+            .map(Some)
     }
 
     #[inline]
@@ -260,7 +274,7 @@ impl<'de> de::SeqAccess<'de> for Items<'_, 'de> {
 
 /// Keys ascend by their encodings.
 struct Pairs<'a, 'de> {
-    items: Items<'a, 'de>,
+    items: Items<'a, 'de, true>,
     last_key: Option<&'de [u8]>,
 }
 
@@ -280,7 +294,7 @@ impl<'de> de::MapAccess<'de> for Pairs<'_, 'de> {
     }
 
     fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, seed: V) -> Result<V::Value> {
-        seed.deserialize(&mut *self.items.decoder)
+        self.items.decoder.item(seed)
     }
 
     fn size_hint(&self) -> Option<usize> {

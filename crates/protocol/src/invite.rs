@@ -124,9 +124,14 @@ impl InviteLink {
 
     /// The link that `bytes` start with, if its checksum turns out to be right.
     fn at_start(bytes: &[u8]) -> Option<Self> {
+        let room = &mut { usize::MAX };
         let ((group, tenure, hints, invites), last) = match bytes.split_first()? {
-            (&version, body) if version == LINK_VERSIONS[0] => (decode_prefix(body)?.0, None),
-            (_, body) => decode_prefix(body).map(|((start, last), _)| (start, Some(last)))?,
+            (&version, body) if version == LINK_VERSIONS[0] => {
+                (decode_prefix(body, room).ok()?.0, None)
+            }
+            (_, body) => {
+                decode_prefix(body, room).map(|((start, last), _)| (start, Some(last))).ok()?
+            }
         };
         Some(Self { group, tenure, hints, invites, last })
     }

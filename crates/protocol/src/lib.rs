@@ -56,7 +56,9 @@ pub use keys::{Claim, SecretKey, Signed};
 pub use ledger::{Ledger, Refold, ReplayError};
 pub use makers::Makers;
 pub use map::{MapProof, MapProofError, MerkleMap, Token};
-pub use message::{Mismatch, WIRE_VERSION, decode_message, decode_versioned, encode_versioned};
+pub use message::{
+    Mismatch, WIRE_VERSION, decode_message, decode_versioned, decode_weighed, encode_versioned,
+};
 pub use owed::Owed;
 pub use refusal::Refusal;
 pub use request::{

@@ -11,11 +11,18 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::decode_prefix;
-use crate::{DecodeError, Problem, decode, encode};
+use crate::limits::PROOF_TOKENS_MAX;
+use crate::{DecodeError, Member, Problem, Token, encode};
 
 /// The version of requests and frames, among clients, servers and replicas. A release speaks one.
 /// It rises with any change that an addition cannot carry, a new format of entries included.
 pub const WIRE_VERSION: u8 = 3;
+
+/// The lists of a request may take this many times its size in memory, and this much more, which
+/// holds one statement's verdicts. No list that an honest caller sends comes near either.
+const REQUEST_GROWTH_MAX: (usize, usize) = (8, 128 << 10);
+/// The same for a frame, which may hold a listing's whole proof.
+const FRAME_GROWTH_MAX: (usize, usize) = (1, PROOF_TOKENS_MAX * size_of::<Token<Member>>());
 
 /// A call between releases that speak different wire versions.
 ///
@@ -66,10 +73,16 @@ pub fn decode_versioned<'a, T>(bytes: &'a [u8]) -> Result<T, DecodeError>
 where
     T: Serialize + Deserialize<'a>,
 {
+    decode_weighed(bytes).map(|(request, _)| request)
+}
+
+/// As [`decode_versioned`]. Also returns its weight: its size, or its lists' memory if that is more.
+pub fn decode_weighed<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, usize), DecodeError> {
     let (&version, message) =
         bytes.split_first().ok_or_else(|| DecodeError::Malformed("no bytes".into()))?;
     Mismatch::check(version).map_err(DecodeError::Wire)?;
-    decode_message(message)
+    let (request, memory) = decode_within(message, REQUEST_GROWTH_MAX)?;
+    Ok((request, memory.max(bytes.len())))
 }
 
 /// Decodes a frame without its length, or a request without its version, ignoring any additions.
@@ -77,16 +90,28 @@ pub fn decode_message<'a, T>(bytes: &'a [u8]) -> Result<T, DecodeError>
 where
     T: Serialize + Deserialize<'a>,
 {
-    decode(bytes).or_else(|error| {
-        let value = decode_prefix(bytes).filter(|(_, rest)| are_additions(rest));
-        value.map(|(value, _)| value).ok_or(error)
-    })
+    decode_within(bytes, FRAME_GROWTH_MAX).map(|(frame, _)| frame)
+}
+
+/// The value, and the memory that its lists take.
+fn decode_within<'a, T: Deserialize<'a>>(
+    bytes: &'a [u8],
+    (times, more): (usize, usize),
+) -> Result<(T, usize), DecodeError> {
+    let most = bytes.len().saturating_mul(times).saturating_add(more);
+    let mut room = most;
+    match decode_prefix(bytes, &mut room)? {
+        (value, rest) if are_additions(rest) => Ok((value, most - room)),
+        _ => Err(DecodeError::Malformed(bcs::Error::RemainingInput.to_string())),
+    }
 }
 
 /// Their numbers ascend, so there are at most 256.
 fn are_additions(mut bytes: &[u8]) -> bool {
     let mut last = None;
-    while let Some(((number, _), rest)) = decode_prefix::<(u8, Bytes)>(bytes) {
+    while !bytes.is_empty()
+        && let Ok(((number, _), rest)) = decode_prefix::<(u8, &[u8])>(bytes, &mut 0)
+    {
         if last >= Some(number) {
             return false;
         }

@@ -10,7 +10,7 @@ use crate::limits::*;
 use crate::{
     Addressed, Attestation, ChainPart, Charter, Content, DecodeError, Endorsement, GroupId, Hash,
     Hint, Order, Positions, PublicKey, Refusal, SecretKey, Signed, Statement, StreamId, Tag, Time,
-    decode_versioned, encode_versioned, hash,
+    decode_weighed, encode_versioned, hash,
 };
 
 /// Random bytes that tie an answer to one request.
@@ -331,10 +331,15 @@ impl Request {
 
     /// Decodes a body, and checks the limits on its counts and shapes.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let request: Self = decode_versioned(bytes)?;
+        Self::weighed(bytes).map(|(request, _)| request)
+    }
+
+    /// As [`Self::from_bytes`], with its [weight](decode_weighed).
+    pub fn weighed(bytes: &[u8]) -> Result<(Self, usize), DecodeError> {
+        let (request, weight): (Self, _) = decode_weighed(bytes)?;
         match request.broken_rule() {
             Some(rule) => Err(DecodeError::Malformed(rule)),
-            None => Ok(request),
+            None => Ok((request, weight)),
         }
     }
 

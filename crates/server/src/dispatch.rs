@@ -10,7 +10,7 @@ use guildhall_home::Inquiry;
 use guildhall_host::{Handler, Incoming, Response, Route, ServerKey};
 use guildhall_machine::TenureId;
 use guildhall_protocol::{
-    Attestation, DecodeError, Frame, Problem, PublicKey, Request, decode_versioned,
+    Attestation, DecodeError, Frame, Problem, PublicKey, Request, decode_versioned, decode_weighed,
 };
 use guildhall_replica::peer::REPLICA_TAG;
 use guildhall_replica::{Answer, Load, Reply, bad_request, one, respond};
@@ -41,10 +41,10 @@ impl Handler for Server {
         }
         match (route, caller.map(PublicKey)) {
             _ if self.draining.load(Ordering::Relaxed) => one(Reply::from(Problem::Unavailable).0),
-            (Route::Client, _) => match Request::from_bytes(&body) {
-                Ok(request) => {
+            (Route::Client, _) => match Request::weighed(&body) {
+                Ok((request, weight)) => {
                     let (group, (send, ahead)) = (request.awaited_group(), unbounded_channel());
-                    let answer = self.clone().holding(body.len(), |it| it.client(request, send));
+                    let answer = self.clone().holding(weight, |it| it.client(request, send));
                     match group {
                         Some(group) => self.with_status(group, ahead, answer),
                         None => respond(answer),
@@ -52,10 +52,12 @@ impl Handler for Server {
                 }
                 Err(error) => one(Reply::from(error).0),
             },
-            (Route::Trunk, Some(home)) => respond(self.holding(body.len(), async move |it| {
-                let up: Up = decode_versioned(&body)?;
-                in_time(up.time_left(), pin!(it.authority.clone().answer_home(home, up))).await
-            })),
+            (Route::Trunk, Some(home)) => match decode_weighed::<Up>(&body) {
+                Ok((up, weight)) => respond(self.holding(weight, async move |it| {
+                    in_time(up.time_left(), pin!(it.authority.clone().answer_home(home, up))).await
+                })),
+                Err(error) => one(Reply::from(error).0),
+            },
             (Route::Server, Some(caller)) => {
                 respond(self.authority.clone().answer_peer(caller, body))
             }

@@ -79,7 +79,7 @@ pub enum Class {
     Join(PublicKey),
     /// Pages and listings, which take turns apart from those.
     History(PublicKey),
-    /// The trunk's own calls, and an order to hand off, which may take hours. They never wait.
+    /// The trunk's own calls, which never wait, and orders to hand off, which wait only for each other.
     Control,
 }
 

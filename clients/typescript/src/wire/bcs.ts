@@ -17,10 +17,22 @@ export type Infer<C> = C extends Codec<infer T> ? T : never;
 const DIGITS = Array.from("0123456789abcdef", (digit) => digit.charCodeAt(0));
 const NIBBLES = Float64Array.from({ length: 128 }, (_, code) => Number.parseInt(String.fromCharCode(code), 16));
 
+/** Items of lists beyond one for each hash's worth of input: more than the tokens of a listing's proof. */
+const SHORT_ITEMS_MAX = 540_000;
+
 export class Reader {
   offset = 0;
+  private items = 0;
 
   constructor(private readonly bytes: Uint8Array) {}
+
+  /** The length of a list. An item of one byte takes dozens in memory, so all lists together are limited too. */
+  count(most?: number): number {
+    const count = this.length(most);
+    this.items += count;
+    check(this.items <= SHORT_ITEMS_MAX + this.bytes.length / 32, "Malformed");
+    return count;
+  }
 
   get left(): number {
     return this.bytes.length - this.offset;
@@ -226,7 +238,7 @@ export function list<T>(item: Codec<T>, most?: number): Codec<readonly T[]> {
   return {
     read(reader) {
       const items: T[] = [];
-      for (let left = reader.length(most); left > 0; left--) items.push(item.read(reader));
+      for (let left = reader.count(most); left > 0; left--) items.push(item.read(reader));
       return items;
     },
     write(writer, items) {

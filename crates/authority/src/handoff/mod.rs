@@ -28,7 +28,9 @@ use crate::Authority;
 pub use fragments::fragment;
 pub use order::{fate, order};
 pub use shares::send as send_share;
-pub use target::{cards, copy, fits, misdated, offer, ping, refusals, settled, take_checked};
+pub use target::{
+    cards, copy, fits, is_from, misdated, offer, ping, refusals, settled, take_checked,
+};
 pub use tell::tell_homes;
 
 /// On the leader, keeps one task running for each handoff that the log is part of.

@@ -26,7 +26,7 @@ use crate::{Authority, LocalTenure};
 const INLINE_BYTES: usize = 16 << 10;
 
 /// Whether `attempt` of `source` brought the group, which may have been activated since.
-pub(super) fn is_from(group: &Group, source: PublicKey, attempt: u64) -> bool {
+pub fn is_from(group: &Group, source: PublicKey, attempt: u64) -> bool {
     let before =
         group.id().number.checked_sub(1).and_then(|before| group.tenure.chain.tenure(before));
     group.tenure.arrival == attempt && before.is_some_and(|before| before.server == source)

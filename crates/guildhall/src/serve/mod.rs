@@ -175,7 +175,9 @@ fn limits(config: &Config) -> Outcome<Limits> {
         ))
         .next("raise the limit to 1024 or more, with `ulimit -n` or systemd's LimitNOFILE"));
     }
-    Ok(Limits { connections_max, replica_connections: REPLICA_CONNECTIONS, ..Limits::default() })
+    let limits =
+        Limits { connections_max, replica_connections: REPLICA_CONNECTIONS, ..Limits::default() };
+    Ok(limits.within_memory(guildhall_host::system_memory_bytes()))
 }
 
 fn listen(address: SocketAddr) -> Outcome<TcpListener> {

@@ -111,9 +111,9 @@ async fn racing_calls_open_one_connection_for_each_lane() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn one_connection_between_servers_holds_and_cancels_many_calls() {
+async fn one_connection_between_replicas_holds_and_cancels_many_calls() {
     let (server, tap) = (Server::start(Limits::default()), Tap::default());
-    let net = tap.net(peer([2; 32]));
+    let net = tap.net(peer(SEED));
     let kept = hold(&net, &server).await;
     let replies = join_all((0..30_000).map(|_| hold(&net, &server))).await;
     assert_eq!(fetch(&net, server.call("among")).await, Ok(b"among".into()));

@@ -15,6 +15,8 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, DigitallySignedStruct, Error, SignatureScheme};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::client::TlsStream;
 
 use crate::fixture::*;
 
@@ -58,11 +60,8 @@ impl ServerCertVerifier for TrustAnyone {
     }
 }
 
-/// An ordinary HTTP/2 client, and the server's certificate.
-async fn plain_client(
-    server: &Server,
-    certified: Option<CertifiedKey>,
-) -> (SendRequest<Bytes>, CertificateDer<'static>) {
+/// An ordinary TLS client.
+pub async fn plain_tls(socket: TcpStream, certified: Option<CertifiedKey>) -> TlsStream<TcpStream> {
     let config = ClientConfig::builder_with_provider(provider())
         .with_safe_default_protocol_versions()
         .unwrap()
@@ -75,8 +74,15 @@ async fn plain_client(
         None => config.with_no_client_auth(),
     };
     let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
-    let socket = connect_tcp(server.address).await.unwrap();
-    let tls = connector.connect(server.address.ip().into(), socket).await.unwrap();
+    connector.connect(socket.peer_addr().unwrap().ip().into(), socket).await.unwrap()
+}
+
+/// An ordinary HTTP/2 client, and the server's certificate.
+pub async fn plain_client(
+    server: &Server,
+    certified: Option<CertifiedKey>,
+) -> (SendRequest<Bytes>, CertificateDer<'static>) {
+    let tls = plain_tls(connect_tcp(server.address).await.unwrap(), certified).await;
     let certificate = tls.get_ref().1.peer_certificates().unwrap()[0].clone();
     let (sender, connection) = h2::client::handshake(tls).await.unwrap();
     tokio::spawn(connection);
@@ -94,7 +100,7 @@ fn begin(
     (response, body)
 }
 
-fn post() -> http::request::Builder {
+pub fn post() -> http::request::Builder {
     http::Request::post("https://server/v1/client")
 }
 

@@ -7,4 +7,5 @@ mod limits;
 mod pools;
 mod strangers;
 mod threads;
+mod unread;
 mod web;

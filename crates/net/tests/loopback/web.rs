@@ -13,7 +13,7 @@ use tokio::net::{TcpSocket, TcpStream};
 
 use crate::fixture::*;
 
-fn start(mut options: WebOptions) -> Server {
+pub fn start(mut options: WebOptions) -> Server {
     let page = StaticFile { content_type: "text/html", body: "<p>hall</p>".into() };
     options.files.insert("/".into(), page);
     let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();

@@ -47,6 +47,38 @@ fn lists_of_small_items_are_limited_as_they_decode() {
 }
 
 #[test]
+fn all_the_lists_of_a_message_together_are_limited_as_they_decode() {
+    let group = early();
+    let decodes = |frame: Frame| decode_message::<Frame>(&encode(&frame)).is_ok();
+    let statement = group.statement(None, Vec::new(), vec![Verdict::Joined; ENTRIES_MAX + 1]);
+    let part = group.wide().part(&id("ada"), None, false);
+    let snapshot = |tokens| {
+        let part =
+            StreamSnapshot { membership: MapProof(vec![Token::Empty; tokens]), ..part.clone() };
+        let streams = vec![part; SNAPSHOT_STREAMS_MAX];
+        decodes(Frame::Snapshot { statement: statement.clone(), streams })
+    };
+    // Keys whose paths share 100 bits take 201 tokens, and nobody can find those.
+    assert!(snapshot(201) && !snapshot(KEY_PROOF_TOKENS_MAX));
+    let rows = Listing::Roster(MapProof(vec![Token::Empty; PROOF_TOKENS_MAX]));
+    assert!(decode_message::<Listing>(&encode(&rows)).is_ok());
+
+    let chain = |addresses| {
+        let hint = Hint { addresses: vec![String::new(); addresses], ..hint() };
+        let card = key("ada").sign(Card { hint, serial: 0, name: String::new(), web: None });
+        group.chain.part(0, Some(card))
+    };
+    assert!(!decodes(Frame::Chain(chain(4 << 20))));
+    let weight = |chain| {
+        let witness =
+            Request::Witness { group: group.group(), chain, statement: Some(statement.clone()) };
+        Request::weighed(&witness.to_bytes()).map(|(_, weight)| weight).ok()
+    };
+    assert!(weight(chain(1)) > Some(ENTRIES_MAX * size_of::<Verdict>()));
+    assert_eq!(weight(chain(100_000)), None);
+}
+
+#[test]
 fn requests_are_limited() {
     let group = early();
     let (stream, taken) =

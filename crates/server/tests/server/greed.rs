@@ -7,9 +7,10 @@ use futures::{StreamExt, stream};
 use guildhall_host::{Handler, Incoming, Response, Route};
 use guildhall_protocol::limits::SNAPSHOT_STREAMS_MAX;
 use guildhall_protocol::{
-    Card, Chain, Charter, Frame, Genesis, GroupId, Hint, Lookup, Operation, Policy, Problem,
-    Request, TailMode, decode, encode_versioned,
+    Card, Chain, Charter, CommitId, Frame, Genesis, GroupId, Head, Hint, Lookup, Operation, Policy,
+    Problem, Request, Slots, Statement, StreamId, TailMode, Verdict, decode, encode_versioned,
 };
+use guildhall_server::peers::{NextStep, PeerRequest, Run, TenureId};
 use guildhall_trunk::Up;
 
 use crate::harness::*;
@@ -75,6 +76,40 @@ fn large_requests_that_wait_are_capped_and_hold_up_no_small_one() {
         let small = Request::Chain { group: wire.group, known: 0, last: None };
         assert!(matches!(wire.call(at, &small).await, Frame::Chain(_)));
     });
+}
+
+#[test]
+fn a_strangers_requests_count_as_what_they_take_in_memory_on_every_route() {
+    let statement = |verdicts| {
+        let head = Head { stream: StreamId::ZERO, position: 0, id: CommitId::ZERO };
+        let verdicts = vec![Verdict::Joined; verdicts];
+        key_of("fresh")
+            .sign(Statement { verdicts, ..Statement::of_tail(GroupId::ZERO, 0, 0, head) })
+    };
+    let opening = |seen| encode_versioned(&Up::Open { trunk: 1, card: None, seen });
+    let tenure = TenureId { group: GroupId::ZERO, number: 1 };
+    let run_of =
+        Run { stream: StreamId::ZERO, born: 0, start: 0, slots: Slots(vec![0; 1_000_000].into()) };
+    let copy =
+        PeerRequest::Copy { tenure, attempt: 1, runs: vec![(run_of, None)], then: NextStep::Wait };
+    // The opening has under 1 kB on the wire.
+    for (route, body, count) in [
+        (Route::Trunk, opening(vec![statement(257); 2]), 2500),
+        (Route::Server, copy.to_bytes(), 300),
+    ] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (wire, at) = (scene.wire(Some(key_of("fresh").public())), (&scene.first, 0));
+            let vast = wire.raw(at, Route::Trunk, opening(vec![statement(257); 2048])).await;
+            assert!(is_bad_request(&decode(&vast[4..]).unwrap()));
+            // With no quorum, they wait.
+            scene.world.cut(scene.first.node(0).address(), scene.first.node(1).address());
+            scene.world.cut(scene.first.node(0).address(), scene.first.node(2).address());
+            let _waiting = join_all((0..count).map(|_| wire.send(at, route, body.clone()))).await;
+            sleep(ms(20)).await;
+            assert!(scene.first.fired("request_bytes") > 0, "{route:?}");
+        });
+    }
 }
 
 #[test]

@@ -1,0 +1,39 @@
+# K14: a stranger ended any server by filling its memory
+
+**Found by** the tester of bad and greedy callers, a model, with the scripts `stress/05`, `06` and `07`. `stress/08` is the same mistake, made by a member.
+
+**Cause.** The limits counted calls, and ended with the call. The bytes lived on in HTTP/2's queues, or were far more once decoded.
+
+| Way in | Fix | Peak before, after |
+|---|---|---|
+| Refusals that are not read | Another server has 1,024 calls on a connection, not 262,144. A connection whose socket is full is charged for every stream that it can have made since. | Ended at 1 GiB; 52 MiB |
+| A trunk's opening, 160 times its size | The decoder counts the memory of every list, and gives up at 8 times the request and 128 KiB. `request_bytes` counts that memory. | Ended at 1 GiB; 264 MiB |
+| An early stripe's body | It is dropped unread, and the stripe waits 10 s at most | Ended at 1 GiB; 57 MiB |
+| Small answers that are not read | Each chunk carries its charge until HTTP/2 lets go of it. Past 512 MiB, connections are closed. | Ended at 2 GiB; 655 MiB |
+
+With 1,500 connections of unread refusals the peak was 553 MiB, and 427 MiB under a limit of 1.5 GiB on the process's data. All four controls pass.
+
+**The same mistake elsewhere.**
+- A hint's addresses are 24 times their size once decoded, and only some requests checked their number before a wait. A frame could make 1.1 GB of them.
+  That is why the limit is in the decoder, and not on `seen` alone. TypeScript limits the items of all lists together.
+- Requests on the servers' route counted only as errands: 4,096 of 1 MiB each. They now count as `request_bytes`, but for the pieces of a copy that is under way.
+- The limits on calls and connections were the same for any machine. They now follow its memory.
+
+**Whom to close.** The connection that holds most is an honest home with a backlog, once a stranger spreads theirs thin. The longest silent one is
+nobody, once the stranger reads a byte now and then. Bytes times the time that they have waited is large only for those who do not read.
+
+**Not done.**
+- To stop reading from a connection that cannot write. A home's pings and requests would wait behind its own backlog.
+- To box `Verdict`, which would break programs that match on it.
+- To size a connection by `Handler::knows`, which looks at every group, and admits any member's mock.
+
+**Cost.** One small allocation and two shared counts for each chunk of a response, which was not measured. A tail's frame counts once for each
+reader who waits for it, though they share it. So with some 2,000 readers a whole frame of 256 KiB behind, the slowest are closed and resume.
+A home has 256 orders to hand off under way at one authority, so that they cannot take the calls that its pings need.
+
+**What remains.** HTTP/2 keeps its tables at their largest, so a connection that once had 1,024 calls goes on holding about half a MiB (by reading), which only
+the limit on connections bounds. A frame may still decode to as much as the protocol's largest listing, about 70 MiB.
+
+**Tests**, seen to fail with the fix taken out: `crates/net/tests/loopback/unread.rs`, `all_the_lists_of_a_message_together_are_limited_as_they_decode` in `protocol`,
+and `a_strangers_requests_count_as_what_they_take_in_memory_on_every_route` in `server`. TypeScript's is `bounds.test.ts`.
+The test that held 30,000 calls on one connection now does so as a fellow replica, since for any other server that was the bug.
