@@ -38,7 +38,7 @@ impl Machine for Sink {
     fn apply(&mut self, _: u32, command: Bytes) {
         self.unsaved_bytes += command.len();
     }
-    fn apply_loss(&mut self) {}
+    fn apply_loss(&mut self, _: u64) {}
     fn publish(&mut self) {}
     fn wants_checkpoint(&self) -> bool {
         self.unsaved_bytes > 32 << 20

@@ -125,7 +125,7 @@ impl<M: Machine> Applier<M> {
                 if let Some(term) =
                     content.batch.loss_term().filter(|term| *term > self.applied.loss_term)
                 {
-                    self.machine.apply_loss();
+                    self.machine.apply_loss(content.batch.origin);
                     self.applied.loss_term = term;
                     self.replica.losses.record(term);
                 }

@@ -27,4 +27,13 @@ impl View {
             self.set_phase(tenure.id, Phase::Halted(held), changes);
         }
     }
+
+    /// Such a copy may have been finished and activated since, and its source would finish it again
+    /// under the same key. Held, it would keep its text for good. `offers` bars its return.
+    pub fn drop_unfinished_copies(&mut self, changes: &mut Changes) {
+        let copies = self.groups.values().filter(|group| group.is_unfinished_copy());
+        for id in Vec::from_iter(copies.map(|group| group.id())) {
+            self.erase(id, changes);
+        }
+    }
 }

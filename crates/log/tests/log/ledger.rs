@@ -81,7 +81,7 @@ impl Machine for Ledger {
         self.lines.len() - 1
     }
 
-    fn apply_loss(&mut self) {
+    fn apply_loss(&mut self, _: u64) {
         self.lines.push((LOSS, self.lines.last().map_or(0, |(_, time)| *time)));
     }
 

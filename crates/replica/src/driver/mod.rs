@@ -94,9 +94,13 @@ impl guildhall_log::Machine for Machine {
         self.view.apply(time, command, &mut self.changes)
     }
 
-    fn apply_loss(&mut self) {
+    fn apply_loss(&mut self, revision: u64) {
         self.state.checkpoints.refill.applied.fetch_add(1, Ordering::SeqCst);
         self.view.hold(&mut self.changes);
+        // Earlier releases kept them, and their logs must replay as they ran.
+        if revision > 0 {
+            self.view.drop_unfinished_copies(&mut self.changes);
+        }
     }
 
     fn publish(&mut self) {

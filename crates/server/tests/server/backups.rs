@@ -265,3 +265,30 @@ fn two_heads_for_one_position_are_evidence_that_anyone_can_check_offline() {
         assert!(Evidence::Fork { chain, statements: [one.clone(), one] }.check().is_err());
     });
 }
+
+#[test]
+fn a_target_that_is_restored_to_an_unfinished_copy_does_not_begin_the_tenure_again() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (second, member) = (scene.site("second").await, scene.member().await);
+        let (late, hint) = ((second.leader() + 1) % 3, second.hint());
+        scene.say("COPIED").await;
+        let (handed, ()) = tokio::join!(scene.owner.hand_off(&hint), async {
+            while second.status(late).unsettled.is_empty() {
+                sleep(ms(1)).await;
+            }
+            assert_eq!(second.status(late).unsettled[0].phase, "receiving a copy");
+            second.crash(late);
+        });
+        handed.unwrap();
+        scene.owner.ban(scene.stream, member.id).await.unwrap();
+
+        second.crash_all();
+        second.replicas().filter(|it| *it != late).for_each(|it| second.node(it).disk().wipe());
+        second.start_all().await;
+        sleep(seconds(60)).await;
+        assert!(member.group.send_text(scene.stream, "a fork").await.is_err());
+        assert!(second.statuses().iter().all(|it| it.groups == 0));
+        assert_eq!(second.files_with(b"COPIED"), []);
+    });
+}
