@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use futures::StreamExt;
+use futures::{StreamExt, TryFutureExt};
 use guildhall_flow::{CALL_LIMIT, TIMEOUT_MIN};
 use guildhall_machine::{
     Checked, Command, Group, Hashed, Incoming, NextStep, Outcome, TargetStep, TenureId, View,
@@ -199,7 +199,8 @@ impl Import<'_> {
         let is_last = self.is_remainder || matches!(then, NextStep::Activate(_));
         let is_owed =
             |copy: &Incoming| copy.final_heads().is_some() || copy.is_promised() && is_last;
-        let _bookings = if group.tenure.incoming().is_some_and(is_owed) {
+        let is_owed = group.tenure.incoming().is_some_and(is_owed);
+        let _bookings = if is_owed {
             admit_owed(local, &group, self.source, bytes)?;
             None
         } else {
@@ -213,7 +214,13 @@ impl Import<'_> {
         };
         let step = TargetStep::Import { runs: self.beyond(group).await?, then: then.clone() };
         let command = Command::Target { tenure: local.id, attempt, step };
-        let mut outcome = std::pin::pin!(local.shard().propose(&command));
+        // An election or an outage here must not use up the tries of a source that has released.
+        let refund = |_: &_| {
+            if is_owed {
+                local.replica().space.refund((local.id.group, self.source), bytes + COMMAND_BYTES);
+            }
+        };
+        let mut outcome = std::pin::pin!(local.shard().propose(&command).inspect_err(refund));
         // Its first poll puts it in the queue, and only then may others follow it.
         if let std::task::Poll::Ready(outcome) = futures::poll!(&mut outcome) {
             return Ok(outcome?);

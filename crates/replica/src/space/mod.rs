@@ -225,6 +225,13 @@ impl Space {
         Ok(())
     }
 
+    /// Takes back what [`Self::admit`] has counted for a command that the log did not take.
+    pub fn refund(&self, author: (GroupId, PublicKey), bytes: usize) {
+        if let Some(spent) = self.state.lock().spent.get_mut(&author) {
+            *spent = (*spent - bytes as i64).max(0);
+        }
+    }
+
     pub fn status(&self) -> DiskStatus {
         let own = self.own();
         DiskStatus {

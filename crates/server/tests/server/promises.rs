@@ -3,11 +3,13 @@
 use std::cell::{Cell, RefCell};
 
 use futures::future::join_all;
-use guildhall_host::Random;
+use guildhall_host::{Random, Route};
 use guildhall_protocol::{
-    Addressed, Chain, Content, Entry, FORMAT_1, Policy, SecretKey, StreamId, Verdict,
+    Addressed, Chain, Content, Entry, FORMAT_1, Frame, Policy, Problem, SecretKey, Slots, StreamId,
+    Tag, Verdict, hash,
 };
 use guildhall_server::Config;
+use guildhall_server::peers::{Heard, NextStep, PeerFrame, PeerRequest, Run, TenureId};
 use guildhall_server::seed::Seed;
 use guildhall_testhost::{Image, SeededRandom, Uplink};
 
@@ -168,4 +170,52 @@ fn a_target_that_has_promised_takes_the_remainder_with_no_room_left() {
 #[test]
 fn thousands_of_circles_that_are_made_just_before_the_freeze_are_waited_for() {
     assert!(!run(play(2, 10)));
+}
+
+#[test]
+fn a_full_target_takes_the_remainder_however_often_its_log_could_not() {
+    run(async {
+        let (scene, config) = (Scene::new(Policy::Full).await, config("second", 3));
+        config
+            .replicas
+            .iter()
+            .for_each(|it| scene.world.node(it).disk().set_capacity("/", 64 * MIB));
+        let (target, source) =
+            (scene.site_with(config).await, Mock::start(&scene, "first", "source:0"));
+        source.answer(|_| Some(PeerFrame::Yes.to_bytes()));
+        let (wire, chain) = (scene.wire(Some(scene.first.key())), scene.owner.chain().unwrap());
+        let promised = scene.say("promised").await as usize + 1;
+        scene.repeat(scene.stream, &"x".repeat(30_000), 12).await;
+        let commits = history(&scene.owner, scene.stream).await;
+        let copy = |start: usize, end: usize, then: fn(_) -> NextStep| {
+            let slots = Slots::from_iter(commits[start..end].iter().map(|commit| commit.slot()));
+            let run = Run { stream: scene.stream, born: 0, start: start as u64, slots };
+            let then = then(hash(Tag::Server, &("heads", wire.group, vec![commits[end - 1].id()])));
+            let tenure = TenureId::current(&chain).next();
+            PeerRequest::Copy { tenure, attempt: 1, runs: vec![(run, None)], then }
+        };
+        let send = async |request: PeerRequest| {
+            Heard::from_prefixed(&wire.raw((&target, 0), Route::Server, request.to_bytes()).await)
+        };
+        let (records, order) =
+            (chain.records().into(), key_of("owner").sign(chain.order(target.key())));
+        send(PeerRequest::Offer { attempt: 1, records, order, source: source.hint.clone() }).await;
+        let promise = send(copy(0, promised, NextStep::Promise)).await;
+        assert!(matches!(promise, Some(Heard::Peer(PeerFrame::Promised { .. }))));
+
+        exhaust(&target);
+        within(seconds(10), "a full disk", || target.status(0).disk.is_full).await;
+        for other in [1, 2] {
+            scene.world.cut(target.node(0).address(), target.node(other).address());
+        }
+        sleep(seconds(10)).await;
+        for _ in 0..10 {
+            let answer = send(copy(promised, commits.len(), NextStep::Ready)).await;
+            assert!(matches!(answer, Some(Heard::Client(Frame::Problem(Problem::Unavailable)))));
+        }
+        scene.world.heal();
+        target.settle().await;
+        let answer = send(copy(promised, commits.len(), NextStep::Ready)).await;
+        assert!(matches!(answer, Some(Heard::Peer(PeerFrame::Ready { .. }))));
+    });
 }
