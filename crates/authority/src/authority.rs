@@ -11,6 +11,7 @@ use guildhall_tail::RateLimit;
 use parking_lot::Mutex;
 
 use crate::assemblies::Assemblies;
+use crate::handoff::Inquiry;
 use crate::openings::Openings;
 use crate::proposed::Proposed;
 
@@ -26,6 +27,8 @@ pub struct Authority {
     pub(crate) openings: Openings,
     pub(crate) assemblies: Assemblies,
     pub(crate) proposed: Proposed,
+    /// One for each log.
+    pub(crate) inquiries: Vec<Inquiry>,
 }
 
 impl Authority {
@@ -35,6 +38,7 @@ impl Authority {
         let direct_tails =
             RateLimit::new(tokio::runtime::Handle::current().metrics().num_workers());
         Arc::new(Self {
+            inquiries: replica.shards.iter().map(|_| Inquiry::default()).collect(),
             replica,
             queues,
             direct_tails,

@@ -16,6 +16,7 @@ impl Authority {
     /// Starts the work that no request asks for, for the groups of one log.
     pub fn start(self: &Arc<Self>, shard: &Shard) {
         self.replica.spawn(handoff::supervise(self.clone(), shard.clone()));
+        self.replica.spawn(handoff::inquire(self.clone(), shard.clone()));
         self.replica.spawn(handoff::tell_homes(self.clone(), shard.clone()));
         self.replica.spawn(watch_quorum(shard.clone()));
     }
@@ -53,6 +54,11 @@ impl Authority {
             }
             ReplicaRequest::Checked { tenure, attempt, runs } => {
                 handoff::take_checked(&self.tenure(tenure), attempt, runs).await?
+            }
+            ReplicaRequest::HasInquired { log } => {
+                let has_ended =
+                    self.inquiries.get(usize::from(log)).is_some_and(|it| it.has_ended());
+                if has_ended { PeerFrame::Yes } else { PeerFrame::No }
             }
             request => upkeep::answer_replica(&self.replica, request).await?,
         };

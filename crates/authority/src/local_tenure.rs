@@ -118,6 +118,7 @@ impl LocalTenure {
 
     /// As [`Self::current`], for a caller who has just heard from a quorum.
     async fn cut(&self) -> Answer<ConfirmedCut> {
+        self.hear_witnesses().await;
         let cut = self.glance_when(TenureState::governs).await?;
         Ok(ConfirmedCut(cut.ok_or_else(|| self.unheld())?))
     }

@@ -102,12 +102,17 @@ impl Homes {
         is_wanted
     }
 
+    /// The homes that are `wanted`, those with the most members first.
+    pub fn largest(&self, wanted: fn(&&HomeCard) -> bool) -> Vec<&Hint> {
+        let mut hints =
+            Vec::from_iter(self.cards().filter(wanted).map(|home| &home.card.value.hint));
+        hints.sort_by_cached_key(|hint| Reverse(self.members_at(&hint.server)));
+        hints
+    }
+
     /// The homes with the most members, among those that have been told.
     pub fn for_link(&self) -> Vec<Hint> {
-        let told = self.cards().filter(|home| home.is_told);
-        let mut hints = Vec::from_iter(told.map(|home| &home.card.value.hint));
-        hints.sort_by_cached_key(|hint| Reverse(self.members_at(&hint.server)));
-        hints.into_iter().take(LINK_HOMES_MAX).cloned().collect()
+        self.largest(|home| home.is_told).into_iter().take(LINK_HOMES_MAX).cloned().collect()
     }
 }
 

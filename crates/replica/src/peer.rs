@@ -112,6 +112,8 @@ pub enum ReplicaRequest {
     Share { tenure: TenureId, attempt: u64, starts: BTreeMap<StreamId, u64> },
     /// Propose these runs of an incoming copy, which this replica has checked, in their turn.
     Checked { tenure: TenureId, attempt: u64, runs: Arc<[Hashed]> },
+    /// Has this replica, since its start, asked whether the groups of one log have gone on elsewhere?
+    HasInquired { log: u8 },
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.

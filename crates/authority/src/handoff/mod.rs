@@ -17,6 +17,7 @@ mod source;
 mod target;
 mod tell;
 mod window;
+mod witnesses;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -32,6 +33,7 @@ pub use target::{
     cards, copy, fits, is_from, misdated, offer, ping, refusals, settled, take_checked,
 };
 pub use tell::tell_homes;
+pub use witnesses::{Inquiry, inquire};
 
 /// On the leader, keeps one task running for each handoff that the log is part of.
 pub async fn supervise(authority: Arc<Authority>, shard: Shard) {

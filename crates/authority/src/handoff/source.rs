@@ -230,6 +230,14 @@ impl Driver {
                 }
                 return Ok(None);
             }
+            // If the tenure has begun there, this server has lost its release. The chain ends it here.
+            PeerFrame::Yes => {
+                let asked = self.local.ask_for_chain(&self.attempt.target).await;
+                return Err(match asked.filter(|()| self.local.redirect().is_ok()) {
+                    Some(()) => Failure::Final(HandoffOutcome::Declined),
+                    None => again("the target says that it has begun the tenure"),
+                });
+            }
             _ => return Err(Failure::Final(HandoffOutcome::Declined)),
         };
         let target = self.attempt.target.server;

@@ -93,7 +93,9 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
             return Ok(if holds { PeerFrame::Yes } else { PeerFrame::No });
         }
         // The authority answers these.
-        ReplicaRequest::Share { .. } | ReplicaRequest::Checked { .. } => return Ok(PeerFrame::No),
+        ReplicaRequest::Share { .. }
+        | ReplicaRequest::Checked { .. }
+        | ReplicaRequest::HasInquired { .. } => return Ok(PeerFrame::No),
         ReplicaRequest::Slots { tenure, stream, .. } => (tenure, stream, false),
         ReplicaRequest::Block { tenure, stream, .. } => (tenure, stream, true),
     };

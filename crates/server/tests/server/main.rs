@@ -28,6 +28,7 @@ mod late_answers;
 mod late_tails;
 mod leaps;
 mod loopback;
+mod lost_handoffs;
 mod many_circles;
 mod memory;
 mod ordering;
