@@ -153,15 +153,19 @@ impl Driver {
             (Phase::Copying(_) | Phase::Frozen(_), _) if is_in_doubt => {
                 return Err(Failure::Final(HandoffOutcome::Clocks(ClockFault::SourceUnconfirmed)));
             }
+            (Phase::Released { .. }, _) if self.has_gone_further(&group) => {
+                self.propose(SourceStep::Erase).await?;
+            }
             (Phase::Released { activated: true, .. }, _) => {
                 let request = PeerRequest::Settled { tenure: self.local.id.next() };
-                let PeerFrame::Yes = self.call(request).await? else {
+                // A renewal's two copies are in one log, so the old one outlasts nothing.
+                if !is_renewal && !matches!(self.call(request).await?, PeerFrame::Yes) {
                     // Its word that it had activated does not end the repeats. Only this does.
                     if let Some(mut sender) = self.offer(&group).await? {
                         self.activate(group, &mut sender).await?;
                     }
                     return Err(again("not all of the target's replicas have the group"));
-                };
+                }
                 // Again, for the homes that came during the last pass.
                 self.send_cards(&group).await?;
                 self.propose(SourceStep::Erase).await?;
@@ -200,6 +204,15 @@ impl Driver {
             }
         }
         Ok(())
+    }
+
+    /// Whether the target of a released group has handed it on in its turn. It then needs nothing
+    /// more from here, and may be gone for good.
+    fn has_gone_further(&self, group: &Group) -> bool {
+        self.local.replica().known(self.local.id.group).is_some_and(|known| {
+            known.tenure() > self.local.id.next()
+                && known.chain.records().starts_with(group.tenure.chain.records())
+        })
     }
 
     /// Sends what the target lacks of a released group, with the seals.

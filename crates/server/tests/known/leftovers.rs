@@ -12,31 +12,6 @@ async fn purge(scene: &Scene, position: u64) {
 }
 
 #[test]
-#[should_panic(expected = "K49: ten minutes after its purge, the text is on the authority's disks")]
-fn a_group_that_has_come_back_from_a_retired_server_leaves_no_old_copy() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let (position, second) = (scene.say(REGRET).await, scene.site("second").await);
-        second.crash((second.leader() + 1) % 3);
-        scene.owner.hand_off(&second.hint()).await.unwrap();
-        scene.owner.hand_off(&scene.first.hint()).await.unwrap();
-        // This is what "Retire a server" waits for.
-        let is_empty =
-            || second.statuses().iter().all(|it| it.groups == 0 && it.unsettled.is_empty());
-        within(seconds(60), "no groups and no handoffs", is_empty).await;
-        second.crash_all();
-
-        purge(&scene, position).await;
-        sleep(seconds(600)).await;
-        let files = scene.first.files_with(REGRET.as_bytes());
-        assert!(
-            files.is_empty(),
-            "K49: ten minutes after its purge, the text is on the authority's disks: {files:?}"
-        );
-    });
-}
-
-#[test]
 #[should_panic(expected = "K49: a minute after its purge, the text is on the target's disks")]
 fn text_that_is_purged_during_a_long_copy_does_not_stay_at_the_target() {
     run(async {

@@ -210,3 +210,36 @@ fn a_card_is_taken_only_from_its_own_server_or_the_source_and_only_for_the_roste
         assert_eq!(new_link(&scene).await.hints, [second.hint(), home.hint()]);
     });
 }
+
+#[test]
+fn a_group_that_has_come_back_from_a_retired_server_leaves_no_old_copy() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (position, second) = (scene.say("REGRETTED").await, scene.site("second").await);
+        second.crash((second.leader() + 1) % 3);
+        scene.owner.hand_off(&second.hint()).await.unwrap();
+        scene.owner.hand_off(&scene.first.hint()).await.unwrap();
+        let is_empty =
+            || second.statuses().iter().all(|it| it.groups == 0 && it.unsettled.is_empty());
+        within(seconds(60), "no groups and no handoffs", is_empty).await;
+        second.crash_all();
+
+        scene.owner.retract(scene.stream, position).await.unwrap();
+        sleep(seconds(35)).await;
+        assert_eq!(scene.first.files_with(b"REGRETTED"), []);
+    });
+}
+
+#[test]
+fn a_renewal_leaves_no_old_copy_while_a_replica_is_down() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, down) = (&scene.first, (scene.first.leader() + 1) % 3);
+        site.crash(down);
+        let position = scene.say("REGRETTED").await;
+        scene.owner.hand_off(&site.hint()).await.unwrap();
+        scene.owner.retract(scene.stream, position).await.unwrap();
+        sleep(seconds(35)).await;
+        assert_eq!(site.files_with(b"REGRETTED"), []);
+    });
+}
