@@ -101,19 +101,35 @@ impl Group {
     }
 
     /// As the owner, hands the group to `target`. Returns once the new tenure serves, which takes
-    /// as long as copying the history does. Ordering the same handoff again waits for it again.
-    /// The homes that this client knows of are then told.
+    /// as long as copying the history does. The homes that this client knows of are then told.
+    ///
+    /// If `target` governs already, this renews its tenure key. So to wait again for a handoff that
+    /// may have ended, use [`Self::move_to`].
     pub async fn hand_off(&self, target: &Hint) -> Result<Tenure, Error> {
+        self.order(target, true).await
+    }
+
+    /// As [`Self::hand_off`], but if `target` governs already, it returns that tenure. It can be
+    /// repeated at any time, and never begins a second handoff.
+    pub async fn move_to(&self, target: &Hint) -> Result<Tenure, Error> {
+        self.order(target, false).await
+    }
+
+    async fn order(&self, target: &Hint, may_renew: bool) -> Result<Tenure, Error> {
         // The order does not depend on the homes, and has refusals of its own.
         let homes = self.homes().map(|homes| Ok(homes.map_or(Vec::new(), |(homes, _)| homes)));
         let (chain, homes) = futures::try_join!(self.locate(), homes)?;
-        let order = self.client().key().sign(chain.order(target.server));
-        let number = order.value.tenure;
-        let Err(error) = self
-            .exchange(&mut HandOff { order, target, attempt: None, asker: Asker::default() })
-            .await;
-        let begun = self.chain().and_then(|chain| chain.tenure(number).copied());
-        let tenure = begun.filter(|tenure| tenure.server == target.server).ok_or(error)?;
+        let tenure = if chain.current().server == target.server && !may_renew {
+            *chain.current()
+        } else {
+            let order = self.client().key().sign(chain.order(target.server));
+            let number = order.value.tenure;
+            let Err(error) = self
+                .exchange(&mut HandOff { order, target, attempt: None, asker: Asker::default() })
+                .await;
+            let begun = self.chain().and_then(|chain| chain.tenure(number).copied());
+            begun.filter(|tenure| tenure.server == target.server).ok_or(error)?
+        };
         self.add_hint(target.clone());
         self.probe().await?;
         self.endorse(homes).await;

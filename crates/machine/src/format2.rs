@@ -27,7 +27,7 @@ impl From<TenureState> for now::TenureState {
     fn from(old: TenureState) -> Self {
         Self {
             attempt: old.attempt,
-            aborted: old.aborted,
+            aborted: now::Aborted::latest(old.attempt, old.aborted),
             refusals: old.refusals,
             ..Self::new(old.id, old.arrival, old.chain, old.key, old.phase)
         }

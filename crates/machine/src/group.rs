@@ -48,8 +48,8 @@ pub struct TenureState {
     pub phase: Phase,
     /// The latest attempt to hand the group on.
     pub attempt: u64,
-    /// Why that attempt was aborted, if it was.
-    pub aborted: Option<HandoffOutcome>,
+    /// The latest attempts that were aborted, oldest first.
+    pub aborted: Vec<Aborted>,
     pub refusals: Refusals,
     /// The latest time that the seals of that attempt may bear, once it is frozen.
     pub release_by: Time,
@@ -78,6 +78,22 @@ pub struct Attempt {
     pub target: Hint,
     /// The target's answer. Nothing is copied before it is recorded.
     pub accepted: Option<(Signed<Succession>, Signed<Card>)>,
+}
+
+/// How an attempt ended.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Aborted {
+    pub attempt: u64,
+    /// The server that its order named. Earlier formats did not keep it.
+    pub target: Option<PublicKey>,
+    pub outcome: HandoffOutcome,
+}
+
+impl Aborted {
+    /// What an earlier format kept: the outcome of the latest attempt.
+    pub(super) fn latest(attempt: u64, outcome: Option<HandoffOutcome>) -> Vec<Self> {
+        Vec::from_iter(outcome.map(|outcome| Self { attempt, target: None, outcome }))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -136,7 +152,7 @@ impl TenureState {
             key,
             phase,
             attempt: 0,
-            aborted: None,
+            aborted: Vec::new(),
             refusals: Refusals::default(),
             release_by: Time::MAX,
             dating: Dating::default(),

@@ -53,7 +53,7 @@ pub use directory::{Accounts, Directory, Known};
 pub use finality::{Finality, Sender};
 pub use format::FORMAT;
 pub use format::FORMAT as DATA_FORMAT;
-pub use group::{Attempt, Group, Halt, Incoming, Phase, TenureId, TenureState};
+pub use group::{Aborted, Attempt, Group, Halt, Incoming, Phase, TenureId, TenureState};
 pub use homes::{HomeCard, HomeStep};
 pub use manifest::Manifest;
 pub use refusals::{Refusals, Refused};

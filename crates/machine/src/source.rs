@@ -5,7 +5,10 @@ use std::sync::Arc;
 use guildhall_protocol::limits::CHAIN_RECORDS_MAX;
 use guildhall_protocol::{Content, Handoff, HandoffOutcome, Record, Refusal, Salt, Time};
 
-use super::{Attempt, Changes, Known, Outcome, Phase, SourceStep, TenureId, View};
+use super::{Aborted, Attempt, Changes, Known, Outcome, Phase, SourceStep, TenureId, View};
+
+/// So many outcomes are kept for the requests that still wait for them. No decision rests on them.
+const ABORTED_KEPT: usize = 16;
 
 impl View {
     /// `None` if the step is not for the present attempt and phase.
@@ -30,8 +33,7 @@ impl View {
                     return Some(Outcome::Refused(Refusal::TooLarge));
                 }
                 let tenure = Arc::make_mut(&mut self.group_mut(id)?.tenure);
-                (tenure.attempt, tenure.aborted) = (attempt, None);
-                tenure.release_by = Time::MAX;
+                (tenure.attempt, tenure.release_by) = (attempt, Time::MAX);
                 Phase::Copying(Attempt { order, target, accepted: None })
             }
             (SourceStep::Accepted { succession, card }, Phase::Copying(now))
@@ -115,7 +117,9 @@ impl View {
                 .author(id.group.stream(), notice, None)
                 .expect("an owner has made the stream");
         }
-        Arc::make_mut(&mut sequencer.group.tenure).aborted = Some(outcome);
+        let (tenure, target) = (Arc::make_mut(&mut sequencer.group.tenure), attempt.target.server);
+        tenure.aborted.push(Aborted { attempt: tenure.attempt, target: Some(target), outcome });
+        tenure.aborted.drain(..tenure.aborted.len().saturating_sub(ABORTED_KEPT));
         Some(())
     }
 }

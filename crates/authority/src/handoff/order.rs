@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use guildhall_machine::{Command, Outcome, Phase, SourceStep, TenureId};
+use guildhall_machine::{Aborted, Command, Outcome, Phase, SourceStep, TenureId};
 use guildhall_protocol::limits::STATUS_PERIOD;
-use guildhall_protocol::{Ask, HandoffOutcome, Operation, PublicKey, Refusal, Signed, Verdict};
+use guildhall_protocol::{Ask, Operation, PublicKey, Refusal, Signed, Verdict};
 use guildhall_replica::peer::PeerFrame;
 use guildhall_replica::{Answer, Load, bad_request};
 
@@ -64,7 +64,12 @@ pub async fn order(local: LocalTenure, ask: Signed<Ask>, relay: Option<PublicKey
             Phase::Released { .. } => {}
             _ if tenure.attempt == attempt && tenure.outgoing().is_some() => {}
             _ => {
-                let outcome = tenure.aborted.unwrap_or(HandoffOutcome::Stalled);
+                let is_own = |it: &&Aborted| {
+                    it.attempt == attempt && it.target.is_none_or(|it| it == order.value.server)
+                };
+                // A number reserves nothing, so another order may have taken it.
+                let outcome = tenure.aborted.iter().find(is_own).map(|it| it.outcome);
+                let outcome = outcome.ok_or_else(|| refuse(Refusal::HandoffUnderWay))?;
                 return Err(ConfirmedCut::aborted(cut, claim.digest, outcome));
             }
         }

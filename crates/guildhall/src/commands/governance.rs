@@ -47,11 +47,15 @@ async fn hand_off(account: &mut Account, group: &str, server: Option<Hint>) -> O
     group.locate().await?;
     let unknown =
         || Failure::usage("the authority's addresses are not known").next("name the server");
+    let is_renewal = server.is_none();
     let target = server.or(group.card().map(|card| card.hint)).ok_or_else(unknown)?;
-    account.output.note(
-        "Copying the history. The handoff goes on if you interrupt this; repeat it to wait again.",
-    );
-    let tenure = group.hand_off(&target).await.map_err(|error| match error {
+    account.output.note(match is_renewal {
+        true => "Copying the history. The renewal goes on if you interrupt this.",
+        false => "Copying the history. The handoff goes on if you interrupt this; repeat it to wait again.",
+    });
+    let handed =
+        if is_renewal { group.hand_off(&target).await } else { group.move_to(&target).await };
+    let tenure = handed.map_err(|error| match error {
         Error::HandoffFailed(HandoffOutcome::Stalled) => {
             Failure { kind: Kind::Unreachable, ..error.into() }
         }

@@ -25,7 +25,10 @@ fn a_stale_invite_leads_through_a_handoff() {
     bob.fails(&handoff, Kind::Refused, "refused");
     ada.fails("leave Guild", Kind::Refused, "guildhall owner");
     ada.ok("owner Guild bob");
-    assert_eq!(bob.column(&handoff, "tenure"), [1]);
+    // A repeat finds it done, and begins no other.
+    for _ in 0..2 {
+        assert_eq!(bob.column(&handoff, "tenure"), [1]);
+    }
     ada.ok("send Guild after");
     lines.extend(tail.until(|line| line["text"] == "after"));
     assert_consecutive(&lines);

@@ -100,7 +100,7 @@ impl From<TenureState> for now::TenureState {
         }
         Self {
             attempt: old.attempt,
-            aborted: old.aborted,
+            aborted: now::Aborted::latest(old.attempt, old.aborted),
             refusals,
             ..Self::new(old.id, old.arrival, old.chain, old.key, old.phase.into())
         }

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 
 use guildhall_client::Error;
-use guildhall_protocol::{Content, HandoffOutcome, Policy, Refusal};
+use guildhall_protocol::{Content, HandoffOutcome, Hint, Operation, Policy, Refusal, Verdict};
 use guildhall_server::{Allow, Config};
 
 use crate::harness::*;
@@ -226,4 +226,29 @@ fn no_request_of_an_order_that_has_ended_begins_another_attempt_by_any_clock() {
             assert_eq!(owner.group.hand_off(&third).await.unwrap().number, 1);
         });
     }
+}
+
+#[test]
+fn an_order_gets_its_own_outcome_and_never_that_of_another() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let closed = Config { handoffs: Allow::Nobody, ..config("closed", 3) };
+        let (closed, open) = (scene.site_with(closed).await, scene.site("open").await);
+        let (wire, owner, chain) =
+            (scene.wire(None), key_of("owner"), scene.owner.chain().unwrap());
+        let order = async |target: Hint, attempt| {
+            let order = owner.sign(chain.order(target.server));
+            let ask = wire.ask(&owner, Operation::HandOff { order, target, attempt });
+            verdicts(&wire.call((&scene.first, 0), &ask).await)[0].clone()
+        };
+        // Another order takes the number that this one was told to name.
+        assert_eq!(order(open.hint(), None).await, Verdict::Attempt(1));
+        let declined = Verdict::Handoff(HandoffOutcome::Declined);
+        assert_eq!(order(closed.hint(), Some(1)).await, declined);
+        assert_eq!(order(open.hint(), Some(1)).await, Verdict::Refused(Refusal::HandoffUnderWay));
+
+        open.crash_all();
+        assert_eq!(order(open.hint(), Some(2)).await, Verdict::Handoff(HandoffOutcome::Stalled));
+        assert_eq!(order(closed.hint(), Some(1)).await, declined);
+    });
 }
