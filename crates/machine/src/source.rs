@@ -71,6 +71,13 @@ impl View {
                 self.erase(id, changes);
                 return Some(Outcome::Done);
             }
+            (SourceStep::Erase, Phase::Halted(_))
+                if self.format() >= 3
+                    && self.directory.get(&id.group).is_some_and(|known| known.tenure() > id) =>
+            {
+                self.erase(id, changes);
+                return Some(Outcome::Done);
+            }
             _ => return None,
         };
         self.set_phase(id, phase, changes)

@@ -14,6 +14,7 @@ mod remainder;
 mod sender;
 mod shares;
 mod source;
+mod superseded;
 mod target;
 mod tell;
 mod window;
@@ -23,6 +24,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use guildhall_host::Task;
+use guildhall_machine::Phase;
 use guildhall_replica::Shard;
 
 use crate::Authority;
@@ -35,7 +37,7 @@ pub use target::{
 pub use tell::tell_homes;
 pub use witnesses::{Inquiry, inquire};
 
-/// On the leader, keeps one task running for each handoff that the log is part of.
+/// On the leader, keeps one task running for each handoff that the log is part of, and each stopped tenure.
 pub async fn supervise(authority: Arc<Authority>, shard: Shard) {
     let (mut leads, mut phases) = (shard.log.leads(), shard.state.phases.subscribe());
     let mut tasks = BTreeMap::new();
@@ -44,10 +46,14 @@ pub async fn supervise(authority: Arc<Authority>, shard: Shard) {
         let leading = *leads.borrow_and_update();
         for tenure in shard.view().groups.values().map(|group| &group.tenure).filter(|_| leading) {
             let local = || authority.tenure(tenure.id);
-            let key = (tenure.id, tenure.arrival, tenure.attempt);
+            let is_halted = matches!(tenure.phase, Phase::Halted(_));
+            let key = (tenure.id, tenure.arrival, tenure.attempt, is_halted);
             let task = match (running.remove(&key), tenure.outgoing(), tenure.incoming()) {
-                (_, None, None) => continue,
+                (_, None, None) if !is_halted => continue,
                 (Some(task), ..) => task,
+                (_, None, None) => {
+                    Task::spawn(superseded::await_successor(local(), tenure.attempt))
+                }
                 (_, Some(attempt), _) => {
                     Task::spawn(source::drive(local(), tenure.attempt, attempt.clone()))
                 }

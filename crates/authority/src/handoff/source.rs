@@ -153,7 +153,7 @@ impl Driver {
             (Phase::Copying(_) | Phase::Frozen(_), _) if is_in_doubt => {
                 return Err(Failure::Final(HandoffOutcome::Clocks(ClockFault::SourceUnconfirmed)));
             }
-            (Phase::Released { .. }, _) if self.has_gone_further(&group) => {
+            (Phase::Released { .. }, _) if self.has_gone_further() => {
                 self.propose(SourceStep::Erase).await?;
             }
             (Phase::Released { activated: true, .. }, _) => {
@@ -208,11 +208,8 @@ impl Driver {
 
     /// Whether the target of a released group has handed it on in its turn. It then needs nothing
     /// more from here, and may be gone for good.
-    fn has_gone_further(&self, group: &Group) -> bool {
-        self.local.replica().known(self.local.id.group).is_some_and(|known| {
-            known.tenure() > self.local.id.next()
-                && known.chain.records().starts_with(group.tenure.chain.records())
-        })
+    fn has_gone_further(&self) -> bool {
+        self.local.later_chain().is_some_and(|known| known.tenure() > self.local.id.next())
     }
 
     /// Sends what the target lacks of a released group, with the seals.

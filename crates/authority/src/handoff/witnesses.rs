@@ -13,7 +13,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use guildhall_host::{Lane, Route};
 use guildhall_link::Link;
-use guildhall_machine::TenureId;
+use guildhall_machine::{Phase, TenureId, TenureState};
 use guildhall_protocol::{Frame, Hint, Request};
 use guildhall_replica::Shard;
 use guildhall_replica::peer::{Heard, ReplicaRequest, all_replicas_say};
@@ -47,9 +47,9 @@ impl Inquiry {
 pub async fn inquire(authority: Arc<Authority>, shard: Shard) {
     let (replica, log) = (&authority.replica, shard.log.status().number);
     shard.until_confirmed().await;
-    if !all_replicas_say(&replica.host, &replica.config, &ReplicaRequest::HasInquired { log }).await
-    {
-        let tenures = Vec::from_iter(shard.view().groups.keys().map(|id| authority.tenure(*id)));
+    let tenures = Vec::from_iter(shard.view().groups.keys().map(|id| authority.tenure(*id)));
+    let request = ReplicaRequest::HasInquired { log };
+    if !tenures.is_empty() && !all_replicas_say(&replica.host, &replica.config, &request).await {
         let ask = |local: LocalTenure| async move { local.hear_witnesses().await };
         stream::iter(tenures).for_each_concurrent(GROUPS_AT_ONCE, ask).await;
     }
@@ -66,7 +66,11 @@ impl LocalTenure {
         if inquiry.has_ended() {
             return;
         }
-        let Some(cut) = self.glance().filter(|cut| cut.group.tenure.governs()) else { return };
+        // The members of a stopped group can then be sent on to where it is served.
+        let may_be_behind = |it: &TenureState| it.governs() || matches!(it.phase, Phase::Halted(_));
+        let Some(cut) = self.glance().filter(|cut| may_be_behind(&cut.group.tenure)) else {
+            return;
+        };
         let ask = async || {
             let target = cut.group.tenure.outgoing().map(|attempt| &attempt.target);
             let homes = cut.group.homes.largest(|_| true).into_iter().take(HOMES_ASKED);

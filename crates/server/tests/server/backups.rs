@@ -292,3 +292,34 @@ fn a_target_that_is_restored_to_an_unfinished_copy_does_not_begin_the_tenure_aga
         assert_eq!(second.files_with(b"COPIED"), []);
     });
 }
+
+#[test]
+fn a_held_group_is_erased_once_it_is_safe_with_a_later_authority_and_no_sooner() {
+    for comes_back in [false, true] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (site, position) = (&scene.first, scene.say("REGRETTED").await);
+            site.settle().await;
+            let backup = site.back_up().remove(2);
+            let second = scene.hand_off("second").await;
+            sleep(seconds(5)).await;
+            second.crash((second.leader() + 1) % 3);
+            site.restore(&[backup, Image::default(), Image::default()]).await;
+            let (chain, group) = (scene.owner.chain().unwrap(), scene.owner.id());
+            let card = second.config.key.sign(scene.owner.card().unwrap());
+            let shown =
+                Request::Witness { group, chain: chain.part(0, Some(card)), statement: None };
+            scene.wire(None).call((site, 0), &shown).await;
+            sleep(seconds(60)).await;
+            assert!(site.is_in_phase("held"));
+
+            match comes_back {
+                true => drop(scene.owner.hand_off(&site.hint()).await.unwrap()),
+                false => second.start_all().await,
+            }
+            scene.owner.retract(scene.stream, position).await.unwrap();
+            sleep(seconds(45)).await;
+            assert_eq!(site.files_with(b"REGRETTED"), []);
+        });
+    }
+}

@@ -270,6 +270,8 @@ fn a_server_that_was_shown_a_rival_can_still_be_handed_the_group() {
         let third = scene.site("third").await;
         let resident = scene.resident(&third).await;
         scene.join(&resident).await;
+        // Or the first server would learn of the rival from it, and make no other handoff.
+        scene.first.each(|from| third.each(|to| scene.world.cut(from.address(), to.address())));
         let mislead = async |rival| {
             show(&scene, &third, rival).await;
             third.each(|node| scene.world.cut("owner:0", node.address()));
