@@ -52,6 +52,7 @@ impl View {
             (SourceStep::Release { salt, .. }, Phase::Frozen(now))
                 if self.groups[&id].time(self.time) > tenure.release_by =>
             {
+                tracing::warn!(group = %id.group, "aborted a handoff whose release came too late");
                 self.abort(id, &now, HandoffOutcome::Stalled, salt, changes)?;
                 Phase::Serving
             }

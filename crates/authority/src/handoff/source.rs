@@ -8,6 +8,7 @@ use guildhall_flow::{RETRY_MAX, backoff};
 use guildhall_machine::{Attempt, Command, Group, Misdated, NextStep, Outcome, Phase, SourceStep};
 use guildhall_protocol::{Claim, ClockFault, HandoffOutcome, Record, Time};
 use guildhall_replica::peer::{PeerFrame, PeerRequest, ReplicaRequest, all_replicas_say};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::clocks;
@@ -111,11 +112,7 @@ impl Driver {
             sender = None;
             let random = self.local.replica().host.random.clone();
             if let Some(outcome) = outcome.filter(|_| !is_released) {
-                // A leader that was paused may be the last to hear that another has finished.
-                let abort = self.propose(SourceStep::Abort { outcome, salt: random.bytes() });
-                if matches!(abort.await, Ok(Outcome::Done)) {
-                    tracing::warn!(group = %self.local.id.group, %outcome, cause, "aborted a handoff");
-                }
+                self.abort(outcome, cause).await;
             }
             failures += 1;
             sleep(backoff(failures, RETRY_MAX, random.below(u64::MAX))).await;
@@ -131,6 +128,21 @@ impl Driver {
     async fn propose(&self, step: SourceStep) -> Result<Outcome, Failure> {
         let command = Command::Source { tenure: self.local.id, attempt: self.number, step };
         self.local.shard().propose(&command).await.map_err(again)
+    }
+
+    /// Has a task of its own, since the abort ends this one before the operator is told why.
+    async fn abort(&self, outcome: HandoffOutcome, cause: Option<String>) {
+        let (local, (done, ended)) = (self.local.clone(), oneshot::channel::<()>());
+        let step = SourceStep::Abort { outcome, salt: local.replica().host.random.bytes() };
+        let command = Command::Source { tenure: local.id, attempt: self.number, step };
+        self.local.replica().spawn(async move {
+            // A leader that was paused may be the last to hear that another has finished.
+            if matches!(local.shard().propose(&command).await, Ok(Outcome::Done)) {
+                tracing::warn!(group = %local.id.group, %outcome, cause, "aborted a handoff");
+            }
+            drop(done);
+        });
+        let _ = ended.await;
     }
 
     async fn call(&self, request: PeerRequest) -> Result<PeerFrame, Failure> {

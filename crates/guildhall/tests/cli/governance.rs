@@ -6,7 +6,7 @@ use guildhall::failure::Kind;
 use rustix::process::Signal;
 
 use crate::fixture::{
-    World, assert_consecutive, copy_tree, edit_config, start, start_on_copies, stop_all,
+    World, assert_consecutive, copy_tree, edit_config, eventually, start, start_on_copies, stop_all,
 };
 
 #[test]
@@ -85,7 +85,13 @@ fn a_server_takes_only_what_its_operator_allows() {
 
     let open = world.server("open", 3);
     bob.ok(&format!("group create Mine --server {}", open.hint));
-    bob.fails(&format!("handoff Mine {hint}"), Kind::Refused, "declined");
+    for count in 1..=5 {
+        bob.fails(&format!("handoff Mine {hint}"), Kind::Refused, "declined");
+        eventually("the source logs each abort", || {
+            let logs = (0..3).map(|replica| fs::read_to_string(open.log_file(replica)).unwrap());
+            logs.collect::<String>().matches("aborted a handoff").count() == count
+        });
+    }
     assert_eq!(bob.column("send Mine still here", "tenure"), [0]);
 }
 
