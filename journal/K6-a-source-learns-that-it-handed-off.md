@@ -1,0 +1,38 @@
+# K6: A source learns that it handed off
+
+Found by the tester of disks, a model, with the script `disks/2`. The tester of the core and the operator's procedures, also a model, showed the part about the target's answer.
+This is the half of the fix that does not depend on telling a copy from the disk itself, which a snapshot beneath the file system does not allow.
+
+A source's three replicas were put back to before its release. It gave a member a receipt for a write that was not saved, while the true authority was up.
+
+## Cause
+
+It asked nobody. And when it offered the group again, it took the target's word that the tenure had begun for a refusal, aborted, and served on.
+
+## Fix
+
+- After a start, a replica asks for each group's chain: the four homes with the most members, and the target of an attempt under way. The group's first signed answer
+  waits until all have answered, for 2 s at most. A longer chain stops the tenure, and members are sent on. It needs no trust, since the source's own key signed it.
+- It asks nobody if both its fellows have done so since their own starts. So a rolling restart costs one call to each.
+- A source that is told that the tenure has begun fetches the target's chain. The word alone stops nothing, or any target could stop a group.
+
+Groups are asked about in the background, 32 at a time, and at once when a request waits. To ask only on a request would show a home when a hidden circle is first used.
+
+## Tests
+
+In `crates/server/tests/server/lost_handoffs.rs`. The first two were seen to fail without the fix, and the third bounds the cost.
+
+- `any_home_that_answers_in_time_shows_it_before_it_signs_anything`
+- `the_target_shows_it_at_the_start_or_when_it_is_offered_the_group_again`
+- `silent_homes_cost_two_seconds_after_a_power_cut_and_nothing_after_one_restart`
+
+`disks/2` passed in both stories with this half alone, and so did its control.
+
+## Cost
+
+After all three replicas were down, a group's first answer waits for a round trip to those homes, or 2 s if one is silent. Each replica makes up to five calls for each group.
+
+## What cannot be closed
+
+A server that is rolled back whole, and reaches no witness, sees just what a power cut shows. To wait for one would let a dead home stop the group. Homes show a missed handoff, not lost commits.
+A source that lies need not ask, and can keep the homes' addresses from its target, which has only their keys. The expected failures are in `crates/server/tests/known/former_authorities.rs`.
