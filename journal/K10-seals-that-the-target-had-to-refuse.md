@@ -22,7 +22,7 @@ and the owner heard "did not verify". The copy now stays until the source has gi
 
 ## Tests
 
-Each was seen to fail with its part of the fix taken out.
+Each was seen to fail without the fix.
 
 - `a_target_that_is_far_ahead_or_behind_is_not_given_the_group` and `a_source_whose_time_passes_the_targets_limit_during_the_freeze_does_not_release`, in `crates/server/tests/server/handoff_times.rs`
 - `a_full_target_takes_the_remainder_however_often_its_log_could_not`, in `promises.rs`

@@ -26,7 +26,7 @@ Not chosen: to let a group run behind its log until it has caught up, which woul
 
 ## Tests
 
-In `crates/server/tests/server/handoff_times.rs`, each seen to fail with its part of the fix taken out:
+In `crates/server/tests/server/handoff_times.rs`, each seen to fail without the fix:
 
 - `what_was_written_before_a_confirmation_keeps_its_retention_through_handoffs`
 - `a_target_that_is_a_little_ahead_purges_nothing_early_and_nor_does_the_next`

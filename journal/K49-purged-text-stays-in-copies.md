@@ -1,24 +1,28 @@
 # K49: Purged text stays in copies of a group
 
-**Open. No fix has been tried.** Found by the tester of handoffs, a model, with their scripts `handoff/02` and `handoff/08`.
+**Partly open.** Found by the tester of handoffs, a model, with their scripts `handoff/02` and `handoff/08`.
 
-## How it shows
+## A released copy: fixed
 
-A group goes to a server of which one replica is down, and comes back. That server is retired. Ten minutes after a purge, the text is still
-in a file of each of the authority's replicas. Apart from this, text that is purged 5 s into a slow copy is on the target's disks a minute
-later.
+A group went to a server of which one replica was down, and came back. That server was retired. Ten minutes after a purge, the text was still
+in a file of each of the authority's replicas. A renewal with one replica down did the same.
 
-## Cause
+A released tenure was erased only when its own target answered `Settled`, and purges reach only the tenure that governs. Now it also goes once the chain
+shows that its target has handed the group on, and at the activation of a renewal, whose two copies share one log.
 
-A released tenure is erased only when its own target answers `Settled`, and purges reach only the tenure that governs. A pass of a copy
-reads one view to its end, so a purge travels only in the next.
+The tests are `a_group_that_has_come_back_from_a_retired_server_leaves_no_old_copy` and `a_renewal_leaves_no_old_copy_while_a_replica_is_down`, in
+`crates/server/tests/server/retiring.rs`. Both were seen to fail without the fix. `handoff/02` passes in both stories, and so does its control.
 
-## Expected failures
+A source that never hears of the later handoff, and whose target is gone, still keeps its copy. It cannot tell that from a target that will come back and need the seals.
 
-- `a_group_that_has_come_back_from_a_retired_server_leaves_no_old_copy`, in `crates/server/tests/known/leftovers.rs`
-- `text_that_is_purged_during_a_long_copy_does_not_stay_at_the_target`, in `crates/server/tests/known/leftovers.rs`
+## A long copy: open, and no fix has been tried
 
-Also run once with the trigger left out. With no replica down, or with the purge before the order, the text is in no file.
+Text that is purged 5 s into a slow copy is on the target's disks a minute later. A pass of a copy reads one view to its end, so a purge travels only in the next.
+
+The expected failure is `text_that_is_purged_during_a_long_copy_does_not_stay_at_the_target`, in `crates/server/tests/known/leftovers.rs`. With the purge before the order,
+the text is in no file.
+
+## A failed checkpoint: fixed
 
 A third way in was what a failed checkpoint left of a stream that then went (the script `log/6`). That has a fix of its own: a failed
 checkpoint is now followed by a search for stray blocks.
