@@ -1,6 +1,7 @@
 //! What an authority keeps in memory, beside its replica's logs.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use guildhall_flow::Turns;
@@ -9,9 +10,9 @@ use guildhall_protocol::{Card, GroupId, PublicKey, Signed};
 use guildhall_replica::{Load, Replica};
 use guildhall_tail::RateLimit;
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
 use crate::assemblies::Assemblies;
-use crate::handoff::Inquiry;
 use crate::openings::Openings;
 use crate::proposed::Proposed;
 
@@ -70,4 +71,17 @@ pub struct TrunkCards {
     pub open: Mutex<BTreeMap<PublicKey, Weak<Signed<Card>>>>,
     /// Those on their way into a log, so that a crowd from one home proposes its card once.
     pub proposed: Mutex<BTreeSet<(TenureId, PublicKey)>>,
+}
+
+/// How far this replica has got with asking whether one log's groups have gone on elsewhere.
+#[derive(Default)]
+pub struct Inquiry {
+    pub has_ended: AtomicBool,
+    pub asked: Mutex<BTreeMap<TenureId, Arc<OnceCell<()>>>>,
+}
+
+impl Inquiry {
+    pub fn has_ended(&self) -> bool {
+        self.has_ended.load(Ordering::Acquire)
+    }
 }

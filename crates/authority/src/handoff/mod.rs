@@ -35,7 +35,7 @@ pub use target::{
     cards, copy, fits, is_from, misdated, offer, ping, refusals, settled, take_checked,
 };
 pub use tell::tell_homes;
-pub use witnesses::{Inquiry, inquire};
+pub use witnesses::inquire;
 
 /// On the leader, keeps one task running for each handoff that the log is part of, and each stopped tenure.
 pub async fn supervise(authority: Arc<Authority>, shard: Shard) {

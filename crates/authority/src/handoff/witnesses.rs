@@ -4,21 +4,18 @@
 //! with them, its target and the members' homes have the longer chain. Each is given a short time
 //! to show it, and none is waited for, since a dead home must not stop a group.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use guildhall_host::{Lane, Route};
 use guildhall_link::Link;
-use guildhall_machine::{Phase, TenureId, TenureState};
+use guildhall_machine::{Phase, TenureState};
 use guildhall_protocol::{Frame, Hint, Request};
 use guildhall_replica::Shard;
 use guildhall_replica::peer::{Heard, ReplicaRequest, all_replicas_say};
-use parking_lot::Mutex;
-use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
 use crate::{Authority, LocalTenure};
@@ -29,19 +26,6 @@ const WITNESS_WAIT: Duration = Duration::from_secs(2);
 const HOMES_ASKED: usize = 4;
 /// Groups of one log that are asked about at once, beside those that a request waits for.
 const GROUPS_AT_ONCE: usize = 32;
-
-/// How far this replica has got with the groups of one log.
-#[derive(Default)]
-pub struct Inquiry {
-    has_ended: AtomicBool,
-    asked: Mutex<BTreeMap<TenureId, Arc<OnceCell<()>>>>,
-}
-
-impl Inquiry {
-    pub fn has_ended(&self) -> bool {
-        self.has_ended.load(Ordering::Acquire)
-    }
-}
 
 /// Asks about each of the log's groups, unless both fellows have run since they did so.
 pub async fn inquire(authority: Arc<Authority>, shard: Shard) {
@@ -62,7 +46,7 @@ impl LocalTenure {
     /// Returns once the witnesses have had their say since this replica started.
     pub(crate) async fn hear_witnesses(&self) {
         let log = self.replica().config.log_of(self.id.group);
-        let inquiry = &self.authority.inquiries[usize::from(log)];
+        let inquiry = &self.authority.inquiries[log];
         if inquiry.has_ended() {
             return;
         }
