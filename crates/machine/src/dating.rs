@@ -8,8 +8,6 @@ use std::ops::Range;
 use guildhall_protocol::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::Group;
-
 /// While a group is ahead of its log, its time loses one part in this many.
 const SLEW: u32 = 16;
 /// The most of [`Misdated`] that a handoff carries.
@@ -60,27 +58,19 @@ impl Dating {
         self.lead_s.saturating_sub(time.saturating_sub(self.began) / SLEW)
     }
 
-    fn date(&self, time: Time) -> Time {
+    /// The date of what is committed at the log's time `time`.
+    pub(super) fn date(&self, time: Time) -> Time {
         time.saturating_add(self.lead_s(time))
-    }
-}
-
-impl Group {
-    /// The group's time when the log's is `time`. It neither falls nor stands still across a handoff.
-    pub fn time(&self, time: Time) -> Time {
-        let date = self.tenure.dating.date(time);
-        self.group_wide().map_or(date, |stream| stream.tip().time().max(date))
     }
 
     /// The dates that are too early, latest first, if the log's were in the spans `leaps`.
     pub fn misdated(&self, leaps: &[Range<Time>]) -> Vec<Misdated> {
-        let dating = &self.tenure.dating;
-        let own = leaps.iter().filter(|leap| leap.end > dating.began).map(|leap| Misdated {
-            start: dating.date(leap.start),
-            end: dating.date(leap.end),
+        let own = leaps.iter().filter(|leap| leap.end > self.began).map(|leap| Misdated {
+            start: self.date(leap.start),
+            end: self.date(leap.end),
             by_s: u32::MAX,
         });
-        let mut all = Vec::from_iter(own.chain(dating.inherited.iter().copied()));
+        let mut all = Vec::from_iter(own.chain(self.inherited.iter().copied()));
         all.sort_by_key(|it| std::cmp::Reverse(it.end));
         // One place is left for the next handoff's own. To join the oldest makes nothing older.
         while all.len() >= MISDATED_MAX
@@ -95,7 +85,7 @@ impl Group {
 
     /// The latest date that is certainly `age_s` old at the log's time `now`.
     pub fn cutoff(&self, now: Time, leaps: &[Range<Time>], age_s: u32) -> Option<Time> {
-        let cutoff = self.tenure.dating.date(now).checked_sub(age_s)?;
+        let cutoff = self.date(now).checked_sub(age_s)?;
         self.misdated(leaps).iter().try_fold(cutoff, |cutoff, &Misdated { start, end, by_s }| {
             match (start..end).contains(&cutoff) {
                 true => cutoff.checked_sub(by_s).max(start.checked_sub(1)),

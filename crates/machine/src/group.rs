@@ -262,6 +262,12 @@ impl Group {
         self.circles.of(user)
     }
 
+    /// The group's time when the log's is `time`. It neither falls nor stands still across a handoff.
+    pub fn time(&self, time: Time) -> Time {
+        let date = self.tenure.dating.date(time);
+        self.group_wide().map_or(date, |stream| stream.tip().time().max(date))
+    }
+
     /// Stands for the private list of all heads.
     pub fn heads_digest(&self) -> Hash {
         self.digest_of(|stream| stream.tip().previous())

@@ -360,7 +360,7 @@ impl Driver {
         let log = &self.local.shard().log;
         let terms = clocks::terms(group.time(log.now()), time_limit)
             .map_err(|fault| Failure::Final(HandoffOutcome::Clocks(fault)))?;
-        let mut misdated = group.misdated(&log.leaps());
+        let mut misdated = group.tenure.dating.misdated(&log.leaps());
         misdated
             .extend((terms.target_lead_s > 0).then(|| Misdated::everything(terms.target_lead_s)));
         if !misdated.is_empty() {

@@ -126,7 +126,8 @@ impl Schedule {
             let Some(watch) = self.watches.get_mut(&id) else { continue };
             watch.is_due = false;
             let group = &view.groups[&id.0];
-            let (stream, cutoff) = (&group.streams[&id.1], |age_s| group.cutoff(now, leaps, age_s));
+            let (stream, cutoff) =
+                (&group.streams[&id.1], |age_s| group.tenure.dating.cutoff(now, leaps, age_s));
             let looked = look(state, id, stream, &mut watch.oldest, cutoff);
             let goes_on = looked.is_ok() && watch.oldest.time.is_none();
             commands.extend(looked.ok().flatten());
