@@ -22,6 +22,6 @@ had none, and listing the groups failed on any one file.
 **Tests.** `a_stored_state_grows_in_step_with_the_circles_that_were_entered_or_left` in the server's `many_circles.rs` (3,337,948 bytes
 at 300 circles without the fix, under 60,000 with it), and both in `crates/guildhall/tests/cli/profiles.rs`. All three failed without the
 fix. The script passes now with and without its control. A profile that `2f16cb8` had grown to 16,780,878 bytes opened, and had 340,791
-at 1,024 circles.
+at 1,024 circles, and 2,308,668 once all had been left one by one.
 
 **Cost.** No portable evidence against the oldest of those heads. With 1,024 circles that is all but the last four or so snapshots'.

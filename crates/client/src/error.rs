@@ -82,6 +82,12 @@ pub enum Error {
         "the write may or may not be saved; resend the same entries or read the stream: {cause}"
     )]
     OutcomeUnknown { entries: Vec<Addressed>, cause: Box<Error> },
+    /// A call of several steps met `cause` after some of them had been saved.
+    #[error("only a part was done: {cause}")]
+    PartlyDone { cause: Box<Error> },
+    /// The authority may have the order, and has signed no outcome.
+    #[error("the handoff may or may not go on; order it again, or see who governs: {cause}")]
+    HandoffUnknown { cause: Box<Error> },
     /// The attempt was abandoned, and the authority is unchanged.
     #[error("the handoff was abandoned: {0}; check with the target's operator and order it again")]
     HandoffFailed(HandoffOutcome),
@@ -96,14 +102,42 @@ pub enum Error {
 impl Error {
     /// The most telling account of `tried`, which lists the servers that matter most first.
     pub(crate) fn summing_up(tried: Vec<Incident>) -> Self {
-        let specific = |error: &Self| !matches!(error, Self::Unreachable { .. });
+        let is_outage = tried.iter().any(|it| matches!(it.fault, Fault::Call(_) | Fault::Silent));
+        let specific = |error: &Self| match error {
+            Self::Unreachable { .. } => false,
+            // A user needs no home, so that is not what stands in the way.
+            Self::NotRegistered { .. } => !is_outage,
+            _ => true,
+        };
         tried.iter().cloned().map(Self::from).find(specific).unwrap_or(Self::Unreachable { tried })
+    }
+
+    /// Whether it is a server's no, which says that nothing was done.
+    pub(crate) fn is_refusal(&self) -> bool {
+        matches!(
+            self,
+            Self::InviteInvalid
+                | Self::Refused(_)
+                | Self::NotMember
+                | Self::NotRegistered { .. }
+                | Self::Declined { .. }
+                | Self::Incompatible { .. }
+                | Self::Stopped { .. }
+                | Self::Full { .. }
+        )
+    }
+
+    /// What to say of it once an earlier step of the same call has been saved.
+    pub(crate) fn after_change(self) -> Self {
+        if self.is_refusal() { Self::PartlyDone { cause: self.into() } } else { self }
     }
 
     /// Whether the same operation may succeed later with nothing changed.
     pub fn is_passing(&self) -> bool {
         match self {
-            Self::OutcomeUnknown { cause, .. } => cause.is_passing(),
+            Self::OutcomeUnknown { cause, .. } | Self::HandoffUnknown { cause } => {
+                cause.is_passing()
+            }
             _ => matches!(self, Self::Unreachable { .. } | Self::Busy { .. }),
         }
     }

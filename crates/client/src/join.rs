@@ -40,7 +40,7 @@ impl Group {
     /// No tenure older than the link's is accepted, whatever is stored. Joining again is harmless.
     /// If the link names a rival branch of the chain, the client changes to it. One that gives up
     /// heads of its own branch by that fails once, with [`Error::Forked`].
-    /// The call fails if the link's first invite is refused. A refused circle after that
+    /// The call fails if the user is then in none of the link's streams. Otherwise a refused circle
     /// shows in the snapshot's [refusals](VerifiedSnapshot::refusals).
     pub async fn join(&self, link: &InviteLink, view: &View) -> Result<Session, Error> {
         if link.group != self.id() {

@@ -30,6 +30,8 @@ pub enum Kind {
     Refused = 6,
     /// A write may or may not have been committed.
     OutcomeUnknown = 7,
+    /// A server said no after part of the command had been done.
+    PartlyDone = 8,
     /// A signal ended the command early.
     Interrupted = 130,
 }
@@ -62,6 +64,12 @@ impl Failure {
     /// See [`Kind::Usage`].
     pub fn usage(cause: impl Display) -> Self {
         Self::new(Kind::Usage, cause)
+    }
+
+    /// The same failure, of a command that has changed something before it.
+    pub fn after_change(self) -> Self {
+        let kind = if self.kind == Kind::Refused { Kind::PartlyDone } else { self.kind };
+        Self { kind, cause: format!("only a part was done: {}", self.cause), ..self }
     }
 
     /// Adds the next step.
@@ -99,6 +107,12 @@ impl From<Error> for Failure {
                 )
                 .next("look for it with `guildhall tail` before you repeat it")
             }
+            Error::PartlyDone { cause } => Self { kind: Kind::PartlyDone, ..Self::from(*cause).after_change() },
+            Error::HandoffUnknown { cause } => Self::new(
+                Kind::OutcomeUnknown,
+                format!("the handoff may or may not go on: {}", Self::from(*cause).cause),
+            )
+            .next("`guildhall group show GROUP` says who governs; order it again if that has not changed"),
             Error::NoHome | Error::NotRegistered { .. } => {
                 failure(Kind::Refused).next("guildhall register SERVER HANDLE, or use --direct")
             }

@@ -115,8 +115,10 @@ fn unreachable_unregistered_invalid_and_banned_are_told_apart() {
         assert!(began.elapsed() < Duration::from_secs(3));
         let stranger =
             world.user_with(Options { home: Some(world.home.clone()), ..Options::default() });
-        let error = stranger.client.join(&world.link, &view).await.err();
-        assert_eq!(error, Some(Error::NotRegistered { home: world.home.server }));
+        let error = stranger.client.join(&world.link, &view).await.err().unwrap();
+        assert!(error.is_passing() && error.to_string().contains("not registered"), "{error}");
+        let unhinted = stranger.client.group(world.link.group, &[]).snapshot().await.err();
+        assert_eq!(unhinted, Some(Error::NotRegistered { home: world.home.server }));
     });
 }
 

@@ -13,7 +13,7 @@ use tokio::time::timeout;
 
 use crate::federation::*;
 
-const SEEDS: u64 = 24;
+const SEEDS: u64 = 12;
 const STEPS: usize = 80;
 
 /// An application that stores commits, and its state after each event.

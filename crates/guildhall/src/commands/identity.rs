@@ -137,7 +137,7 @@ async fn settle(account: &mut Account, home: Option<Home>) -> Outcome {
             account.output.done(value, line);
             Ok(())
         }
-        Some(failure) => Err(failure.next(
+        Some(failure) => Err(failure.after_change().next(
             "your home has changed, but an earlier one can read for you in the groups that were \
             not told: repeat this command later",
         )),

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use guildhall_client::{Cursor, Diagnosis, Event, SourceReport, View};
-use guildhall_protocol::{InviteLink, MapName};
+use guildhall_client::{Cursor, Diagnosis, Error, Event, SourceReport, View};
+use guildhall_protocol::{InviteLink, MapName, Refusal, Role};
 use serde_json::json;
 
 use super::groups::{stream_json, stream_line};
@@ -77,9 +77,11 @@ impl Join {
             }),
             [joined].into_iter().chain(streams.map(stream_line)),
         )?;
-        let mut screen = Screen::new(output, &group).await?;
+        let mut screen = Screen::new(output, &group).await.map_err(Failure::after_change)?;
         screen.only = (!saved.is_empty()).then_some(invited);
-        while let Some(event) = session.next().await? {
+        while let Some(event) =
+            session.next().await.map_err(|it| Failure::from(it).after_change())?
+        {
             if saved.is_empty() && matches!(event, Event::Snapshot(_)) {
                 snapshot.streams().iter().for_each(|stream| account.shown(stream.id()));
             }
@@ -134,6 +136,11 @@ impl InviteCommand {
                 }
                 streams.sort();
                 streams.dedup();
+                // Or the invites to the other streams would be published, with no link to use them.
+                let mut states = streams.iter().filter_map(|id| visit.snapshot.stream(*id));
+                if states.any(|stream| stream.member().role == Role::Member) {
+                    return Err(Error::Refused(Refusal::NotAllowed).into());
+                }
                 let link = visit.group.invite(&streams, expires, uses).await?;
                 let ids = link
                     .invites
@@ -169,15 +176,25 @@ async fn revoke(account: &mut Account, place: &Place, wanted: &str) -> Outcome {
             vec![(visit.stream, key.await?.key)]
         }
     };
-    // One that is gone already must not leave the link's others standing.
-    let mut outcome = Ok(());
+    // One that fails must not leave the link's others standing.
+    let (mut has_changed, mut errors) = (false, Vec::new());
     for (stream, key) in invites {
         match visit.group.revoke(stream, key).await {
-            Ok(receipt) => saved(account.output, "Revoked", receipt),
-            Err(error) => outcome = Err(error.into()),
+            Ok(receipt) => {
+                saved(account.output, "Revoked", receipt);
+                has_changed = true;
+            }
+            Err(error) => errors.push(error),
         }
     }
-    outcome
+    // One that is gone already admits nobody, which is all that was asked.
+    errors.retain(|error| !has_changed || *error != Error::Refused(Refusal::NoSuchTarget));
+    let failures = errors.into_iter().map(Failure::from);
+    match failures.min_by_key(|it| (it.kind != Kind::OutcomeUnknown, it.kind == Kind::Refused)) {
+        None => Ok(()),
+        Some(failure) if has_changed => Err(failure.after_change()),
+        Some(failure) => Err(failure),
+    }
 }
 
 async fn diagnose(account: &Account, link: &InviteLink) -> Outcome {

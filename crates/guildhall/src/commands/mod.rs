@@ -39,7 +39,7 @@ A PLACE is GROUP, or GROUP/CIRCLE. Groups, circles and users go by their name or
 or more digits of their id, if that fits only one. A SERVER is KEY@HOST:PORT,...
 
 Exit codes: 0 done, 1 a local file or port, 2 usage, 3 unreachable, 4 invite not valid,
-5 a server lied, 6 refused, 7 the write's outcome is unknown.";
+5 a server lied, 6 refused, 7 the write's outcome is unknown, 8 partly done.";
 
 /// Federated group chat in which members verify everything that a server tells them
 #[derive(clap::Parser)]

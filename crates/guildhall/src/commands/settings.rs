@@ -1,13 +1,14 @@
 //! A stream's settings.
 
-use guildhall_protocol::{Setting, Settings};
+use guildhall_client::Error;
+use guildhall_protocol::{Content, Setting, Settings};
 use serde_json::{Map, json};
 
 use super::saved;
 use super::values::{self, History};
 use crate::account::Account;
 use crate::commits::{bytes_json, policy_name};
-use crate::failure::Outcome;
+use crate::failure::{Failure, Outcome};
 use crate::output::{Output, quoted, span};
 use crate::visit::Place;
 
@@ -68,8 +69,14 @@ impl SettingsCommand {
         if changes.is_empty() {
             return show(account.output, visit.state().settings());
         }
-        for change in changes {
-            let receipt = visit.group.set(visit.stream, change.clone()).await?;
+        for change in &changes {
+            Content::Set(change.clone()).check_size().map_err(Error::from)?;
+        }
+        for (done, change) in changes.into_iter().enumerate() {
+            let receipt = match visit.group.set(visit.stream, change.clone()).await {
+                Err(error) if done > 0 => return Err(Failure::from(error).after_change()),
+                set => set?,
+            };
             if let (Setting::Name(name), None) = (&change, &self.place.circle) {
                 account.name_group(name);
             }

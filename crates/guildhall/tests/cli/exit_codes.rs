@@ -81,3 +81,45 @@ fn a_profile_that_cannot_be_written_holds_back_no_warning() {
     assert!(code == 0 && errors.contains("is not saved"), "{code}: {errors}");
     assert!(errors.contains("register again"), "{errors}");
 }
+
+#[test]
+fn a_command_of_several_writes_is_refused_only_if_nothing_changed() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, _) = world.guild(&server);
+    ada.ok("circle create Guild Plans");
+    let link = ada.invite("Guild --with Plans");
+    let bob = world.member("bob", &link);
+    ada.ok("role Guild bob moderator");
+    let streams = || ada.column("group show Guild", "streams");
+    let before = streams();
+    let too_large = format!("settings Guild --retention 1h --key k={}", "x".repeat(9000));
+    ada.fails(&too_large, Kind::Refused, "refused");
+    bob.fails("invite create Guild --with Plans", Kind::Refused, "your role");
+    assert_eq!(streams(), before);
+
+    // Each of these fits, and all of them do not.
+    let keys = String::from_iter((0..9).map(|key| format!(" --key {key}={}", "x".repeat(1000))));
+    ada.fails(&format!("settings Guild{keys}"), Kind::PartlyDone, "only a part");
+    bob.fails(&format!("invite revoke Guild {link}"), Kind::PartlyDone, "your role");
+    ada.ok(&format!("invite revoke Guild {link}"));
+    assert!(ada.json("invite list Guild/Plans").is_empty());
+    ada.fails(&format!("invite revoke Guild {link}"), Kind::Refused, "no such");
+}
+
+#[test]
+fn a_link_that_admits_to_one_of_its_circles_is_not_refused() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, link) = world.guild(&server);
+    let bob = world.member("bob", &link);
+    for name in ["One", "Two"] {
+        ada.ok(&format!("circle create Guild {name}"));
+    }
+    let made = ada.json("invite create Guild/One --with Two").remove(0);
+    let first = made["invites"][0]["stream"].as_str().unwrap();
+    ada.ok(&format!("ban Guild/{first} bob"));
+    let (code, _, errors) = bob.run(&format!("join {}", made["link"].as_str().unwrap()), b"");
+    assert!(code == 0 && errors.contains("is not valid"), "{code}: {errors}");
+    assert_eq!(bob.json("circle list Guild").len(), 1);
+}
