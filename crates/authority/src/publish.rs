@@ -14,6 +14,10 @@ use guildhall_trunk::{End, Ending};
 
 use crate::{Cut, Grant, LocalTenure};
 
+/// What a feed is given in one turn, since all of a replica's feeds wait for it. Turns come every
+/// 10 ms, so this is more than any stream commits.
+const FILL_BYTES: usize = 2 << 20;
+
 /// The batch that starts at `tip`, of at most about `bytes_max`.
 ///
 /// A withheld slot's proof is its purge, so the batch ends only where no purge is owed: at the
@@ -107,17 +111,22 @@ impl Publisher for LocalTenure {
         self.glance().and_then(|cut| Some(cut.group.streams.get(&stream)?.size())).unwrap_or(0)
     }
 
-    fn fill<'a>(&'a self, feed: &'a Arc<Feed>, wakes: &'a mut Wakes) -> BoxFuture<'a, ()> {
+    fn fill<'a>(&'a self, feed: &'a Arc<Feed>, wakes: &'a mut Wakes) -> BoxFuture<'a, bool> {
         Box::pin(async move {
-            let Some(cut) = self.signing() else { return };
-            let Some(stream) = cut.group.streams.get(&feed.stream) else { return };
+            let Some(cut) = self.signing() else { return false };
+            let Some(stream) = cut.group.streams.get(&feed.stream) else { return false };
             let mut tip = feed.tip.lock().replace(stream.tip().clone());
-            while feed.end() < stream.size() {
+            let mut bytes = 0;
+            while feed.end() < stream.size() && bytes < FILL_BYTES {
                 match self.batch(&cut, stream.clone(), feed.end(), tip.take()).await {
-                    Some(batch) => feed.push(batch, wakes),
+                    Some(batch) => {
+                        bytes += batch.slots().0.len();
+                        feed.push(batch, wakes);
+                    }
                     None => feed.skip_to(stream.size(), wakes),
                 }
             }
+            feed.end() < stream.size()
         })
     }
 

@@ -46,12 +46,17 @@ impl LocalTenure {
         }
         let group = cut.group.clone();
         let verdicts = self.shard().state.read(move |archive, reach| {
-            let verdict = |(written, stream): (&Written, &StreamId)| match *written {
+            // Retries in one stream share the blocks that were read for them.
+            let mut last = None;
+            let verdict = |(written, id): (&Written, &StreamId)| match *written {
                 Written::New(header) => Ok(Verdict::Committed(header)),
                 Written::Refused(refusal) => Ok(Verdict::Refused(refusal)),
                 Written::Earlier(position) => {
-                    let stream = group.streams.get(stream).ok_or(ReadError::Stale)?;
-                    Reader::new(stream, archive, reach).header(position).map(Verdict::Committed)
+                    let stream = group.streams.get(id).ok_or(ReadError::Stale)?;
+                    last.take_if(|(last, _)| last != id);
+                    let (_, reader) =
+                        last.get_or_insert_with(|| (*id, Reader::new(stream, archive, reach)));
+                    reader.header(position).map(Verdict::Committed)
                 }
             };
             written.iter().zip(&streams).map(verdict).collect()

@@ -9,6 +9,7 @@ use futures::stream::{self, BoxStream, StreamExt};
 use guildhall_flow::{Turn, Turns};
 use guildhall_host::Net;
 use guildhall_protocol::{Card, Frame, GroupId, Problem, PublicKey, Signed, Status};
+use guildhall_replica::{Admission, Replica};
 use guildhall_trunk::{Change, Class, Dictionary, Event, RequestId, Up};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -32,6 +33,7 @@ pub(crate) type Place = Turn<PublicKey>;
 /// See the module. The trunk stays open for as long as anyone holds this, and a little longer.
 pub struct Upstream {
     net: Arc<dyn Net>,
+    admission: Admission,
     commands: UnboundedSender<Command>,
     pub(crate) state: watch::Sender<TrunkState>,
     /// Changes about once a second during an outage. Each request that waits has a receiver.
@@ -96,10 +98,11 @@ pub(crate) fn unless_busy(answer: Bytes) -> Result<Bytes, Problem> {
 }
 
 impl Upstream {
-    pub(crate) fn new(net: Arc<dyn Net>, card: Signed<Card>) -> (Self, UnboundedReceiver<Command>) {
+    pub(crate) fn new(replica: &Replica, card: Signed<Card>) -> (Self, UnboundedReceiver<Command>) {
         let (commands, received) = mpsc::unbounded();
         let upstream = Self {
-            net,
+            net: replica.host.net.clone(),
+            admission: replica.admission.clone(),
             commands,
             state: watch::Sender::new(TrunkState { card, outage: None, trunk: None, peer: None }),
             reminders: watch::Sender::default(),
@@ -197,13 +200,18 @@ impl Upstream {
         let (sender, mut orders) = mpsc::unbounded();
         self.command(Command::Request(id, class, sender));
         let mut ending = Ending(self, Event::Cancelled(id));
+        let user = match class {
+            Class::Live(user) | Class::Join(user) | Class::History(user) => user,
+            Class::Control => PublicKey::ZERO,
+        };
         let mut order = orders.next().await;
         loop {
             let (way, send) = match order.ok_or(Problem::Unavailable)? {
                 Order::Send(way, send) => (way, send),
                 Order::Fail(refusal) => return refusal.ok_or(Problem::Unavailable),
             };
-            let call = way.call(&*self.net, class, up.after(began.elapsed()));
+            let count = |reply| self.admission.hold_answer(user, reply);
+            let call = way.call(&*self.net, class, up.after(began.elapsed()), count);
             order = tokio::select! {
                 biased;
                 answer = call => match answer.map(|(frame, _)| frame) {

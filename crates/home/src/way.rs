@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use guildhall_host::{Call, Frames, Lane, Net, NetError, Route, ServerKey};
+use guildhall_host::{Call, Frames, Lane, Net, NetError, Reply, Route, ServerKey};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{Card, Hint, PublicKey, Signed, WIRE_VERSION, encode, encode_versioned};
 use guildhall_replica::{Config, Replica};
@@ -77,7 +77,8 @@ impl Ways {
         has_trunk: bool,
         up: Up,
     ) -> BoxFuture<'static, Option<(Bytes, Frames)>> {
-        self.to(peer, has_trunk).call(&*self.net, Class::Control, up).map(Result::ok).boxed()
+        let call = self.to(peer, has_trunk).call(&*self.net, Class::Control, up, |reply| reply);
+        call.map(Result::ok).boxed()
     }
 }
 
@@ -97,13 +98,15 @@ impl Way {
         Self { opening, ..self }
     }
 
-    /// Sends `up`. Returns the first frame with its prefix, and the rest of the reply.
-    pub fn call(
+    /// Sends `up`. Returns the first frame with its prefix, and the rest of the reply, which is
+    /// read through `count`.
+    pub fn call<F: FnOnce(Reply) -> Reply>(
         self,
         net: &dyn Net,
         class: Class,
         mut up: Up,
-    ) -> impl Future<Output = Result<(Bytes, Frames), NetError>> + use<> {
+        count: F,
+    ) -> impl Future<Output = Result<(Bytes, Frames), NetError>> + use<F> {
         if let Up::Pass { opening, .. } = &mut up {
             *opening = self.opening;
         }
@@ -124,7 +127,7 @@ impl Way {
         let reply =
             if matches!(class, Class::Join(_)) { net.call_wide(call) } else { net.call(call) };
         async move {
-            let mut frames = Frames::new(reply.await?, bytes_max);
+            let mut frames = Frames::new(count(reply.await?), bytes_max);
             let first = frames.next_prefixed().await?;
             Ok((first.ok_or_else(|| NetError::Broken("the reply is empty".into()))?, frames))
         }

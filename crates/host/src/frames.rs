@@ -6,6 +6,8 @@ use futures::StreamExt;
 use crate::{NetError, Reply};
 
 const PREFIX_BYTES: usize = 4;
+/// The room that a frame gets on the word of its prefix. Past that it grows with what has come.
+const RESERVED_BYTES: usize = 320 << 10;
 
 /// Reads frames from a reply, copying only those that span chunks.
 pub struct Frames {
@@ -58,7 +60,10 @@ impl Frames {
             }
             let missing = size.unwrap_or(PREFIX_BYTES) - self.partial.len();
             let count = missing.min(self.chunk.len());
-            self.partial.reserve(missing);
+            if self.partial.capacity() < self.partial.len() + count {
+                self.partial
+                    .reserve(missing.min(3 * self.partial.len() + RESERVED_BYTES).max(count));
+            }
             self.partial.extend_from_slice(&self.chunk[..count]);
             self.chunk.advance(count);
         }

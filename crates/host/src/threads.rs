@@ -43,9 +43,15 @@ impl dyn Threads {
         result_of(job, |job| self.spawn_blocking(job)).await
     }
 
-    /// Awaits the result of [`Threads::spawn_read`].
+    /// Awaits the result of [`Threads::spawn_read`]. Dropping the future cancels a job that has not begun.
     pub async fn read<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        result_of(job, |job| self.spawn_read(job)).await
+        let (sender, result) = oneshot::channel();
+        self.spawn_read(Box::new(move || {
+            if !sender.is_closed() {
+                drop(sender.send(job()));
+            }
+        }));
+        finished(result).await
     }
 
     /// Awaits the result of [`Threads::spawn_bulk`].
@@ -123,5 +129,26 @@ impl Task {
 impl Drop for Task {
     fn drop(&mut self) {
         self.0.abort();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_read_that_nobody_awaits_any_more_is_not_begun() {
+        tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(async {
+            let (threads, reads): (&dyn Threads, _) =
+                (&InlineThreads, Arc::new(AtomicUsize::new(0)));
+            let read = |reads: Arc<AtomicUsize>| threads.read(move || reads.fetch_add(1, Relaxed));
+            assert_eq!(read(reads.clone()).now_or_never(), None);
+            assert_eq!(read(reads).await, 0);
+        });
     }
 }

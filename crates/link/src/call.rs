@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use guildhall_flow::{CALL_LIMIT, backoff};
 use guildhall_host::{Call, Frames, Lane, NetError, Route};
-use guildhall_protocol::limits::{FIRST_STATUS, FRAME_BYTES_MAX, STATUS_PERIOD};
+use guildhall_protocol::limits::{FIRST_STATUS, STATUS_PERIOD};
 use guildhall_protocol::{Frame, Problem};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -61,6 +61,7 @@ enum Asked {
 pub(crate) struct Calling<'a> {
     link: &'a Link,
     call: (Route, Lane, Bytes),
+    frame_bytes_max: usize,
     observer: &'a dyn Observer,
     meter: Meter,
     /// One bit for each replica that is being waited for.
@@ -70,9 +71,14 @@ pub(crate) struct Calling<'a> {
 }
 
 impl<'a> Calling<'a> {
-    pub fn new(link: &'a Link, call: (Route, Lane, Bytes), observer: &'a dyn Observer) -> Self {
+    pub fn new(
+        link: &'a Link,
+        call: (Route, Lane, Bytes),
+        frame_bytes_max: usize,
+        observer: &'a dyn Observer,
+    ) -> Self {
         let (meter, waiting, answering) = (Meter::new(), 0.into(), watch::Sender::new(None));
-        Self { link, call, observer, meter, waiting, answering }
+        Self { link, call, frame_bytes_max, observer, meter, waiting, answering }
     }
 
     pub async fn run(self, hedge: Hedge) -> Result<(Bytes, Reply), CallError> {
@@ -231,7 +237,7 @@ impl<'a> Calling<'a> {
                 bytes > ANSWER_BYTES_MIN && *it.get_or_insert(replica) == replica
             });
         });
-        let mut frames = Frames::new(reply.boxed(), FRAME_BYTES_MAX);
+        let mut frames = Frames::new(reply.boxed(), self.frame_bytes_max);
         let (mut last, mut has_waited) = (None::<Bytes>, false);
         while let Some(frame) = frames.next_prefixed().await? {
             if last.is_none() && lane == Lane::Live {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use guildhall_flow::{CALL_LIMIT, Rtt, TIMEOUT_MIN};
 use guildhall_host::{Frames, Lane, Net, NetError, Random, Route};
-use guildhall_protocol::limits::{ADDRESSES_MAX, STATUS_PERIOD};
+use guildhall_protocol::limits::{ADDRESSES_MAX, FRAME_BYTES_MAX, STATUS_PERIOD};
 use guildhall_protocol::{DecodeError, Frame, Hint, PublicKey, decode_message};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -21,6 +21,9 @@ pub use crate::reply::Reply;
 
 /// A server that works sends a frame in each status period. This allows half of one more.
 const SILENT_AFTER: Duration = STATUS_PERIOD.saturating_mul(3).checked_div(2).unwrap();
+
+/// More than the longest chain with its card. Anyone can have a server call one of their choice.
+const ERRAND_BYTES_MAX: usize = 512 << 10;
 
 /// Why no replica answered. The request may or may not have taken effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -171,6 +174,18 @@ impl Link {
         Ok((frame, reply.frames))
     }
 
+    /// As [`Self::call`], for a server's own errand. A frame that is larger than any chain fails.
+    pub async fn errand(
+        &self,
+        route: Route,
+        lane: Lane,
+        body: Bytes,
+    ) -> Result<(Bytes, Frames), CallError> {
+        let calling = Calling::new(self, (route, lane, body), ERRAND_BYTES_MAX, &());
+        let (frame, reply) = calling.run(Hedge::Late).await?;
+        Ok((frame, reply.frames))
+    }
+
     /// As [`Self::call`]. A reply that ends after an interim frame other than a status has that
     /// for its answer.
     pub async fn call_with(
@@ -179,7 +194,7 @@ impl Link {
         hedge: Hedge,
         observer: &dyn Observer,
     ) -> Result<(Bytes, Reply), CallError> {
-        Calling::new(self, call, observer).run(hedge).await
+        Calling::new(self, call, FRAME_BYTES_MAX, observer).run(hedge).await
     }
 
     /// The next replica to ask, of those that `may` be.

@@ -228,3 +228,24 @@ fn the_caller_hears_at_once_that_a_long_answer_has_begun() {
         assert_eq!(heard.0.into_inner(), 20_004);
     });
 }
+
+#[test]
+fn an_errands_answer_is_no_larger_than_a_chain() {
+    struct Verbose(usize);
+    impl Handler for Verbose {
+        fn handle(self: Arc<Self>, _: Incoming) -> Response {
+            stream::iter([Frame::prefixed(&Bytes::from(vec![0; self.0]), self.0)]).boxed()
+        }
+    }
+    for (bytes, is_taken) in [(400 << 10, true), (1 << 20, false)] {
+        run(async {
+            let (world, link, _) = server(1, 1, 0);
+            ADDRESSES.iter().for_each(|it| world.node(it).serve(Arc::new(Verbose(bytes))));
+            assert_eq!(
+                link.errand(Route::Client, Lane::Live, Bytes::new()).await.is_ok(),
+                is_taken
+            );
+            assert!(link.call(Route::Client, Lane::Live, Bytes::new()).await.is_ok());
+        });
+    }
+}

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
+use guildhall_host::NetError;
 use guildhall_protocol::limits::READS_MAX;
 use guildhall_protocol::{Problem, PublicKey, StreamId};
 use parking_lot::Mutex;
@@ -18,6 +19,10 @@ pub const COPY_PIECES_MAX: usize = 64;
 pub const SNAPSHOT_PART_BYTES: usize = 256 << 10;
 /// A request counts once for each whole such part of it, so a small one never does.
 const REQUEST_PART_BYTES: usize = 8 << 10;
+/// So does an answer that is arriving from an authority.
+const ANSWER_PART_BYTES: usize = 16 << 10;
+/// A user's first parts of those need no shared room, so that others cannot keep out a first screen.
+const MODEST_ANSWER_PARTS: usize = 16;
 /// A tail counts once for each such number of streams that it begins.
 const TAIL_PART_STREAMS: usize = 64;
 
@@ -67,6 +72,10 @@ pub enum Load {
     ReaderSnapshots(Reader),
     /// The same, of all readers.
     Snapshots,
+    /// Parts of the answers that an authority has begun to send a home for one user.
+    ReaderAnswers(PublicKey),
+    /// The same, for all users.
+    Answers,
 }
 
 impl Load {
@@ -102,6 +111,11 @@ impl Load {
                 ("snapshot_bytes_per_reader", (24 << 20) / SNAPSHOT_PART_BYTES, 500)
             }
             Self::Snapshots => ("snapshot_bytes", (256 << 20) / SNAPSHOT_PART_BYTES, 500),
+            // All the snapshots and pages that an authority lets one user have under way.
+            Self::ReaderAnswers(_) => {
+                ("answer_bytes_per_reader", (96 << 20) / ANSWER_PART_BYTES, 500)
+            }
+            Self::Answers => ("answer_bytes", (512 << 20) / ANSWER_PART_BYTES, 500),
         }
     }
 }
@@ -112,7 +126,7 @@ struct Counts {
     fired: BTreeMap<&'static str, u64>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Admission(Arc<Mutex<Counts>>);
 
 /// Counts against some limits until it is dropped.
@@ -127,7 +141,8 @@ impl Admission {
         let (stream, user) = (StreamId::ZERO, PublicKey::ZERO);
         let by_stream = [Load::Entries, Load::Copy].map(|load| load(stream));
         let by_key =
-            [Load::HomePages, Load::Tails, Load::Lookups, Load::Copies].map(|load| load(user));
+            [Load::HomePages, Load::Tails, Load::Lookups, Load::Copies, Load::ReaderAnswers]
+                .map(|load| load(user));
         let by_reader =
             [Load::Pages, Load::ReaderSnapshots].map(|load| load(Reader { user, relay: None }));
         let queues = [Load::Opens, Load::Checks, Load::CopyBytes];
@@ -138,6 +153,7 @@ impl Admission {
             Load::Errands,
             Load::Replica,
             Load::Snapshots,
+            Load::Answers,
         ];
         for load in by_stream.into_iter().chain(by_key).chain(by_reader).chain(queues).chain(shared)
         {
@@ -173,6 +189,30 @@ impl Admission {
         }
         let parts = frame.len().div_ceil(SNAPSHOT_PART_BYTES);
         Ok(self.admit(Load::of_snapshots(reader).repeat(parts))?.attach(frame))
+    }
+
+    /// The same reply, which counts as it arrives for `user`, until it is dropped. It fails where
+    /// there is no room for more.
+    pub fn hold_answer(
+        &self,
+        user: PublicKey,
+        reply: guildhall_host::Reply,
+    ) -> guildhall_host::Reply {
+        let (admission, mut bytes, mut tickets) = (self.clone(), 0, Vec::new());
+        let count = move |chunk: Result<Bytes, NetError>| {
+            let before = bytes / ANSWER_PART_BYTES;
+            bytes += chunk.as_ref().map_or(0, Bytes::len);
+            if let parts @ 1.. = bytes / ANSWER_PART_BYTES - before {
+                let loads = [Load::ReaderAnswers(user), Load::Answers];
+                let is_modest = admission.in_flight(loads[0]) + parts <= MODEST_ANSWER_PARTS;
+                if !is_modest && admission.check(&loads).is_err() {
+                    return Err(NetError::Oversized(bytes));
+                }
+                tickets.push(admission.force(loads.repeat(parts)));
+            }
+            chunk
+        };
+        reply.map(count).boxed()
     }
 
     /// The indices of those of `loads` that are at their limits.

@@ -43,7 +43,7 @@ mod space;
 pub mod upkeep;
 mod versions;
 
-pub use admission::{COPY_PIECES_MAX, Load, Reader, SNAPSHOT_PART_BYTES, Ticket};
+pub use admission::{Admission, COPY_PIECES_MAX, Load, Reader, SNAPSHOT_PART_BYTES, Ticket};
 pub use answer::{Answer, Reply, bad_request, one, respond};
 pub use config::{Allow, Config};
 pub use disk::Floor;

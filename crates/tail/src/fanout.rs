@@ -31,7 +31,8 @@ const LULL: Duration = Duration::from_secs(1);
 
 /// Whoever can fill a feed, or with none, find out whether its source has ended.
 pub(crate) trait Fill: Send + Sync {
-    fn fill<'a>(&'a self, feed: Option<Arc<Feed>>, wakes: &'a mut Wakes) -> BoxFuture<'a, ()>;
+    /// Returns whether the feed needs another turn.
+    fn fill<'a>(&'a self, feed: Option<Arc<Feed>>, wakes: &'a mut Wakes) -> BoxFuture<'a, bool>;
 }
 
 type Queued = (Arc<dyn Fill>, Option<Arc<Feed>>);
@@ -184,7 +185,9 @@ impl Fanout {
             old.iter().filter_map(|(_, feed)| feed.upgrade()).for_each(|feed| feed.age(now));
             let mut wakes = Wakes::default();
             for (hub, feed) in queued {
-                hub.fill(feed, &mut wakes).await;
+                if hub.fill(feed.clone(), &mut wakes).await {
+                    self.queue(hub, feed.as_ref());
+                }
                 consume_budget().await;
             }
             if is_tick {

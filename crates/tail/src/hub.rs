@@ -68,20 +68,24 @@ impl Drop for FeedGuard {
 }
 
 impl Fill for Hub {
-    fn fill<'a>(&'a self, feed: Option<Arc<Feed>>, wakes: &'a mut Wakes) -> BoxFuture<'a, ()> {
+    fn fill<'a>(&'a self, feed: Option<Arc<Feed>>, wakes: &'a mut Wakes) -> BoxFuture<'a, bool> {
         Box::pin(async move {
-            let Some(publisher) = self.source.publisher() else { return };
+            let Some(publisher) = self.source.publisher() else { return false };
             // Asked first, so that the feeds are filled to the source's very end.
-            let ending = publisher.ending();
-            let feeds = match ending {
-                Some(_) => self.state.lock().feeds.values().cloned().collect(),
-                None => Vec::from_iter(feed),
+            let Some(ending) = publisher.ending() else {
+                // Its last reader may have left while it was queued.
+                let feed = feed.filter(|feed| self.state.lock().is_current(feed));
+                let Some(feed) = feed else { return false };
+                feed.is_queued.store(false, Ordering::Release);
+                return publisher.fill(&feed, wakes).await;
             };
+            let feeds = Vec::from_iter(self.state.lock().feeds.values().cloned());
             for feed in &feeds {
                 feed.is_queued.store(false, Ordering::Release);
-                publisher.fill(feed, wakes).await;
+                while publisher.fill(feed, wakes).await {}
             }
-            ending.into_iter().for_each(|ending| self.end(ending));
+            self.end(ending);
+            false
         })
     }
 }

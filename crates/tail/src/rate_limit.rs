@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
-use guildhall_protocol::limits::STATUS_PERIOD;
+use guildhall_protocol::limits::{IDLE_STATUS_PERIOD, STATUS_PERIOD};
 use guildhall_protocol::{Frame, Status};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
@@ -30,37 +30,53 @@ impl RateLimit {
     }
 
     /// When `bytes` more may go, unless that is now.
-    fn spend(&self, bytes: usize) -> Option<Instant> {
+    fn spend(&self, bytes: usize) -> Option<Reservation> {
         let (now, mut spent_until) = (Instant::now(), self.spent_until.lock());
         let wait = spent_until.saturating_duration_since(now + BURST);
-        *spent_until =
-            now.max(*spent_until) + Duration::from_secs_f64(bytes as f64 / self.bytes_per_s);
-        (!wait.is_zero()).then(|| now + wait)
+        let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_s);
+        *spent_until = now.max(*spent_until) + cost;
+        (!wait.is_zero()).then(|| Reservation { limit: self.clone(), due: now + wait, cost })
     }
 
-    /// The same frames, within the budget. A long wait follows a status, so it is not taken for silence.
+    /// The same frames, within the budget. A long wait is filled with statuses, so it is not taken for silence.
     pub fn apply(self, frames: BoxStream<'static, Bytes>) -> BoxStream<'static, Bytes> {
-        let next =
-            async |(limit, mut frames, held): (Self, BoxStream<'static, Bytes>, Option<_>)| {
-                let (due, frame) = match held {
-                    Some(held) => held,
-                    None => {
-                        let frame = frames.next().await?;
-                        let due =
-                            (!Frame::is_status(&frame)).then(|| limit.spend(frame.len())).flatten();
-                        if due.is_some_and(|due| due > Instant::now() + STATUS_PERIOD / 16) {
-                            let status = Frame::Status(Status::Idle).to_bytes();
-                            return Some((status, (limit, frames, Some((due, frame)))));
-                        }
-                        (due, frame)
-                    }
-                };
-                if let Some(due) = due {
-                    Box::pin(sleep_until(due)).await;
+        type Held = Option<Box<(Reservation, Bytes)>>;
+        let next = async |(limit, mut frames, held): (Self, BoxStream<'static, Bytes>, Held)| {
+            let (mut held, patience) = match held {
+                Some(held) => (held, IDLE_STATUS_PERIOD),
+                None => {
+                    let frame = frames.next().await?;
+                    let wait = (!Frame::is_status(&frame)).then(|| limit.spend(frame.len()));
+                    let Some(reservation) = wait.flatten() else {
+                        return Some((frame, (limit, frames, None)));
+                    };
+                    let is_long = reservation.due > Instant::now() + STATUS_PERIOD / 16;
+                    let patience = if is_long { Duration::ZERO } else { STATUS_PERIOD };
+                    (Box::new((reservation, frame)), patience)
                 }
-                Some((frame, (limit, frames, None)))
             };
+            let status_at = Instant::now() + patience;
+            Box::pin(sleep_until(held.0.due.min(status_at))).await;
+            if status_at < held.0.due {
+                return Some((Frame::Status(Status::Idle).to_bytes(), (limit, frames, Some(held))));
+            }
+            held.0.cost = Duration::ZERO;
+            Some((held.1, (limit, frames, None)))
+        };
         stream::unfold((self, frames, None), next).boxed()
+    }
+}
+
+/// A frame's place in the budget. One that is never sent gives its `cost` back.
+struct Reservation {
+    limit: RateLimit,
+    due: Instant,
+    cost: Duration,
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        *self.limit.spent_until.lock() -= self.cost;
     }
 }
 
@@ -87,6 +103,21 @@ mod tests {
             for (statuses, mebibytes) in &join_all((0..32).map(read)).await[1..] {
                 assert!((99..=101).contains(mebibytes) && statuses >= mebibytes);
             }
+        });
+    }
+
+    #[test]
+    fn a_tail_that_waits_for_minutes_is_never_silent_for_longer_than_an_idle_one() {
+        guildhall_testhost::run(async {
+            let (limit, frame) = (RateLimit::new(1), Bytes::from_static(&[0xff; 8]));
+            limit.spend(200 * BYTES_PER_CORE_S);
+            let (mut frames, began) = (limit.apply(stream::iter([frame]).boxed()), Instant::now());
+            while tokio::time::timeout(IDLE_STATUS_PERIOD + STATUS_PERIOD, frames.next())
+                .await
+                .expect("a frame")
+                .is_some()
+            {}
+            assert!(began.elapsed() > Duration::from_secs(199));
         });
     }
 }

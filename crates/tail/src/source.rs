@@ -19,8 +19,9 @@ pub trait Publisher: Send + Sync + 'static {
     /// How many commits `stream` has.
     fn size(&self, stream: StreamId) -> u64;
 
-    /// Adds what has been committed since to `feed`.
-    fn fill<'a>(&'a self, feed: &'a Arc<Feed>, wakes: &'a mut Wakes) -> BoxFuture<'a, ()>;
+    /// Adds what has been committed since to `feed`, or the start of it if that is much. Returns
+    /// whether more is left.
+    fn fill<'a>(&'a self, feed: &'a Arc<Feed>, wakes: &'a mut Wakes) -> BoxFuture<'a, bool>;
 
     /// Why it signs nothing beyond its present heads, if so.
     fn ending(&self) -> Option<Ending>;

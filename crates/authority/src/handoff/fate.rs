@@ -28,7 +28,7 @@ pub async fn await_fate(local: LocalTenure, attempt: u64, source: Hint) {
     loop {
         sleep(UPKEEP_PERIOD).await;
         let request = PeerRequest::Fate { tenure: id, attempt }.to_bytes();
-        let answer = timeout(WAIT_LIMIT, link.call(Route::Server, Lane::Live, request)).await;
+        let answer = timeout(WAIT_LIMIT, link.errand(Route::Server, Lane::Live, request)).await;
         let Some(tenure) = local.glance().map(|cut| cut.group.tenure.clone()) else { return };
         let (mut is_dead, mut shown) = (false, None);
         match answer.ok().and_then(Result::ok).and_then(|(frame, _)| Heard::from_prefixed(&frame)) {

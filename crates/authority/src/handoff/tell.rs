@@ -116,7 +116,7 @@ async fn tell(local: LocalTenure, hint: &Hint, link: &Link) -> Option<()> {
     }
     let chain = local.glance()?.group.tenure.chain.part(0, Some(authority.replica.card()));
     let request = Request::Witness { group, chain, statement: None }.to_bytes();
-    let call = link.call(Route::Client, Lane::History, request);
+    let call = link.errand(Route::Client, Lane::History, request);
     let (frame, _) = timeout(CALL_LIMIT, call).await.ok()?.ok()?;
     authority.replica.versions.check_answer(hint.server, &frame).ok()?;
     let has_chain = match Heard::from_prefixed(&frame)? {

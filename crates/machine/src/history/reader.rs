@@ -189,9 +189,14 @@ impl<'a> Reader<'a> {
     }
 
     pub fn header(&self, position: u64) -> Result<Header, ReadError> {
-        let ((group, id), block) = (self.names(), self.block(position / BLOCK_SLOTS)?);
-        let header = block.headers(group, id).nth((position % BLOCK_SLOTS) as usize);
-        Ok(header.expect("the position is within the stream"))
+        self.header_after(&self.opening(position)?)
+    }
+
+    /// It hashes that slot alone. The block remembers the ids before it.
+    fn header_after(&self, opening: &Opening) -> Result<Header, ReadError> {
+        let (group, id) = self.names();
+        let mut tip = Tip::open(group, id, opening).expect("a stored opening opens");
+        Ok(tip.append(&self.slot(opening.position)?).expect("a stored slot links").0)
     }
 
     /// What a purge that cites `position` is judged by, if the stream reaches that far.
@@ -261,9 +266,8 @@ impl<'a> Reader<'a> {
     }
 
     pub fn inclusion(&self, position: u64) -> Result<Inclusion, ReadError> {
-        let ((group, id), opening) = (self.names(), self.opening(position)?);
-        let mut tip = Tip::open(group, id, &opening).expect("a stored opening opens");
-        let header = tip.append(&self.slot(position)?).expect("a stored slot links").0;
+        let opening = self.opening(position)?;
+        let header = self.header_after(&opening)?;
         Ok(Inclusion { header, peaks: opening.peaks, closing: self.closing(position + 1)? })
     }
 

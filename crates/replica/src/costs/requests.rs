@@ -30,6 +30,21 @@ fn the_largest_messages_are_written_and_read_in_bounded_memory() {
 }
 
 #[test]
+fn the_receipt_for_a_retry_costs_its_own_slot_and_not_its_block() {
+    let mut rig = Rig::new();
+    let stream = rig.group_wide();
+    rig.write(stream, repeat_n((owner(), message(MESSAGE_BYTES_MAX)), 50));
+    rig.write(stream, [(owner(), message(1))]);
+    let held = rig.stream(stream);
+    let cost = rig.measure("256 retries behind 3 MiB", |rig| {
+        let reader = Reader::new(&held, &rig.state.archive, Reach::Bulk);
+        (0..ENTRIES_MAX)
+            .for_each(|_| assert_eq!(reader.header(held.size() - 1).unwrap(), *held.head()));
+    });
+    assert!(cost.work < 16 * MIB);
+}
+
+#[test]
 fn a_request_full_of_the_largest_purges_is_one_bounded_step() {
     const RANGES: u64 = (ENTRIES_MAX * PURGE_RANGES_MAX) as u64;
     let mut rig = Rig::new();

@@ -1,10 +1,9 @@
 //! What one user does in their group must not be paid for by other groups.
 
 use futures::future::join_all;
-use guildhall_client::{Error, Group, GroupState, Options, View};
+use guildhall_client::{Error, Group, GroupState, Options};
 use guildhall_protocol::{
     Chain, Charter, Content, Frame, Genesis, Policy, Profile, RECORD_VERSION, Record, Request,
-    TailMode,
 };
 
 use crate::harness::*;
@@ -85,33 +84,6 @@ fn one_users_chains_cannot_outgrow_their_homes_memory() {
         }
         // A record takes 1 KiB, by the measure that handoffs are refused by.
         assert!(kept << 10 <= 8 * MIB, "K52: a home with 8 MiB of memory keeps {kept} records");
-    });
-}
-
-#[test]
-#[should_panic(expected = "K53: another group's tail stood still for over 30 s")]
-fn tails_that_have_hung_up_delay_no_other_groups_tail() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let (at, pest, wire) = ((&scene.first, 0), scene.member().await, scene.wire(None));
-        let (other, address) = other_group(&scene).await;
-        (1..3).for_each(|replica| scene.world.cut(&address, scene.first.node(replica).address()));
-        let mut session = other.resume(&View::default()).await.unwrap();
-        catch_up(&mut session).await;
-
-        let request = wire.ask(&pest.key, open(vec![], Some(TailMode::Full)));
-        for _ in 0..30 {
-            let tails = join_all((0..256).map(|_| wire.begin(at, &request))).await;
-            sleep(ms(100)).await;
-            scene.repeat(scene.stream, &"x".repeat(60_000), 4).await;
-            sleep(ms(100)).await;
-            drop(tails);
-        }
-        sleep(seconds(3)).await;
-        let stream = other.id().stream();
-        let news = other.send_text(stream, "news").await.unwrap().position();
-        let has_come = timeout(seconds(30), reach(&mut session, stream, news)).await.is_ok();
-        assert!(has_come, "K53: another group's tail stood still for over 30 s");
     });
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use guildhall_client::{Options, View};
 use guildhall_host::{Handler, Incoming, Response, Route};
 use guildhall_protocol::limits::SNAPSHOT_STREAMS_MAX;
 use guildhall_protocol::{
@@ -243,5 +244,65 @@ fn what_a_home_passes_on_leaves_its_user_the_whole_of_their_direct_share() {
         });
         assert!(copies.iter().any(is_busy));
         assert_eq!((snapshot, page), (true, true));
+    });
+}
+
+#[test]
+fn answers_that_an_authority_never_ends_are_held_only_up_to_a_limit() {
+    static PIECE: [u8; 1 << 20] = [0; 1 << 20];
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        let (pest, other) = (scene.resident(&home).await, scene.resident(&home).await);
+        let (_, _) = (scene.join(&pest).await, scene.join(&other).await);
+        // Each reply that the home has not given up holds a clone.
+        let open = Arc::new(());
+        let counted = open.clone();
+        scene.first.alter(move |called, response| {
+            let (counted, prefix) = (counted.clone(), (41_u32 << 20).to_le_bytes().to_vec());
+            let pieces = stream::repeat(bytes::Bytes::from_static(&PIECE)).take(40);
+            let endless = stream::iter([prefix.into()]).chain(pieces).chain(stream::pending());
+            match called.operation() {
+                Some(Operation::Heads) => endless.inspect(move |_| drop(counted.clone())).boxed(),
+                _ => response,
+            }
+        });
+        let (mut wire, at) = (scene.wire(None), (&home, 0));
+        wire.via = Some(home.key());
+        let check = wire.ask(&pest.key, Operation::Heads);
+        let _waiting = join_all((0..6).map(|_| wire.begin(at, &check))).await;
+        sleep(seconds(5)).await;
+        assert!(Arc::strong_count(&open) - 2 <= 2 && home.fired("answer_bytes_per_reader") > 0);
+        scene.repeat(scene.stream, &"x".repeat(30_000), 30).await;
+        let page = wire.ask(&other.key, Operation::Read(whole(scene.stream)));
+        assert!(matches!(wire.call(at, &page).await, Frame::Snapshot { .. }));
+    });
+}
+
+#[test]
+fn tails_that_have_hung_up_delay_no_other_groups_tail() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (at, pest, wire) = ((&scene.first, 0), scene.member().await, scene.wire(None));
+        let founder = scene.device(&key_of("another owner"), Options::default());
+        let (client, address) = (founder.group.client(), founder.node.address());
+        let other = client.found(&scene.first.hint(), "Other", Policy::Full).await.unwrap();
+        (1..3).for_each(|replica| scene.world.cut(address, scene.first.node(replica).address()));
+        let mut session = other.resume(&View::default()).await.unwrap();
+        catch_up(&mut session).await;
+
+        let request = wire.ask(&pest.key, open(vec![], Some(TailMode::Full)));
+        for _ in 0..30 {
+            let tails = join_all((0..256).map(|_| wire.begin(at, &request))).await;
+            sleep(ms(100)).await;
+            scene.repeat(scene.stream, &"x".repeat(60_000), 4).await;
+            sleep(ms(100)).await;
+            drop(tails);
+        }
+        sleep(seconds(3)).await;
+        let stream = other.id().stream();
+        let news = other.send_text(stream, "news").await.unwrap().position();
+        let has_come = timeout(seconds(30), reach(&mut session, stream, news)).await.is_ok();
+        assert!(has_come, "another group's tail stood still for over 30 s");
     });
 }

@@ -1,12 +1,13 @@
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use guildhall_protocol::{ChainPart, PublicKey, StreamId};
-use guildhall_trunk::Change;
+use guildhall_trunk::{Change, Ending};
 use parking_lot::Mutex;
 
 use super::Hub;
 use crate::source::Backfill;
-use crate::{Fanout, Relay};
+use crate::{Access, Fanout, Feed, Publisher, Relay, Wakes};
 
 /// Keeps what it is told, and sends nothing.
 struct Told(Arc<Mutex<Vec<Change>>>);
@@ -36,4 +37,48 @@ fn a_guarded_feed_is_followed_from_its_own_end_also_for_a_reader_who_is_ahead() 
     hub.unsubscribe(&listener, &hub.subscribe(&listener, stream, 5));
     let feed = hub.subscribe(&listener, stream, 6);
     assert_eq!(told.lock().last(), Some(&Change::Follow { stream, from: feed.end() }));
+}
+
+/// Streams of three commits, which take a turn each. Keeps whose turn each was.
+struct Slow(Arc<Mutex<Vec<u8>>>);
+
+impl Publisher for Slow {
+    fn backfill(&self, _: StreamId, _: PublicKey, _: u64) -> Backfill {
+        Box::pin(async { None })
+    }
+
+    fn size(&self, _: StreamId) -> u64 {
+        3
+    }
+
+    fn fill<'a>(&'a self, feed: &'a Arc<Feed>, wakes: &'a mut Wakes) -> BoxFuture<'a, bool> {
+        self.0.lock().push(feed.stream.0[0]);
+        feed.skip_to(feed.end() + 1, wakes);
+        Box::pin(std::future::ready(feed.end() < 3))
+    }
+
+    fn ending(&self) -> Option<Ending> {
+        None
+    }
+
+    fn access(&self, _: PublicKey, _: Option<PublicKey>) -> Option<Access> {
+        None
+    }
+
+    fn may_read(&self, _: PublicKey, _: PublicKey, _: StreamId, _: u64) -> bool {
+        true
+    }
+}
+
+#[test]
+fn feeds_that_are_behind_take_turns_and_one_that_was_left_gets_none() {
+    guildhall_testhost::run(async {
+        let (turns, fanout) = (Arc::new(Mutex::new(Vec::new())), Arc::new(Fanout::new(1)));
+        let hub = Hub::publishing(Slow(turns.clone()), fanout.clone());
+        let listener = hub.listen(Arc::default());
+        let feeds = [1, 2, 3].map(|name| hub.subscribe(&listener, StreamId([name; 32]), 0));
+        hub.unsubscribe(&listener, &feeds[1]);
+        let _ = tokio::time::timeout(std::time::Duration::from_secs(1), fanout.run()).await;
+        assert_eq!(*turns.lock(), [1, 3, 1, 3, 1, 3]);
+    });
 }

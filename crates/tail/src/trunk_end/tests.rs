@@ -28,7 +28,7 @@ impl Publisher for Arc<Mutex<History>> {
         self.lock().tip.size()
     }
 
-    fn fill<'a>(&'a self, _: &'a Arc<Feed>, _: &'a mut Wakes) -> BoxFuture<'a, ()> {
+    fn fill<'a>(&'a self, _: &'a Arc<Feed>, _: &'a mut Wakes) -> BoxFuture<'a, bool> {
         unreachable!("no fan-out runs")
     }
 
