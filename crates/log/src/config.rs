@@ -63,7 +63,7 @@ pub enum OpenError {
     /// A later release wrote the files.
     #[error("{} has format version {version}; run the newer release that wrote it", path.display())]
     NewerFormat {
-        /// The file, or the log's directory if it was the checkpoint.
+        /// The file, or the log's directory if it was the checkpoint or a command.
         path: PathBuf,
         /// The version found.
         version: u32,

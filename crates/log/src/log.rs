@@ -57,6 +57,9 @@ impl<M: Machine> Log<M> {
         let (mark, history) = read_mark(&config, machine.opened_mark())?;
         let Opened { wal, writer, time } =
             Wal::open(&host, &config, mark.position, history).await?;
+        if let Some(version) = wal.last_command().await.and_then(|it| M::newer_format(&it)) {
+            return Err(OpenError::NewerFormat { path: config.directory, version });
+        }
         let proposals = Arc::new(Proposals::new(u64::from_le_bytes(host.random.bytes())));
         let (orders, order_queue) = mpsc::unbounded_channel();
         let (readers, reader_queue) = mpsc::channel(READERS_MAX);

@@ -16,6 +16,11 @@ pub trait Machine: Send + 'static {
     /// The mark of the checkpoint that this machine was opened from.
     fn opened_mark(&self) -> Option<Vec<u8>>;
 
+    /// The format of a logged command, if only a later release can apply it.
+    fn newer_format(_command: &[u8]) -> Option<u32> {
+        None
+    }
+
     /// Applies a committed command. A proposal may be applied more than once.
     /// `time` is in Unix seconds, is the same on every replica, and never falls.
     fn apply(&mut self, time: u32, command: Bytes) -> Self::Outcome;

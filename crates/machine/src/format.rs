@@ -16,6 +16,14 @@ impl Command {
         encode(&(VERSIONED, FORMAT, self)).into()
     }
 
+    /// The format of a logged command that a later release wrote.
+    pub fn newer_format(bytes: &[u8]) -> Option<u8> {
+        match *bytes {
+            [VERSIONED, format, ..] if format > FORMAT => Some(format),
+            _ => None,
+        }
+    }
+
     /// A logged command, and the format that it was written in.
     pub fn decode(bytes: &[u8]) -> Result<(u8, Self), DecodeError> {
         match bytes {

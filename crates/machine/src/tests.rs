@@ -90,3 +90,13 @@ fn a_halt_that_comes_behind_a_release_leaves_the_seals_to_be_sent() {
     assert!(is_halted(Phase::Serving, None) && !is_halted(released.clone(), None));
     assert!(is_halted(released, Some(2)), "an earlier release's log replays as it did");
 }
+
+#[test]
+fn a_command_says_which_format_it_is_in() {
+    let mut bytes = Command::Tick.encode().to_vec();
+    for (format, newer) in [(2, None), (FORMAT, None), (FORMAT + 1, Some(FORMAT + 1))] {
+        bytes[1] = format;
+        assert_eq!(Command::newer_format(&bytes), newer);
+        assert_eq!(Command::decode(&bytes).ok().map(|it| it.0), newer.is_none().then_some(format));
+    }
+}

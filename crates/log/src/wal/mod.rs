@@ -18,6 +18,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use guildhall_host::{Host, Task, Threads};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
@@ -313,6 +314,18 @@ impl Wal {
         let load_all = move || slots.into_iter().map(load).collect::<io::Result<_>>();
         let entries = if in_memory { load_all() } else { self.threads.blocking(load_all).await };
         entries.inspect_err(|error| self.change(|state| state.damage = Some(error.to_string())))
+    }
+
+    /// It is in the latest format that the entries have. `None` also if it cannot be read.
+    pub async fn last_command(&self) -> Option<Bytes> {
+        let Progress { trimmed, last, .. } = self.progress();
+        for index in (count_through(trimmed)..count_through(last)).rev() {
+            let entry = self.read(index..index + 1, 1).await.ok()?.pop()?;
+            if let Some(command) = entry.content.and_then(|it| it.batch.commands.last().cloned()) {
+                return Some(command);
+            }
+        }
+        None
     }
 
     fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {

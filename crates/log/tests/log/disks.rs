@@ -122,6 +122,19 @@ fn files_of_a_newer_release_or_another_log_are_refused_and_left_alone() {
 }
 
 #[test]
+fn commands_of_a_newer_release_are_refused_by_name_before_any_is_applied() {
+    run(async {
+        let cluster = Cluster::running(1).await;
+        cluster.propose(0, b"of format 9").await.unwrap();
+        cluster.kill(0);
+        let image = cluster.node(0).disk().image();
+        let opened = cluster.try_start(0).await;
+        assert!(matches!(opened, Err(OpenError::NewerFormat { version: 9, .. })), "{opened:?}");
+        assert!(cluster.node(0).disk().image() == image);
+    });
+}
+
+#[test]
 fn a_leader_that_cannot_read_an_entry_back_refills_while_running() {
     run(async {
         let cluster = Cluster::running(1).await;

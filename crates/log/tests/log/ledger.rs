@@ -76,6 +76,10 @@ impl Machine for Ledger {
         self.mark.clone()
     }
 
+    fn newer_format(command: &[u8]) -> Option<u32> {
+        command.ends_with(b"of format 9").then_some(9)
+    }
+
     fn apply(&mut self, time: u32, command: Bytes) -> usize {
         self.lines.push((u64::from_le_bytes(*command.first_chunk().unwrap()), time));
         self.lines.len() - 1

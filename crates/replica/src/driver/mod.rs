@@ -81,6 +81,10 @@ impl guildhall_log::Machine for Machine {
         self.opened_mark.clone()
     }
 
+    fn newer_format(command: &[u8]) -> Option<u32> {
+        Command::newer_format(command).map(u32::from)
+    }
+
     fn apply(&mut self, time: Time, command: Bytes) -> Outcome {
         self.state.checkpoints.refill.applied.fetch_add(1, Ordering::SeqCst);
         self.bytes_since += command.len();
