@@ -113,7 +113,7 @@ impl Error {
     }
 
     /// Whether it is a server's no, which says that nothing was done.
-    pub(crate) fn is_refusal(&self) -> bool {
+    fn is_refusal(&self) -> bool {
         matches!(
             self,
             Self::InviteInvalid
@@ -130,6 +130,16 @@ impl Error {
     /// What to say of it once an earlier step of the same call has been saved.
     pub(crate) fn after_change(self) -> Self {
         if self.is_refusal() { Self::PartlyDone { cause: self.into() } } else { self }
+    }
+
+    /// The outcome of a call that has made all these writes. It is a refusal only if each was refused.
+    pub(crate) fn of_all<T>(writes: impl IntoIterator<Item = Result<T, Self>>) -> Result<(), Self> {
+        let (saved, failed): (Vec<_>, Vec<_>) = writes.into_iter().partition(Result::is_ok);
+        match failed.into_iter().filter_map(Result::err).min_by_key(Self::is_refusal) {
+            None => Ok(()),
+            Some(error) if saved.is_empty() => Err(error),
+            Some(error) => Err(error.after_change()),
+        }
     }
 
     /// Whether the same operation may succeed later with nothing changed.

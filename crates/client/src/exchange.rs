@@ -83,7 +83,7 @@ impl<'a> Exchange<'a> {
                             (home, direct, last) = (call(&self.home), Fuse::terminated(), &self.home)
                         }
                         Decision::Send { .. } => (direct, last) = (call(&self.direct), &self.direct),
-                        _ => return Err(self.failure(last)),
+                        _ => return Err(self.failure(last, routing)),
                     }
                     continue;
                 }
@@ -138,7 +138,7 @@ impl<'a> Exchange<'a> {
 
     /// The most telling account of what this request and the group's errands have met. The `last`
     /// way that was tried has at least failed to answer.
-    fn failure(&self, last: &Attempt) -> Error {
+    fn failure(&self, last: &Attempt, routing: Routing) -> Error {
         let signs = last.signs.lock().clone();
         signs.link.filter(|_| signs.failure.is_none()).inspect(|it| last.note(it, Fault::Silent));
         let mut errands = self.group.knowledge().reports.clone();
@@ -152,13 +152,19 @@ impl<'a> Exchange<'a> {
                 tried.push(incident.clone());
             }
         }
-        // A home's unsigned word for the authority stands only if that was not tried itself.
-        let is_hearsay = |it: &Incident| {
+        // A home's no stands only if the authority was not tried itself. Nor does its lie end a
+        // session, which goes around it as soon as the authority is back.
+        let is_beside_the_point = |it: &Incident| {
             Some(it.server) != authority
-                && matches!(it.fault, Fault::Problem(Problem::Full | Problem::Stopped))
+                && match it.fault {
+                    Fault::Problem(Problem::Busy { .. }) => false,
+                    Fault::Problem(_) | Fault::Incompatible(_) => true,
+                    Fault::Lied(_) => routing == Routing::Reopen,
+                    _ => false,
+                }
         };
         if ways.iter().any(|it| Some(it.server) == authority) {
-            ways.retain(|it| !is_hearsay(it));
+            ways.retain(|it| !is_beside_the_point(it));
         }
         // Once the chain is known, a hint's lie is not what stands in the way.
         match authority.map(|_| Error::summing_up(ways)) {

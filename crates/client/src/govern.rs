@@ -10,7 +10,7 @@ use guildhall_protocol::{
     Signed, StreamId, Tenure, Verdict,
 };
 
-use crate::ask::Asker;
+use crate::ask::{Asker, is_about_time};
 use crate::question::{Question, Routing, Setback};
 use crate::{Error, Group};
 
@@ -119,21 +119,29 @@ impl Group {
         // The order does not depend on the homes, and has refusals of its own.
         let homes = self.homes().map(|homes| Ok(homes.map_or(Vec::new(), |(homes, _)| homes)));
         let (chain, homes) = futures::try_join!(self.locate(), homes)?;
-        let tenure = if chain.current().server == target.server && !may_renew {
-            *chain.current()
-        } else {
-            let order = self.client().key().sign(chain.order(target.server));
-            let number = order.value.tenure;
-            let Err(error) = self
-                .exchange(&mut HandOff { order, target, attempt: None, asker: Asker::default() })
-                .await;
-            let begun = self.chain().and_then(|chain| chain.tenure(number).copied());
-            begun.filter(|tenure| tenure.server == target.server).ok_or(error)?
-        };
+        let is_there = chain.current().server == target.server && !may_renew;
+        let tenure =
+            if is_there { *chain.current() } else { self.await_order(&chain, target).await? };
         self.add_hint(target.clone());
-        self.probe().await?;
+        self.probe().await.map_err(|error| if is_there { error } else { error.after_change() })?;
         self.endorse(homes).await;
         Ok(tenure)
+    }
+
+    /// Orders the tenure after the last of `chain`, and returns it once it has begun.
+    async fn await_order(&self, chain: &Chain, target: &Hint) -> Result<Tenure, Error> {
+        let order = self.client().key().sign(chain.order(target.server));
+        let number = order.value.tenure;
+        let mut question = HandOff { order, target, attempt: None, asker: Asker::default() };
+        let Err(error) = self.exchange(&mut question).await;
+        let begun = self.chain().and_then(|chain| chain.tenure(number).copied());
+        begun.filter(|tenure| tenure.server == target.server).ok_or(match error {
+            Error::Refused(refusal) if !is_about_time(refusal) => error,
+            Error::HandoffFailed(_) | Error::Lied { .. } | Error::Forked(_) => error,
+            // A request that names its attempt can begin it until it expires, whatever was said of it.
+            _ if question.attempt.is_some() => Error::HandoffUnknown { cause: error.into() },
+            _ => error,
+        })
     }
 
     /// Tells `homes`, and every other server known, of the chain. The new authority tells homes

@@ -40,9 +40,8 @@ impl Group {
             entries.push(self.sign(*stream, Content::Invite { key: key.public(), terms }).await?);
         }
         let (verdicts, entries) = self.submit_keeping(entries).await?;
-        for (entry, result) in entries.iter().zip(verdicts.results()) {
-            result.map_err(|refusal| refused(entry, refusal))?;
-        }
+        let results = entries.iter().zip(verdicts.results());
+        Error::of_all(results.map(|(entry, result)| result.map_err(|it| refused(entry, it))))?;
         Ok(self.link_with(invites, &homes))
     }
 

@@ -10,6 +10,7 @@ mod mixed;
 mod order;
 mod outages;
 mod purged;
+mod refusals;
 mod reopening;
 mod routes;
 mod sessions;
