@@ -20,7 +20,7 @@ pub trait LocalAuthority: Send + Sync + 'static {
     fn submit(&self, id: TenureId, submit: Submit) -> BoxFuture<'static, Answer>;
 }
 
-/// Ends when a hint has answered, or has had its time.
+/// Ends when a hint has answered, and is cancelled when it has had its time.
 pub(crate) type Asking = Shared<oneshot::Receiver<()>>;
 
 /// One replica, as the home of its server's users.

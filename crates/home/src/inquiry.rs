@@ -41,24 +41,33 @@ impl Inquiry {
 }
 
 impl Home {
-    /// Learns what the hint has of the chain.
-    pub(crate) fn inquire(self: &Arc<Self>, inquiry: Inquiry) -> Asking {
+    /// Learns what the hint has of the chain. If it does not answer, a second replica asks, since
+    /// the first may have lost its link.
+    pub(crate) async fn inquire(self: &Arc<Self>, inquiry: Inquiry) {
         let own = &*self.replica.config;
         let (owner, _) = ends_of_trunk(own, &inquiry.hint);
-        self.inquire_by(Some(owner).filter(|owner| *owner != own.replica), inquiry)
+        for asker in (0..own.replicas.len()).cycle().skip(owner).take(own.replicas.len().min(2)) {
+            let sibling = Some(asker).filter(|asker| *asker != own.replica);
+            if self.inquire_by(sibling, inquiry.clone()).await.is_ok() {
+                return;
+            }
+        }
     }
 
-    /// All that is known of the chain afterwards. The inquiry is passed to no third replica.
+    /// All that is known of the chain afterwards, or `Renew` if the hint has not answered. The inquiry
+    /// is passed to no third replica.
     pub async fn inquire_for_sibling(self: &Arc<Self>, inquiry: Inquiry) -> Frame {
         let group = inquiry.group;
-        let _ = self.inquire_by(None, inquiry).await;
+        if self.inquire_by(None, inquiry).await.is_err() {
+            return Frame::Renew;
+        }
         let part = self.replica.known(group).map(|known| self.replica.chain_part(&known, 0));
         part.map_or(Frame::Problem(Problem::UnknownGroup), Frame::Chain)
     }
 
     /// A crowd that asks the same thing shares one call.
     fn inquire_by(self: &Arc<Self>, sibling: Option<usize>, inquiry: Inquiry) -> Asking {
-        let question = hash(Tag::Server, &("lookup", &inquiry, sibling.is_some()));
+        let question = hash(Tag::Server, &("lookup", &inquiry, sibling));
         let ask = || {
             let (group, own) = (inquiry.group, &*self.replica.config);
             let (hint, first, route, body) = match sibling {
@@ -85,13 +94,17 @@ impl Home {
             self.replica.spawn(async move {
                 let until = Instant::now() + LOOKUP_WAIT;
                 let (net, call) = (&*home.replica.host.net, link.call(route, Lane::Live, body));
-                if let Ok(Some(Ok((frame, _)))) =
-                    timeout(WAIT_LIMIT, unless_silent(net, &watched, call)).await
-                    && let Some(Heard::Client(Frame::Chain(part))) = Heard::from_prefixed(&frame)
-                {
-                    let _ = home.replica.hear(hint.server, group, &part).await;
+                let answer = match timeout(WAIT_LIMIT, unless_silent(net, &watched, call)).await {
+                    Ok(Some(Ok((frame, _)))) => Heard::from_prefixed(&frame),
+                    _ => None,
+                };
+                if let Some(Heard::Client(Frame::Chain(part))) = &answer {
+                    let _ = home.replica.hear(hint.server, group, part).await;
                 }
-                drop(done);
+                match answer {
+                    None | Some(Heard::Client(Frame::Renew)) => drop(done),
+                    Some(_) => _ = done.send(()),
+                }
                 sleep_until(until).await;
                 home.asking.lock().remove(&question);
             });

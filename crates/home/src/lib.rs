@@ -10,6 +10,7 @@
 //! | `upstreams` | The authorities that this replica has a trunk to, which groups cross each, and what it keeps of them |
 //! | `upstream` | One authority: the window of requests, and a handle on the trunk's task |
 //! | `outage` | Finds out why an authority is out of reach |
+//! | `scout` | Finds out whether a fellow replica can reach it |
 //! | `way` | The candidates for a trunk, and a call to one of them |
 //! | `siblings` | Shares the trunks with the server's other replicas |
 
@@ -20,6 +21,7 @@ mod inquiry;
 mod lookup;
 mod outage;
 mod proxy;
+mod scout;
 mod siblings;
 mod upstream;
 mod upstreams;
@@ -27,3 +29,4 @@ mod way;
 
 pub use home::{Home, LocalAuthority};
 pub use inquiry::Inquiry;
+pub use scout::Scout;

@@ -71,7 +71,7 @@ impl Home {
                 Some(Status::Check(_)) => {
                     reminder.drawn.contains(&reminder.woken.fetch_add(1, Ordering::Relaxed))
                 }
-                _ => outage == Some(Status::CutOff) && outage != last,
+                _ => outage == Some(Status::CutOff) && outage != last && !upstream.yields(),
             };
             outage.filter(|_| is_told).map(Frame::Status).into_iter().for_each(&tell);
             last = outage;

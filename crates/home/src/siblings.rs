@@ -36,6 +36,11 @@ impl Home {
             card.map(|card| self.upstreams.to(&card)).or_else(|| self.upstreams.get(key));
         let upstream = upstream.ok_or(Problem::Unavailable)?;
         let done = match up {
+            // The sibling asks again every few seconds, and must not find that this is forgotten.
+            Up::Open { .. } | Up::Ping if upstream.yields() => {
+                upstream.report(Event::Wanted);
+                false
+            }
             Up::Open { trunk, .. } => {
                 let flushes = trunks.open(
                     (key, trunk),
@@ -45,6 +50,7 @@ impl Home {
                 );
                 let accepted = stream::iter([Down::Accepted(upstream.card())]);
                 let outages = upstream.outages().map(|outage| Some(Down::Outage(outage)));
+                let outages = outages.chain(stream::iter([None]));
                 let flushes = flushes.map(Some).chain(stream::iter([None]));
                 let downs = stream::select(outages, flushes).scan((), |(), down| ready(down));
                 return Ok(accepted.chain(downs).map(|down| down.to_bytes()).boxed());

@@ -51,6 +51,8 @@ pub struct Upstream {
 pub(crate) struct TrunkState {
     pub card: Signed<Card>,
     pub outage: Option<Status>,
+    /// This replica is cut off from the authority, and a fellow is not.
+    pub yields: bool,
     /// The open trunk's id, unless it leads to a sibling.
     pub trunk: Option<u64>,
     /// Where it leads, to a sibling or not.
@@ -104,7 +106,13 @@ impl Upstream {
             net: replica.host.net.clone(),
             admission: replica.admission.clone(),
             commands,
-            state: watch::Sender::new(TrunkState { card, outage: None, trunk: None, peer: None }),
+            state: watch::Sender::new(TrunkState {
+                card,
+                outage: None,
+                yields: false,
+                trunk: None,
+                peer: None,
+            }),
             reminders: watch::Sender::default(),
             requests_made: AtomicU64::new(0),
             dictionary: Mutex::default(),
@@ -142,17 +150,23 @@ impl Upstream {
         self.state.borrow().outage
     }
 
-    /// The same, without the check that only a few of them are asked for.
+    /// Whether users and siblings are to go to another of the home's replicas.
+    pub(crate) fn yields(&self) -> bool {
+        self.state.borrow().yields
+    }
+
+    /// [`Self::outage`], without the check that only a few of them are asked for.
     pub fn outage_for_all(&self) -> Option<Status> {
         self.outage().map(|it| if it == Status::CutOff { it } else { Status::UpstreamDown })
     }
 
-    /// [`Self::outage`], now and at each change. Holds the trunk open.
+    /// [`Self::outage`], now and at each change, until this replica yields. Holds the trunk open.
     pub fn outages(self: Arc<Self>) -> BoxStream<'static, Option<Status>> {
         let next = async |(upstream, last): (Arc<Self>, Option<Option<Status>>)| {
             let mut states = upstream.state.subscribe();
-            let outage = states.wait_for(|state| Some(state.outage) != last).await.ok()?.outage;
-            Some((outage, (upstream, Some(outage))))
+            let is_news = |state: &TrunkState| state.yields || Some(state.outage) != last;
+            let TrunkState { outage, yields, .. } = *states.wait_for(is_news).await.ok()?;
+            (!yields).then_some((outage, (upstream, Some(outage))))
         };
         stream::unfold((self, None), next).boxed()
     }

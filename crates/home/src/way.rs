@@ -53,6 +53,11 @@ impl Ways {
         (self.siblings, self.addresses.len() - self.siblings)
     }
 
+    /// A count that rises while bytes come from any of the authority's replicas.
+    pub fn direct_progress(&self) -> u64 {
+        self.addresses[self.siblings..].iter().map(|address| self.net.progress(address)).sum()
+    }
+
     pub fn is_direct(&self, peer: usize) -> bool {
         peer >= self.siblings
     }

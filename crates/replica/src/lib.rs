@@ -10,6 +10,7 @@
 //! | `directory` | The chains that this server knows |
 //! | `admission`, `signatures` | Limits on work in progress, and signatures checked in batches |
 //! | `disk`, `space` | Measuring the disk, and keeping its reserve |
+//! | `fitness` | Yielding to a fellow while this replica is unfit |
 //! | `memory` | How much of it handoffs may take |
 //! | `answer`, [`peer`], `fragment`, `versions` | How a call ends, and what servers say to each other |
 //! | [`upkeep`] | Retention, erasure, repair and comparison |
@@ -26,6 +27,7 @@ mod costs;
 mod directory;
 mod disk;
 mod driver;
+mod fitness;
 #[cfg(any(test, feature = "fuzzing"))]
 mod fixture;
 mod fragment;
@@ -47,6 +49,7 @@ pub use admission::{Admission, COPY_PIECES_MAX, Load, Reader, SNAPSHOT_PART_BYTE
 pub use answer::{Answer, Reply, bad_request, one, respond};
 pub use config::{Allow, Config};
 pub use disk::Floor;
+pub use fitness::Unfit;
 pub use memory::{HeldRequest, MemoryBooking};
 pub use open::OpenError;
 pub use replica::Replica;

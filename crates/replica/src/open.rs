@@ -13,7 +13,7 @@ use guildhall_store::{PackStore, StoreError};
 use guildhall_tail::Fanout;
 
 use crate::Config;
-use crate::disk::{Contents, Stamp, Volumes};
+use crate::disk::{Calls, Contents, Stamp, Volumes};
 use crate::driver::Machine;
 use crate::peer::{ReplicaRequest, all_replicas_say};
 use crate::shard::Shard;
@@ -205,8 +205,9 @@ pub async fn open_shard(
     fanout: &Arc<Fanout>,
     report: &impl Fn(String),
 ) -> Result<Shard, OpenError> {
-    let number = settings.number;
-    let (archive, view, mark) = match load(host, config, volumes.clone(), number, false).await {
+    let (number, calls) = (settings.number, Arc::new(Calls::default()));
+    let watched = &Host { disk: calls.watch(host.disk.clone()), ..host.clone() };
+    let (archive, view, mark) = match load(watched, config, volumes.clone(), number, false).await {
         Err(damage @ (StoreError::Damaged(_) | StoreError::DamagedValue(_))) => {
             if let Some(directory) = unstamped {
                 return Err(OpenError::Unstamped { damage, directory });
@@ -216,12 +217,12 @@ pub async fn open_shard(
             if !peers_are_whole(host, config, number, history).await {
                 return Err(OpenError::Damaged(damage));
             }
-            load(host, config, volumes.clone(), number, true).await?
+            load(watched, config, volumes.clone(), number, true).await?
         }
         loaded => loaded?,
     };
-    let state =
-        Arc::new(ShardState::new(host.clone(), config.clone(), fanout.clone(), archive, view));
+    let state = ShardState::new(host.clone(), config.clone(), fanout.clone(), archive, view);
+    let state = Arc::new(state.watching(calls));
     let log = Log::open(host.clone(), settings, Machine::new(state.clone(), mark)).await?;
     Ok(Shard { state, log })
 }

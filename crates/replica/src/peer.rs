@@ -114,6 +114,8 @@ pub enum ReplicaRequest {
     Checked { tenure: TenureId, attempt: u64, runs: Arc<[Hashed]> },
     /// Has this replica, since its start, asked whether the groups of one log have gone on elsewhere?
     HasInquired { log: u8 },
+    /// Do all this replica's logs and disks work?
+    Fit,
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.

@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::admission::Admission;
 use crate::disk::Volumes;
+use crate::fitness::Fitness;
 use crate::memory::Memory;
 use crate::open::{open_shard, survey};
 use crate::shard::Shard;
@@ -34,6 +35,7 @@ pub struct Replica {
     pub space: Space,
     pub memory: Memory,
     pub versions: Versions,
+    pub(crate) fitness: Fitness,
     pub fanout: Arc<Fanout>,
     /// Those that homes have opened to this replica.
     pub trunks: Trunks,
@@ -121,6 +123,7 @@ impl Replica {
             signatures: Signatures::default(),
             admission: Admission::default(),
             versions: Versions::new(),
+            fitness: Fitness::default(),
             fanout,
             trunks: Trunks::default(),
             learning: RwLock::default(),
@@ -135,6 +138,7 @@ impl Replica {
         }
         replica.spawn(replica.fanout.clone().run());
         replica.spawn(replica.clone().date_card());
+        replica.spawn(replica.clone().watch_fitness());
         let shared = replica.clone();
         replica.spawn(async move { shared.space.keep_measuring().await });
         for (index, peer) in replica.config.peers().enumerate() {

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::Config;
 use crate::checkpoints::Checkpoints;
-use crate::disk::Usage;
+use crate::disk::{Calls, Usage};
 use crate::peer::Digests;
 
 const PAGE_BEAT: Duration = Duration::from_millis(10);
@@ -56,6 +56,10 @@ pub struct ShardState {
     pub checkpoints: Checkpoints,
     pub comparison: Comparison,
     pub usage: Usage,
+    pub disk_calls: Arc<Calls>,
+    /// The last repair of a damaged value failed.
+    pub is_unmended: AtomicBool,
+    are_reads_given_up: watch::Sender<bool>,
     next_page_beat: Mutex<Instant>,
 }
 
@@ -81,6 +85,9 @@ impl ShardState {
             keeps_up: AtomicBool::new(false),
             comparison: Comparison::default(),
             usage: Usage::default(),
+            disk_calls: Arc::default(),
+            is_unmended: AtomicBool::new(false),
+            are_reads_given_up: watch::Sender::new(false),
             next_page_beat: Mutex::new(Instant::now()),
         }
     }
@@ -141,6 +148,29 @@ impl ShardState {
         sleep_until(beat).await;
     }
 
+    /// For a store whose disk calls are noted in `disk_calls`.
+    pub(crate) fn watching(self, disk_calls: Arc<Calls>) -> Self {
+        Self { disk_calls, ..self }
+    }
+
+    /// While they are, reads that need the disk fail, and their callers go to another replica.
+    pub(crate) fn give_up_reads(&self, are_given_up: bool) {
+        self.are_reads_given_up
+            .send_if_modified(|were| std::mem::replace(were, are_given_up) != are_given_up);
+    }
+
+    async fn unless_given_up<T>(
+        &self,
+        read: impl Future<Output = Result<T, ReadError>>,
+    ) -> Result<T, ReadError> {
+        let mut are_given_up = self.are_reads_given_up.subscribe();
+        tokio::select! {
+            biased;
+            _ = are_given_up.wait_for(|it| *it) => Err(ReadError::Unreadable),
+            result = read => result,
+        }
+    }
+
     /// Runs `read` here if memory is enough for it, and otherwise on a thread that may block.
     pub async fn read<T: Send + 'static>(
         self: &Arc<Self>,
@@ -149,7 +179,8 @@ impl ShardState {
         match read(&self.archive, Reach::Memory) {
             Err(ReadError::NotInMemory) => {
                 let state = self.clone();
-                self.host.threads.read(move || read(&state.archive, Reach::Disk)).await
+                let read = self.host.threads.read(move || read(&state.archive, Reach::Disk));
+                Box::pin(self.unless_given_up(read)).await
             }
             result => result,
         }
@@ -161,7 +192,8 @@ impl ShardState {
         read: impl FnOnce(&Archive, Reach) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, ReadError> {
         let state = self.clone();
-        self.host.threads.bulk(move || read(&state.archive, Reach::Bulk)).await
+        let read = self.host.threads.bulk(move || read(&state.archive, Reach::Bulk));
+        self.unless_given_up(read).await
     }
 
     /// Runs `read` on the history lane's threads, which give way to all other work.
@@ -170,7 +202,8 @@ impl ShardState {
         read: impl FnOnce(&Archive, Reach) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, ReadError> {
         let state = self.clone();
-        self.host.threads.history(async move { read(&state.archive, Reach::Bulk) }).await
+        let read = self.host.threads.history(async move { read(&state.archive, Reach::Bulk) });
+        self.unless_given_up(read).await
     }
 }
 

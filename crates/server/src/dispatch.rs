@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use guildhall_home::Inquiry;
+use guildhall_home::{Inquiry, Scout};
 use guildhall_host::{Handler, Incoming, Response, Route, ServerKey};
 use guildhall_machine::TenureId;
 use guildhall_protocol::{
@@ -40,7 +40,9 @@ impl Handler for Server {
             });
         }
         match (route, caller.map(PublicKey)) {
-            _ if self.draining.load(Ordering::Relaxed) => one(Reply::from(Problem::Unavailable).0),
+            _ if self.draining.load(Ordering::Relaxed) || self.replica.is_withdrawn() => {
+                one(Reply::from(Problem::Unavailable).0)
+            }
             (Route::Client, _) => match Request::weighed(&body) {
                 Ok((request, weight)) => {
                     let (group, (send, ahead)) = (request.awaited_group(), unbounded_channel());
@@ -72,6 +74,9 @@ impl Handler for Server {
                     let inquiry = decode_versioned(&body[1..])?;
                     Ok(one(self.home.inquire_for_sibling(inquiry).await.to_bytes()))
                 })
+            }
+            (Route::Replica, _) if body.first() == Some(&Scout::REPLICA_TAG) => {
+                respond(async move { self.home.answer_scout(decode_versioned(&body[1..])?).await })
             }
             _ => one(bad_request("not a request for this route").0),
         }

@@ -19,7 +19,7 @@ pub use guildhall_machine::planted;
 #[cfg(feature = "fuzzing")]
 #[doc(hidden)]
 pub use guildhall_replica::fuzzing;
-pub use guildhall_replica::{Allow, Build, Config, DiskStatus, Mismatches, OpenError, seed};
+pub use guildhall_replica::{Allow, Build, Config, DiskStatus, Mismatches, OpenError, Unfit, seed};
 pub use operate::ConfirmTimeError;
 pub use server::Server;
 pub use status::{GroupStatus, Status};

@@ -8,7 +8,7 @@ use guildhall_machine::{Group, Halt, Phase};
 use guildhall_protocol::{GroupId, PublicKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{Build, DiskStatus, Mismatches, Server};
+use crate::{Build, DiskStatus, Mismatches, Server, Unfit};
 
 /// One replica, now.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,7 +20,10 @@ pub struct Status {
     /// This replica's index.
     pub replica: usize,
     /// Whether every log is available, applied and can write, and the replica is not shutting down.
+    /// It does not if it yields to a fellow.
     pub serving: bool,
+    /// The worst that is wrong with the replica. It yields its duties if a fellow is fit.
+    pub unfit: Option<Unfit>,
     /// Each log's leader, lag and start-up.
     pub logs: Vec<guildhall_log::Status>,
     /// The room that is left.
@@ -110,7 +113,10 @@ impl Server {
             server: self.replica.config.key.public(),
             build: Build::current(),
             replica: self.replica.config.replica,
-            serving: logs.iter().all(is_healthy) && !self.draining.load(Ordering::Relaxed),
+            serving: logs.iter().all(is_healthy)
+                && !self.draining.load(Ordering::Relaxed)
+                && self.replica.yields().is_none(),
+            unfit: self.replica.unfit(),
             logs,
             disk: self.replica.space.status(),
             groups: groups().filter(|group| group.tenure.governs()).count(),

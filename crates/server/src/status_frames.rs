@@ -60,6 +60,9 @@ impl Server {
     /// "Wait" is said only by a replica that no other could do better than: one whose trunk is up,
     /// or that is in touch with its quorum.
     async fn request_status(&self, group: GroupId) -> Result<Status, Problem> {
+        if self.replica.is_withdrawn() {
+            return Err(Problem::Unavailable);
+        }
         let authority = self.replica.known(group).map(|known| known.chain.current().server);
         let elsewhere = authority.filter(|server| *server != self.replica.config.key.public());
         let status = match elsewhere.map(|server| self.home.outage(server)) {

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use guildhall_log::{Difference, Phase};
-use guildhall_server::{DiskStatus, GroupStatus, Mismatches, Status};
+use guildhall_server::{DiskStatus, GroupStatus, Mismatches, Status, Unfit};
 use serde_json::json;
 
 use super::values;
@@ -111,6 +111,8 @@ fn describe(status: &Status) -> Vec<String> {
         room_bytes >> 20,
         reserve_bytes >> 20,
     ));
+    let disk_fault = status.unfit.filter(|unfit| *unfit != Unfit::Behind);
+    lines.extend(disk_fault.map(|fault| format!("  UNFIT: {fault}")));
     lines.extend(status.logs.iter().map(describe_log));
     lines.extend(describe_differences(&status.logs));
     lines.extend(status.logs.iter().find_map(describe_copies));

@@ -10,11 +10,12 @@ use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use guildhall_host::{Frames, Task};
-use guildhall_protocol::{Card, PublicKey, Signed};
+use guildhall_protocol::{Card, PublicKey, Signed, Status};
 use guildhall_trunk::{Action, Down, Event, HomeEnd, RequestId, Up};
 use tokio::time::{Instant, sleep_until};
 
 use super::Upstreams;
+use crate::Scout;
 use crate::upstream::{Command, Order, Upstream};
 use crate::way::Ways;
 
@@ -26,6 +27,8 @@ enum Input {
     Probed(usize, Reply),
     Changed(Reply),
     Frame(Option<Bytes>),
+    /// Whether a fellow replica reaches the authority.
+    Scouted(bool),
     Due,
 }
 
@@ -35,6 +38,15 @@ struct Trunk {
     frames: Frames,
     change: Option<BoxFuture<'static, Reply>>,
     forwarding: Option<Task>,
+}
+
+/// What is known, in this outage, of the home's other replicas.
+#[derive(Default)]
+struct Scouting {
+    /// That of the ways to the authority, when a scout was last due.
+    progress: u64,
+    call: Option<BoxFuture<'static, bool>>,
+    has_fellow_reached: bool,
 }
 
 pub(crate) struct Connection {
@@ -48,6 +60,7 @@ pub(crate) struct Connection {
     /// The ping or the opening at each peer.
     probes: BTreeMap<usize, BoxFuture<'static, Reply>>,
     trunk: Option<Trunk>,
+    scouting: Scouting,
     requests: BTreeMap<RequestId, UnboundedSender<Order>>,
 }
 
@@ -62,8 +75,19 @@ impl Connection {
         let (seed, now) = (replica.host.random.bytes(), Instant::now().into_std());
         let machine = HomeEnd::new(ways.authority(), ways.counts(), seed, now);
         let (upstream, lingering) = (Arc::downgrade(&upstream), Some(upstream));
-        let (probes, trunk, requests) = Default::default();
-        Self { upstreams, upstream, lingering, commands, machine, ways, probes, trunk, requests }
+        let (probes, trunk, scouting, requests) = Default::default();
+        Self {
+            upstreams,
+            upstream,
+            lingering,
+            commands,
+            machine,
+            ways,
+            probes,
+            trunk,
+            scouting,
+            requests,
+        }
     }
 
     /// Runs until nobody holds its [`Upstream`]. Returns the authority's key.
@@ -107,6 +131,9 @@ impl Connection {
             biased;
             input = probed => Some(input),
             input = trunk => Some(input),
+            Some(has_reached) = async { Some(self.scouting.call.as_mut()?.await) } => {
+                Some(Input::Scouted(has_reached))
+            }
             command = self.commands.next() => command.map(Input::Command),
             () = sleep_until(self.machine.due().into()) => Some(Input::Due),
         }
@@ -140,7 +167,28 @@ impl Connection {
                 }
                 _ => self.handle(Event::Closed),
             },
+            Input::Scouted(has_reached) => {
+                (self.scouting.call, self.scouting.has_fellow_reached) = (None, has_reached);
+                // The outage may only just have ended, so this counts as a user's check does.
+                if let Some(Status::Check(check)) = self.machine.outage().filter(|_| has_reached) {
+                    self.handle(Event::Reached(check.nonce));
+                }
+            }
             Input::Due => {}
+        }
+    }
+
+    /// Asks the fellows to try, if no byte has come. The sibling that has the trunk does so for all.
+    fn scout(&mut self, round: u32, upstream: &Upstream) {
+        let is_own = self.machine.trunk().is_none_or(|(_, peer)| self.ways.is_direct(peer));
+        if !is_own || round > 0 && !Scout::is_due(round) {
+            return;
+        }
+        let progress = self.ways.direct_progress();
+        if std::mem::replace(&mut self.scouting.progress, progress) == progress && round > 0 {
+            let (replica, scout) =
+                (self.upstreams.replica.clone(), Scout(upstream.card().value.hint));
+            self.scouting.call.get_or_insert(async move { scout.send(&replica).await }.boxed());
         }
     }
 
@@ -239,6 +287,10 @@ impl Connection {
             Action::Remind(round) => {
                 self.publish(upstream);
                 self.upstreams.remind(upstream, round);
+                self.scout(round, upstream);
+                if upstream.yields() {
+                    self.upstreams.review(upstream);
+                }
             }
             Action::Idle => self.lingering = None,
         }
@@ -251,11 +303,22 @@ impl Connection {
         let peer = trunk.map(|(_, peer)| self.ways.address(peer));
         let trunk = trunk.filter(|(_, peer)| self.ways.is_direct(*peer)).map(|(id, _)| id);
         let was_told = upstream.outage();
-        if (was_told, upstream.trunk()) != (outage, trunk) || upstream.state.borrow().peer != peer {
-            upstream.state.send_modify(|it| (it.outage, it.trunk, it.peer) = (outage, trunk, peer));
+        if outage.is_none() {
+            self.scouting = Scouting::default();
+        }
+        let yields = outage == Some(Status::CutOff) && self.scouting.has_fellow_reached;
+        if (was_told, upstream.yields(), upstream.trunk()) != (outage, yields, trunk)
+            || upstream.state.borrow().peer != peer
+        {
+            upstream.state.send_modify(|it| {
+                (it.outage, it.yields, it.trunk, it.peer) = (outage, yields, trunk, peer);
+            });
         }
         if was_told != outage {
             self.upstreams.review(upstream);
+        }
+        if yields {
+            self.requests.values().for_each(|it| _ = it.unbounded_send(Order::Fail(None)));
         }
     }
 }

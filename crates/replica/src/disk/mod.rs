@@ -1,10 +1,12 @@
 //! What is measured of the disk, and of the data on its way there.
 
+mod calls;
 mod reading;
 mod stamps;
 mod usage;
 mod volumes;
 
+pub use calls::Calls;
 pub use reading::{Floor, Peer, Reading};
 pub use stamps::{Contents, Stamp};
 pub use usage::Usage;

@@ -73,6 +73,9 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
                 && (history.is_none() || history == shard.log.history());
             return Ok(if is_whole { PeerFrame::Yes } else { PeerFrame::No });
         }
+        ReplicaRequest::Fit => {
+            return Ok(if replica.is_fit() { PeerFrame::Yes } else { PeerFrame::No });
+        }
         ReplicaRequest::Digests { log } => {
             let shard = replica.shards.get(usize::from(log)).ok_or(PeerFrame::No)?;
             return Ok(PeerFrame::Digests(shard.state.comparison.digests.lock().clone()));

@@ -40,11 +40,18 @@ pub async fn repair(state: Arc<ShardState>) {
     let archive = &state.archive;
     loop {
         archive.until_damaged().await;
+        let mut is_unmended = false;
         for key in archive.damaged() {
-            if replace(&state, key).await {
-                archive.mended(key);
+            match replace(&state, key).await {
+                Replaced::Yes => archive.mended(key),
+                Replaced::NoCopy => {}
+                Replaced::DiskFails => {
+                    is_unmended = true;
+                    break;
+                }
             }
         }
+        state.is_unmended.store(is_unmended, Ordering::Relaxed);
         sleep(UPKEEP_PERIOD).await;
     }
 }
@@ -59,11 +66,19 @@ fn owner(view: &View, key: Key) -> Option<(TenureId, StreamId)> {
     })
 }
 
-async fn replace(state: &Arc<ShardState>, key: Key) -> bool {
+enum Replaced {
+    Yes,
+    /// No fellow gave one.
+    NoCopy,
+    /// The copy cannot be stored, or read back.
+    DiskFails,
+}
+
+async fn replace(state: &Arc<ShardState>, key: Key) -> Replaced {
     let Some((tenure, stream)) = owner(&state.view(), key) else {
         // Not a block, so it is state, which this replica still has in memory.
         state.checkpoints.rewrite.store(true, Ordering::Relaxed);
-        return true;
+        return Replaced::Yes;
     };
     let request = ReplicaRequest::Block { tenure, stream, index: key.index };
     for peer in state.config.peers() {
@@ -81,10 +96,11 @@ async fn replace(state: &Arc<ShardState>, key: Key) -> bool {
             {
                 writer.put(key, &block)?;
                 writer.commit()?;
+                shared.archive.store.get(key)?;
             }
             Ok::<_, StoreError>(())
         };
-        return state.host.threads.bulk(put).await.is_ok();
+        return state.host.threads.bulk(put).await.map_or(Replaced::DiskFails, |()| Replaced::Yes);
     }
-    false
+    Replaced::NoCopy
 }

@@ -9,7 +9,6 @@
 mod harness;
 
 mod crowds;
-mod dead_disks;
 mod dishonest_homes;
 mod dishonest_sources;
 mod double_faults;

@@ -1,5 +1,6 @@
 //! What every test starts from.
 
+mod hang;
 mod meter;
 mod peers;
 mod reading;
@@ -12,6 +13,7 @@ mod wire;
 pub use std::time::Duration;
 
 pub use guildhall_testhost::run;
+pub use hang::Hang;
 pub use meter::*;
 pub use peers::*;
 pub use reading::*;

@@ -142,8 +142,17 @@ impl Site {
     }
 
     pub async fn try_start(&self, replica: usize) -> Result<(), OpenError> {
+        self.try_start_on(replica, |host| host).await
+    }
+
+    /// The same, on what `adapt` makes of its machine.
+    pub async fn try_start_on(
+        &self,
+        replica: usize,
+        adapt: impl FnOnce(Host) -> Host,
+    ) -> Result<(), OpenError> {
         let node = self.node(replica);
-        let host = node.start(Some(self.key().0));
+        let host = adapt(node.start(Some(self.key().0)));
         let random = Some(host.random.clone()).filter(|_| !self.predictable);
         let random = Arc::new(Dice { random, constant: self.key().0, seeds: self.seeds.clone() });
         let config = Config { replica, ..self.config.clone() };

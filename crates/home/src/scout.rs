@@ -1,0 +1,65 @@
+//! Finds out whether this replica is the only one of its home that cannot reach an authority. If
+//! so it yields: its siblings and its users go to a replica that can.
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use guildhall_flow::WAIT_LIMIT;
+use guildhall_host::{Call, Frames, Lane, Route};
+use guildhall_link::Link;
+use guildhall_protocol::{Hint, Problem, encode_versioned};
+use guildhall_replica::{Answer, Replica, one};
+use guildhall_trunk::{Down, FRAME_BYTES_MAX, Up};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::Home;
+
+/// To another replica of this home: does this authority answer it?
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Scout(pub(crate) Hint);
+
+impl Scout {
+    /// Its first byte, among the requests of a server's replicas to each other.
+    pub const REPLICA_TAG: u8 = 0xfc;
+
+    /// Whether it is sent this many seconds into an outage, if no byte has come since it last was due.
+    pub(crate) fn is_due(round: u32) -> bool {
+        matches!(round, 1 | 3) || round > 0 && round.is_multiple_of(8)
+    }
+
+    /// Whether any fellow says so.
+    pub(crate) async fn send(self, replica: &Replica) -> bool {
+        let (config, body) =
+            (&*replica.config, [&[Self::REPLICA_TAG], &encode_versioned(&self)[..]].concat());
+        let ask = async |fellow: usize| {
+            let (server, address) =
+                (config.key.public().0, config.replicas[fellow].as_str().into());
+            let (lane, route, body) = (Lane::Live, Route::Replica, body.clone().into());
+            let reply = replica.host.net.call(Call { server, address, lane, route, body });
+            let mut frames = Frames::new(reply.await.ok()?, FRAME_BYTES_MAX);
+            Down::from_prefixed(&frames.next_prefixed().await.ok()??)
+        };
+        let mut answers = FuturesUnordered::from_iter(config.peers().map(ask));
+        let any = async {
+            while let Some(answer) = answers.next().await {
+                if answer == Some(Down::Done) {
+                    return true;
+                }
+            }
+            false
+        };
+        timeout(WAIT_LIMIT, any).await.unwrap_or(false)
+    }
+}
+
+impl Home {
+    /// Pings an authority for a fellow replica.
+    pub async fn answer_scout(&self, Scout(hint): Scout) -> Answer {
+        let host = &self.replica.host;
+        let link = Link::new(&hint, host.net.clone(), host.random.clone());
+        match link.call(Route::Trunk, Lane::Live, encode_versioned(&Up::Ping)).await {
+            Ok((frame, _)) if Down::from_prefixed(&frame) == Some(Down::Done) => Ok(one(frame)),
+            _ => Err(Problem::Unavailable.into()),
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! A history disk dies or hangs, and its replica's other disk lives.
+
+use guildhall_client::Options;
+use guildhall_protocol::{Policy, Setting};
+use guildhall_server::Unfit;
+
+use crate::harness::*;
+
+/// A group whose history is on the history disks and in no cache, and what makes each of those hang.
+async fn scene() -> (Scene, [Hang; 3]) {
+    let (scene, hangs) = (Scene::new(Policy::Full).await, <[Hang; 3]>::default());
+    let site = &scene.first;
+    // The retraction brings a checkpoint, and the last start has no recent entries to recall.
+    scene.owner.retract(scene.stream, scene.chatter(200).await).await.unwrap();
+    sleep(seconds(400)).await;
+    scene.owner.retract(scene.stream, scene.say("typo").await).await.unwrap();
+    sleep(seconds(30)).await;
+    site.crash_all();
+    for (replica, hang) in hangs.iter().enumerate() {
+        site.try_start_on(replica, |host| hang.put_under(host)).await.unwrap();
+    }
+    sleep(seconds(30)).await;
+    (scene, hangs)
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Dies,
+    /// It takes writes, and gives nothing back.
+    Unreadable,
+    Hangs,
+}
+
+const FAULTS: [Fault; 3] = [Fault::Dies, Fault::Unreadable, Fault::Hangs];
+
+fn strike((scene, hangs): &(Scene, [Hang; 3]), replica: usize, fault: Fault) {
+    let node = scene.first.node(replica);
+    match fault {
+        Fault::Hangs => hangs[replica].begin(),
+        _ => node.disk().fail_reads(|path, _| path.starts_with("/sealed")),
+    }
+    if let Fault::Dies = fault {
+        node.disk().forget_directory("/sealed/store-0");
+    }
+}
+
+#[test]
+fn messages_expire_whatever_happens_to_the_leaders_history_disk() {
+    for fault in FAULTS {
+        run(async {
+            let stage = scene().await;
+            let (scene, sick) = (&stage.0, stage.0.first.leader());
+            strike(&stage, sick, fault);
+            scene.owner.set(scene.stream, Setting::RetentionS(Some(1))).await.unwrap();
+            sleep(seconds(20)).await;
+            assert_eq!(texts(&history(&scene.owner, scene.stream).await).len(), 0, "{fault:?}");
+            let leader = scene.first.leader();
+            for _ in 0..100 {
+                sleep(seconds(1)).await;
+                assert!(scene.first.leader() == leader && leader != sick, "{fault:?}");
+                assert!(!scene.first.status(sick).serving, "{fault:?}");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_group_can_leave_whatever_happens_to_the_leaders_history_disk() {
+    for fault in FAULTS {
+        run(async {
+            let stage = scene().await;
+            let target = stage.0.site("second").await;
+            strike(&stage, stage.0.first.leader(), fault);
+            let handed = timeout(seconds(20), stage.0.owner.hand_off(&target.hint())).await;
+            assert!(matches!(handed, Ok(Ok(_))), "{fault:?}: {handed:?}");
+        });
+    }
+}
+
+#[test]
+fn readers_leave_a_replica_whose_history_disk_hangs() {
+    for sick in 0..3 {
+        run(async {
+            let stage = scene().await;
+            let (scene, home) = (&stage.0, stage.0.home("home").await);
+            let resident = scene.resident(&home).await;
+            scene.join(&resident).await;
+            strike(&stage, sick, Fault::Hangs);
+            let devices = (0..8).map(|_| scene.device(&key_of("owner"), Options::default()).group);
+            let read = async |group| {
+                let slots = timeout(seconds(6), history(&group, scene.stream)).await;
+                assert_eq!(texts(&slots.expect("the read ends")).len(), 199);
+            };
+            futures::future::join_all(devices.chain([resident.group.clone()]).map(read)).await;
+        });
+    }
+}
+
+#[test]
+fn a_replica_serves_and_leads_again_once_its_history_disk_is_back() {
+    run(async {
+        let stage = scene().await;
+        let (scene, site, sick) = (&stage.0, &stage.0.first, stage.0.first.leader());
+        strike(&stage, sick, Fault::Unreadable);
+        scene.owner.set(scene.stream, Setting::RetentionS(Some(1))).await.unwrap();
+        within(seconds(10), "it yields", || !site.status(sick).serving).await;
+        assert_eq!(site.status(sick).unfit, Some(Unfit::DiskFails));
+        sleep(seconds(10)).await;
+        site.node(sick).disk().fail_reads(|_, _| false);
+        within(seconds(30), "it serves", || site.status(sick).serving).await;
+        sleep(seconds(40)).await;
+        assert_eq!(site.leader(), sick);
+    });
+}
+
+#[test]
+fn disks_that_hang_at_all_three_take_none_of_them_out() {
+    run(async {
+        let stage = scene().await;
+        let (scene, site) = (&stage.0, &stage.0.first);
+        site.replicas().for_each(|replica| strike(&stage, replica, Fault::Hangs));
+        let read = async |replica| {
+            let owner = scene.through(site, replica);
+            assert!(timeout(seconds(10), history(&owner, scene.stream)).await.is_err());
+        };
+        futures::future::join_all(site.replicas().map(read)).await;
+        let term = site.status(0).logs[0].term;
+        for _ in 0..30 {
+            scene.say("still here").await;
+            for status in site.statuses() {
+                assert_eq!((status.serving, status.unfit), (true, Some(Unfit::DiskHangs)));
+                assert_eq!(status.logs[0].term, term);
+            }
+            sleep(seconds(1)).await;
+        }
+    });
+}
