@@ -170,8 +170,11 @@ impl Links {
         let (began, mut retried) = (Instant::now(), false);
         let (response, open, link, was_queued, early) = loop {
             let link = self.link(&target)?;
-            let (mut open, was_queued) =
-                if is_pooled { link.least_busy(body.len()) } else { (link.first(), false) };
+            let (mut open, was_queued) = match (is_pooled, is_server) {
+                (true, _) => link.least_busy(body.len()),
+                (false, true) => (link.first(), false),
+                (false, false) => (link.first_with_room(), false),
+            };
             let early =
                 (is_pooled && is_wide).then(|| EarlyStripes::beside(&link, &open)).flatten();
             // A read can be sent twice, and nothing else watches an idle connection for pages.

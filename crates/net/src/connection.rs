@@ -96,6 +96,11 @@ impl Connection {
     pub fn awaiting(&self) -> usize {
         self.counts.awaiting.load(Relaxed)
     }
+
+    /// Replies that have begun and not ended, as tails are.
+    pub fn replies(&self) -> usize {
+        self.counts.open.load(Relaxed).saturating_sub(self.awaiting())
+    }
 }
 
 /// A connection's whole life. It leaves its link before its callers learn of a failure, so that

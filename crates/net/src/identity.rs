@@ -10,6 +10,7 @@ use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{NoServerSessionStorage, ParsedCertificate};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::time_provider::TimeProvider;
 use rustls::version::TLS13;
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error,
@@ -78,8 +79,18 @@ impl Identity {
     }
 }
 
+/// A pinned key has no dates to check, and the library's own clock panics before 1970.
+#[derive(Debug)]
+struct NoDates;
+
+impl TimeProvider for NoDates {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(std::time::Duration::ZERO))
+    }
+}
+
 fn client_config(certified: Option<Arc<SingleCertAndKey>>) -> Arc<ClientConfig> {
-    let builder = ClientConfig::builder_with_provider(PROVIDER.clone())
+    let builder = ClientConfig::builder_with_details(PROVIDER.clone(), Arc::new(NoDates))
         .with_protocol_versions(&[&TLS13])
         .expect("the provider has TLS 1.3 suites")
         .dangerous()
@@ -94,7 +105,7 @@ fn client_config(certified: Option<Arc<SingleCertAndKey>>) -> Arc<ClientConfig> 
 }
 
 fn server_config(certified: Arc<SingleCertAndKey>) -> Arc<ServerConfig> {
-    let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
+    let mut config = ServerConfig::builder_with_details(PROVIDER.clone(), Arc::new(NoDates))
         .with_protocol_versions(&[&TLS13])
         .expect("the provider has TLS 1.3 suites")
         .with_client_cert_verifier(Arc::new(ProvesKey))
@@ -181,4 +192,15 @@ impl ClientCertVerifier for ProvesKey {
     }
 
     signature_checks!();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_handshake_does_not_read_the_machines_clock() {
+        let time = Identity::calling(None).time_provider.current_time();
+        assert_eq!(time.map(|time| time.as_secs()), Some(0));
+    }
 }

@@ -23,6 +23,9 @@ use crate::growth::{Backlog, Growth, crowded_below};
 use crate::path::Path;
 use crate::pieces::CONNECTIONS_MAX;
 
+/// Servers allow a user 256 calls on one connection. The rest are left to calls that end soon.
+const USER_REPLIES_MAX: usize = 192;
+
 /// What all links of a process share.
 pub(crate) struct Dialler {
     pub options: NetOptions,
@@ -69,6 +72,20 @@ impl Link {
             connections.push(Connection::start(self, None));
         }
         Open::new(connections[0].clone())
+    }
+
+    /// A place on the first connection that has room for another of a user's calls. On a full one it
+    /// would wait until a tail had ended.
+    pub fn first_with_room(self: &Arc<Self>) -> Open {
+        let mut sets = self.sets.lock();
+        let connections = &mut sets[Kind::Calls as usize].connections;
+        let has_room = |it: &Arc<Connection>| it.replies() < USER_REPLIES_MAX;
+        if !connections.is_empty() && !connections.iter().any(has_room) {
+            self.grow(connections, connections.len() + 1);
+        }
+        let place = connections.iter().find(|it| has_room(it)).cloned().map(Open::new);
+        drop(sets);
+        place.unwrap_or_else(|| self.first())
     }
 
     /// A place on the connection that can send `bytes` soonest, and then has fewest replies to

@@ -223,6 +223,14 @@ async fn greedy_peers_leave_half_of_the_calls_to_modest_ones() {
 }
 
 #[tokio::test]
+async fn a_user_whose_connection_is_full_of_tails_opens_another() {
+    let (server, net) = (Server::start(Limits::default()), user());
+    let tails = (0..Limits::default().anonymous_calls_max).map(|_| hold(&net, &server));
+    let _tails = futures::future::join_all(tails).await;
+    assert!(soon(fetch(&net, server.call("a write"))).await.is_ok());
+}
+
+#[tokio::test]
 async fn a_users_further_calls_wait_for_a_place() {
     let server = Server::start(Limits { anonymous_calls_max: 100, ..Limits::default() });
     let net = user();
