@@ -16,3 +16,14 @@ was out of the stream meanwhile it cannot tell, says so, and sends nothing by it
 **Cost.** A round trip for each message, where several used to share one.
 
 **Tests.** `web/test/deadlines.test.ts`. Both failed with the page of `2f16cb8`.
+
+## The Rust library
+
+**Found by** the tester of the clients, a model. `join!(retract(..), leave(..))` committed the leave first, so the retraction was refused and the message stayed. `retract`, `pass_ownership` and `invite`
+each made a request before they took a place in the stream's order, and `invite` took none at all.
+
+**Fix.** They take their place when first polled, and make their request inside it. TypeScript has only `write`.
+
+**Cost.** Later writes to that stream wait for that request. An invite to several streams is one request for each, side by side.
+
+**Tests.** The three `*_keeps_its_place` in `order.rs`, all seen to fail without the fix. **Script:** the tester's `clients/16`.

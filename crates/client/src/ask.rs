@@ -124,11 +124,18 @@ impl Question for TimeProbe {
 impl Group {
     /// The authority's time. It is asked unless it signed one lately.
     pub async fn time(&self) -> Result<Time, Error> {
-        let fresh = self.knowledge().fresh_time();
-        match fresh {
-            Some(time) => Ok(time),
-            None => self.probe().await,
+        let fresh = || self.knowledge().time.fresh();
+        if let Some(time) = fresh() {
+            return Ok(time);
         }
+        let probe = async {
+            match fresh() {
+                Some(time) => Ok(time),
+                // Boxed, because few calls of a burst get this far.
+                None => Box::pin(self.probe()).await,
+            }
+        };
+        self.probes().take(self.client().options().time_limit, probe).await
     }
 
     /// Gets the authority's signed time, which shows that it is serving.

@@ -32,6 +32,8 @@ pub(crate) struct Signs {
     pub link: Option<Arc<Link>>,
     pub may_have_arrived: bool,
     pub has_spoken: bool,
+    /// Of long replies.
+    pub bytes_heard: u64,
     /// What is amiss with the call under way, if anything.
     pub doubt: Option<Fault>,
     /// Why the last call failed.
@@ -205,6 +207,7 @@ impl Observer for Attempt<'_> {
 
     fn heard(&self, bytes: u64) {
         self.signs.lock().doubt.take_if(|fault| *fault == Fault::Silent);
+        self.signs.lock().bytes_heard += bytes;
         self.tell(News::Heard(bytes));
     }
 }

@@ -7,19 +7,16 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 
-use futures::{StreamExt, stream};
+use futures::StreamExt;
 use guildhall_protocol::limits::READS_MAX;
 use guildhall_protocol::verify::{AuthorCheck, Commit, Lie};
 use guildhall_protocol::{
-    Chain, Claim, Class, Facts, Head, Ledger, Owed, Positions, ReplayError, State, StreamId, Tip,
-    Window,
+    Chain, Claim, Class, Facts, Head, Ledger, Owed, ReplayError, State, StreamId, Tip, Window,
 };
 
 use crate::parallel::in_parallel;
+use crate::read_ahead::{self, Source};
 use crate::{AuditFault, Error, Group};
-
-/// Commits in one task's part.
-const PART_SLOTS: u64 = 2048;
 
 /// A stream that passed.
 #[derive(Clone, Debug)]
@@ -58,12 +55,13 @@ impl AuthorCheck for CheckLater {
     }
 }
 
+/// One page.
 #[derive(Default)]
 struct Part {
     commits: Vec<Commit>,
     /// The facts of each slot that one of the commits cites.
     cited: BTreeMap<u64, Facts>,
-    /// Why the commits stop short.
+    /// Why the audit ends here.
     error: Option<Error>,
 }
 
@@ -84,12 +82,13 @@ impl Group {
             if readable.start > 0 {
                 return Err(Error::HistoryHidden { floor: readable.start });
             }
-            let starts = (progress.total..readable.end).step_by(PART_SLOTS as usize);
+            let left = progress.total..readable.end;
             let stuck = std::mem::replace(&mut progress.total, readable.end) == readable.end;
-            let fetches = starts.map(|start| {
-                fetch(self.clone(), stream, start..readable.end.min(start + PART_SLOTS))
-            });
-            let parts = in_parallel(stream::iter(fetches), tasks.div_ceil(2).min(READS_MAX));
+            let pages_max = tasks.div_ceil(2).min(READS_MAX);
+            let parts =
+                read_ahead::pages(self.clone(), Audited(stream), left, pages_max).map(|part| {
+                    part.unwrap_or_else(|error| Part { error: Some(error), ..Part::default() })
+                });
             let replays = parts.map(|part| self.prepare(stream, part, &mut ledger, &mut owed));
             {
                 let mut results = pin!(in_parallel(replays, tasks));
@@ -141,52 +140,38 @@ impl Group {
     }
 }
 
-async fn fetch(group: Group, stream: StreamId, positions: Positions) -> Part {
-    let mut part = Part::default();
-    part.error = fill(&mut part, &group, stream, positions).await.err();
-    part
-}
+#[derive(Clone)]
+struct Audited(StreamId);
 
-async fn fill(
-    part: &mut Part,
-    group: &Group,
-    stream: StreamId,
-    mut left: Positions,
-) -> Result<(), Error> {
-    let (first, mut most) = (left.start, PART_SLOTS);
-    while !left.is_empty() {
-        let (start, count) = (left.start, most.min(left.end - left.start));
-        let page = match read(group, stream, start, count).await {
-            // Halving a page that the authority cannot prove closes in on the commit at fault.
-            Err(Error::Lied { server, lie })
-                if group.chain().is_some_and(|chain| chain.current().server == server) =>
-            {
-                most = count / 2;
-                (most > 0).then_some(()).ok_or(failed(start, lie))?;
-                continue;
+impl Source for Audited {
+    type Page = Part;
+    const PAGE_SLOTS: u64 = 2048;
+
+    async fn read(self, group: Group, start: u64, mut count: u32) -> Result<(u64, Part), Error> {
+        let commits = loop {
+            match read(&group, self.0, start, count).await {
+                // Halving a page that the authority cannot prove closes in on the commit at fault.
+                Err(Error::Lied { server, lie })
+                    if group.chain().is_some_and(|chain| chain.current().server == server) =>
+                {
+                    count /= 2;
+                    (count > 0).then_some(()).ok_or(failed(start, lie))?;
+                }
+                page => break page?,
             }
-            page => page?,
         };
-        let mut cited = Vec::new();
-        for commit in &page {
+        let mut cited = BTreeMap::new();
+        for commit in &commits {
             let cites = commit.entry().and_then(|entry| entry.content.cites());
-            cited.extend(cites.filter(|&position| position < commit.position()));
-        }
-        for position in cited {
-            let held = position.checked_sub(first).map(|index| index as usize);
-            let facts = match held.and_then(|index| part.commits.iter().chain(&page).nth(index)) {
-                Some(commit) => commit.slot().facts(),
-                None => read(group, stream, position, 1).await?[0].slot().facts(),
+            let Some(position) = cites.filter(|&it| it < commit.position()) else { continue };
+            let facts = match position.checked_sub(start) {
+                Some(index) => commits[index as usize].slot().facts(),
+                None => read(&group, self.0, position, 1).await?[0].slot().facts(),
             };
-            part.cited.insert(position, facts);
+            cited.insert(position, facts);
         }
-        left.start += page.len() as u64;
-        match part.commits.is_empty() {
-            true => part.commits = page,
-            false => part.commits.extend(page),
-        }
+        Ok((commits.len() as u64, Part { commits, cited, error: None }))
     }
-    Ok(())
 }
 
 /// At least one commit, from `start` on.
@@ -194,9 +179,9 @@ async fn read(
     group: &Group,
     stream: StreamId,
     start: u64,
-    count: u64,
+    count: u32,
 ) -> Result<Vec<Commit>, Error> {
-    let window = Window::From { start, count: count as u32 };
+    let window = Window::From { start, count };
     let reading = group.read_with(stream, window, &CheckLater).await?;
     match reading.page.first().map(Commit::position) == Some(start) {
         true => Ok(reading.page),

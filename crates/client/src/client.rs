@@ -123,8 +123,8 @@ impl Client {
         self.0.environment.net.forget_connections();
     }
 
-    pub(crate) fn clock(&self) -> &dyn Clock {
-        &*self.0.environment.clock
+    pub(crate) fn clock(&self) -> Arc<dyn Clock> {
+        self.0.environment.clock.clone()
     }
 
     pub(crate) fn dispatcher(&self) -> &Arc<Dispatcher> {

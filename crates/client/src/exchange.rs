@@ -40,6 +40,10 @@ impl<'a> Exchange<'a> {
         self.home.signs.lock().may_have_arrived || self.direct.signs.lock().may_have_arrived
     }
 
+    pub fn bytes_heard(&self) -> u64 {
+        self.home.signs.lock().bytes_heard + self.direct.signs.lock().bytes_heard
+    }
+
     pub async fn run<Q: Question>(
         &self,
         question: &mut Q,

@@ -169,10 +169,13 @@ impl Group {
         stream: StreamId,
         user: PublicKey,
     ) -> Result<Receipt, Error> {
-        let record = match stream == self.id().stream() {
-            true => Some(self.client().key().sign(self.locate().await?.owner_change(user))),
-            false => None,
+        let content = async {
+            let record = match stream == self.id().stream() {
+                true => Some(self.client().key().sign(self.locate().await?.owner_change(user))),
+                false => None,
+            };
+            Ok(Content::PassOwnership { user, record })
         };
-        self.write(stream, Content::PassOwnership { user, record }).await
+        self.write_once_known(stream, content).await
     }
 }

@@ -5,25 +5,25 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use guildhall_host::{Lane, Route};
-use guildhall_protocol::limits::HINTS_MAX;
+use guildhall_protocol::limits::{HINTS_MAX, PAGE_SLOTS_MAX};
 use guildhall_protocol::{
     Attestation, Card, Chain, GroupId, Hash, Hint, InviteLink, Lookup, PublicKey, Relayed, Request,
     Signed, Statement, StreamId, Tenure, Time,
 };
 use parking_lot::{Mutex, MutexGuard};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use crate::cursor::{Cursor, Cursors};
 use crate::directory::Directory;
 use crate::heads::Heads;
 use crate::outbox::Outbox;
 use crate::router::{Event, Id, Way};
+use crate::time::AuthorityTime;
+use crate::turns::Turns;
 use crate::{Client, Fault, GroupState, Incident, Link};
 
 /// Incidents kept until they are taken. The oldest make way.
 const INCIDENTS_MAX: usize = 32;
-/// How long a signed time may be counted forward from.
-const TIME_FRESH: Duration = Duration::from_secs(60);
 const WITNESS_LIMIT: Duration = Duration::from_secs(2);
 
 /// A group, as one user knows it. Clones share that knowledge, and may be used at once.
@@ -34,6 +34,8 @@ struct Shared {
     client: Client,
     id: GroupId,
     knowledge: Mutex<Knowledge>,
+    probes: Turns,
+    receipt_checks: Turns,
     /// Its name with the router.
     route: Id,
 }
@@ -86,8 +88,9 @@ pub(crate) struct Knowledge {
     announced: Option<(Tenure, Arc<Link>)>,
     /// The last one signed, which most requests can use as it is.
     lookup: Option<Signed<Lookup>>,
-    /// The authority's last signed time, and when it arrived.
-    time: Option<(Time, Instant)>,
+    pub time: AuthorityTime,
+    /// The most slots that a read asks for. It is lowered for a link too slow for a whole page.
+    pub page_slots_max: u32,
     incidents: VecDeque<Incident>,
 }
 
@@ -119,11 +122,13 @@ impl Group {
             known_to_home: None,
             announced: None,
             lookup: None,
-            time: None,
+            time: AuthorityTime::new(client.clock()),
+            page_slots_max: PAGE_SLOTS_MAX,
             incidents: VecDeque::new(),
         });
         let route = client.dispatcher().new_id();
-        Self(Arc::new(Shared { client, id, knowledge, route }))
+        let (probes, receipt_checks) = Default::default();
+        Self(Arc::new(Shared { client, id, knowledge, probes, receipt_checks, route }))
     }
 
     /// The group's id.
@@ -204,6 +209,14 @@ impl Group {
 
     pub(crate) fn knowledge(&self) -> MutexGuard<'_, Knowledge> {
         self.0.knowledge.lock()
+    }
+
+    pub(crate) fn probes(&self) -> &Turns {
+        &self.0.probes
+    }
+
+    pub(crate) fn receipt_checks(&self) -> &Turns {
+        &self.0.receipt_checks
     }
 
     pub(crate) fn downgrade(&self) -> WeakGroup {
@@ -312,8 +325,7 @@ impl Group {
 
     /// The best guess at the authority's time.
     pub(crate) fn guess_time(&self) -> Time {
-        let signed = self.knowledge().time.map(counted_forward);
-        signed.unwrap_or_else(|| self.client().clock().wall().as_secs() as Time)
+        self.knowledge().time.guess()
     }
 }
 
@@ -341,17 +353,8 @@ impl Knowledge {
         Some((*self.directory.usable()?.current(), self.directory.authority(client)?))
     }
 
-    /// The authority's time, if it was signed lately.
-    pub fn fresh_time(&self) -> Option<Time> {
-        self.time.filter(|(_, arrived)| arrived.elapsed() < TIME_FRESH).map(counted_forward)
-    }
-
     /// Notes a time that was signed in answer to a request.
     pub fn set_time(&mut self, time: Time) {
-        self.time = Some((time, Instant::now()));
+        self.time.set(time);
     }
-}
-
-fn counted_forward((time, arrived): (Time, Instant)) -> Time {
-    time.saturating_add(arrived.elapsed().as_secs() as Time)
 }

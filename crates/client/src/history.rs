@@ -2,22 +2,21 @@
 
 use std::sync::Arc;
 
-use futures::{Stream, TryFutureExt};
-use guildhall_protocol::limits::{PAGE_SLOTS_MAX, READS_MAX};
+use futures::Stream;
+use guildhall_protocol::limits::{MESSAGE_BYTES_MAX, PAGE_SLOTS_MAX, READS_MAX};
 use guildhall_protocol::verify::{AuthorCheck, Commit, Lie, VerifiedStream, Verifier};
 use guildhall_protocol::{
     Ask, Frame, Operation, Positions, PublicKey, Refusal, Request, Slot, StreamId, Want, Window,
 };
+use tokio::time::Instant;
 
 use crate::anchors::{Anchors, hold_to_heads};
 use crate::ask::Asker;
+use crate::exchange::Exchange;
 use crate::heads::SignedHead;
-use crate::parallel::in_parallel;
 use crate::question::{Question, Routing, Setback};
+use crate::read_ahead::{self, Source};
 use crate::{Error, Group};
-
-/// Commits in one task's part of an export.
-const PART_SLOTS: u32 = 1024;
 
 /// The order in which pages come. Within a page, commits always ascend.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -159,6 +158,25 @@ impl Question for Read<'_> {
     }
 }
 
+/// The pages of an export, each converted by the task that has checked it.
+#[derive(Clone)]
+struct Export<F> {
+    stream: StreamId,
+    convert: F,
+}
+
+impl<T: Send + 'static, F: Fn(Vec<Commit>) -> T + Clone + Send + 'static> Source for Export<F> {
+    type Page = T;
+    const PAGE_SLOTS: u64 = 1024;
+
+    async fn read(self, group: Group, start: u64, count: u32) -> Result<(u64, T), Error> {
+        let page = group.read(self.stream, Window::From { start, count }).await?.page;
+        // Only leaving and rejoining meanwhile can move it, and callers must have no hole.
+        page.first().filter(|first| first.position() == start).ok_or(Refusal::NoAccess)?;
+        Ok((page.len() as u64, (self.convert)(page)))
+    }
+}
+
 impl Group {
     /// A stream's current state, with one page. The page may stop short of the window's far end.
     pub async fn read(&self, stream: StreamId, window: Window) -> Result<Reading, Error> {
@@ -183,7 +201,7 @@ impl Group {
         authors: &dyn AuthorCheck,
     ) -> Result<Reading, Error> {
         let (under, asker) = Default::default();
-        self.exchange(&mut Read { stream, window, authors, under, asker }).await
+        self.read_in_time(Read { stream, window, authors, under, asker }).await
     }
 
     /// A page of the history that ends in `head`, or one that starts above it. The answer's own
@@ -194,8 +212,33 @@ impl Group {
         window: Window,
     ) -> Result<Vec<Commit>, Error> {
         let (stream, authors) = (head.head.stream, &*self.client().options().authors);
-        let mut read = Read { stream, window, authors, under: Some(head), asker: Asker::default() };
-        Ok(self.exchange(&mut read).await?.page)
+        let read = Read { stream, window, authors, under: Some(head), asker: Asker::default() };
+        Ok(self.read_in_time(read).await?.page)
+    }
+
+    /// If time runs out while the page is arriving, this asks for as many slots as are sure to
+    /// arrive. Later reads ask for as few, and for twice as many after each quick one.
+    async fn read_in_time(&self, mut read: Read<'_>) -> Result<Reading, Error> {
+        loop {
+            let (Window::From { count, .. } | Window::Before { count, .. }) = &mut read.window;
+            let most = self.knowledge().page_slots_max;
+            *count = most.min(*count);
+            let (count, began, exchange) = (*count, Instant::now(), Exchange::new(self));
+            let error = match exchange.run(&mut read).await {
+                Ok((reading, _)) => {
+                    if count == most && began.elapsed() < self.client().options().time_limit / 4 {
+                        self.knowledge().page_slots_max = PAGE_SLOTS_MAX.min(2 * most);
+                    }
+                    return Ok(reading);
+                }
+                Err(error) => error,
+            };
+            let slots = exchange.bytes_heard() / MESSAGE_BYTES_MAX as u64;
+            if !error.is_passing() || slots == 0 || count <= 1 {
+                return Err(error);
+            }
+            self.knowledge().page_slots_max = (slots.min(count.into()) as u32).div_ceil(2);
+        }
     }
 
     /// Walks `positions` in pages of up to `page_slots`. The walk stays between the user's floor
@@ -212,8 +255,8 @@ impl Group {
     }
 
     /// What [`Group::pages`] gives going forwards, for long ranges. Signatures take most of the
-    /// time, so up to 16 `tasks` each fetch and check 1,024 commits, and pass them to `convert`.
-    /// The results come in order.
+    /// time, so up to 16 `tasks` each fetch and check a page, and pass it to `convert`. On a slow
+    /// link fewer do. The results come in order, and end at the first error.
     pub async fn export<T, F>(
         &self,
         stream: StreamId,
@@ -227,12 +270,7 @@ impl Group {
     {
         let readable = self.read(stream, Window::NONE).await?.stream.readable();
         let (start, end) = (positions.start.max(readable.start), positions.end.min(readable.end));
-        let group = self.clone();
-        let parts = (start..end).step_by(PART_SLOTS as usize).map(move |first| {
-            let positions = first..end.min(first + u64::from(PART_SLOTS));
-            let pages = group.pages(stream, positions, Direction::Forwards, PART_SLOTS);
-            pages.all().map_ok(convert.clone())
-        });
-        Ok(in_parallel(futures::stream::iter(parts), tasks.clamp(1, READS_MAX)))
+        let (source, tasks) = (Export { stream, convert }, tasks.clamp(1, READS_MAX));
+        Ok(read_ahead::pages(self.clone(), source, start..end, tasks))
     }
 }

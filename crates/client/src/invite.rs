@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::future::join_all;
+use futures::{FutureExt, TryFutureExt};
 use guildhall_protocol::limits::HINTS_MAX;
 use guildhall_protocol::{
     Content, Hash, Hint, InviteLink, InviteTerms, Operation, SecretKey, StreamId, Time,
 };
 
-use crate::error::refused;
 use crate::query::Query;
 use crate::question::Routing;
 use crate::{Error, Group};
@@ -24,24 +25,30 @@ impl Group {
         valid_for: Duration,
         uses: Option<u32>,
     ) -> Result<InviteLink, Error> {
-        let (homes, last) = self.homes().await?;
-        // The link must name every record, or it could not tell this branch from a rival.
-        if !self.chain().is_some_and(|chain| chain.has(last)) {
-            self.locate().await?;
-        }
-        let valid_s = valid_for.as_secs().try_into().unwrap_or(Time::MAX);
-        let terms = InviteTerms { expires: self.time().await?.saturating_add(valid_s), uses };
+        let preparing = async {
+            let (homes, last) = self.homes().await?;
+            // The link must name every record, or it could not tell this branch from a rival.
+            if !self.chain().is_some_and(|chain| chain.has(last)) {
+                self.locate().await?;
+            }
+            let valid_s = valid_for.as_secs().try_into().unwrap_or(Time::MAX);
+            let terms = InviteTerms { expires: self.time().await?.saturating_add(valid_s), uses };
+            Ok::<_, Error>((homes, terms))
+        };
+        let preparing = preparing.shared();
         // A key for each stream, so that the group-wide stream shows no trace of a circle's.
         let secret = |&stream| (stream, SecretKey::from_seed(self.client().random().bytes()));
         let mut invites: Vec<_> = streams.iter().map(secret).collect();
         invites.sort_by_key(|(stream, _)| *stream != self.id().stream());
-        let mut entries = Vec::new();
-        for (stream, key) in &invites {
-            entries.push(self.sign(*stream, Content::Invite { key: key.public(), terms }).await?);
+        let mut writes = Vec::new();
+        for (stream, secret) in &invites {
+            let key = secret.public();
+            let content =
+                preparing.clone().map_ok(move |(_, terms)| Content::Invite { key, terms });
+            writes.push(self.write_once_known(*stream, content));
         }
-        let (verdicts, entries) = self.submit_keeping(entries).await?;
-        let results = entries.iter().zip(verdicts.results());
-        Error::of_all(results.map(|(entry, result)| result.map_err(|it| refused(entry, it))))?;
+        Error::of_all(join_all(writes).await)?;
+        let (homes, _) = preparing.await?;
         Ok(self.link_with(invites, &homes))
     }
 

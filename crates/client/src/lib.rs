@@ -57,6 +57,7 @@ mod outbox;
 mod parallel;
 mod query;
 mod question;
+mod read_ahead;
 mod receipt_checks;
 mod receipts;
 mod router;
@@ -68,6 +69,8 @@ mod start;
 mod state;
 mod submit;
 mod tail;
+mod time;
+mod turns;
 mod write;
 mod writer;
 

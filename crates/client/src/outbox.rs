@@ -25,6 +25,15 @@ const OVERHEAD_BYTES: usize = 256;
 
 pub(crate) type Verdict = Result<Receipt, Error>;
 
+/// Whose entry it is.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Signer {
+    /// The caller has it, and may have sent it before.
+    Caller,
+    /// Until it leaves, nobody else has it, so it may be signed anew.
+    Library,
+}
+
 /// In an ordered outbox each request first repeats the earlier entries that have no verdict yet.
 /// An entry commits only once, so whichever request arrives first, they commit in order.
 pub(crate) struct Outbox {
@@ -47,6 +56,7 @@ pub(crate) struct Outbox {
 struct Queued {
     /// `None` while it is being signed.
     entry: Option<Addressed>,
+    signer: Signer,
     verdict: oneshot::Sender<Verdict>,
     /// The request whose failure is its own.
     request: u64,
@@ -89,10 +99,10 @@ impl Outbox {
     }
 
     /// A place behind all others. Nothing behind it leaves until it is filled or withdrawn.
-    pub fn reserve(&mut self) -> (u64, oneshot::Receiver<Verdict>) {
+    pub fn reserve(&mut self, signer: Signer) -> (u64, oneshot::Receiver<Verdict>) {
         let (verdict, receiver) = oneshot::channel();
         self.last_place += 1;
-        let queued = Queued { entry: None, verdict, request: 0, is_repeated: false };
+        let queued = Queued { entry: None, signer, verdict, request: 0, is_repeated: false };
         self.unsent.insert(self.last_place, queued);
         (self.last_place, receiver)
     }
@@ -118,12 +128,13 @@ impl Outbox {
         })
     }
 
-    pub fn take(&mut self) -> Option<(Batch, Vec<Addressed>)> {
+    /// `renew` sees each of the library's entries just before it first leaves.
+    pub fn take(&mut self, renew: impl Fn(&mut Addressed)) -> Option<(Batch, Vec<Addressed>)> {
         let (&first, _) = self.unsent.first_key_value().filter(|_| self.may_send())?;
         let repeated = self.sent.range(..if self.is_ordered { first } else { 0 });
         let room = (self.window - self.bytes_under_way)
             .min(Route::Client.request_bytes_max() - 16 * OVERHEAD_BYTES);
-        let (mut places, mut entries, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let (mut places, mut bytes) = (Vec::new(), 0);
         let overtaken = self.sent.range(first..).next().filter(|_| self.is_ordered);
         let fresh = self.unsent.range(..overtaken.map_or(u64::MAX, |(place, _)| *place));
         for (&place, queued) in repeated.chain(fresh).take(ENTRIES_MAX) {
@@ -134,19 +145,22 @@ impl Outbox {
             let Some(entry) = entry.filter(|it| bytes + size_bytes(it) <= room) else { break };
             bytes += size_bytes(entry);
             places.push(place);
-            entries.push(entry.clone());
         }
         places.last().filter(|last| **last >= first)?;
         self.last_place += 1;
         let (name, mut own) = (self.last_place, 0);
         for place in &places {
-            if let Some(queued) = self.unsent.remove(place) {
+            if let Some(mut queued) = self.unsent.remove(place) {
+                if queued.signer == Signer::Library && !queued.is_repeated {
+                    queued.entry.iter_mut().for_each(&renew);
+                }
                 self.sent.insert(*place, Queued { request: name, ..queued });
                 own += 1;
             } else {
                 self.sent.entry(*place).and_modify(|queued| queued.is_repeated = true);
             }
         }
+        let entries = places.iter().filter_map(|place| self.sent[place].entry.clone()).collect();
         let (wanted, abandoned) = oneshot::channel();
         self.requests.insert(name, (own, wanted));
         self.bytes_under_way += bytes;

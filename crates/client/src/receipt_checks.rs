@@ -54,13 +54,15 @@ impl Group {
         next: impl Fn(&Receipts) -> Option<Window>,
     ) -> Result<(), Error> {
         let next = || next(&self.knowledge().heads.receipts);
+        let options = self.client().options();
         while next().is_some() {
-            let turn = self.knowledge().heads.receipts.turn.clone();
-            let _turn = turn.lock().await;
-            let Some(window) = next() else { break };
-            let reading = self.read_page(stream, window, &*self.client().options().authors).await?;
-            let hidden = due..reading.stream.member().floor;
-            if !self.knowledge().heads.receipts.within(stream, hidden).is_empty() {
+            let check = async {
+                let Some(window) = next() else { return Ok(due) };
+                Ok(self.read_page(stream, window, &*options.authors).await?.stream.member().floor)
+            };
+            let floor = self.receipt_checks().take(options.time_limit, check).await?;
+            if floor > due && !self.knowledge().heads.receipts.within(stream, due..floor).is_empty()
+            {
                 return Err(Refusal::NoAccess.into());
             }
         }

@@ -41,8 +41,6 @@ pub(crate) struct Receipts {
     pub trees: BTreeMap<StreamId, Frontier>,
     /// The last receipts that a later one stood for. A request repeats unanswered entries, so they come again.
     superseded: VecDeque<CommitId>,
-    /// Held during a check's read, so that concurrent calls do not all ask for the same page.
-    pub turn: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Receipts {

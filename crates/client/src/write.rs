@@ -8,6 +8,7 @@ use guildhall_protocol::{
 };
 
 use crate::ask::LIFETIME_S;
+use crate::outbox::Signer;
 use crate::router::Event;
 use crate::{Error, Group, Writer};
 
@@ -29,6 +30,15 @@ impl Group {
         Addressed { stream, entry: Entry::sign(key, self.id(), stream, salt, deadline, content) }
     }
 
+    /// Signs `unsent` anew if it has waited away half of its lifetime. Nobody may have seen it.
+    pub(crate) fn renew(&self, unsent: &mut Addressed, now: Time) {
+        if unsent.entry.deadline < now.saturating_add(LIFETIME_S / 2) {
+            let (content, deadline) =
+                (unsent.entry.content.clone(), now.saturating_add(LIFETIME_S));
+            *unsent = self.sign_until(unsent.stream, content, deadline);
+        }
+    }
+
     /// Submits one signed entry. The user's own take their place in the order of [`Group::write`].
     pub async fn commit(&self, entry: Addressed) -> Result<Receipt, Error> {
         match entry.entry.author == self.client().user() {
@@ -40,7 +50,17 @@ impl Group {
     /// Signs and submits any content. The writes to one stream that get a receipt are committed in
     /// the order in which they were first polled, although none waits for the one before.
     pub async fn write(&self, stream: StreamId, content: Content) -> Result<Receipt, Error> {
-        Writer::ordered(self, stream).commit_once_signed(self.sign(stream, content)).await
+        self.write_once_known(stream, async { Ok(content) }).await
+    }
+
+    /// As [`Group::write`], for content that takes a request to make. It has its place at once.
+    pub(crate) async fn write_once_known(
+        &self,
+        stream: StreamId,
+        content: impl Future<Output = Result<Content, Error>>,
+    ) -> Result<Receipt, Error> {
+        let signing = async { self.sign(stream, content.await?).await };
+        Writer::ordered(self, stream).commit_once_signed(signing, Signer::Library).await
     }
 
     /// Posts a message.
@@ -116,13 +136,17 @@ impl Group {
 
     /// Purges the user's own message at `position`.
     pub async fn retract(&self, stream: StreamId, position: u64) -> Result<Receipt, Error> {
+        self.write_once_known(stream, self.retraction(stream, position)).await
+    }
+
+    async fn retraction(&self, stream: StreamId, position: u64) -> Result<Content, Error> {
         let page = self.read(stream, Window::From { start: position, count: 1 }).await?.page;
         let commit = page.first().filter(|commit| commit.position() == position);
         let entry = commit.and_then(|commit| commit.entry());
         // Opening someone else's salt hash would only be refused.
         let entry = entry.filter(|entry| entry.author == self.client().user());
         let salt_hash = entry.ok_or(Refusal::NoSuchTarget)?.salt_hash();
-        self.write(stream, Content::Retract { position, salt_hash }).await
+        Ok(Content::Retract { position, salt_hash })
     }
 
     /// Purges the messages in ascending, disjoint `ranges`.

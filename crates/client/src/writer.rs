@@ -7,7 +7,7 @@ use guildhall_protocol::{Addressed, StreamId};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use crate::outbox::Outbox;
+use crate::outbox::{Outbox, Signer};
 use crate::{Error, Group};
 
 /// Submits signed entries of any authors to one group, batching those that wait. Clones share
@@ -45,15 +45,16 @@ impl Writer {
     /// As [`Group::commit`]. If this is cancelled, the entry may or may not be committed.
     pub async fn commit(&self, entry: Addressed) -> Result<Receipt, Error> {
         entry.entry.content.check_size()?;
-        self.commit_once_signed(async { Ok(entry) }).await
+        self.commit_once_signed(async { Ok(entry) }, Signer::Caller).await
     }
 
     /// Takes its place at once, however long the signing takes.
     pub(crate) async fn commit_once_signed(
         &self,
         signing: impl Future<Output = Result<Addressed, Error>>,
+        signer: Signer,
     ) -> Result<Receipt, Error> {
-        let (place, mut verdict) = self.outbox.lock().reserve();
+        let (place, mut verdict) = self.outbox.lock().reserve(signer);
         let place = Place(self, place);
         let entry = signing.await?;
         self.change(|outbox| outbox.fill(place.1, entry));
@@ -87,10 +88,11 @@ impl Writer {
     }
 
     async fn carry(self) {
+        let now = self.group.guess_time();
         let taken = {
             let outbox = &mut *self.outbox.lock();
             outbox.is_scheduled = false;
-            outbox.take()
+            outbox.take(|unsent| self.group.renew(unsent, now))
         };
         let Some((mut batch, entries)) = taken else { return };
         self.change(|_| {});

@@ -42,7 +42,7 @@ impl Opening {
             self.roots = self.roots.with(&changes);
         }
         self.position += 1;
-        self.messages += u64::from(class.is_counted());
+        self.messages = self.messages.saturating_add(u64::from(class.is_counted()));
         self.tenure += u32::from(class == Class::Seal);
         self.previous = CommitId(id.0);
         Ok(())

@@ -9,6 +9,7 @@ mod lies;
 mod mixed;
 mod order;
 mod outages;
+mod patience;
 mod purged;
 mod refusals;
 mod reopening;

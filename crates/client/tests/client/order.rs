@@ -126,3 +126,39 @@ fn a_writer_keeps_to_the_pace_of_a_slow_uplink() {
         assert!(failed == 0 && sent < 9_500_000 && began.elapsed().as_secs() < 75);
     });
 }
+
+#[test]
+fn a_retraction_keeps_its_place() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (_user, session) = world.member(false).await;
+        let (group, stream) = (session.group(), world.stream);
+        let position = group.send_text(stream, "take it back").await.unwrap().position();
+        let (retracted, left) = tokio::join!(group.retract(stream, position), group.leave(stream));
+        assert!(retracted.unwrap().position() < left.unwrap().position());
+    });
+}
+
+#[test]
+fn a_change_of_owner_keeps_its_place() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (heir, _session) = world.member(false).await;
+        let (owner, stream) = (&world.owner, world.stream);
+        let (passed, left) =
+            tokio::join!(owner.pass_ownership(stream, heir.client.user()), owner.leave(stream));
+        assert!(passed.unwrap().position() < left.unwrap().position());
+    });
+}
+
+#[test]
+fn an_invite_keeps_its_place() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (owner, streams) = (&world.owner, [world.stream]);
+        let before = world.post(1).await;
+        let (link, sent) =
+            tokio::join!(owner.invite(&streams, HOUR, None), owner.send_text(streams[0], "after"));
+        assert_eq!((link.is_ok(), sent.unwrap().position()), (true, before + 2));
+    });
+}
