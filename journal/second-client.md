@@ -23,8 +23,7 @@ So the formats and checks were exact enough. The gaps were in how to use the cal
 | 8 | The failure names of evidence, and the position of a finding beyond a seal, were only in the vectors. | Writing the verifier |
 | 9 | `records` is one encoded list in `chains.json`, and a list of encodings in `answers.json`. | A failing test |
 
-Still open: an opening may claim a `messages` count of 2⁶⁴ - 1, and the text does not say what
-adding 1 gives. This client wraps. No honest stream gets there.
+A `messages` count of 2⁶⁴ - 1 was left open, and is settled in `K39-bad-input-in-typescript.md`.
 
 ## Choices
 

@@ -10,7 +10,7 @@ import { SecretKey, signatureHolds } from "../src/rules/keys.js";
 import { formatLink, parseHint, parseLink } from "../src/rules/link.js";
 import { LAST_PATH, provenRows } from "../src/rules/map.js";
 import { settingsAfter } from "../src/rules/settings.js";
-import { openTip } from "../src/rules/tip.js";
+import { append, openTip } from "../src/rules/tip.js";
 import { cover, Tree } from "../src/rules/tree.js";
 import { Chain, verifyCard } from "../src/verify/chain.js";
 import { verifyEvidence } from "../src/verify/evidence.js";
@@ -218,4 +218,19 @@ test("evidence", () => {
     assert.equal(failureOf(verify), failure, name);
     if (!failure) assert.deepEqual(shown(verify()), finding, name);
   }
+});
+
+test("a count of messages stays at the top of its range", () => {
+  const [top, roots] = [2n ** 64n - 1n, { settings: ZERO, roster: ZERO, members: 0n, bans: ZERO, invites: ZERO }];
+  const tip = openTip(ZERO, ZERO, {
+    position: 0n,
+    peaks: [],
+    previous: ZERO,
+    messages: top,
+    roots,
+    tenure: 0,
+    time: 0,
+  });
+  const { header } = append(tip, { kind: "Withheld", time: 0, author: ZERO, entry: ZERO, purge: 1n });
+  assert.equal(header.messages, top);
 });

@@ -2,7 +2,7 @@
 
 import type { TestContext } from "node:test";
 import { Client, hash, type Options, SecretKey, type Transport } from "../src/index.js";
-import { entryHash, signEntry } from "../src/rules/entry.js";
+import { authorHash, entryHash, signEntry } from "../src/rules/entry.js";
 import { decode, encode } from "../src/wire/bcs.js";
 import { Frame, type Verdict } from "../src/wire/frames.js";
 import type { ChainRecord } from "../src/wire/records.js";
@@ -43,7 +43,13 @@ export function signedAnswer(request: Request, tenure: 0 | 1 = 0): Frame {
     verdicts = inner.value.entries.map((sent) => {
       // Each test entry's body is its position.
       const position = BigInt((sent.entry.content.kind === "Message" && sent.entry.content.body[0]) || 0);
-      const hashes = { previous: ZERO, tree: ZERO, state: ZERO, author: ZERO, entry: entryHash(id, sent) };
+      const hashes = {
+        previous: ZERO,
+        tree: ZERO,
+        state: ZERO,
+        author: authorHash(sent.entry),
+        entry: entryHash(id, sent),
+      };
       return {
         kind: "Committed",
         value: { stream: id, position, tenure, time: 0, class: "Message", messages: 0n, ...hashes },

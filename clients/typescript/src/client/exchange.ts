@@ -25,6 +25,8 @@ export interface Terms {
   readonly isGap?: boolean;
   /** Told when the server is silent, or the home cannot reach the authority. */
   troubled?(): void;
+  /** Told of the bytes that arrive for it. */
+  heard?(bytes: number): void;
 }
 
 /** An answer. Its call stays open until `hangUp` or `end`. */
@@ -94,7 +96,10 @@ export class Exchange<T> {
         lane: terms.lane,
         signal,
         isInterim: (frame, address) => this.heed(way, frame, address),
-        heard: (bytes) => this.tell(way, { Heard: bytes }),
+        heard: (bytes) => {
+          terms.heard?.(bytes);
+          this.tell(way, { Heard: bytes });
+        },
         silent: () => {
           terms.troubled?.();
           this.tell(way, "Silent");

@@ -10,12 +10,12 @@ import type { Commit } from "../verify/slots.js";
 import type { Snapshot, StreamView } from "../verify/snapshot.js";
 import type { Receipt } from "../verify/statement.js";
 import type { Verified } from "../verify/verified.js";
-import { utf8 } from "../wire/bcs.js";
-import type { Addressed, Content } from "../wire/entries.js";
+import { encode, utf8 } from "../wire/bcs.js";
+import { Addressed, type Content } from "../wire/entries.js";
 import type { Offer, Refusal } from "../wire/frames.js";
-import type { Card, Hint } from "../wire/records.js";
+import { type Card, Hint } from "../wire/records.js";
 import type { MapName, Window } from "../wire/requests.js";
-import type { Hash, Signed } from "../wire/state.js";
+import { Hash, type Signed } from "../wire/state.js";
 import { servedAfter, takeChain } from "./branches.js";
 import { Cursors } from "./cursors.js";
 import { Directory, type User } from "./directory.js";
@@ -26,14 +26,15 @@ import { GroupRouter } from "./router.js";
 import { readSaved, writeSaved } from "./saved.js";
 import { Follower, type GroupParts, type Session, type View } from "./session.js";
 import { never } from "./timing.js";
-import { Writes } from "./writes.js";
+import { Turns } from "./turns.js";
+import { type Leaving, Writes } from "./writes.js";
 
 /** One user's way into one group. The group-wide stream's id is `id`. */
 export class Group {
   private readonly parts: GroupParts;
   private readonly writes: Writes;
-  /** The snapshot that sets the clock, which writes that are made together share. */
-  private timing: Promise<unknown> | null = null;
+  /** Writes that are made together share the snapshot that sets the clock. */
+  private readonly timing: Turns;
   /** A session that is open keeps its cursors all the same, or it would repeat itself. */
   private areCursorsCleared = false;
 
@@ -44,13 +45,19 @@ export class Group {
     hints: readonly Hint[],
     link: Pick<InviteLink, "tenure" | "last"> = { tenure: 0 },
   ) {
+    encode(Hash, id);
+    for (const hint of hints) encode(Hint, hint);
     const directory = new Directory(user, id, (tenure) => servedAfter(this.parts, tenure).length > 0);
     directory.expect(0, hints);
     directory.want(link);
     const router = new GroupRouter(user, directory, (via, timeLeftMs) => requester.askTime(via, timeLeftMs));
     const requester: Requester = new Requester(user, directory, router);
+    this.timing = new Turns(user.timeLimitMs);
     this.writes = new Writes(
-      (entries, signal, limitMs) => requester.submit(entries, { signal, limitMs }),
+      {
+        makeRoom: (stream, signal, since) => this.parts.reader.makeRoomForReceipt(stream, signal, since),
+        send: (entries, signal, limitMs) => requester.submit(entries, { signal, limitMs }),
+      },
       user.timeLimitMs,
     );
     const cursors = new Cursors();
@@ -167,22 +174,29 @@ export class Group {
 
   /** Signs and commits any content. Throws `Refused`, `NotMember` or `OutcomeUnknown`. */
   async write(stream: Hash, content: Content): Promise<Receipt> {
-    const signed = this.sign(stream, content);
-    const [result = "Misplaced"] = await this.commit(signed.then((entry) => [entry]));
+    const { user, requester } = this.parts;
+    const sent: Addressed[] = [];
+    const leaving = (unsent: Addressed) => {
+      // Nobody has seen it yet, so it can be replaced.
+      sent[0] = requester.isStale(unsent)
+        ? signEntry(user.key, this.id, stream, content, requester.deadline())
+        : unsent;
+      return sent[0];
+    };
+    const signed = this.sign(stream, content).then((entry) => [entry]);
+    const [result = "Misplaced"] = await this.commit(signed, leaving, sent);
     if (typeof result !== "string") return result;
-    throw errorForEntry(await signed, result);
+    throw errorForEntry(sent[0] as Addressed, result);
   }
 
   /** An entry that can be submitted for two minutes, by the authority's clock. */
   async sign(stream: Hash, content: Content): Promise<Addressed> {
-    if (!contentFits(content)) throw new RangeError("the content is beyond the protocol's limits");
-    const { user, requester } = this.parts;
-    if (!requester.knowsTime) {
-      this.timing ??= this.snapshot().finally(() => {
-        this.timing = null;
-      });
-      await this.timing;
-    }
+    checkSize(content);
+    // A circle's `Create` is signed without its stream.
+    encode(Hash, stream);
+    const { user, requester, reader } = this.parts;
+    const probe = (signal: AbortSignal) => reader.probe(signal);
+    if (!requester.time.isKnown) await this.timing.untilDone(() => (requester.time.isKnown ? null : probe), never());
     return signEntry(user.key, this.id, stream, content, requester.deadline());
   }
 
@@ -190,20 +204,23 @@ export class Group {
   async submit(entries: readonly Addressed[]): Promise<(Receipt | Refusal)[]> {
     if (entries.length < 1 || entries.length > LIMITS.entries)
       throw new RangeError(`submit 1 to ${LIMITS.entries} entries`);
-    return this.commit(Promise.resolve(entries));
+    // A bad one must not get as far as a request that others share.
+    for (const sent of entries) {
+      checkSize(sent.entry.content);
+      encode(Addressed, sent);
+    }
+    return this.commit(Promise.resolve(entries), (entry) => entry, entries);
   }
 
-  /** Takes its place in the order of the user's writes at once. */
-  private async commit(signed: Promise<readonly Addressed[]>): Promise<(Receipt | Refusal)[]> {
-    const prepared = signed.then(async (entries) => {
-      for (const { stream } of entries) await this.parts.reader.makeRoomForReceipt(stream, never());
-      return entries;
-    });
-    const results = await this.writes.submit(prepared).catch(async (error: unknown) => {
-      // What failed before it was sent is thrown as it is.
-      const entries = await prepared;
+  /** Takes its place in the order of the user's writes at once. When it fails, `sent` has the entries that may land. */
+  private async commit(
+    signed: Promise<readonly Addressed[]>,
+    leaving: Leaving,
+    sent: readonly Addressed[],
+  ): Promise<(Receipt | Refusal)[]> {
+    const results = await this.writes.submit(signed, leaving).catch((error: unknown) => {
       const isUnsigned = [Unreachable, Stopped, Incompatible, Full].some((kind) => error instanceof kind);
-      throw isUnsigned && error instanceof Error ? new OutcomeUnknown(entries, error) : error;
+      throw sent.length > 0 && isUnsigned && error instanceof Error ? new OutcomeUnknown(sent, error) : error;
     });
     for (const result of results) if (typeof result !== "string") this.parts.spotChecks?.noteReceipt(result);
     return results;
@@ -255,4 +272,8 @@ export class Group {
       throw error;
     }
   }
+}
+
+function checkSize(content: Content): void {
+  if (!contentFits(content)) throw new RangeError("the content is beyond the protocol's limits");
 }

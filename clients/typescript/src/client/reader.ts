@@ -1,6 +1,7 @@
 // Snapshots, pages and listings, each checked against the heads that the user already holds.
 
 import { check } from "../lie.js";
+import { LIMITS } from "../rules/limits.js";
 import type { Row } from "../rules/map.js";
 import type { Chain } from "../verify/chain.js";
 import { type Listing, type MapValues, verifyListing } from "../verify/listing.js";
@@ -13,11 +14,12 @@ import type { Frame, Offer } from "../wire/frames.js";
 import type { Ask, MapName, Operation, Window } from "../wire/requests.js";
 import { type Hash, ZERO } from "../wire/state.js";
 import { type Cursor, capped, smaller } from "./cursors.js";
-import { Forked, Refused } from "./errors.js";
+import { Forked, Refused, Unreachable } from "./errors.js";
 import type { Terms, Won } from "./exchange.js";
 import { type Held, LEFT, RECEIPTS_MAX } from "./receipts.js";
 import type { Reply, Requester } from "./requester.js";
 import { type History, isAboutHeads, sealWithout } from "./seals.js";
+import { Turns } from "./turns.js";
 
 /** Small enough that checking a page's signatures does not hold up a browser for long. */
 const PAGE_SLOTS = 1000;
@@ -42,13 +44,17 @@ export class GroupReader {
   readonly heads = new Map<Hash, Held>();
   /** Whether a session is open. */
   tailing = false;
-  /** The read that is checking a stream's receipts, so that concurrent calls do not all ask for the same page. */
-  private readonly checks = new Map<Hash, Promise<unknown>>();
+  /** So that concurrent calls do not all ask for the same page of receipts. */
+  private readonly checks: Turns;
+  /** The most slots that a read asks for. It is lowered for a link too slow for a whole page. */
+  private pageSlotsMax: number = LIMITS.slots;
 
   constructor(
     private readonly requester: Requester,
     private readonly cursors = new Map<Hash, Cursor>(),
-  ) {}
+  ) {
+    this.checks = new Turns(requester.timeLimitMs);
+  }
 
   /**
    * Keeps a head that is proven to descend from the head `from`, and from `commits`. If another answer has replaced
@@ -111,8 +117,8 @@ export class GroupReader {
     return view;
   }
 
-  /** Checks receipts of `stream` until there is room for another. */
-  async makeRoomForReceipt(stream: Hash, signal: AbortSignal): Promise<void> {
+  /** Checks receipts of `stream` until there is room for another, and says whether that took any. */
+  async makeRoomForReceipt(stream: Hash, signal: AbortSignal, since: number): Promise<boolean> {
     const { receipts } = this.requester.ledger;
     const next = () => {
       const floor = receipts.floor(stream);
@@ -121,12 +127,13 @@ export class GroupReader {
         : receipts.oldestWindow(stream, floor, LEFT);
     };
     try {
-      await this.readReceipts(stream, LEFT, next, signal);
+      return await this.readReceipts(stream, LEFT, next, signal, since);
     } catch (error) {
       if (!isNoAccess(error)) throw error;
       // Only a snapshot shows that the user has left. The write may be their way back.
       (await this.snapshotOf(BARE, { signal })).hangUp();
-      await this.readReceipts(stream, LEFT, next, signal);
+      await this.readReceipts(stream, LEFT, next, signal, since);
+      return true;
     }
   }
 
@@ -139,40 +146,58 @@ export class GroupReader {
    * The same for those in `start..end`, and any before them that are not hidden. It throws `NoAccess` if the authority
    * now hides one in `start..end`.
    */
-  private checkReceiptsIn(stream: Hash, start: bigint, end: bigint, signal: AbortSignal): Promise<void> {
+  private async checkReceiptsIn(stream: Hash, start: bigint, end: bigint, signal: AbortSignal): Promise<void> {
     const { receipts } = this.requester.ledger;
     const next = () => receipts.oldestWindow(stream, smaller(receipts.floor(stream), start), end);
-    return this.readReceipts(stream, start, next, signal);
+    await this.readReceipts(stream, start, next, signal);
   }
 
   /**
    * A page starts where it was asked to, or at the floor, so each read throws, or settles or hides the oldest receipt.
    * None may be hidden from `due` on.
    */
-  private async readReceipts(stream: Hash, due: bigint, next: () => Window | null, signal: AbortSignal): Promise<void> {
-    for (let window = next(); window; window = next()) {
-      const running = this.checks.get(stream);
-      if (running) {
-        // Its own caller gets its error. If it fails, this one reads the same window.
-        await running.catch(() => {});
-        continue;
-      }
-      const reading = this.readPage(stream, window, signal).finally(() => this.checks.delete(stream));
-      this.checks.set(stream, reading);
-      const { member } = await reading;
+  private readReceipts(
+    stream: Hash,
+    due: bigint,
+    next: () => Window | null,
+    signal: AbortSignal,
+    since?: number,
+  ): Promise<boolean> {
+    const check = (window: Window) => async (signal: AbortSignal) => {
+      const { member } = await this.readPage(stream, window, signal);
       if (this.requester.ledger.receipts.within(stream, due, member.floor).length > 0) throw new Refused("NoAccess");
-    }
+    };
+    const nextCheck = () => {
+      const window = next();
+      return window && check(window);
+    };
+    return this.checks.untilDone(nextCheck, signal, since);
   }
 
-  /** One request. Receipts outside the page are not checked. */
+  /**
+   * Receipts outside the page are not checked. If time runs out while it is arriving, this asks for as many slots as
+   * are sure to arrive. Later reads ask for as few, and for twice as many after each quick one.
+   */
   private async readPage(stream: Hash, window: Window, signal: AbortSignal, isGap = false): Promise<StreamView> {
-    const { value, hangUp } = await this.snapshot(
-      { kind: "Read", value: this.want(stream, window) },
-      { signal, isGap },
-    );
-    hangUp();
-    // The verifier has checked that there is exactly one.
-    return value.answer.streams[0] as StreamView;
+    const [count, began] = [Math.min(window.count, this.pageSlotsMax), performance.now()];
+    let heardBytes = 0;
+    const heard = (bytes: number) => {
+      heardBytes += bytes;
+    };
+    try {
+      const want = this.want(stream, { ...window, count });
+      const { value, hangUp } = await this.snapshot({ kind: "Read", value: want }, { signal, isGap, heard });
+      hangUp();
+      if (count === this.pageSlotsMax && performance.now() - began < this.requester.timeLimitMs / 4)
+        this.pageSlotsMax = Math.min(2 * count, LIMITS.slots);
+      // The verifier has checked that there is exactly one.
+      return value.answer.streams[0] as StreamView;
+    } catch (error) {
+      const slots = Math.floor(heardBytes / LIMITS.bodyBytes);
+      if (!(error instanceof Unreachable) || slots === 0 || count <= 1) throw error;
+      this.pageSlotsMax = Math.ceil(Math.min(slots, count) / 2);
+      return this.readPage(stream, { ...window, count: this.pageSlotsMax }, signal, isGap);
+    }
   }
 
   /** The commits in `start..end` that the user may read, oldest first, a page at a time. */

@@ -71,8 +71,9 @@ export class Receipts {
     const known = this.trees.get(stream);
     if (!known) return;
     const run = this.within(stream, known.size, position);
+    if (known.size + BigInt(run.length) !== position) return;
     const tree = run.reduce((grown, { id }) => grown.push(id), known);
-    if (tree.size !== position || tree.root() !== root) return;
+    if (tree.root() !== root) return;
     this.remove(stream, (receipt) => run.includes(receipt));
     this.trees.set(stream, tree);
     this.superseded = [...this.superseded, ...run.map(({ id }) => id)].slice(-LIMITS.entries);

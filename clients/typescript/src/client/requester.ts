@@ -18,6 +18,7 @@ import type { Attempt, Terms, Won } from "./exchange.js";
 import { Ledger } from "./ledger.js";
 import { unlessProblem } from "./link.js";
 import type { GroupRouter } from "./router.js";
+import { AuthorityTime } from "./time.js";
 
 /** How far ahead deadlines lie: well inside the authority's 300 s, whichever way the estimate of its time errs. */
 const LIFETIME_S = 120;
@@ -42,8 +43,7 @@ export function isAboutTime(refusal: Refusal | null): boolean {
 
 export class Requester {
   readonly ledger = new Ledger();
-  /** The authority's signed time less this machine's, once it is known. */
-  private clockOffsetS: number | null = null;
+  readonly time = new AuthorityTime();
 
   constructor(
     private readonly user: User,
@@ -61,12 +61,17 @@ export class Requester {
     return new Requester(this.user, this.directory, this.router);
   }
 
-  get knowsTime(): boolean {
-    return this.clockOffsetS !== null;
+  get timeLimitMs(): number {
+    return this.user.timeLimitMs;
   }
 
   deadline(): number {
-    return Math.floor(Date.now() / 1000 + (this.clockOffsetS ?? 0)) + LIFETIME_S;
+    return this.time.guess() + LIFETIME_S;
+  }
+
+  /** Whether an entry has waited away half of its lifetime. */
+  isStale({ entry }: Addressed): boolean {
+    return entry.deadline < this.time.guess() + LIFETIME_S / 2;
   }
 
   /** Throws `Refused` if the whole request is. The caller hangs up. */
@@ -159,7 +164,7 @@ export class Requester {
       won.hangUp();
       throw forked;
     }
-    this.clockOffsetS = answer.statement.value.time - Date.now() / 1000;
+    this.time.set(answer.statement.value.time);
     return won;
   }
 

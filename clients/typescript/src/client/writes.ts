@@ -10,7 +10,8 @@ import type { Receipt } from "../verify/statement.js";
 import { encode } from "../wire/bcs.js";
 import { Addressed } from "../wire/entries.js";
 import type { Refusal } from "../wire/frames.js";
-import { Full } from "./errors.js";
+import type { Hash } from "../wire/state.js";
+import { Full, Unreachable } from "./errors.js";
 
 /** Requests under way, which is also how often the authority may have to check one entry. */
 const REQUESTS_MAX = 16;
@@ -18,11 +19,22 @@ const REQUESTS_MAX = 16;
 const WINDOW = { ms: 1000, leastBytes: 64 << 10, mostBytes: 960 << 10 };
 
 export type Result = Receipt | Refusal;
-export type Send = (entries: readonly Addressed[], signal: AbortSignal, limitMs: number) => Promise<Result[]>;
+
+/** The way to the authority. */
+export interface Carrier {
+  /** Checks receipts until `stream` has room for more, and says whether that took any. The time limit began `since`. */
+  makeRoom(stream: Hash, signal: AbortSignal, since: number): Promise<boolean>;
+  send(entries: readonly Addressed[], signal: AbortSignal, limitMs: number): Promise<Result[]>;
+}
+
+/** Sees an entry just before it first leaves, and gives what is to leave in its place. */
+export type Leaving = (entry: Addressed) => Addressed;
 
 interface Write {
   readonly name: string;
-  readonly entry: Addressed;
+  entry: Addressed;
+  /** Null once it has left. */
+  leaving: Leaving | null;
   readonly bytes: number;
   readonly callers: { resolve(result: Result): void; reject(error: unknown): void }[];
   /** Its time limit runs from here: its latest call, or the last answer to a write ahead of it. */
@@ -44,12 +56,12 @@ export class Writes {
   private windowBytes = WINDOW.leastBytes;
 
   constructor(
-    private readonly send: Send,
+    private readonly carrier: Carrier,
     private readonly timeLimitMs: number,
   ) {}
 
   /** Takes its place in the order now, although the entries may have yet to be signed. */
-  submit(prepared: Promise<readonly Addressed[]>): Promise<Result[]> {
+  submit(prepared: Promise<readonly Addressed[]>, leaving: Leaving): Promise<Result[]> {
     const call: Writes["calls"][number] = { enter: null };
     this.calls.push(call);
     return new Promise((resolve, reject) => {
@@ -59,17 +71,24 @@ export class Writes {
         queueMicrotask(() => this.flush());
       };
       prepared.then(
-        (entries) => ready((now) => resolve(Promise.all(entries.map((entry) => this.add(entry, now))))),
+        (entries) => ready((now) => resolve(Promise.all(entries.map((entry) => this.add(entry, leaving, now))))),
         (error) => ready(() => reject(error)),
       );
     });
   }
 
-  private add(entry: Addressed, now: number): Promise<Result> {
+  private add(entry: Addressed, leaving: Leaving, now: number): Promise<Result> {
     return new Promise((resolve, reject) => {
       const encoded = encode(Addressed, entry);
       const name = bytesToHex(sha256(encoded));
-      const write = this.unanswered.get(name) ?? { name, entry, bytes: encoded.length, callers: [], since: now };
+      const write = this.unanswered.get(name) ?? {
+        name,
+        entry,
+        leaving,
+        bytes: encoded.length,
+        callers: [],
+        since: now,
+      };
       this.unanswered.set(name, write);
       write.callers.push({ resolve, reject });
       write.since = now;
@@ -92,32 +111,58 @@ export class Writes {
     }
     const underWay = new Set([...this.requests].flatMap((request) => request.writes));
     const since = Math.min(...writes.filter((write) => !underWay.has(write)).map((write) => write.since));
-    if (since < Infinity) void this.run({ writes, bytes, cancel: new AbortController() }, since + this.timeLimitMs);
+    if (since < Infinity) void this.run({ writes, bytes, cancel: new AbortController() }, since);
   }
 
-  private async run(request: Request, deadline: number): Promise<void> {
-    const { writes, bytes, cancel } = request;
-    const began = performance.now();
+  private async run(request: Request, since: number): Promise<void> {
+    const { signal } = request.cancel;
     this.requests.add(request);
+    let ready = since;
+    for (const stream of new Set(request.writes.flatMap(({ entry, leaving }) => (leaving ? [entry.stream] : [])))) {
+      try {
+        if (await this.carrier.makeRoom(stream, signal, ready)) ready = this.restartLimits();
+      } catch (error) {
+        if (signal.aborted) return;
+        const unsent = request.writes.filter(({ entry, leaving }) => leaving && entry.stream === stream);
+        this.fail((error instanceof Unreachable && this.overdue(ready)) || unsent, error);
+        return this.end(request);
+      }
+    }
+    await this.send(request, ready);
+    if (!signal.aborted) this.end(request);
+  }
+
+  private async send({ writes: chosen, bytes, cancel }: Request, since: number): Promise<void> {
+    // A write that has ended meanwhile may have been reported as never sent.
+    const [writes, began] = [chosen.filter(({ callers }) => callers.length > 0), performance.now()];
+    if (writes.length === 0) return;
+    for (const write of writes) [write.entry, write.leaving] = [write.leaving?.(write.entry) ?? write.entry, null];
     try {
       // The router's clock is rounded down, and its limit must not pass before this one.
-      const results = await this.send(
+      const results = await this.carrier.send(
         writes.map(({ entry }) => entry),
         cancel.signal,
-        deadline - began + 1,
+        since + this.timeLimitMs - began + 1,
       );
-      const now = performance.now();
       for (const [index, write] of writes.entries())
         for (const { resolve } of this.take(write)) resolve(results[index] as Result);
-      for (const write of this.unanswered.values()) write.since = now;
-      const carriedBytes = (bytes * WINDOW.ms) / Math.max(now - began, 1);
+      const carriedBytes = (bytes * WINDOW.ms) / Math.max(this.restartLimits() - began, 1);
       this.windowBytes = Math.min(Math.max(carriedBytes, WINDOW.leastBytes), WINDOW.mostBytes);
     } catch (error) {
       if (cancel.signal.aborted) return;
-      for (const write of this.failedWith(request, error, deadline))
-        for (const { reject } of this.take(write)) reject(error);
-      this.windowBytes = WINDOW.leastBytes;
+      // A full server still takes removals, but not behind a message.
+      this.fail(error instanceof Full ? writes.slice(0, 1) : (this.overdue(since) ?? writes), error);
     }
+  }
+
+  /** The server has answered, so those who wait are only waiting for their turn. Gives the time. */
+  private restartLimits(): number {
+    const now = performance.now();
+    for (const write of this.unanswered.values()) write.since = now;
+    return now;
+  }
+
+  private end(request: Request): void {
     this.requests.delete(request);
     for (const other of this.requests) {
       if (other.writes.some(({ callers }) => callers.length > 0)) continue;
@@ -127,13 +172,15 @@ export class Writes {
     this.flush();
   }
 
-  /** The writes that share a request's failure. The rest go in another. */
-  private failedWith({ writes }: Request, error: unknown, deadline: number): readonly Write[] {
-    // A full server still takes removals, but not behind a message.
-    if (error instanceof Full) return writes.slice(0, 1);
-    const now = performance.now();
-    if (now < deadline) return writes;
-    return [...this.unanswered.values()].filter(({ since }) => since + this.timeLimitMs <= now);
+  /** If a request's limit has passed `since`, its failure is that of all writes whose limits have. The rest go in another. */
+  private overdue(since: number): Write[] | null {
+    const latest = performance.now() - this.timeLimitMs;
+    return since > latest ? null : [...this.unanswered.values()].filter((write) => write.since <= latest);
+  }
+
+  private fail(writes: readonly Write[], error: unknown): void {
+    for (const write of writes) for (const { reject } of this.take(write)) reject(error);
+    this.windowBytes = WINDOW.leastBytes;
   }
 
   /** Ends a write, and gives those who still wait for it. */

@@ -11,6 +11,8 @@ const ED25519_SPKI_PREFIX = "302a300506032b6570032100";
 const CONNECT_LIMIT_MS = 5000;
 const PING_LIMIT_MS = 5000;
 const WINDOW_BYTES = 1 << 20;
+/** No server allows fewer on one connection. Past its limit, a call would wait until a tail had ended. */
+const CALLS_MAX = 100;
 
 interface Connection {
   readonly ready: Promise<http2.ClientHttp2Session>;
@@ -70,10 +72,8 @@ export class PinnedTransport implements Transport {
   }
 
   disconnect(server: string, address: string): void {
-    for (const lane of ["live", "history"]) {
-      const connection = this.connections.get(`${server} ${address} ${lane}`);
-      if (connection?.calls === 0) connection.closing.abort();
-    }
+    for (const [name, { calls, closing }] of this.connections)
+      if (calls === 0 && name.startsWith(`${server} ${address} `)) closing.abort();
   }
 
   forgetConnections(): void {
@@ -86,10 +86,10 @@ export class PinnedTransport implements Transport {
     for (const { closing } of this.connections.values()) closing.abort();
   }
 
-  private connection(call: Call): Connection {
-    const name = `${call.server} ${call.address} ${call.lane}`;
+  private connection(call: Call, index = 0): Connection {
+    const name = `${call.server} ${call.address} ${call.lane} ${index}`;
     const held = this.connections.get(name);
-    if (held) return held;
+    if (held) return held.calls < CALLS_MAX ? held : this.connection(call, index + 1);
     const closing = new AbortController();
     const connection = { ready: connect(call, closing), closing, calls: 0, probing: false };
     const forget = () => this.connections.get(name) === connection && this.connections.delete(name);

@@ -71,8 +71,8 @@ export function append(tip: Tip, slot: Slot): { header: Header; tip: Tip } {
     tenure: tip.tenure,
     time: slot.time,
     class: slotClass,
-    // A server chooses an opening's count. At the top of the range it wraps, and the id then matches no head.
-    messages: BigInt.asUintN(64, tip.messages + (counted ? 1n : 0n)),
+    // A server chooses an opening's count, which stays at the top of the range.
+    messages: tip.messages + (counted && tip.messages < 2n ** 64n - 1n ? 1n : 0n),
     state: hash.state(roots),
     author: full ? authorHash(slot.entry) : slot.author,
     entry: full ? entryHash(group, { stream, entry: slot.entry }) : slot.entry,

@@ -15,7 +15,9 @@ export type Infer<C> = C extends Codec<infer T> ? T : never;
 
 /** Each hexadecimal digit's character code, and its value by that code. */
 const DIGITS = Array.from("0123456789abcdef", (digit) => digit.charCodeAt(0));
-const NIBBLES = Float64Array.from({ length: 128 }, (_, code) => Number.parseInt(String.fromCharCode(code), 16));
+const NIBBLES = Float64Array.from({ length: 128 }, (_, code) =>
+  DIGITS.includes(code) ? DIGITS.indexOf(code) : Number.NaN,
+);
 
 /** Items of lists beyond one for each hash's worth of input: more than the tokens of a listing's proof. */
 const SHORT_ITEMS_MAX = 540_000;
@@ -105,7 +107,7 @@ export class Writer {
   hex(text: Hex): void {
     for (let at = this.grow(text.length / 2), index = 0; index < text.length; at++, index += 2) {
       const byte = 16 * (NIBBLES[text.charCodeAt(index)] as number) + (NIBBLES[text.charCodeAt(index + 1)] as number);
-      if (Number.isNaN(byte)) throw new RangeError("expected hexadecimal digits");
+      if (Number.isNaN(byte)) throw new RangeError("expected lower-case hexadecimal digits");
       this.buffer[at] = byte;
     }
   }
@@ -181,7 +183,11 @@ export function choice<const T>(...values: T[]): Codec<T> {
       check(value !== undefined, "Malformed");
       return value;
     },
-    write: (writer, value) => writer.number(1, values.indexOf(value)),
+    write(writer, value) {
+      const index = values.indexOf(value);
+      if (index < 0) throw new RangeError(`${String(value)} is not one of ${values.join(", ")}`);
+      writer.number(1, index);
+    },
   };
 }
 

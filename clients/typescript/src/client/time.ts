@@ -1,0 +1,26 @@
+// The authority's time, as this machine counts it forward.
+
+/** The machine's clocks may part by this much before neither is trusted. */
+const DRIFT_MAX_MS = 10_000;
+
+export class AuthorityTime {
+  /** The last signed time, and when it arrived by each clock. */
+  private last: { readonly time: number; readonly steadyMs: number; readonly wallMs: number } | null = null;
+
+  set(time: number): void {
+    this.last = { time, steadyMs: performance.now(), wallMs: Date.now() };
+  }
+
+  /** The wall clock jumps when it is set, and the steady one stands still in a suspend. Both look the same from here. */
+  get isKnown(): boolean {
+    const { last } = this;
+    return last !== null && Math.abs(Date.now() - last.wallMs - (performance.now() - last.steadyMs)) < DRIFT_MAX_MS;
+  }
+
+  /** In seconds. Until a time has been signed it is the wall clock's, as far as the protocol can say that. */
+  guess(): number {
+    const { last } = this;
+    if (last) return Math.floor(last.time + (performance.now() - last.steadyMs) / 1000);
+    return Math.min(Math.max(Math.floor(Date.now() / 1000), 0), 2 ** 31);
+  }
+}
