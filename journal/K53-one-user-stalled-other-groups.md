@@ -16,7 +16,8 @@ The figures are from one run each, on a busy machine. All four controls pass.
 **Not done.** To have tails queue on one lock and pay as they leave. A tail whose socket is full is not polled, so it would hold that lock against all others.
 
 **What remains.** Callers who stay can still take turns in proportion to their number: a home that follows many circles from far back, or a
-member's 512 opens at the disk. That needs fair shares among groups. Nothing was done about pages giving way to joins.
+member's 512 opens at the disk. That needs fair shares among groups. Nothing was done about pages giving way to joins: on a simulated link of 10 Mbit/s, sixteen
+connections of pages took a join from 55 ms to 787. That is an expected failure in `crates/server/tests/known/greedy_users.rs`.
 
 **Tests**, each seen to fail with its fix taken out: `feeds_that_are_behind_take_turns_and_one_that_was_left_gets_none` and
 `a_tail_that_waits_for_minutes_is_never_silent_for_longer_than_an_idle_one` in `tail`, `a_read_that_nobody_awaits_any_more_is_not_begun` in `host`,

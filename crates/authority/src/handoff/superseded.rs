@@ -37,7 +37,8 @@ async fn is_safe(local: &LocalTenure, known: &Known) -> bool {
     }
     let Some(card) = &known.card else { return false };
     let link = Link::new(&card.value.hint, replica.host.net.clone(), replica.host.random.clone());
-    let call = link.call(Route::Server, Lane::History, PeerRequest::Settled { tenure }.to_bytes());
+    let call =
+        link.errand(Route::Server, Lane::History, PeerRequest::Settled { tenure }.to_bytes());
     let Ok(Ok((frame, _))) = timeout(CALL_LIMIT, call).await else { return false };
     matches!(Heard::from_prefixed(&frame), Some(Heard::Peer(PeerFrame::Yes)))
 }

@@ -75,7 +75,7 @@ impl LocalTenure {
         let (known, last) = (chain.records().len() as u32, Some(chain.last()));
         let link = Link::new(hint, replica.host.net.clone(), replica.host.random.clone());
         let request = Request::Chain { group, known, last }.to_bytes();
-        let call = link.call(Route::Client, Lane::Live, request);
+        let call = link.errand(Route::Client, Lane::Live, request);
         let (frame, _) = timeout(WITNESS_WAIT, call).await.ok()?.ok()?;
         let Heard::Client(Frame::Chain(part)) = Heard::from_prefixed(&frame)? else { return None };
         replica.learn(group, &part);
