@@ -1,0 +1,114 @@
+//! A home's sockets for other servers, on this machine's loopback.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use guildhall_client::{Client, Environment, Options};
+use guildhall_host::{Call, Frames, Host, Lane, Route, Task};
+use guildhall_net::{
+    Identity, NetOptions, ServeOptions, SystemThreads, listen, serve, system_host,
+};
+use guildhall_protocol::limits::FRAME_BYTES_MAX;
+use guildhall_protocol::{Frame, GroupId, Hint, Lookup, Policy, Request, decode};
+use guildhall_server::{Config, Server};
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+
+use crate::harness::*;
+
+/// As with 512 open files.
+const SOCKETS: usize = 64;
+
+fn host(options: NetOptions) -> Host {
+    system_host(NetOptions { threads: Some(Arc::new(SystemThreads::with_cores(2))), ..options })
+}
+
+fn listener() -> (TcpListener, String) {
+    let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (listener, address)
+}
+
+async fn start(directory: &Path, name: &str, replicas: usize) -> (Hint, Vec<Task>) {
+    let (listeners, addresses): (Vec<_>, Vec<_>) = (0..replicas).map(|_| listener()).unzip();
+    let shared =
+        Config { addresses: addresses.clone(), replicas: addresses, ..config(name, replicas) };
+    let open = async |(replica, listener): (usize, TcpListener)| {
+        let directory = directory.join(format!("{name}-{replica}"));
+        let config = Config { replica, directory, sealed_directory: None, ..shared.clone() };
+        let identity = Identity::new(config.key.seed());
+        let host = host(NetOptions {
+            allow_loopback: true,
+            connections_max: SOCKETS,
+            sockets: Arc::new(Semaphore::new(SOCKETS)),
+            ..NetOptions::server(identity.clone())
+        });
+        let server = Server::open(host.clone(), config).await.unwrap();
+        Task::spawn(serve(listener, identity, ServeOptions::new(host.threads), server))
+    };
+    (shared.hint(), join_all(listeners.into_iter().enumerate().map(open)).await)
+}
+
+/// What `home` answers when `user` looks `group` up.
+async fn look_up(
+    host: &Host,
+    (user, home): (&str, &Hint),
+    group: GroupId,
+    hints: Vec<Hint>,
+) -> Frame {
+    let (key, address) = (key_of(user), home.addresses[0].as_str().into());
+    let lookup = Lookup {
+        user: key.public(),
+        home: home.server,
+        group,
+        known: 0,
+        tenure: 0,
+        last: None,
+        hints,
+    };
+    let body = Request::Lookup(key.sign(lookup)).to_bytes();
+    let call =
+        Call { server: home.server.0, address, lane: Lane::Live, route: Route::Client, body };
+    let mut frames = Frames::new(host.net.call(call).await.unwrap(), FRAME_BYTES_MAX);
+    decode(&frames.next().await.unwrap().unwrap()).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "K84: another user's lookup gets Problem(UnknownGroup)")]
+async fn one_users_lookups_leave_their_home_a_socket_for_a_healthy_authority() {
+    let (host, directory) = (host(NetOptions::user()), tempfile::tempdir().unwrap());
+    let (authority, _first) = start(directory.path(), "first", 3).await;
+    let (home, _home) = start(directory.path(), "home", 1).await;
+    let client = |name, home| {
+        let options = Options { home, time_limit: seconds(60), ..Options::default() };
+        Client::new(key_of(name), Environment::from(&host), options)
+    };
+    for user in ["pest", "ada"] {
+        client(user, Some(home.clone())).register(user).await.unwrap();
+    }
+    // The kernel takes these connections, and nothing is ever said on them.
+    let (_silent, address) = listener();
+
+    // Each round holds the sockets for a second or two, which a busy machine may miss.
+    for round in 0..10 {
+        let group = client("owner", None).found(&authority, "Guild", Policy::Full).await.unwrap();
+        let lookups = (0..16).map(|number| {
+            let hint = |index| Hint {
+                server: key_of(&format!("{round}-{number}-{index}")).public(),
+                addresses: vec![address.clone()],
+            };
+            look_up(
+                &host,
+                ("pest", &home),
+                GroupId([16 * round + number; 32]),
+                (0..8).map(hint).collect(),
+            )
+        });
+        let (_, answer) = tokio::join!(join_all(lookups), async {
+            sleep(ms(500)).await;
+            look_up(&host, ("ada", &home), group.id(), vec![authority.clone()]).await
+        });
+        assert!(matches!(answer, Frame::Chain(_)), "K84: another user's lookup gets {answer:?}");
+    }
+}
