@@ -238,7 +238,6 @@ fn no_order_of_events_strands_the_group_or_loses_part_of_it() {
 }
 
 #[test]
-#[ignore = "six more searches: run it after changing the model"]
 fn each_rule_is_needed() {
     use Fault::*;
     for fault in [

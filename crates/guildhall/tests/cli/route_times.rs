@@ -1,10 +1,11 @@
 //! How long the client takes to find another way, with real servers and sockets.
 //!
-//! `cargo test -p guildhall --test cli route_times -- --ignored --nocapture` prints the figures in
-//! `journal/client-routing.md`.
+//! `cargo test -p guildhall --test cli route_times -- --nocapture` prints the figures in
+//! `journal/client-routing.md`. They depend on the machine, so only a hang or a wrong order fails.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::future::{BoxFuture, join_all};
@@ -21,6 +22,8 @@ use tokio::time::{sleep, timeout};
 use crate::fixture::*;
 
 const MEMBERS: usize = 20;
+/// Longer than a spot check takes to come.
+const PATIENCE: Duration = Duration::from_secs(180);
 
 /// Users call the authority's own addresses, and servers the relays that it advertises.
 struct Unrelayed(Arc<dyn Net>, BTreeMap<String, String>);
@@ -134,13 +137,13 @@ async fn time_members(what: &str, sessions: &mut [Session], position: u64, are_w
         };
         tokio::join!(tail, write)
     }));
-    let (tails, writes): (Vec<_>, Vec<_>) = times.await.into_iter().unzip();
+    let (tails, writes): (Vec<_>, Vec<_>) =
+        timeout(PATIENCE, times).await.expect(what).into_iter().unzip();
     let (tail, write) = (tails.iter().max().unwrap(), writes.iter().max().unwrap());
     println!("{what}: the last tail {tail:.2?}, the last write {write:.2?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-#[ignore = "a measurement"]
 async fn a_home_is_cut_off() {
     for are_writing in [false, true] {
         let (scene, owner, link) = Scene::new().await;
@@ -153,7 +156,6 @@ async fn a_home_is_cut_off() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-#[ignore = "a measurement"]
 async fn a_home_freezes() {
     let (scene, owner, link) = Scene::new().await;
     let mut sessions = scene.members(&link, MEMBERS).await;
@@ -162,7 +164,6 @@ async fn a_home_freezes() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-#[ignore = "a measurement"]
 async fn a_retired_server_is_switched_off() {
     let (mut scene, owner, link) = Scene::new().await;
     let second = scene.world.server("second", 3);
@@ -177,18 +178,18 @@ async fn a_retired_server_is_switched_off() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-#[ignore = "a measurement"]
 async fn fifty_messages() {
     let (scene, _owner, link) = Scene::new().await;
     let group = scene.members(&link, 1).await[0].group().clone();
     let fifty = async |what: &str, gap: Duration| {
-        let began = Instant::now();
+        let (began, calls) = (Instant::now(), AtomicUsize::new(0));
         let sends = (0..50).map(async |index| {
             sleep(gap * index).await;
-            write(&group).await
+            (calls.fetch_add(1, Ordering::Relaxed), write(&group).await)
         });
-        let overtaken = join_all(sends).await.windows(2).filter(|it| it[0] > it[1]).count();
-        println!("50 {what}: {:.1?}, {overtaken} out of order", began.elapsed());
+        let positions = BTreeMap::from_iter(join_all(sends).await);
+        println!("50 {what}: {:.1?}", began.elapsed());
+        assert!(positions.values().is_sorted(), "{what}: {positions:?}");
     };
     for _ in 0..5 {
         fifty("at once", Duration::ZERO).await;

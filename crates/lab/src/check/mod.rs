@@ -60,11 +60,9 @@ impl Context for Circumstances<'_> {
             || answers.is_partial && is_unread()
     }
 
-    /// A fault can spoil the history that earlier answers are held against. It cannot have made an
-    /// earlier request late.
+    /// A fault may cost later requests time. None excuses a loss or a wrong answer.
     fn excuses(&self, rule: Rule, Subject { user, group, at }: Subject) -> bool {
-        let by = if matches!(rule, Rule::Live | Rule::Paging) { at } else { timeline::NEVER };
-        self.timeline.is_beyond_brief(user, group, by)
+        matches!(rule, Rule::Live | Rule::Paging) && self.timeline.is_beyond_brief(user, group, at)
     }
 
     fn describe(&self, rule: Rule, Subject { user, group, at }: Subject) -> String {

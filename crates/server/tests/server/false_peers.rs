@@ -1,13 +1,14 @@
 //! The other side of a handoff may lie, or send anything at all.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use guildhall_client::Error;
-use guildhall_host::{Random, Route};
+use guildhall_host::{Handler, Incoming, Random, Response, Route};
 use guildhall_protocol::{
     Frame, Handoff, HandoffOutcome, Hint, Policy, Record, Request, Slots, Succession, Tag, hash,
 };
+use guildhall_server::Server;
 use guildhall_server::peers::{Heard, NextStep, PeerFrame, PeerRequest, Run, TenureId};
 use guildhall_testhost::SeededRandom;
 
@@ -109,6 +110,63 @@ fn the_seals_are_sent_again_until_all_of_the_target_has_them_whatever_it_said_be
             _ = within(seconds(10), "the seals again", || SEALS.load(Ordering::Relaxed) > 1) => {}
         }
     });
+}
+
+#[test]
+fn only_a_yes_to_the_seals_counts_as_an_activation() {
+    run(async {
+        let (scene, hint, _) = false_target(|_, then| match then {
+            NextStep::Wait | NextStep::Promise(_) => Some(PeerFrame::Yes),
+            NextStep::Ready(heads) => {
+                Some(PeerFrame::Ready { heads, signature: key_of("tenure").sign_digest(&heads) })
+            }
+            NextStep::Activate(_) => Some(PeerFrame::Promised { time_limit: u32::MAX }),
+        })
+        .await;
+        let _ = timeout(seconds(30), scene.owner.hand_off(&hint)).await;
+        assert!(scene.first.is_in_phase("released, waiting for the target to activate"));
+    });
+}
+
+/// Flips one bit in the first fragment of a request of over 12 kB, at so many thousandths of its length.
+struct Flipping(Arc<Server>, Arc<AtomicBool>, usize);
+
+impl Handler for Flipping {
+    fn handle(self: Arc<Self>, mut call: Incoming) -> Response {
+        if let Ok(mut request) = PeerRequest::from_bytes(&call.body)
+            && let PeerRequest::Fragment { fragment, .. } = &mut request
+            && fragment.request_bytes > 12_000
+            && !self.1.swap(true, Ordering::Relaxed)
+        {
+            let mut bytes = fragment.bytes.to_vec();
+            bytes[fragment.bytes.len() * self.2 / 1000] ^= 1;
+            fragment.bytes = bytes.into();
+            call.body = request.to_bytes();
+        }
+        self.0.clone().handle(call)
+    }
+}
+
+#[test]
+fn a_target_serves_no_copy_whose_fragment_was_altered() {
+    for at in (0..20).chain([100, 500, 999]) {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            scene.repeat(scene.stream, &"x".repeat(100), 600).await;
+            let saved = ids(&history(&scene.owner, scene.stream).await);
+            let (second, is_flipped) = (scene.site("second").await, Arc::<AtomicBool>::default());
+            for replica in second.replicas() {
+                let flipping = Flipping(second.server(replica), is_flipped.clone(), at);
+                second.node(replica).serve(Arc::new(flipping));
+            }
+            if scene.owner.hand_off(&second.hint()).await.is_err() {
+                scene.owner.hand_off(&second.hint()).await.unwrap();
+            }
+            assert!(is_flipped.load(Ordering::Relaxed));
+            assert!(ids(&history(&scene.owner, scene.stream).await).starts_with(&saved), "{at}");
+            scene.audit().await;
+        });
+    }
 }
 
 #[test]

@@ -66,13 +66,11 @@ fn free_mib(site: &Site, replica: usize) -> u64 {
 }
 
 async fn until_room(site: &Site) {
-    // A replica takes writes again only once it has heard of its peers' room too.
-    let has_room = || {
-        site.statuses()
-            .iter()
-            .all(|it| it.disk.room_bytes > 8 << 20 && !it.disk.is_full && it.serving)
-    };
+    let has_room = || site.statuses().iter().all(|it| it.disk.room_bytes > 8 << 20 && it.serving);
     within(seconds(400), "the room comes back", has_room).await;
+    // A replica takes writes again only once it has heard of its peers' room too.
+    let is_open = || has_room() && site.statuses().iter().all(|it| !it.disk.is_full);
+    within(seconds(1), "no replica says that it is full", is_open).await;
 }
 
 fn purge(range: std::ops::Range<u64>) -> Content {

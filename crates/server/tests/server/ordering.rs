@@ -2,7 +2,9 @@
 
 use futures::future::join_all;
 use guildhall_client::{Error, View};
-use guildhall_protocol::{Addressed, Content, Entry, Policy, Refusal, Role, Setting};
+use guildhall_protocol::{
+    Addressed, Content, Entry, Operation, Policy, Refusal, Request, Role, Setting,
+};
 
 use crate::harness::*;
 
@@ -227,4 +229,26 @@ fn an_entry_that_was_refused_stays_refused_when_the_state_changes() {
         assert_eq!(scene.owner.commit(kick).await.err(), refused);
         scene.owner.kick(stream, user.id).await.unwrap();
     });
+}
+
+#[test]
+fn an_order_that_begins_a_handoff_expires_by_the_authoritys_time() {
+    for offset_s in [200, YEAR_S, -YEAR_S] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (second, owner) =
+                (scene.site("second").await, scene.device(&key_of("owner"), <_>::default()));
+            owner.node.set_clock_offset(offset_s);
+            owner.group.hand_off(&second.hint()).await.unwrap();
+            let (requests, now) = (owner.tap.requests(), scene.wire(None).now());
+            let asks = requests.iter().filter_map(Request::ask).map(|ask| &ask.value);
+            let orders = asks
+                .filter(|ask| matches!(ask.operation, Operation::HandOff { attempt: Some(_), .. }));
+            let ends = Vec::from_iter(orders.map(|ask| ask.expires));
+            assert!(
+                !ends.is_empty() && ends.iter().all(|end| (now..=now + 120).contains(end)),
+                "{now}: {ends:?}"
+            );
+        });
+    }
 }

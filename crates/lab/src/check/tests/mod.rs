@@ -243,10 +243,9 @@ fn once_catches_a_resend_and_a_second_device_taking_effect() {
 }
 
 #[test]
-fn a_fault_beyond_the_brief_is_reported_and_fails_no_gate() {
-    let mut history = History::sound();
-    history.plan.scenario.faults[0].beyond_brief = true;
-    lose_last_commit(&mut history);
-    let gates = history.gates();
-    assert_eq!((gates.failed(), gates.tally(Saved).beyond_brief), (vec![], 1));
+fn a_fault_beyond_the_brief_excuses_no_loss() {
+    plant(&[Saved], |history| {
+        history.plan.scenario.faults[0].beyond_brief = true;
+        lose_last_commit(history);
+    });
 }
