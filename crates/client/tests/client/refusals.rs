@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use guildhall_client::Error;
+use guildhall_client::{Error, View};
 use guildhall_protocol::{Frame, Policy, Problem, Refusal, Role, SecretKey, Verdict};
 use guildhall_testhost::{Node, run};
 use tokio::time::{sleep, timeout};
@@ -79,5 +79,23 @@ fn an_unsigned_no_to_an_order_is_no_verdict_on_it() {
         let cause = Box::new(Error::Full { server: world.first.server });
         assert_eq!(error, Some(Error::HandoffUnknown { cause }));
         assert_eq!(world.owner.locate().await.unwrap().current().server, world.second.server);
+    });
+}
+
+#[test]
+fn an_unsigned_no_to_a_join_is_no_verdict_on_it() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let user = world.homeless();
+        user.net.alter(&world.first, |frame| {
+            if matches!(frame, Frame::Snapshot { .. }) {
+                *frame = Frame::Problem(Problem::Full);
+            }
+        });
+        let group = user.client.invited(&world.link);
+        let error = group.join(&world.link, &View::default()).await.err();
+        assert!(matches!(error, Some(Error::OutcomeUnknown { .. })), "{error:?}");
+        user.net.mend();
+        group.snapshot().await.unwrap();
     });
 }
