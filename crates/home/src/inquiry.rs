@@ -93,7 +93,7 @@ impl Home {
             let ((done, answered), home) = (oneshot::channel(), self.clone());
             self.replica.spawn(async move {
                 let until = Instant::now() + LOOKUP_WAIT;
-                let (net, call) = (&*home.replica.host.net, link.call(route, Lane::Live, body));
+                let (net, call) = (&*home.replica.host.net, link.errand(route, Lane::Live, body));
                 let answer = match timeout(WAIT_LIMIT, unless_silent(net, &watched, call)).await {
                     Ok(Some(Ok((frame, _)))) => Heard::from_prefixed(&frame),
                     _ => None,

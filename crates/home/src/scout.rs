@@ -57,7 +57,7 @@ impl Home {
     pub async fn answer_scout(&self, Scout(hint): Scout) -> Answer {
         let host = &self.replica.host;
         let link = Link::new(&hint, host.net.clone(), host.random.clone());
-        match link.call(Route::Trunk, Lane::Live, encode_versioned(&Up::Ping)).await {
+        match link.errand(Route::Trunk, Lane::Live, encode_versioned(&Up::Ping)).await {
             Ok((frame, _)) if Down::from_prefixed(&frame) == Some(Down::Done) => Ok(one(frame)),
             _ => Err(Problem::Unavailable.into()),
         }
