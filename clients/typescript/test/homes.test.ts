@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { Client, SecretKey, Withheld } from "../src/index.js";
+import { Client, parseHint, SecretKey, Withheld } from "../src/index.js";
 import { type Cluster, startCluster } from "./cluster.js";
 import { IDLE, pinned, resident, WAITING } from "./resident.js";
 
@@ -163,4 +163,15 @@ test("a home is not left for a page of a gap that it holds for most of a time li
   user.session.reconnect();
   await user.until(() => user.texts.length === 250, 30_000);
   assert.deepEqual([user.count("home Read"), user.requests.filter((it) => it.startsWith("direct"))], [1, []]);
+});
+
+test("a change of home that went direct is followed by a request through that home", limit, async ({ signal }) => {
+  const { group, session, requests } = await resident(cluster, "Moving", signal);
+  session.close();
+  await group.write(group.id, { kind: "SetProfile", value: { name: "", home: null } });
+  // The home is refused from here on.
+  await group.snapshot();
+  requests.length = 0;
+  await group.write(group.id, { kind: "SetProfile", value: { name: "", home: parseHint(cluster.hearth).server } });
+  assert.deepEqual(requests, ["direct Submit", "home Open"]);
 });

@@ -5,7 +5,7 @@ import { Client, hash, type Options, SecretKey, type Transport } from "../src/in
 import { authorHash, entryHash, signEntry } from "../src/rules/entry.js";
 import { decode, encode } from "../src/wire/bcs.js";
 import { Frame, type Verdict } from "../src/wire/frames.js";
-import type { ChainRecord } from "../src/wire/records.js";
+import type { ChainPart, ChainRecord } from "../src/wire/records.js";
 import { Request } from "../src/wire/requests.js";
 import { ZERO } from "../src/wire/state.js";
 
@@ -29,8 +29,13 @@ export const successor = { server: second.public, addresses: ["s0", "s1", "s2"] 
 export const home = { server: new SecretKey().public, addresses: ["h0", "h1", "h2"] };
 
 /** The chain up to that tenure. */
-export function chainFrame(tenure: 0 | 1): Frame {
-  return { kind: "Chain", value: { skipped: 0, records: [genesis, handoff].slice(0, tenure + 1), card: null } };
+export function chainFrame(tenure: 0 | 1, card: ChainPart["card"] = null): Frame {
+  return { kind: "Chain", value: { skipped: 0, records: [genesis, handoff].slice(0, tenure + 1), card } };
+}
+
+/** The first server's card. */
+export function cardAt(addresses: readonly string[], serial: bigint): ChainPart["card"] {
+  return first.signed(hash.card, { hint: { server: first.public, addresses }, serial, name: "", web: null });
 }
 
 /** What that tenure truly signs: a receipt for each entry, or the refusal of an ask that has expired. */

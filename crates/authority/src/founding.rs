@@ -72,8 +72,11 @@ impl Authority {
         shard.log.confirm().await?;
         let ours = self.replica.known(group).ok_or(Problem::UnknownGroup)?;
         let own = self.replica.config.key.public();
-        let better =
-            Known::from_part(Some(&ours), group, &part).and_then(|it| ours.improved_by(&it));
+        // The caller takes the answer for good, so what is only in memory is filed as well.
+        let better = Known::from_part(Some(&ours), group, &part).and_then(|shown| {
+            let all = ours.improved_by(&shown).unwrap_or_else(|| Known::clone(&ours));
+            self.replica.filed(group).map_or(Some(all.clone()), |filed| filed.improved_by(&all))
+        });
         if let Some(better) = better
             && !self.is_dead_end(&better).await?
         {

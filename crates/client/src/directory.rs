@@ -6,6 +6,7 @@ use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
     Card, Chain, ChainError, ChainPart, GroupId, Hash, Hint, Request, Signed,
 };
+use tokio::time::Instant;
 
 use crate::error::Fault;
 use crate::{Client, Link};
@@ -24,6 +25,8 @@ pub(crate) struct Directory {
     has_changed_branch: bool,
     /// Always the last tenure's server's.
     pub card: Option<Signed<Card>>,
+    /// When a server last showed or was asked for its card.
+    pub card_seen: Option<Instant>,
     /// The newest first.
     pub hints: Vec<Hint>,
     /// The way to the last tenure's server, and whether it has answered there.
@@ -47,6 +50,7 @@ impl Directory {
             wanted: None,
             has_changed_branch: false,
             card,
+            card_seen: None,
             hints,
             authority: None,
         }
@@ -118,6 +122,16 @@ impl Directory {
         self.hints.truncate(HINTS_KEPT_MAX);
     }
 
+    /// The hints to store. The user's `home` is told of handoffs, and may not be theirs next time.
+    pub fn hints_with(&self, home: Option<&Hint>) -> Vec<Hint> {
+        let mut hints = self.hints.clone();
+        if let Some(home) = home.filter(|home| self.sources().all(|hint| hint != *home)) {
+            hints.truncate(HINTS_KEPT_MAX - 1);
+            hints.push(home.clone());
+        }
+        hints
+    }
+
     /// Every server that may know the chain, the authority first.
     pub fn sources(&self) -> impl Iterator<Item = &Hint> {
         let card = self.card.as_ref().map(|card| &card.value.hint);
@@ -164,6 +178,9 @@ impl Directory {
             self.add_hint(former.value.hint);
         }
         self.authority.take_if(|(link, _)| link.server() != server);
+        if source.is_some_and(|source| source.server() == server) {
+            self.card_seen = Some(Instant::now());
+        }
         if let Some(card) = card
             && card.value.hint.server == server
             && self.card.as_ref().is_none_or(|ours| ours.value.serial < card.value.serial)

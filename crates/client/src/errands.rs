@@ -81,7 +81,7 @@ impl Group {
         self.tell_router(event);
     }
 
-    async fn try_way(&self, way: Way, deadline: Instant) -> Outcome {
+    pub(crate) async fn try_way(&self, way: Way, deadline: Instant) -> Outcome {
         let attempt = Attempt::new(self, way, None);
         let probe = &mut TimeProbe;
         let outcome = timeout_at(deadline, attempt.run(&probe.into(), Some(deadline))).await;

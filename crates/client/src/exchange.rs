@@ -99,6 +99,10 @@ impl<'a> Exchange<'a> {
                 Ok((answer, link, reply)) => {
                     group.knowledge().reports = Reports::default();
                     ticket.tell(way, News::Answered);
+                    // A crowd that comes back asks later, in `Session`.
+                    if way == Way::Direct && routing == Routing::Live {
+                        group.check_card(&link);
+                    }
                     return Ok((answer, Connection::new(reply, link, way, ticket)));
                 }
                 Err(Setback::Final(error)) => return Err(error),

@@ -167,7 +167,7 @@ impl Group {
             least_tenure: directory.least_tenure,
             chain: directory.chain.as_deref().cloned(),
             card: directory.card.clone(),
-            hints: directory.hints.clone(),
+            hints: directory.hints_with(self.client().options().home.as_ref()),
             heads: heads.store(),
             cursors: cursors.clone(),
             rewinds: rewinds.clone(),

@@ -51,6 +51,7 @@ mod history;
 mod invite;
 mod join;
 mod listing;
+mod moves;
 mod offers;
 mod open;
 mod outbox;

@@ -1,6 +1,7 @@
 //! Signing entries and getting their receipts.
 
 use bytes::Bytes;
+use guildhall_flow::WAIT_LIMIT;
 use guildhall_protocol::verify::Receipt;
 use guildhall_protocol::{
     Addressed, Content, Entry, Policy, Positions, Profile, PublicKey, Refusal, Role, Setting,
@@ -129,8 +130,13 @@ impl Group {
     /// Changes the user's name or home in this group. After a move, pass the new client's
     /// [profile](crate::Client::profile).
     pub async fn set_profile(&self, profile: Profile) -> Result<Receipt, Error> {
+        let names_home = profile.home == self.client().profile().home;
         let receipt = self.write(self.id().stream(), Content::SetProfile(profile)).await?;
         self.tell_router(Event::Mended);
+        if names_home {
+            // The entry may have gone direct, and the former home is told of no more handoffs.
+            let _ = self.introduce_home_within(WAIT_LIMIT).await;
+        }
         Ok(receipt)
     }
 

@@ -8,7 +8,7 @@ use guildhall_client::{Client, Cursor, Environment, Fault, Group, GroupState, Op
 use guildhall_host::{SystemClock, SystemRandom};
 use guildhall_net::{HttpNet, NetOptions};
 use guildhall_protocol::verify::VerifiedSnapshot;
-use guildhall_protocol::{Evidence, GroupId, Hint, Problem, SecretKey, StreamId, encode};
+use guildhall_protocol::{Card, Evidence, GroupId, Hint, Problem, SecretKey, StreamId, encode};
 
 use crate::failure::{Failure, Outcome};
 use crate::files;
@@ -25,6 +25,8 @@ struct Opened {
     unread: Vec<(StreamId, Option<Cursor>)>,
     /// The saved state that this run builds on, to tell whether another has saved since.
     basis: Option<GroupState>,
+    /// The authority's, at the last load or save.
+    card: Option<Card>,
 }
 
 /// See the module.
@@ -105,7 +107,13 @@ impl Account {
         let group = state.map_or_else(fresh, |state| client.restore(state));
         // Read positions are kept in `unread`, because a session moves those of every stream.
         group.clear_cursors();
-        self.opened.push(Opened { group: group.clone(), name: None, unread: Vec::new(), basis });
+        self.opened.push(Opened {
+            group: group.clone(),
+            name: None,
+            unread: Vec::new(),
+            basis,
+            card: group.card(),
+        });
         Ok(group)
     }
 
@@ -129,13 +137,7 @@ impl Account {
         // A snapshot names no addresses. Without this, a member whose last known replica keeps
         // answering would not hear that the others have moved.
         let (snapshot, _) = tokio::try_join!(group.snapshot(), group.locate().map(Ok))?;
-        if let (Some(mut home), Some(card)) = (self.store.home()?, group.card())
-            && home.server.server == card.hint.server
-            && home.server != card.hint
-        {
-            home.server = card.hint;
-            self.store.set_home(Some(&home))?;
-        }
+        follow_home(&self.store, &group)?;
         self.saw(&snapshot);
         Ok(Visit { group, snapshot, stream: id.stream() })
     }
@@ -175,6 +177,10 @@ impl Account {
                 let saved = self.store.update_group(opened.group.id(), |saved| opened.merge(saved));
                 outcome = outcome.and(saved);
             }
+            // A card that was only loaded may be older than the saved home.
+            if std::mem::replace(&mut opened.card, opened.group.card()) != opened.card {
+                outcome = outcome.and(follow_home(&self.store, &opened.group));
+            }
             for incident in opened.group.take_incidents() {
                 match incident.fault {
                     Fault::Lied(_) => self.output.warn(incident),
@@ -207,6 +213,18 @@ impl Account {
             self.output.warn(format_args!("what was verified is not saved: {}", failure.cause));
         }
         outcome
+    }
+}
+
+/// Takes the home's new addresses from the card of a group that it governs.
+fn follow_home(store: &Store, group: &Group) -> Outcome {
+    match (store.home()?, group.card()) {
+        (Some(home), Some(Card { hint: server, .. }))
+            if home.server.server == server.server && home.server != server =>
+        {
+            store.set_home(Some(&Home { server, ..home }))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -11,9 +11,6 @@ impl Home {
     pub async fn register(&self, registration: Signed<Registration>) -> Answer<Frame> {
         let claim = registration.claim(registration.value.user);
         let Registration { user, home, handle } = registration.value;
-        if !self.replica.config.registrations.admits(&user) {
-            return Err(Problem::NotAllowed.into());
-        }
         if handle.is_empty()
             || handle.chars().any(|letter| letter.is_whitespace() || letter.is_control())
         {
@@ -27,7 +24,16 @@ impl Home {
         {
             return Err(bad_request("the registration is not signed for this server"));
         }
-        let _booking = self.replica.space.book(Floor::Additions, COMMAND_BYTES).await?;
+        let booking = match self.replica.config.registrations.admits(&user) {
+            true => self.replica.space.book(Floor::Additions, COMMAND_BYTES).await,
+            false => Err(Problem::NotAllowed),
+        };
+        if let Err(problem) = booking {
+            // A repeat adds nothing, so it needs neither the operator's leave nor room.
+            let view = self.replica.shards[0].confirmed_view().await?;
+            let is_repeat = view.accounts.handles().get(&handle) == Some(&user);
+            return Ok(is_repeat.then_some(Frame::Done).ok_or(problem)?);
+        }
         match self.replica.shards[0].propose(&Command::Register { user, handle }).await? {
             Outcome::Done => Ok(Frame::Done),
             _ => Err(Problem::HandleTaken.into()),

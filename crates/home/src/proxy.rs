@@ -82,7 +82,9 @@ impl Home {
                 return Err(failure);
             };
             had = known.chain.shared_with(had, last);
-            if known.chain.records().len() > had as usize {
+            if known.chain.records().len() > had as usize
+                || self.has_other_addresses(&lookup.value, &known)
+            {
                 ahead(Frame::Chain(self.replica.chain_part(&known, had)));
                 (had, last) = (known.chain.records().len() as u32, Some(known.chain.last()));
             }
@@ -117,6 +119,20 @@ impl Home {
                 answer => return answer,
             }
         }
+    }
+
+    /// Whether the user takes the authority to be elsewhere. No answer would tell them.
+    fn has_other_addresses(&self, lookup: &Lookup, known: &Known) -> bool {
+        let config = &self.replica.config;
+        let server = known.chain.current().server;
+        let addresses = match known.hint() {
+            _ if server == config.key.public() => &config.addresses,
+            Some(hint) => &hint.addresses,
+            None => return false,
+        };
+        // A user's card comes first, and is what they call.
+        let theirs = lookup.hints.iter().find(|hint| hint.server == server);
+        theirs.is_some_and(|hint| hint.addresses != *addresses)
     }
 
     /// Whose turn the request takes, if it comes from users of this home.

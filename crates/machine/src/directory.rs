@@ -51,6 +51,13 @@ impl Known {
         self.card.as_ref().map(|card| &card.value.hint)
     }
 
+    /// Whether `card` is a later one than this has, and names other addresses.
+    pub fn has_moved_to(&self, card: &Card) -> bool {
+        self.card.as_ref().is_none_or(|Signed { value: old, .. }| {
+            old.serial < card.serial && (&old.hint, &old.web) != (&card.hint, &card.web)
+        })
+    }
+
     /// What this and `other` add up to, if that is more than this. A chain that is not an
     /// extension of this one adds nothing.
     pub fn improved_by(&self, other: &Self) -> Option<Self> {
@@ -74,12 +81,24 @@ pub struct Directory {
     chains: Chains,
     /// Each group by the digest of its charter. It follows from the chains, and is never stored.
     charters: OrdSet<(Hash, GroupId)>,
+    /// The same, by its present server.
+    servers: OrdSet<(PublicKey, GroupId)>,
 }
 
 impl Directory {
     pub fn insert(&mut self, group: GroupId, known: Arc<Known>) {
         self.charters.insert((known.chain.charter().digest(), group));
-        self.chains.insert(group, known);
+        let server = known.chain.current().server;
+        if let Some(old) = self.chains.insert(group, known) {
+            self.servers.remove(&(old.chain.current().server, group));
+        }
+        self.servers.insert((server, group));
+    }
+
+    /// The groups that `server` governs.
+    pub fn at(&self, server: PublicKey) -> impl Iterator<Item = &Arc<Known>> {
+        let own = self.servers.range((server, GroupId::ZERO)..=(server, GroupId([0xff; 32])));
+        own.filter_map(|(_, group)| self.chains.get(group))
     }
 
     /// The group that `charter` has founded.
@@ -101,7 +120,8 @@ impl Deref for Directory {
 impl From<Chains> for Directory {
     fn from(chains: Chains) -> Self {
         let charters = chains.iter().map(|(group, known)| (known.chain.charter().digest(), *group));
-        Self { charters: charters.collect(), chains }
+        let servers = chains.iter().map(|(group, known)| (known.chain.current().server, *group));
+        Self { charters: charters.collect(), servers: servers.collect(), chains }
     }
 }
 

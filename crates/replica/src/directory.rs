@@ -1,25 +1,30 @@
 //! Which server governs a group, as far as this one knows.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use guildhall_flow::UPKEEP_PERIOD;
+use guildhall_flow::{SWEEP_PERIOD, UPKEEP_PERIOD};
 use guildhall_machine::{Command, Group, Known, TenureId};
-use guildhall_protocol::{ChainPart, GroupId, Problem, PublicKey, Tagged};
+use guildhall_protocol::{Card, ChainPart, GroupId, Problem, PublicKey, Signed, Tagged};
+use tokio::time::sleep;
 
-use crate::Replica;
 use crate::disk::Floor;
 use crate::space::COMMAND_BYTES;
+use crate::{Replica, Shard};
 
-/// How long a full server keeps a chain in memory, so that its users can go on reading.
-const UNFILED_FOR: Duration = Duration::from_secs(60);
+/// Chains that a full server keeps in memory until it has room. Beyond this, those of groups that
+/// it has never filed make way.
+const UNFILED_MAX: usize = 16_384;
 
 impl Replica {
     pub fn known(&self, group: GroupId) -> Option<Arc<Known>> {
         let learning = self.learning.read().get(&group).cloned();
-        let filed = self.shard(group).view().directory.get(&group).cloned();
         let length = |known: &Arc<Known>| known.chain.records().len();
-        filed.into_iter().chain(learning).max_by_key(length)
+        self.filed(group).into_iter().chain(learning).max_by_key(length)
+    }
+
+    /// The part of [`Self::known`] that outlasts a restart.
+    pub fn filed(&self, group: GroupId) -> Option<Arc<Known>> {
+        self.shard(group).view().directory.get(&group).cloned()
     }
 
     /// The records after the first `had`, with the authority's card.
@@ -49,14 +54,43 @@ impl Replica {
         let replica = self.clone();
         self.spawn(async move {
             replica.announce_chain(group);
+            let is_latest = |it: Option<&Arc<Known>>| it.is_some_and(|it| Arc::ptr_eq(it, &better));
             while let Err(problem) = replica.file(&better).await {
-                if problem == Problem::Full {
-                    tokio::time::sleep(UNFILED_FOR).await;
+                sleep(if problem == Problem::Full { SWEEP_PERIOD } else { UPKEEP_PERIOD }).await;
+                let learning = replica.learning.read();
+                let makes_way = learning.len() > UNFILED_MAX && replica.filed(group).is_none();
+                if makes_way || !is_latest(learning.get(&group)) {
                     break;
                 }
-                tokio::time::sleep(UPKEEP_PERIOD).await;
             }
-            replica.learning.write().retain(|_, latest| !Arc::ptr_eq(latest, &better));
+            let mut learning = replica.learning.write();
+            if is_latest(learning.get(&group)) {
+                learning.remove(&group);
+            }
+        });
+    }
+
+    /// Files `card` with `group`, if it is the latest of that group's authority.
+    pub fn learn_card(self: &Arc<Self>, group: GroupId, card: Signed<Card>) {
+        self.learn(group, &ChainPart { skipped: 0, records: Vec::new(), card: Some(card) });
+    }
+
+    /// Files a verified `card` with each group of its server that has former addresses. A group
+    /// that nobody uses just now would else be lost once the last of those is.
+    pub fn spread_card(self: &Arc<Self>, card: Signed<Card>) {
+        let views = Vec::from_iter(self.shards.iter().map(Shard::view));
+        let groups = views.iter().flat_map(|view| view.directory.at(card.value.hint.server));
+        let outdated = groups.filter(|known| known.has_moved_to(&card.value));
+        let outdated = Vec::from_iter(outdated.map(|known| known.chain.group()));
+        if outdated.is_empty() {
+            return;
+        }
+        let replica = self.clone();
+        self.spawn(async move {
+            for group in outdated {
+                replica.learn_card(group, card.clone());
+                tokio::task::yield_now().await;
+            }
         });
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use futures::future::{join_all, try_join_all};
+use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_host::Host;
 use guildhall_machine::{Known, TenureId};
 use guildhall_protocol::{Card, GroupId, Signed};
@@ -169,12 +170,23 @@ impl Replica {
         self.card.lock().clone()
     }
 
-    /// The agreed time of this start is the card's serial, so new addresses replace old ones.
+    /// The agreed time of this start is the card's serial, so new addresses replace old ones. While
+    /// that time waits for the operator it may be a backup's, and before an earlier start's.
     async fn date_card(self: Arc<Self>) {
+        let log = &self.shards[0].log;
         self.shards[0].until_confirmed().await;
-        // The local clock orders two starts within one second, and can add no more than that.
-        let agreed_ms = u64::from(self.shards[0].log.now()) * 1000;
-        let serial = (self.host.clock.wall().as_millis() as u64).clamp(agreed_ms, agreed_ms + 999);
-        *self.card.lock() = sign_card(&self.config, serial);
+        loop {
+            let is_confirmed = log.unconfirmed_time().is_none();
+            // The local clock orders two starts within one second, and can add no more than that.
+            let (agreed_ms, wall) = (u64::from(log.now()) * 1000, self.host.clock.wall());
+            let serial = (wall.as_millis() as u64).clamp(agreed_ms, agreed_ms + 999);
+            *self.card.lock() = sign_card(&self.config, serial);
+            if is_confirmed {
+                return;
+            }
+            while log.unconfirmed_time().is_some() {
+                tokio::time::sleep(UPKEEP_PERIOD).await;
+            }
+        }
     }
 }

@@ -4,7 +4,7 @@ import { PAUSE_MAX } from "../routing/step.js";
 import { hash } from "../rules/hashes.js";
 import type { SecretKey } from "../rules/keys.js";
 import { fits, LIMITS } from "../rules/limits.js";
-import { parseLink } from "../rules/link.js";
+import { isValidHint, parseLink } from "../rules/link.js";
 import type { Hint } from "../wire/records.js";
 import type { Hash } from "../wire/state.js";
 import type { User } from "./directory.js";
@@ -38,7 +38,9 @@ export class Client {
     if (!(spotCheckAfterMs > 0)) throw new RangeError("spotCheckAfterMs must be more than 0");
     const homeLink = home ? new Link(transport, home.server, transport.addresses(home)) : null;
     const [links, dispatcher] = [new Links(transport, homeLink !== null), new Dispatcher(homeLink, timeLimitMs)];
-    this.user = { key, name, home: homeLink, links, dispatcher, timeLimitMs, spotCheckAfterMs };
+    const hint = home?.addresses && { server: home.server, addresses: home.addresses };
+    const homeHint = hint && isValidHint(hint) ? hint : null;
+    this.user = { key, name, home: homeLink, homeHint, links, dispatcher, timeLimitMs, spotCheckAfterMs };
   }
 
   /** Registers the user at their home. Throws `Declined` if the handle is taken or the home says no. */

@@ -21,13 +21,17 @@ export interface User {
   readonly key: SecretKey;
   readonly name: string;
   readonly home: Link | null;
+  /** The home as other servers would call it, if the application has said. */
+  readonly homeHint: Hint | null;
   readonly links: Links;
   readonly dispatcher: Dispatcher;
   readonly timeLimitMs: number;
   readonly spotCheckAfterMs: number;
 }
 
-const SOURCE_LIMIT_MS = 5000;
+export const SOURCE_LIMIT_MS = 5000;
+/** How long a card is taken to be the latest: less than it takes to move one replica. */
+const CARD_FRESH_MS = 2000;
 
 export class Directory {
   chain: Chain | null = null;
@@ -46,6 +50,8 @@ export class Directory {
   isKnownAtHome = false;
   /** Told whenever the chain, the card or the hints may have changed. */
   changed = () => {};
+  /** When the authority last showed or was asked for its card. */
+  private cardSeenAt = -Infinity;
   /** The last lookup, with its hash, since every request through the home carries one. */
   private signedLookup: { readonly digest: Hash; readonly lookup: Signed<Lookup> } | null = null;
 
@@ -68,7 +74,7 @@ export class Directory {
 
   expect(tenure: number, hints: readonly Hint[]): void {
     this.leastTenure = Math.max(this.leastTenure, tenure);
-    const distinct = new Map([...hints, ...this.hints].map((hint) => [`${hint.server}@${hint.addresses}`, hint]));
+    const distinct = new Map([...hints, ...this.hints].map((hint) => [nameOf(hint), hint]));
     this.hints = [...distinct.values()].slice(0, LIMITS.hints);
     this.changed();
   }
@@ -136,6 +142,26 @@ export class Directory {
     return chain;
   }
 
+  /** The hints to store. The user's home is told of handoffs, and may not be theirs next time. */
+  get savedHints(): readonly Hint[] {
+    const { homeHint } = this.user;
+    if (!homeHint || this.hints.some((hint) => nameOf(hint) === nameOf(homeHint))) return this.hints;
+    return [...this.hints.slice(0, LIMITS.hints - 1), homeHint];
+  }
+
+  /**
+   * Asks whether the card still holds, since no direct answer names addresses: whenever a direct tail `hasEnded`, and
+   * otherwise now and then. A home elsewhere tells its users, and they come in crowds when it fails.
+   */
+  checkCard(hasEnded: boolean): void {
+    const { authority, card, user } = this;
+    if (!authority || !card) return;
+    const isTold = user.home !== null && user.home.server !== authority.server;
+    if (!hasEnded && (isTold || performance.now() < this.cardSeenAt + CARD_FRESH_MS)) return;
+    this.cardSeenAt = performance.now();
+    void this.askOnce(authority);
+  }
+
   private sources(): Server[] {
     const card = this.card?.value;
     return card ? [{ ...card.hint, web: card.web }, ...this.hints] : [...this.hints];
@@ -194,7 +220,7 @@ export class Directory {
         : { kind: "Chain", group: this.group, ...this.held };
     const frame = unlessProblem((await link.call(request, options)).first);
     check(frame.kind === "Chain", "Shape");
-    this.learn(frame.value, link.server);
+    if (this.learn(frame.value, link.server).current.server === link.server) this.cardSeenAt = performance.now();
     if (!this.usable) throw new Behind();
   }
 
@@ -205,4 +231,8 @@ export class Directory {
     if (link !== this.user.home && link.server !== this.chain?.current.server) link.disconnect();
     return errors;
   }
+}
+
+function nameOf({ server, addresses }: Hint): string {
+  return `${server}@${addresses}`;
 }

@@ -3,6 +3,7 @@
 import { type Decision, errandLimit } from "../routing/step.js";
 import { LIMITS } from "../rules/limits.js";
 import type { Attestation, Frame } from "../wire/frames.js";
+import { SOURCE_LIMIT_MS } from "./directory.js";
 import { failureOf, incompatibility } from "./errors.js";
 import { type CallOptions, type Errand, type Link, runErrand } from "./link.js";
 import type { GroupRouter } from "./router.js";
@@ -42,6 +43,14 @@ export class Errands {
       this.router.tell({ type: "Challenged" });
     }
     return frame.kind === "Chain";
+  }
+
+  async introduceHome(): Promise<void> {
+    const { home, timeLimitMs } = this.router.user;
+    if (!home) return;
+    const limitMs = Math.min(SOURCE_LIMIT_MS, timeLimitMs);
+    const isInterim = (frame: Frame, address: string) => this.heed(frame, address);
+    await runErrand((options) => this.time(home, { ...options, isInterim }, limitMs), limitMs, never());
   }
 
   private async probe(limitMs: number): Promise<void> {

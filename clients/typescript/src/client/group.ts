@@ -83,7 +83,7 @@ export class Group {
     return writeSaved({
       group: this.id,
       chain: directory.known,
-      hints: directory.hints,
+      hints: directory.savedHints,
       heads: [...reader.heads.values()],
       receipts: requester.ledger.receipts.all(),
       cursors: [...cursors],
@@ -185,8 +185,10 @@ export class Group {
     };
     const signed = this.sign(stream, content).then((entry) => [entry]);
     const [result = "Misplaced"] = await this.commit(signed, leaving, sent);
-    if (typeof result !== "string") return result;
-    throw errorForEntry(sent[0] as Addressed, result);
+    if (typeof result === "string") throw errorForEntry(sent[0] as Addressed, result);
+    // The entry may have gone direct, and the former home is told of no more handoffs.
+    if (content.kind === "SetProfile" && content.value.home === user.home?.server) await requester.introduceHome();
+    return result;
   }
 
   /** An entry that can be submitted for two minutes, by the authority's clock. */

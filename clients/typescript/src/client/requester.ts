@@ -127,6 +127,11 @@ export class Requester {
     return value.answer.results;
   }
 
+  /** Has the home pass one request on. If the roster names it, the group then tells it of every handoff. */
+  introduceHome(): Promise<void> {
+    return this.router.errands.introduceHome();
+  }
+
   /** An ask that has already expired. Its refusal is the cheapest signed time there is. */
   askTime(via: Key | null, timeLeftMs: number): ReturnType<Attempt<unknown>> {
     const { ask, request } = this.sign({ kind: "Open", joins: [], wants: [], tail: null }, via, 0);
@@ -157,6 +162,7 @@ export class Requester {
       this.attempt(prepare(via), via, timeLeftMs),
     );
     this.directory.isKnownAtHome ||= won.isViaHome;
+    if (!won.isViaHome && lane === "live") this.directory.checkCard(terms.kind === "Reopen");
     const { answer, chain } = won.value;
     try {
       this.ledger.record(chain, answer.statement);

@@ -123,6 +123,9 @@ async fn settle(account: &mut Account, home: Option<Home>) -> Outcome {
     if let Some(home) = &home {
         client.register(&home.handle).await?;
     }
+    if let Some(former) = account.store.home()? {
+        keep_as_source(account, &client, &former.server)?;
+    }
     account.store.set_home(home.as_ref())?;
     let mut missed = None;
     for (id, name) in account.groups()? {
@@ -144,6 +147,16 @@ async fn settle(account: &mut Account, home: Option<Home>) -> Outcome {
     }
 }
 
+/// The former home may be the only server that knows where a group has gone.
+fn keep_as_source(account: &mut Account, client: &Client, former: &Hint) -> Outcome {
+    for (id, name) in account.store.groups()? {
+        if name.is_ok() {
+            account.open(client, id, || client.group(id, &[]))?.add_hint(former.clone());
+        }
+    }
+    account.save()
+}
+
 async fn tell_group(account: &mut Account, client: &Client, id: GroupId) -> Outcome {
     let group = account.open(client, id, || client.group(id, &[]))?;
     let snapshot = match group.snapshot().await {
@@ -154,5 +167,6 @@ async fn tell_group(account: &mut Account, client: &Client, id: GroupId) -> Outc
     if old.home != home {
         group.set_profile(Profile { name: old.name.clone(), home }).await?;
     }
-    Ok(())
+    // Until then, no home is told when the group moves.
+    Ok(group.introduce_home().await?)
 }

@@ -5,6 +5,7 @@ mod exit_codes;
 mod fixture;
 mod governance;
 mod members;
+mod moves;
 mod offline;
 mod open_files;
 mod operating;

@@ -32,6 +32,7 @@ mod lost_handoffs;
 mod lost_links;
 mod many_circles;
 mod memory;
+mod moves;
 mod ordering;
 mod outages;
 mod overload;

@@ -1,0 +1,22 @@
+# K31: members who stayed connected missed new addresses
+
+**Found by** the testers of the operator's tools, of volumes and of returns, all models (the tester's scripts `operator/09`, `volumes/4` and `returns/5`).
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A tail or a writer was cut off once all three replicas had moved | No answer names addresses, and only a direct Rust session asked for them | A home sends the card ahead of its answer if the user's lookup names other addresses. A direct TypeScript session asks when it reopens. A client with no home elsewhere asks after a live answer, at most once in 2 s. The command line saves its home's new addresses. |
+| Homes never reached a server that was restored at new addresses | The card's serial was the backup's time | The card is dated again once the time is confirmed |
+| `register` could not be repeated once registrations were closed, or the disk was full | The refusal came before the look for the account | A repeat gives `Done` |
+
+**Options.** A serial in each answer, or a frame behind it, would reach released clients that cannot decode it. A `Chain` ahead of a home's answer is one that they
+take already, so they are mended too. Asking after every direct answer doubled the requests of a crowd whose home is cut off, and of paging, so those do not.
+At first a home also sent the card when the lookup named no addresses, which only added frames.
+
+**Tests**, in `crates/server/tests/server/moves.rs`: `members_learn_new_addresses_by_whatever_they_do` (with no home, the authority or another as home; writing or
+following), `a_server_that_is_restored_...` and `a_user_can_repeat_their_registration_...`. The first and last were seen to fail without the fix. TypeScript has one in `moves.test.ts`.
+
+**Cost.** A client with no home makes one more small request beside a live one, at most once in 2 s.
+
+**Not covered.** A client that only writes, and whose home elsewhere is down for all of the moves, learns nothing until that home is back.
+
+**Scripts.** All three pass, with and without their control.
