@@ -34,6 +34,7 @@ A letter has its own version, in the place where earlier ones had the recipient'
 ## Tests
 
 `crates/log/tests/log/histories.rs`, `wrong_directories::a_damaged_store_is_not_given_up...` of the server, and `slips::volumes_that_are_mounted_one_by_one...` on real processes.
+With every history given the same name, each test of two histories failed.
 
 The testers' scripts `operator/01`, `operator/02`, `log/2`, `log/3`, `disks/1` and `volumes/6` pass, with and without their triggers.
 
@@ -43,6 +44,9 @@ The testers' scripts `operator/01`, `operator/02`, `log/2`, `log/3`, `disks/1` a
 - While one replica differs, neither of the others can restart.
 - A new log and a loss take two more syncs and a few more round trips. A letter is 19 bytes longer.
 - An upgrade from 0.3.0 needs all three stopped.
+
+Three empty directories are still a new server, which says that it knows no group until the volumes are back.
+The simulation has no fault of this kind yet. The log's own test names a history through random power cuts and a lost disk, on 200 seeds.
 
 ## A test that depended on luck
 

@@ -18,7 +18,7 @@ With `sealed_directory` wrong there was no error at all, and the other server lo
 Names of empty files cannot be torn, and need no room on a full disk. A token that changes at each start was weighed for the second row. It would
 have written at every start, and could not tell a crash's leftovers from newer packs within one run.
 
-**Tests.** `crates/server/tests/server/wrong_directories.rs`.
+**Tests.** `crates/server/tests/server/wrong_directories.rs`. Three failed with the survey left out, and two with the store's check left out.
 
 The tester's script `operator/05` passes, with and without its trigger.
 

@@ -10,7 +10,7 @@
 Checking the path before each write would have left a race. Once a second the process also looks whether the path still leads to its lock file, and ends if not. So a replica
 whose directory was removed stops giving receipts, and a service manager restarts one whose volume has come on the real disk.
 
-**Tests.** `crates/host/tests/locked.rs`, and `slips::replicas_whose_volume_is_mounted_under_them...` on real processes.
+**Tests.** `crates/host/tests/locked.rs`, and `slips::replicas_whose_volume_is_mounted_under_them...` on real processes, which failed with files reached by their paths.
 
 The tester's script `volumes/5` passes, with and without its trigger.
 

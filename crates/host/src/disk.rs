@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::OpenFiles;
@@ -91,6 +92,11 @@ impl FileId {
     pub fn is_same(self, other: Self) -> bool {
         self.inode == other.inode && self.born.zip(other.born).is_none_or(|(a, b)| a == b)
     }
+}
+
+/// Whether this is `EIO`, which is how a bad sector shows, and also a device that is away for a moment.
+pub fn is_device_error(error: &io::Error) -> bool {
+    Errno::from_io_error(error) == Some(Errno::IO)
 }
 
 /// The operating system's files.

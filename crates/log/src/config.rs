@@ -4,7 +4,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use guildhall_host::ServerKey;
+use guildhall_host::{ServerKey, is_device_error};
 
 /// Which replica of which log this is.
 #[derive(Clone, Debug)]
@@ -102,4 +102,11 @@ pub enum OpenError {
         /// What the disk said.
         source: io::Error,
     },
+}
+
+impl OpenError {
+    /// Whether the disk failed to give a file's bytes, which may pass or may be a bad sector.
+    pub fn is_device_error(&self) -> bool {
+        matches!(self, Self::Unreadable { source, .. } if is_device_error(source))
+    }
 }

@@ -7,8 +7,8 @@
 //! 2. It asks both peers for their term and last position, before it votes or acknowledges.
 //! 3. It durably adopts the highest term, with its vote in that term spent.
 //! 4. It votes for no log that is behind the best reported, its own included.
-//! 5. It serves nobody until its synced log is not behind that. While it is behind and leaderless,
-//!    it starts again.
+//! 5. It serves nobody until its synced log is not behind that. If it is behind and leaderless,
+//!    and both peers say that they no longer have as much, it starts again.
 //!
 //! The sixth step is kept in `raft`: a leader commits only what its own disk holds, and lowers a
 //! follower's match index when that rejects an entry. `follower_commit` adds a seventh: a replica
@@ -35,9 +35,16 @@ pub struct Standing {
     pub is_own: bool,
     /// Its files were copied, and have not caught up since.
     pub is_copy: bool,
+    pub stage: Stage,
     pub history: Option<History>,
     /// The greatest name that it has agreed to go on to.
     pub offer: Option<History>,
+}
+
+impl Standing {
+    fn is_original(&self) -> bool {
+        self.is_own && !self.is_copy
+    }
 }
 
 /// What the three standings say of the log as a whole.
@@ -52,6 +59,8 @@ pub enum Finding {
     Unnamed,
     /// Nobody has an entry, and none may be made until all three have stamped their directories.
     New,
+    /// A peer that has passed its gate is catching up from the other, and will then count.
+    Refilling,
     /// These replicas, two or three, have no data of their own.
     Loss(Vec<usize>),
     /// There is no loss only if copies are counted. These replicas, two or three, have no originals.
@@ -65,9 +74,10 @@ pub struct Gate {
     stage: Stage,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
     /// Takes no part in Raft.
+    #[default]
     Asking,
     /// Follows, and votes with care.
     Behind,
@@ -116,11 +126,14 @@ impl Gate {
             Some(_) => {}
         }
         let is_new = all.values().all(|standing| standing.last.is_none());
-        all.retain(|_, standing| !standing.is_own || standing.is_copy);
+        let is_refilling = all.values().any(|it| it.stage == Stage::Behind && !it.is_original())
+            && all.values().any(|it| it.stage == Stage::Open && it.is_original());
+        all.retain(|_, standing| !standing.is_original());
         let doubted = Vec::from_iter(all.keys().copied());
         all.retain(|_, standing| !standing.is_own);
         match (all.len(), doubted.len()) {
             (1.., _) if is_new => Finding::New,
+            (_, 2..) if is_refilling => Finding::Refilling,
             (2.., _) => Finding::Loss(all.into_keys().collect()),
             (_, 2..) => Finding::Copies(doubted),
             _ => Finding::Sound,

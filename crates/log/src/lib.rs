@@ -61,4 +61,4 @@ pub use proposals::COMMAND_BYTES_MAX;
 pub use status::{FollowerStatus, Phase, Role, Status};
 pub use strangers::Difference;
 pub use time::FOREIGN_LEAD_S_MAX;
-pub use wal::{inspect, seed};
+pub use wal::{inspect, seed, set_aside};

@@ -4,12 +4,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use guildhall_flow::{RETRY_MAX, TIMEOUT_MIN, WAIT_LIMIT, backoff_limit};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::entry::{Ballot, Mark};
-use crate::gate::{Finding, Gate, Standing};
+use crate::entry::{Ballot, Mark, Position};
+use crate::gate::{Finding, Gate, Stage, Standing};
 use crate::history::Offer;
 use crate::orders::Order;
 use crate::replica::{Raft, Replica};
@@ -20,12 +20,19 @@ use crate::{answers, raft, timing};
 pub async fn run(replica: Arc<Replica>) {
     while let Some(checkpoint) = replica.order(Order::Checkpoint).await {
         if replica.wal.progress().damaged || !replica.wal.meets(checkpoint.position) {
+            if report_damage(&replica) {
+                tokio::select! {
+                    biased;
+                    () = replica.wal.until_readable() => {
+                        replica.state.lock().damage_found = None;
+                        continue;
+                    }
+                    // Until two others are whole, the damaged files may be the best there are.
+                    () = until_two_are_whole(&replica), if !replica.config.is_alone() => {}
+                }
+            }
             if replica.config.is_alone() {
                 return;
-            }
-            if report_damage(&replica) {
-                // Until two others are whole, the damaged files may be the best there are.
-                until_two_are_whole(&replica).await;
             }
             replica.wal.reset(checkpoint.position);
             // The machine may have applied more since that checkpoint.
@@ -55,9 +62,12 @@ pub async fn run(replica: Arc<Replica>) {
 async fn pass_gate(replica: &Replica) -> bool {
     let mut finding = Finding::Sound;
     let is_loss = loop {
-        let is_new = finding == Finding::New;
-        let is_settled = |standing: Standing| standing.is_own || standing.last.is_some();
-        ask_both(replica, None, |standing| !is_new || is_settled(standing)).await;
+        let suffices = |standing: Standing| match finding {
+            Finding::New => standing.is_own || standing.last.is_some(),
+            Finding::Refilling => standing.stage != Stage::Behind,
+            _ => true,
+        };
+        ask_both(replica, None, suffices).await;
         let found = find(replica);
         match &found {
             Finding::Sound => break false,
@@ -75,7 +85,7 @@ async fn pass_gate(replica: &Replica) -> bool {
                 );
                 break true;
             }
-            Finding::Loss(_) => {}
+            Finding::Loss(_) | Finding::Refilling => {}
             // If the operator is wrong, the true files may turn up, and must not meet these.
             Finding::Copies(_) if replica.state.lock().are_copies_confirmed => {
                 rename(replica).await;
@@ -194,16 +204,23 @@ async fn take_part(replica: &Arc<Replica>, checkpoint: Mark, is_loss: bool) -> i
     result
 }
 
-/// Opens the gate once the log has caught up. Returns only if the rule must begin again first.
+/// Opens the gate once the log has caught up. Returns only if no peer has what it waits for any more.
 async fn catch_up(replica: &Replica, is_loss: bool) {
     let (best, began) = (replica.state.lock().gate.best(), Instant::now());
-    let leaderless = async {
+    let is_leaderless = || {
+        let state = replica.state.lock();
+        let quiet_since = state.contact_at.unwrap_or(began).max(state.campaign_after);
+        quiet_since.elapsed() > timing::ASK_AGAIN_AFTER && !state.is_saving_ballot
+    };
+    // The answers stay good for as long as this process runs, and a peer may never give another.
+    let out_of_reach = async {
         loop {
             sleep(timing::HEARTBEAT).await;
-            let state = replica.state.lock();
-            let quiet_since = state.contact_at.unwrap_or(began).max(state.campaign_after);
-            if quiet_since.elapsed() > timing::ASK_AGAIN_AFTER && !state.is_saving_ballot {
-                return;
+            if is_leaderless() {
+                if best_now(replica).await.is_some_and(|now| now < best) {
+                    return;
+                }
+                sleep(RETRY_MAX).await;
             }
         }
     };
@@ -221,8 +238,20 @@ async fn catch_up(replica: &Replica, is_loss: bool) {
             replica.wal.claim().await;
             std::future::pending().await
         }
-        () = leaderless => {}
+        () = out_of_reach => {}
     }
+}
+
+/// The best log that the peers have now, if both answer.
+async fn best_now(replica: &Replica) -> Option<Option<Position>> {
+    let last = async |peer| match replica
+        .call(peer, Request::Standing { offer: None }, WAIT_LIMIT)
+        .await
+    {
+        Ok(Answer::Standing(standing)) => Ok(standing.last),
+        _ => Err(()),
+    };
+    try_join_all(replica.config.peers().map(last)).await.ok()?.into_iter().max()
 }
 
 async fn ended(raft: &Raft) -> io::Error {

@@ -21,6 +21,8 @@ use crate::shard_state::ShardState;
 
 /// How many seconds a damaged replica looks for two whole peers.
 const PEER_WAIT_S: u32 = 60;
+/// A file that the disk has not given in so many tries, a second apart, counts as damaged.
+const READS_MAX: u32 = 5;
 
 /// Why a replica cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -109,7 +111,7 @@ fn survey_log(host: &Host, config: &Config, number: u8) -> Result<Survey, OpenEr
         directory: config.log_directory(number),
     };
     let (mut history, mut unstamped) = (guildhall_log::inspect(host, &settings)?, None);
-    let directories = config.store_directories(number);
+    let (directories, mut stamped) = (config.store_directories(number), None);
     for directory in &directories {
         let Contents { stamps, has_packs } =
             Contents::of(&*host.disk, directory).map_err(StoreError::Io)?;
@@ -121,11 +123,12 @@ fn survey_log(host: &Host, config: &Config, number: u8) -> Result<Survey, OpenEr
                 return Err(OpenError::Foreign(directory.clone()));
             }
         }
+        stamped = stamped.or(stamps.first().map(|stamp| stamp.history));
         if has_packs && stamps.is_empty() && *directory != directories[0] {
             unstamped = Some(directory.clone());
         }
     }
-    Ok(Survey { settings, history, unstamped })
+    Ok(Survey { settings, history: history.or(stamped), unstamped })
 }
 
 /// Keeps the stamps on a store's directories in step with its log.
@@ -169,15 +172,66 @@ async fn load(
     host.threads.blocking(load).await
 }
 
-/// A mistake that looks like damage, such as a disk left unmounted, may have struck all three.
-async fn peers_are_whole(host: &Host, config: &Config, log: u8, history: Option<History>) -> bool {
-    for _ in (0..PEER_WAIT_S).filter(|_| config.can_govern()) {
-        if all_replicas_say(host, config, &ReplicaRequest::Intact { log, history }).await {
-            return true;
+/// What a failure to open says of the files.
+#[derive(PartialEq)]
+enum Harm {
+    /// They are damaged.
+    Certain,
+    /// The disk may give them if it is asked again.
+    Suspected,
+}
+
+impl OpenError {
+    fn harm(&self) -> Option<Harm> {
+        match self {
+            Self::Store(StoreError::Damaged(_)) => Some(Harm::Certain),
+            Self::Store(StoreError::DamagedValue(_) | StoreError::Unreadable { .. }) => {
+                Some(Harm::Suspected)
+            }
+            Self::Log(error) if error.is_device_error() => Some(Harm::Suspected),
+            _ => None,
+        }
+    }
+}
+
+/// Repeats `open` while the files cannot be used, and has it set them aside once both peers are
+/// whole. A mistake that looks like damage, such as a disk left unmounted, may have struck all three.
+async fn open_or_set_aside<T, F: Future<Output = Result<T, OpenError>>>(
+    (host, config): (&Host, &Config),
+    Survey { settings, history, unstamped }: &Survey,
+    report: &impl Fn(String),
+    open: impl Fn(bool) -> F,
+) -> Result<T, OpenError> {
+    let (log, mut failures) = (settings.number, 0);
+    loop {
+        let (error, harm) = match open(false).await.map_err(|error| (error.harm(), error)) {
+            Err((Some(harm), error)) => (error, harm),
+            opened => return opened.map_err(|(_, error)| error),
+        };
+        failures += 1;
+        if failures == 1 {
+            tracing::warn!(log, %error, "the files will be refilled once both other replicas are whole");
+            report(format!("log {log}: {error}; shut until both other replicas are whole"));
+        }
+        if harm == Harm::Certain || failures >= READS_MAX {
+            let is_over = failures >= PEER_WAIT_S || !config.can_govern();
+            match (error, unstamped.clone()) {
+                (OpenError::Store(damage), Some(directory)) => {
+                    return Err(OpenError::Unstamped { damage, directory });
+                }
+                (OpenError::Store(damage), None) if is_over => {
+                    return Err(OpenError::Damaged(damage));
+                }
+                (error, _) if is_over => return Err(error),
+                _ => {}
+            }
+            let intact = ReplicaRequest::Intact { log, history: *history };
+            if all_replicas_say(host, config, &intact).await {
+                return open(true).await;
+            }
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
-    false
 }
 
 /// Erases what was set aside of a store, once this replica has all that its log has committed.
@@ -201,28 +255,29 @@ pub async fn open_shard(
     host: &Host,
     config: &Arc<Config>,
     volumes: &Arc<Volumes>,
-    Survey { settings, history, unstamped }: Survey,
+    survey: Survey,
     fanout: &Arc<Fanout>,
     report: &impl Fn(String),
 ) -> Result<Shard, OpenError> {
-    let (number, calls) = (settings.number, Arc::new(Calls::default()));
+    let (settings, calls) = (&survey.settings, Arc::new(Calls::default()));
     let watched = &Host { disk: calls.watch(host.disk.clone()), ..host.clone() };
-    let (archive, view, mark) = match load(watched, config, volumes.clone(), number, false).await {
-        Err(damage @ (StoreError::Damaged(_) | StoreError::DamagedValue(_))) => {
-            if let Some(directory) = unstamped {
-                return Err(OpenError::Unstamped { damage, directory });
-            }
-            tracing::warn!(log = number, %damage, "the store will be refilled once both other replicas are whole");
-            report(format!("log {number}: {damage}; shut until both other replicas are whole"));
-            if !peers_are_whole(host, config, number, history).await {
-                return Err(OpenError::Damaged(damage));
-            }
-            load(watched, config, volumes.clone(), number, true).await?
-        }
-        loaded => loaded?,
+    let open_store = async |set_aside| {
+        Ok(load(watched, config, volumes.clone(), settings.number, set_aside).await?)
     };
+    let (archive, view, mark) =
+        open_or_set_aside((host, config), &survey, report, &open_store).await?;
     let state = ShardState::new(host.clone(), config.clone(), fanout.clone(), archive, view);
     let state = Arc::new(state.watching(calls));
-    let log = Log::open(host.clone(), settings, Machine::new(state.clone(), mark)).await?;
+    let open_log = async |set_aside| {
+        if set_aside {
+            let (shared, settings) = (host.clone(), settings.clone());
+            let renamed =
+                host.threads.blocking(move || guildhall_log::set_aside(&shared, &settings));
+            renamed.await.map_err(StoreError::Io)?;
+        }
+        let machine = Machine::new(state.clone(), mark.clone());
+        Ok(Log::open(host.clone(), settings.clone(), machine).await?)
+    };
+    let log = open_or_set_aside((host, config), &survey, report, &open_log).await?;
     Ok(Shard { state, log })
 }

@@ -20,7 +20,7 @@ impl Ledger {
     /// Reads the manifest, or starts an empty one. Whatever it does not list becomes garbage.
     pub fn open(files: &Files) -> Result<Self, StoreError> {
         let found = files.list_packs()?;
-        let manifest = match files.read_manifest()? {
+        let manifest = match files.read_manifest().map_err(|error| error.in_file("manifest"))? {
             Some(manifest) => {
                 // A killed process may have renamed it into place and no more. It must be
                 // durable before anything is read or removed on its word.

@@ -17,6 +17,7 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
+use guildhall_host::is_device_error;
 
 pub use pack_store::{Limits, PackStore};
 
@@ -62,6 +63,14 @@ pub enum StoreError {
     /// The store cannot tell what it holds, and must be refilled.
     #[error("the store is damaged: {0}")]
     Damaged(String),
+    /// The disk did not give a file that opening needs. That may pass, or be a bad sector.
+    #[error("cannot read the store's {name}: {source}")]
+    Unreadable {
+        /// The file.
+        name: String,
+        /// What the disk said.
+        source: io::Error,
+    },
     /// The files are from a later release. They must be left alone.
     #[error("the store has format version {0}, which this release cannot read")]
     Version(u32),
@@ -69,6 +78,18 @@ pub enum StoreError {
     /// to undo a commit, a restart before the next successful write may find its whole batch.
     #[error(transparent)]
     Io(#[from] io::Error),
+}
+
+impl StoreError {
+    /// Names the file that a device's error came from.
+    fn in_file(self, name: &str) -> Self {
+        match self {
+            Self::Io(source) if is_device_error(&source) => {
+                Self::Unreadable { name: name.into(), source }
+            }
+            other => other,
+        }
+    }
 }
 
 /// A durable map. Every call may block, and reads never wait for a write's disk access.

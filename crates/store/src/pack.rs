@@ -5,15 +5,13 @@
 use std::io::{self, BufWriter, ErrorKind, Write};
 
 use bytes::Bytes;
-use guildhall_host::File;
+use guildhall_host::{File, is_device_error};
 use serde::{Deserialize, Serialize};
 
 use crate::{Key, Life, Space, StoreError, envelope};
 
 const MAGIC: &envelope::Magic = b"GHPACKED";
 const WRITE_BUFFER_BYTES: usize = 1 << 20;
-/// `EIO`, which is how a bad sector shows.
-const DEVICE_ERROR: i32 = 5;
 
 /// What a value takes in a pack beyond its own length and its line in the table.
 pub const CHECKSUM_BYTES: u32 = 4;
@@ -227,10 +225,6 @@ impl Found {
     }
 }
 
-pub fn is_device_error(error: &io::Error) -> bool {
-    error.raw_os_error() == Some(DEVICE_ERROR)
-}
-
 pub fn find_value(file: &dyn File, key: Key, place: Place) -> io::Result<Found> {
     let read = || read_range(file, place.offset, place.stored_bytes());
     let bytes = match read().or_else(|_| read()) {
@@ -267,6 +261,8 @@ mod tests {
     use parking_lot::Mutex;
 
     use super::*;
+
+    const DEVICE_ERROR: i32 = 5;
 
     /// A file of `bytes` whose first reads fail with these error numbers.
     struct Failing {

@@ -290,8 +290,9 @@ fn load_index(files: &Files, manifest: &Manifest) -> Result<Index, StoreError> {
     let mut builder = IndexBuilder::default();
     for (&id, listing) in &manifest.packs {
         let missing = || StoreError::Damaged(format!("{} is missing", id.file_name()));
-        let mut entries =
-            pack::read_table(&*files.open_pack(id)?.ok_or_else(missing)?, id, listing.shape)?;
+        let read =
+            || pack::read_table(&*files.open_pack(id)?.ok_or_else(missing)?, id, listing.shape);
+        let mut entries = read().map_err(|error| error.in_file(&id.file_name()))?;
         let dead = BTreeSet::from_iter(&listing.dead_offsets);
         for (key, place) in entries.extract_if(.., |(_, place)| dead.contains(&place.offset)) {
             builder.note_dead(key.space, place);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use guildhall_host::{Disk, File, Host, Random, erase_set_aside, set_aside};
 
 use super::format::{self, INDEX_NAME, Index, Original, Owner, Record};
-use super::segment::{Place, Segment};
+use super::segment::{Copied, Place, Segment};
 use crate::Config;
 use crate::entry::{Ballot, Position, count_through};
 use crate::history::Lineage;
@@ -37,6 +37,9 @@ pub struct Files {
     /// A finished segment that a failed call has yet to enter in the index, with its records.
     prepared: Option<(Segment, Vec<Place>)>,
 }
+
+/// The new places of the entries that a trim had to move, or why it could not read them.
+pub type Moved = io::Result<Vec<Place>>;
 
 /// What a start found.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -130,21 +133,28 @@ impl Files {
     }
 
     /// Lets go of every byte up to `trimmed`. `kept` are the entries after it that share a segment
-    /// with the first of them. Returns their new places, if they had to move.
-    pub fn trim(&mut self, trimmed: Option<Position>, kept: &[Place]) -> io::Result<Vec<Place>> {
+    /// with the first of them. If they cannot be read, everything stays.
+    pub fn trim(&mut self, trimmed: Option<Position>, kept: &[Place]) -> io::Result<Moved> {
         self.flush()?;
         let first = kept.first().map(|place| place.segment);
         let later = self.segments.iter().skip_while(|segment| Some(segment.number) != first);
         let mut segments: Vec<_> = later.cloned().collect();
         let mut moved = Vec::new();
         if segments.first().is_none_or(|first| first.lowest_index < count_through(trimmed)) {
+            let copies = match kept.iter().map(Place::copy).collect::<io::Result<Vec<_>>>() {
+                Ok(copies) => copies,
+                Err(error) => {
+                    self.prepared = None;
+                    return Ok(Err(error));
+                }
+            };
             let mut copy;
-            (copy, moved) = self.prepare(kept)?;
-            // The first of them counts even if it was unreadable.
+            (copy, moved) = self.prepare(&copies)?;
+            // The first of them counts even if it was spoilt.
             copy.lowest_index = if kept.is_empty() { u64::MAX } else { count_through(trimmed) };
             segments.splice(..segments.len().min(1), [copy]);
         }
-        self.adopt(segments, trimmed).map(|()| moved)
+        self.adopt(segments, trimmed).map(|()| Ok(moved))
     }
 
     /// Notes the last segment's size in the index, so that cutting it shorter would show.
@@ -185,7 +195,7 @@ impl Files {
     }
 
     /// A durable segment with copies of `entries`, which the index does not name yet.
-    fn prepare(&mut self, entries: &[Place]) -> io::Result<(Segment, Vec<Place>)> {
+    fn prepare(&mut self, entries: &[Copied]) -> io::Result<(Segment, Vec<Place>)> {
         if self.prepared.is_none() {
             let salt = u64::from_le_bytes(self.random.bytes());
             let bytes = format::empty_segment(salt, self.lineage.history);
@@ -205,6 +215,8 @@ impl Files {
     fn adopt(&mut self, segments: Vec<Segment>, trimmed: Option<Position>) -> io::Result<()> {
         let draft = format!("{INDEX_NAME}.new");
         let file = self.create(&draft)?;
+        let last_segment = segments.last().map(|last| last.file.id()).transpose()?;
+        let original = Original::Is { index: file.id()?, last_segment };
         let index = Index {
             owner: self.owner,
             ballot: self.ballot,
@@ -213,7 +225,7 @@ impl Files {
             stamp: self.stamp,
             time: self.time.clone(),
             lineage: self.lineage.clone(),
-            original: if self.is_copy { Original::Elsewhere } else { Original::Is(file.id()?) },
+            original: if self.is_copy { Original::Elsewhere } else { original },
         };
         file.append(&format::index_file(&index))?;
         file.sync()?;

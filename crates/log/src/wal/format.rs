@@ -65,8 +65,9 @@ pub struct Index {
 pub enum Original {
     /// They are a seed, or of an earlier format.
     Unknown,
-    /// The index was written as this file. Each index is a new file, and so is each copy of one.
-    Is(FileId),
+    /// Each index is a new file, and so is each copy of one. A tool that copies only what differs may
+    /// leave the index in place, and put back a shorter last segment.
+    Is { index: FileId, last_segment: Option<FileId> },
     /// They were found to be a copy, and have not caught up since.
     Elsewhere,
 }

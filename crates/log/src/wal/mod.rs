@@ -6,11 +6,11 @@
 
 mod files;
 mod format;
-mod inspect;
 mod recover;
 mod seed;
 mod segment;
 mod slots;
+mod unopened;
 mod writer;
 
 use std::collections::VecDeque;
@@ -19,17 +19,19 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use guildhall_flow::RETRY_MAX;
 use guildhall_host::{Host, Task, Threads};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use self::files::Files;
 use self::format::Record;
-pub use self::inspect::inspect;
 use self::recover::{Recovered, recover};
 pub use self::seed::seed;
+use self::segment::Place;
 use self::slots::{Slot, Slots};
+pub use self::unopened::{inspect, set_aside};
 use crate::entry::{Ballot, Entry, Position, count_through};
 use crate::history::{History, Lineage, Offer};
 use crate::time::SavedTime;
@@ -69,6 +71,8 @@ struct State {
     write_error: Option<String>,
     suspension: Option<String>,
     damage: Option<String>,
+    /// The records whose reading showed the damage, if that was after the start.
+    unread: Vec<Place>,
     is_own: bool,
     is_copy: bool,
     lineage: Lineage,
@@ -117,6 +121,7 @@ impl Wal {
             write_error: None,
             suspension: None,
             damage,
+            unread: Vec::new(),
             is_own: files.is_own(),
             is_copy: files.is_copy,
             lineage: files.lineage.clone(),
@@ -212,7 +217,7 @@ impl Wal {
     /// Drops all entries, to continue from a saved checkpoint. Damaged files are set aside.
     pub fn reset(&self, checkpoint: Option<Position>) {
         self.change(|state| {
-            state.slots = Slots::new(checkpoint);
+            (state.slots, state.unread) = (Slots::new(checkpoint), Vec::new());
             if state.damage.take().is_some() {
                 state.is_own = false;
                 state.queue.push_back(Change::SetAside);
@@ -306,14 +311,36 @@ impl Wal {
             };
             state.slots.range(indexes).take_while(fits).cloned().collect()
         };
-        let in_memory = slots.iter().all(|slot| slot.cached.is_some());
+        let evicted = slots.iter().filter(|slot| slot.cached.is_none());
+        let places = Vec::from_iter(evicted.filter_map(|slot| slot.place.clone()));
+        let in_memory = places.is_empty();
         let load = |slot: Slot| match (slot.cached, slot.place) {
             (Some(entry), _) => Ok(entry),
             (None, place) => place.expect("only synced entries are evicted").read(slot.position),
         };
         let load_all = move || slots.into_iter().map(load).collect::<io::Result<_>>();
         let entries = if in_memory { load_all() } else { self.threads.blocking(load_all).await };
-        entries.inspect_err(|error| self.change(|state| state.damage = Some(error.to_string())))
+        entries.inspect_err(|error| self.note_unread(places, error))
+    }
+
+    fn note_unread(&self, places: Vec<Place>, error: &io::Error) {
+        self.change(|state| (state.damage, state.unread) = (Some(error.to_string()), places));
+    }
+
+    /// Waits until the records that could not be read can be, and withdraws the damage.
+    pub async fn until_readable(&self) {
+        loop {
+            sleep(RETRY_MAX).await;
+            let places = self.state.lock().unread.clone();
+            let read = move || !places.is_empty() && places.iter().all(|it| it.record().is_ok());
+            if self.threads.blocking(read).await {
+                return self.change(|state| {
+                    (state.damage, state.unread) = (None, Vec::new());
+                    // It may have been a trim that needed them.
+                    state.queue.push_back(Change::Trim);
+                });
+            }
+        }
     }
 
     /// It is in the latest format that the entries have. `None` also if it cannot be read.

@@ -1,7 +1,7 @@
 //! Reads the log's files at a start, and changes nothing.
 
 use std::collections::BTreeMap;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use guildhall_host::File;
@@ -78,9 +78,16 @@ impl Files {
         let numbers = names.iter().filter_map(|name| format::segment_number(name));
         self.next_number = numbers.max().map_or(0, |highest| highest.saturating_add(1));
         // A newer release's files are refused even if damage would end the reading before them.
-        let mut holds_records = false;
+        let (mut holds_records, mut unread) = (false, None);
         for name in names.iter().filter(|name| format::segment_number(name).is_some()) {
-            let (_, head) = self.read_file(name, SEGMENT_START_BYTES_MAX)?;
+            let head = match self.read_file(name, SEGMENT_START_BYTES_MAX) {
+                // The other files can still say whose log this is.
+                Err(error) if error.is_device_error() => {
+                    (holds_records, unread) = (true, Some(error));
+                    continue;
+                }
+                read => read?.1,
+            };
             holds_records |= head.len() > HEADER_BYTES;
             // The newest segment's word stands if the index has none.
             let history = format::read_segment_start(&head).and_then(|start| start.body.history);
@@ -89,7 +96,10 @@ impl Files {
         if !holds_records && !names.iter().any(|name| name == INDEX_NAME) {
             return Ok(None);
         }
-        self.read_index().map(Some)
+        match (self.read_index(), unread) {
+            (Ok(_) | Err(OpenError::Damaged { .. }), Some(error)) => Err(error),
+            (index, _) => index.map(Some),
+        }
     }
 
     fn read_all(&mut self) -> Result<Slots, OpenError> {
@@ -99,6 +109,10 @@ impl Files {
         for (rank, (number, size)) in index.segments.iter().enumerate() {
             self.read_segment(*number, *size, rank + 1 == index.segments.len(), &mut entries)?;
         }
+        let unreadable = |source| OpenError::Unreadable { path: self.directory.clone(), source };
+        // A log that is alone has no other way to be restored.
+        self.is_copy =
+            self.owner.replicas > 1 && self.are_copies(index.original).map_err(unreadable)?;
         #[cfg(feature = "planted")]
         if self.is_dropped_at_hole()? {
             return Ok(Slots::new(None));
@@ -114,7 +128,7 @@ impl Files {
     }
 
     fn read_index(&mut self) -> Result<Index, OpenError> {
-        let (file, bytes) = self.read_file(INDEX_NAME, usize::MAX)?;
+        let (_, bytes) = self.read_file(INDEX_NAME, usize::MAX)?;
         let index = format::read_index(&bytes)
             .ok_or_else(|| self.damaged(format!("{INDEX_NAME} fails its checksum")))?;
         if !index.owner.admits(self.owner) {
@@ -127,16 +141,17 @@ impl Files {
                 false => (index.stamp, IndexState::Current),
             };
         self.lineage = index.lineage.clone();
-        let path = self.directory.join(INDEX_NAME);
-        let id = file.id().map_err(|source| OpenError::Unreadable { path, source })?;
-        // A log that is alone has no other way to be restored.
-        self.is_copy = self.owner.replicas > 1
-            && match index.original {
-                Original::Unknown => false,
-                Original::Is(original) => !original.is_same(id),
-                Original::Elsewhere => true,
-            };
         Ok(index)
+    }
+
+    /// Whether the files that were read are other than those that `original` names.
+    fn are_copies(&self, original: Original) -> io::Result<bool> {
+        let Original::Is { index, last_segment } = original else {
+            return Ok(original == Original::Elsewhere);
+        };
+        let found = self.segments.last().map(|last| last.file.id()).transpose()?;
+        Ok(!index.is_same(self.disk.open(&self.directory.join(INDEX_NAME))?.id()?)
+            || last_segment.zip(found).is_some_and(|(named, found)| !named.is_same(found)))
     }
 
     fn read_segment(

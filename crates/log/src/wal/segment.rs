@@ -1,6 +1,6 @@
 //! One file of records, and how its end is kept honest.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use guildhall_host::File;
@@ -40,6 +40,12 @@ pub struct Place {
     offset: u64,
     size: u32,
     previous_checksum: u32,
+}
+
+/// A record as the disk gave it.
+pub enum Copied {
+    Sound(Record),
+    Spoilt { size: usize },
 }
 
 impl Segment {
@@ -97,19 +103,19 @@ impl Segment {
         Ok(places)
     }
 
-    /// Writes copies of the records at `places`, and says where each went.
-    pub fn append_copies(&mut self, places: &[Place]) -> io::Result<Vec<Place>> {
+    /// Writes `copies`, and says where each went.
+    pub fn append_copies(&mut self, copies: &[Copied]) -> io::Result<Vec<Place>> {
         let (mut buffer, mut next) = (Vec::new(), self.with_tail()?);
-        let copy = |place: &Place| match place.record() {
-            Ok(record) => next.push(&mut buffer, &record),
-            // An unreadable entry must not stop all writes. It fails its checksum when needed.
-            Err(_) => {
-                buffer.resize(buffer.len() + place.size as usize, 0xFF);
-                next.advance(None, place.size as usize, 0)
+        let copy = |copied: &Copied| match *copied {
+            Copied::Sound(ref record) => next.push(&mut buffer, record),
+            // A spoilt entry must not stop all writes. It fails its checksum when needed.
+            Copied::Spoilt { size } => {
+                buffer.resize(buffer.len() + size, 0xFF);
+                next.advance(None, size, 0)
             }
         };
-        let copies = places.iter().map(copy).collect();
-        self.write(&buffer, next).map(|()| copies)
+        let places = copies.iter().map(copy).collect();
+        self.write(&buffer, next).map(|()| places)
     }
 
     /// Makes `size` the whole file's, as the index is about to say.
@@ -177,11 +183,25 @@ impl Place {
         }
     }
 
-    fn record(&self) -> io::Result<Record> {
+    pub fn record(&self) -> io::Result<Record> {
+        match self.copy()? {
+            Copied::Sound(record) => Ok(record),
+            Copied::Spoilt { .. } => Err(self.damage()),
+        }
+    }
+
+    /// Fails only if the disk does not give the bytes, which may be sound.
+    pub fn copy(&self) -> io::Result<Copied> {
         let mut bytes = vec![0; self.size as usize];
-        self.file.read_at(self.offset, &mut bytes)?;
-        let frame = format::read_frame(&bytes, self.previous_checksum);
-        frame.map(|frame| frame.body).ok_or_else(|| self.damage())
+        let frame = match self.file.read_at(self.offset, &mut bytes) {
+            Ok(()) => format::read_frame(&bytes, self.previous_checksum),
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => None,
+            Err(error) => {
+                let name = format::segment_name(self.segment);
+                return Err(io::Error::other(format!("cannot read {name}: {error}")));
+            }
+        };
+        Ok(frame.map_or(Copied::Spoilt { size: bytes.len() }, |frame| Copied::Sound(frame.body)))
     }
 
     fn damage(&self) -> io::Error {

@@ -33,7 +33,7 @@ pub async fn run(wal: Arc<Wal>, files: Files, alone: bool) {
             }
             Some(Change::Then(callback)) => callback(),
             Some(Change::Roll) => writer.persist(Files::roll).await,
-            Some(Change::Trim) => writer.trim().await,
+            Some(Change::Trim) => writer.trim(alone).await,
             Some(Change::Pin) => writer.persist(Files::pin).await,
             Some(Change::Time(time)) => {
                 writer.files.lock().time = Some(time);
@@ -92,17 +92,22 @@ impl Writer {
         callbacks.into_iter().for_each(|callback| callback());
     }
 
-    async fn trim(&self) {
+    async fn trim(&self, alone: bool) {
         let (trimmed, kept) = {
             let slots = &self.wal.state.lock().slots;
             (slots.trimmed, slots.first_segment())
         };
-        let before = self.files.lock().segments.clone();
+        let (before, places) = (self.files.lock().segments.clone(), kept.clone());
         // Once the trim has worked it must not be repeated, whatever becomes of the sweep.
         let trim =
             move |files: &mut Files| Ok((files.trim(trimmed, &kept)?, files.sweep().is_ok()));
         let (moved, is_swept) = self.persist(trim).await;
-        self.wal.change(|state| state.slots.moved(count_through(trimmed), moved));
+        match moved {
+            Ok(moved) => self.wal.change(|state| state.slots.moved(count_through(trimmed), moved)),
+            // It has no peer to refill from, and no purged text. A later trim passes these entries.
+            Err(error) if alone => tracing::warn!(%error, "cannot trim all of the log"),
+            Err(error) => self.wal.note_unread(places, &error),
+        }
         if !is_swept {
             self.persist(Files::sweep).await;
         }

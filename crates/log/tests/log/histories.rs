@@ -295,6 +295,25 @@ fn a_lost_disk_and_an_old_copy_together_do_not_drop_what_only_they_held() {
 }
 
 #[test]
+fn segments_that_are_put_back_beside_an_unchanged_index_are_copies_too() {
+    run(async {
+        let cluster = used(0).await;
+        let copies = [0, 1, 2].map(|replica| image(&cluster, replica));
+        cluster.write(0, 3).await;
+        for (replica, copy) in copies.iter().enumerate() {
+            cluster.kill(replica);
+            let (now, disk) = (image(&cluster, replica), cluster.node(replica).disk().mount());
+            for (path, bytes) in copy.files.iter().filter(|(path, it)| now.files[*path] != **it) {
+                assert!(!path.ends_with("wal.index"));
+                disk.remove(path).and_then(|()| disk.create(path)?.append(bytes)).unwrap();
+            }
+        }
+        cluster.start_all().await;
+        assert_shut_on_copies(&cluster, &[0, 1, 2]).await;
+    });
+}
+
+#[test]
 fn disks_that_are_copied_one_at_a_time_need_no_word_and_all_at_once_need_one() {
     for seed in 0..6 {
         run(async {

@@ -13,6 +13,8 @@ mod histories;
 mod ledger;
 mod losses;
 mod power_cuts;
+mod read_errors;
+mod refills;
 mod service;
 mod starts;
 mod time;

@@ -76,7 +76,7 @@ fn a_replica_that_is_behind_does_not_elect_a_short_log() {
         sleep(ms(500)).await;
         assert_eq!(cluster.status(1).phase, Phase::CatchingUp);
         sleep(seconds(5)).await;
-        assert_eq!(cluster.status(1).phase, Phase::Starting { waiting_for: vec![0] });
+        assert_eq!(cluster.status(1).phase, Phase::CatchingUp);
         assert_eq!(cluster.status(2).term, 1);
         cluster.world.heal();
         cluster.check().await;

@@ -98,3 +98,60 @@ fn rotten_tables_on_two_replicas_are_mended_before_the_next_start() {
         assert_each_has_all(&scene).await;
     });
 }
+
+/// Fails each read of the start of a file whose name ends in `ending`, as it is now.
+fn spoil_first_sector(site: &Site, replica: usize, ending: &'static str) {
+    let disk = site.node(replica).disk().clone();
+    let mut paths = disk.image().files.into_keys();
+    let bad = paths.rfind(|path| path.to_string_lossy().ends_with(ending)).unwrap();
+    disk.fail_reads(move |path, bytes| path == bad && bytes.start < 512);
+}
+
+const OPENED_FILES: [&str; 4] = [".wal", "wal.index", "manifest", "changing.pack"];
+
+#[test]
+fn a_replica_with_a_bad_sector_in_a_file_that_a_start_reads_is_refilled() {
+    for ending in OPENED_FILES {
+        run(async {
+            let (scene, _) = with_shared_pack().await;
+            let site = &scene.first;
+            site.crash(2);
+            spoil_first_sector(site, 2, ending);
+            // The sector goes with the file, and not with its name.
+            let mend = async {
+                let is_aside =
+                    |path: &std::path::PathBuf| path.to_string_lossy().contains(".damaged-");
+                while !site.node(2).disk().image().files.keys().any(is_aside) {
+                    sleep(ms(1)).await;
+                }
+                site.node(2).disk().mend();
+            };
+            site.node(2).set_disk_delay(ms(5), ms(5));
+            timeout(seconds(30), async { tokio::join!(site.start_all(), mend) }).await.unwrap();
+            sleep(seconds(1)).await;
+            assert_each_has_all(&scene).await;
+        });
+    }
+}
+
+#[test]
+fn reads_that_fail_for_a_while_at_a_start_set_nothing_aside() {
+    for (failing, span) in [(2..3, seconds(2)), (0..2, seconds(30)), (0..3, seconds(30))] {
+        for ending in OPENED_FILES {
+            run(async {
+                let (scene, _) = with_shared_pack().await;
+                let (site, packs) = (&scene.first, sealed_packs(&scene.first, 2));
+                site.crash_all();
+                failing.clone().for_each(|replica| spoil_first_sector(site, replica, ending));
+                let mend = async {
+                    sleep(span).await;
+                    site.each(|node| node.disk().mend());
+                };
+                tokio::join!(site.start_all(), mend);
+                assert!(site.statuses().iter().all(|it| it.logs[0].damage_found.is_none()));
+                assert_eq!(sealed_packs(site, 2), packs);
+                assert_each_has_all(&scene).await;
+            });
+        }
+    }
+}
