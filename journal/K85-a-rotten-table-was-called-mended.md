@@ -12,3 +12,5 @@ put them all itself, and so hid this. A pack that was removed while it was open 
 `check_finds_damage_to_an_open_store_in_time_for_the_next_start`, now repairs only what cannot be read, as a replica does, and still requires a whole store after a power cut.
 
 **Not covered.** The check does not read the logs' files.
+
+**The tester's script** failed before. It waits for a log line about damage, which no longer comes, so it cannot run as it is. A copy that also accepts the new line passes, and so does the control.
