@@ -52,6 +52,12 @@ impl Authority {
             ReplicaRequest::Share { tenure, attempt, starts } => {
                 return handoff::send_share(self.tenure(tenure), attempt, starts);
             }
+            ReplicaRequest::StandIn { tenure, attempt } => {
+                return handoff::stand_in(self.tenure(tenure), attempt);
+            }
+            ReplicaRequest::Reaches { tenure, attempt } => {
+                handoff::reaches(self.tenure(tenure), attempt).await
+            }
             ReplicaRequest::Checked { tenure, attempt, runs } => {
                 handoff::take_checked(&self.tenure(tenure), attempt, runs).await?
             }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 
 use guildhall_machine::TenureId;
 use guildhall_protocol::limits::STATUS_PERIOD;
-use guildhall_protocol::{Attestation, Frame, Lookup, PublicKey, Signed, Status};
+use guildhall_protocol::{Attestation, Frame, Hint, Lookup, PublicKey, Signed, Status};
 use guildhall_replica::{Answer, Load};
 use guildhall_trunk::Event;
 use tokio::time::sleep;
@@ -19,6 +19,12 @@ impl Home {
     /// What to tell all who wait for `authority`, if it is out of reach.
     pub fn outage(&self, authority: PublicKey) -> Option<Status> {
         self.upstreams.get(authority)?.outage_for_all()
+    }
+
+    /// The authorities that this replica's users need and that are out of reach.
+    pub fn unreached(&self) -> Vec<Hint> {
+        let down = self.upstreams.all().into_iter().filter(|it| it.outage().is_some());
+        down.map(|upstream| upstream.card().value.hint).collect()
     }
 
     /// Takes what a user has had an authority sign. One that nobody asked for is ignored.

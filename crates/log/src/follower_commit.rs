@@ -50,6 +50,7 @@ pub async fn follow(
                     return Ok(());
                 };
                 theirs = Some(synced);
+                replica.state.lock().leader_holds = Some((route.term, count_through(theirs)));
             }
         }
         // Both are read after `ours`, so any answer or vote that they miss takes account of it.

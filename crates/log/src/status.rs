@@ -25,6 +25,8 @@ pub struct Status {
     pub term: u64,
     /// The last entry that this replica holds.
     pub last_index: u64,
+    /// The last that its leader has said that it holds, if it follows one.
+    pub leader_index: Option<u64>,
     /// The last entry that it has applied and published.
     pub applied_index: u64,
     /// The last entry that it has dropped in favour of a checkpoint.
@@ -43,6 +45,13 @@ pub struct Status {
     pub damage_found: Option<String>,
     /// What keeps replicas apart. While there is any, none of them can start.
     pub differences: Vec<Difference>,
+}
+
+impl Status {
+    /// The last entry that this replica knows of.
+    pub fn known_index(&self) -> u64 {
+        self.last_index.max(self.leader_index.unwrap_or(0))
+    }
 }
 
 /// How far a replica has come since it started.
@@ -178,6 +187,10 @@ pub fn status(replica: &Replica) -> Status {
         leader: state.ballot.leader(),
         term: state.ballot.term,
         last_index,
+        leader_index: state
+            .leader_holds
+            .filter(|(term, _)| *term == state.ballot.term)
+            .map(|it| it.1),
         applied_index,
         trimmed_index: crate::entry::count_through(held.trimmed),
         followers: replica.config.peers().filter(|_| role == Role::Leader).map(follower).collect(),

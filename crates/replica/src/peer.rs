@@ -116,6 +116,10 @@ pub enum ReplicaRequest {
     HasInquired { log: u8 },
     /// Do all this replica's logs and disks work?
     Fit,
+    /// Does the target of this attempt answer this replica?
+    Reaches { tenure: TenureId, attempt: u64 },
+    /// Take the attempt's steps in the leader's place.
+    StandIn { tenure: TenureId, attempt: u64 },
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.

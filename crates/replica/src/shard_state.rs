@@ -1,5 +1,6 @@
 //! What one log's machine shares with the rest of the replica.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -7,6 +8,7 @@ use std::time::Duration;
 use guildhall_host::Host;
 use guildhall_machine::history::{Archive, Reach, ReadError};
 use guildhall_machine::{Changes, TenureId, View};
+use guildhall_protocol::Hint;
 use guildhall_tail::{Fanout, Hub, Hubs, Wakes};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -48,6 +50,8 @@ pub struct ShardState {
     pub phases: watch::Sender<()>,
     /// While this replica leads: takes the tenures that may have homes to tell of their chain.
     pub untold: Mutex<Option<mpsc::UnboundedSender<TenureId>>>,
+    /// While this replica leads: those homes that do not answer.
+    pub unreached_homes: Mutex<BTreeSet<Hint>>,
     /// The open tails of groups that are governed here.
     pub hubs: Hubs<TenureId>,
     pub fanout: Arc<Fanout>,
@@ -80,6 +84,7 @@ impl ShardState {
             views: watch::Sender::new(Arc::new(view)),
             phases: watch::Sender::new(()),
             untold: Mutex::default(),
+            unreached_homes: Mutex::default(),
             hubs: Hubs::default(),
             fanout,
             keeps_up: AtomicBool::new(false),

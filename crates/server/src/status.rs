@@ -1,11 +1,11 @@
 //! What an operator sees. None of it may reach a member: it counts hidden circles.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use guildhall_machine::{Group, Halt, Phase};
-use guildhall_protocol::{GroupId, PublicKey};
+use guildhall_protocol::{GroupId, Hint, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{Build, DiskStatus, Mismatches, Server, Unfit};
@@ -19,6 +19,8 @@ pub struct Status {
     pub build: Build,
     /// This replica's index.
     pub replica: usize,
+    /// Where its fellows call it.
+    pub address: String,
     /// Whether every log is available, applied and can write, and the replica is not shutting down.
     /// It does not if it yields to a fellow.
     pub serving: bool,
@@ -46,6 +48,19 @@ pub struct Status {
     pub version_mismatches: BTreeMap<String, Mismatches>,
     /// Groups that are being handed off, are held, or have stopped.
     pub unsettled: Vec<GroupStatus>,
+    /// Other servers that this replica needs and cannot reach.
+    pub unreached: Vec<Unreached>,
+}
+
+/// A server that does not answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unreached {
+    /// Its key.
+    pub server: PublicKey,
+    /// Where it is being called.
+    pub addresses: Vec<String>,
+    /// A home that is to be told of a handoff, or else the authority of a user's group.
+    pub is_home: bool,
 }
 
 /// A group that is not simply being served.
@@ -113,6 +128,7 @@ impl Server {
             server: self.replica.config.key.public(),
             build: Build::current(),
             replica: self.replica.config.replica,
+            address: self.replica.config.replicas[self.replica.config.replica].clone(),
             serving: logs.iter().all(is_healthy)
                 && !self.draining.load(Ordering::Relaxed)
                 && self.replica.yields().is_none(),
@@ -137,6 +153,17 @@ impl Server {
             limits_fired: self.replica.admission.fired(),
             version_mismatches: self.replica.versions.mismatches(),
             unsettled: groups().filter_map(GroupStatus::of).collect(),
+            unreached: self.unreached(),
         }
+    }
+
+    fn unreached(&self) -> Vec<Unreached> {
+        let shards = self.replica.shards.iter();
+        let homes =
+            BTreeSet::from_iter(shards.flat_map(|it| it.state.unreached_homes.lock().clone()));
+        let authorities = self.home.unreached().into_iter().map(|hint| (hint, false));
+        let all = authorities.chain(homes.into_iter().map(|hint| (hint, true)));
+        all.map(|(Hint { server, addresses }, is_home)| Unreached { server, addresses, is_home })
+            .collect()
     }
 }

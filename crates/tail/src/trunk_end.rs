@@ -152,6 +152,11 @@ impl TrunkEnd {
         self.lookups.pop_front()
     }
 
+    /// Whether the home still wants `tenure`, and so little waits that other groups are not held up.
+    pub fn can_wait_for(&self, tenure: Tenure) -> bool {
+        self.unflushed < CHANGES_MAX && self.waiting.get(&tenure).is_some_and(|it| !it.is_empty())
+    }
+
     pub fn handle_hub(&mut self, tenure: Tenure, hub: Result<Arc<Hub>, Ending>) {
         let inputs = self.waiting.remove(&tenure).unwrap_or_default();
         match hub {

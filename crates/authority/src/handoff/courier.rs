@@ -112,6 +112,17 @@ impl Courier {
         }
     }
 
+    /// Whether no replica answers its pings.
+    pub fn is_silent(&self) -> bool {
+        self.health.borrow().iter().all(|it| it.is_silent)
+    }
+
+    /// Waits until [`Self::is_silent`] says that.
+    pub async fn until_silence(&self, is_silent: bool) {
+        let holds = |all: &Vec<Health>| all.iter().all(|it| it.is_silent) == is_silent;
+        let _ = self.health.subscribe().wait_for(holds).await;
+    }
+
     pub async fn turn(&self) -> Turn {
         self.turns.clone().lock_owned().await
     }

@@ -14,6 +14,7 @@ mod remainder;
 mod sender;
 mod shares;
 mod source;
+mod stand_in;
 mod superseded;
 mod target;
 mod tell;
@@ -31,6 +32,7 @@ use crate::Authority;
 pub use fragments::fragment;
 pub use order::{fate, order};
 pub use shares::send as send_share;
+pub use stand_in::{reaches, stand_in};
 pub use target::{
     cards, copy, fits, is_from, misdated, offer, ping, refusals, settled, take_checked,
 };
@@ -54,9 +56,7 @@ pub async fn supervise(authority: Arc<Authority>, shard: Shard) {
                 (_, None, None) => {
                     Task::spawn(superseded::await_successor(local(), tenure.attempt))
                 }
-                (_, Some(attempt), _) => {
-                    Task::spawn(source::drive(local(), tenure.attempt, attempt.clone()))
-                }
+                (_, Some(_), _) => Task::spawn(stand_in::lead(local(), tenure.attempt)),
                 (.., Some(incoming)) => {
                     Task::spawn(fate::await_fate(local(), tenure.arrival, incoming.source.clone()))
                 }

@@ -12,7 +12,7 @@ use super::copy::{CHUNK_BYTES, weight};
 pub const TAKEN_BYTES_MAX: usize = CHUNK_BYTES;
 pub const LEFT_BYTES_MAX: usize = CHUNK_BYTES / 4 * 3;
 /// With more, the seals would need several requests, and their own work outweighs a round trip.
-const STREAMS_MAX: usize = 1024;
+pub const STREAMS_MAX: usize = 1024;
 
 fn growth(parts: &[Part]) -> u64 {
     parts.iter().map(|(run, _)| footprint::of_run(run)).sum()

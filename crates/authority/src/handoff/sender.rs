@@ -211,14 +211,18 @@ impl Sender {
 
     /// Brings a target that has just said what it holds of a released group up to the seals. If it
     /// lacks more than one request, it was ready before the release, and gets nothing.
-    pub async fn repeat_remainder(&mut self, group: &Arc<Group>) -> Result<(), Failure> {
+    pub async fn repeat_remainder(
+        &mut self,
+        group: &Arc<Group>,
+        is_bulk: bool,
+    ) -> Result<(), Failure> {
         if self.sent.is_none()
             && let Some(runs) = self.whole(Pass::before_seals(group.clone(), &self.held)).await?
         {
             let (tenure, attempt) = (self.local.id.next(), self.attempt);
             let then = NextStep::Ready(group.unsealed_heads_digest());
             let cargo = Cargo { ends: Vec::new(), bytes: 0, has_step: true };
-            self.launch(PeerRequest::Copy { tenure, attempt, runs, then }, cargo, false).await?;
+            self.launch(PeerRequest::Copy { tenure, attempt, runs, then }, cargo, is_bulk).await?;
             self.finish().await?;
         }
         Ok(())

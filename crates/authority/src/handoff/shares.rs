@@ -66,23 +66,33 @@ pub async fn divide(
 impl Share {
     /// Whether the target has taken all of it from the fellow.
     pub async fn have_sent(&self, local: &LocalTenure, attempt: u64) -> bool {
-        let (replica, starts) = (local.replica(), self.starts.clone());
-        let request = ReplicaRequest::Share { tenure: local.id, attempt, starts };
-        let mut frames = call_replica(&replica.host, &replica.config, self.fellow, &request);
-        loop {
-            match timeout(MISSED_MAX * UPKEEP_PERIOD, frames.next()).await {
-                Ok(Some(PeerFrame::Received)) => {}
-                last => return matches!(last, Ok(Some(PeerFrame::Yes))),
-            }
+        let request =
+            ReplicaRequest::Share { tenure: local.id, attempt, starts: self.starts.clone() };
+        have_done(local, self.fellow, &request).await
+    }
+}
+
+/// Waits for as long as `fellow` gives signs of life. Returns whether it has done the work.
+pub async fn have_done(local: &LocalTenure, fellow: usize, request: &ReplicaRequest) -> bool {
+    let replica = local.replica();
+    let mut frames = call_replica(&replica.host, &replica.config, fellow, request);
+    loop {
+        match timeout(MISSED_MAX * UPKEEP_PERIOD, frames.next()).await {
+            Ok(Some(PeerFrame::Received)) => {}
+            last => return matches!(last, Ok(Some(PeerFrame::Yes))),
         }
     }
 }
 
-/// Sends a share for as long as the leader's call is open, with a sign of life in each period.
+/// Sends a share.
 pub fn send(local: LocalTenure, attempt: u64, starts: Sizes) -> Answer {
+    while_awaited(async move { send_all(local, attempt, starts).await.is_some() })
+}
+
+/// Does `work` for as long as the leader's call is open, with a sign of life in each period.
+pub fn while_awaited(work: impl Future<Output = bool> + Send + 'static) -> Answer {
     let end = respond(async move {
-        let is_sent = send_all(local, attempt, starts).await.is_some();
-        Ok(one(if is_sent { PeerFrame::Yes } else { PeerFrame::No }.to_bytes()))
+        Ok(one(if work.await { PeerFrame::Yes } else { PeerFrame::No }.to_bytes()))
     });
     let next = async |end: Option<guildhall_host::Response>| {
         let mut end = end?;

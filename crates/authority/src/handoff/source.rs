@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_flow::{RETRY_MAX, backoff};
+use guildhall_flow::{RETRY_MAX, WAIT_LIMIT, backoff};
 use guildhall_machine::{Attempt, Command, Group, Misdated, NextStep, Outcome, Phase, SourceStep};
 use guildhall_protocol::{Claim, ClockFault, HandoffOutcome, Record, Time};
 use guildhall_replica::peer::{PeerFrame, PeerRequest, ReplicaRequest, all_replicas_say};
@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::clocks;
 use super::copy::CHUNK_BYTES;
 use super::courier::{Courier, Failure, Pace, again};
-use super::remainder::LEFT_BYTES_MAX;
+use super::remainder::{LEFT_BYTES_MAX, STREAMS_MAX};
 use super::sender::{REQUESTS_MAX, Sender};
 use super::shares;
 use crate::LocalTenure;
@@ -56,12 +56,14 @@ struct Driver {
     passes: u32,
     /// Its bytes, and how long they took.
     last_pass: Option<(usize, Duration)>,
+    /// The same of the largest, which shows the link best.
+    largest_pass: (usize, Duration),
     is_announced: bool,
+    /// A try after the release has failed, perhaps because it flooded the link.
+    has_failed_since_release: bool,
 }
 
-pub async fn drive(local: LocalTenure, number: u64, attempt: Attempt) {
-    let names = (local.id.next(), number);
-    let courier = Arc::new(Courier::new(local.replica().clone(), &attempt.target, names));
+pub async fn drive(local: LocalTenure, number: u64, attempt: Attempt, courier: Arc<Courier>) {
     let mut driver = Driver {
         fellows: local.replica().config.peers().collect(),
         local,
@@ -71,7 +73,9 @@ pub async fn drive(local: LocalTenure, number: u64, attempt: Attempt) {
         requests_max: REQUESTS_MAX,
         passes: 0,
         last_pass: None,
+        largest_pass: (0, Duration::ZERO),
         is_announced: false,
+        has_failed_since_release: false,
     };
     tokio::select! {
         biased;
@@ -110,6 +114,7 @@ impl Driver {
                 }
             };
             sender = None;
+            self.has_failed_since_release |= is_released;
             let random = self.local.replica().host.random.clone();
             if let Some(outcome) = outcome.filter(|_| !is_released) {
                 self.abort(outcome, cause).await;
@@ -229,8 +234,13 @@ impl Driver {
         let Some(Record::Handoff(handoff)) = group.tenure.chain.records().last().cloned() else {
             return Err(again("the chain does not end with a handoff"));
         };
-        sender.repeat_remainder(&group).await?;
-        sender.pass(group, NextStep::Activate(handoff), false).await?;
+        // What is urgent leaves at once. Only the copy's window gets any amount over any link.
+        let ((bytes, took), streams) = (self.largest_pass, group.streams.len());
+        let is_slow =
+            took.mul_f64((SEAL_BYTES * streams) as f64 / bytes.max(1) as f64) > WAIT_LIMIT;
+        let is_bulk = self.has_failed_since_release || is_slow || streams > STREAMS_MAX;
+        sender.repeat_remainder(&group, is_bulk).await?;
+        sender.pass(group, NextStep::Activate(handoff), is_bulk).await?;
         match sender.finish().await? {
             Some(PeerFrame::Yes) => Ok(()),
             _ => Err(again("the target did not say that it has activated")),
@@ -326,6 +336,7 @@ impl Driver {
             (sent?, began.elapsed(), sender.take_waits());
         tracing::debug!(group = %self.local.id.group, bytes, ?took, ?waits, "a pass of a copy has ended");
         self.last_pass = Some((bytes, took));
+        self.largest_pass = self.largest_pass.max((bytes, took));
         // As if the seals and a pass like this one had to cross within the shortest notice.
         let urgent_bytes = bytes + SEAL_BYTES * group.streams.len();
         self.courier.warm((urgent_bytes as f64 / NOTICE_MIN.as_secs_f64()) as u64);

@@ -23,6 +23,8 @@ use crate::{Authority, LocalTenure};
 /// Homes that one log calls at once, and groups that one home is told of at once.
 const HOMES_AT_ONCE: usize = 64;
 const GROUPS_AT_ONCE: usize = 16;
+/// The operator is told of a home that has failed this often in a row.
+const UNREACHED_FAILURES: u32 = 2;
 /// The longest wait between two calls to a home that does not answer.
 const BACKOFF_MAX: Duration = Duration::from_secs(300);
 
@@ -31,6 +33,7 @@ pub async fn tell_homes(authority: Arc<Authority>, shard: Shard) {
     let mut leads = shard.log.leads();
     loop {
         let is_leading = *leads.borrow_and_update();
+        shard.state.unreached_homes.lock().clear();
         let _task = is_leading.then(|| Task::spawn(lead(authority.clone(), shard.clone())));
         if leads.changed().await.is_err() {
             return;
@@ -87,6 +90,11 @@ async fn lead(authority: Arc<Authority>, shard: Shard) {
         // A home can lose its card and get it back during a round.
         for id in done.into_iter().filter(|id| !is_owed(&authority.tenure(*id), &hint)) {
             queue.remove(&id);
+        }
+        if queue.is_empty() || failures < UNREACHED_FAILURES {
+            shard.state.unreached_homes.lock().remove(&hint);
+        } else if shard.state.unreached_homes.lock().insert(hint.clone()) {
+            tracing::warn!(server = %hint.server, addresses = ?hint.addresses, "cannot tell a home of a handoff");
         }
         if !queue.is_empty() {
             // A home that fails is probed with one group, and not always the same.

@@ -6,12 +6,13 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use guildhall_log::{Difference, Phase};
-use guildhall_server::{DiskStatus, GroupStatus, Mismatches, Status, Unfit};
+use guildhall_server::{DiskStatus, GroupStatus, Mismatches, Status, Unfit, Unreached};
 use serde_json::json;
 
 use super::values;
 use crate::config::{Config, FILE_NAME};
 use crate::failure::{Failure, Kind, Outcome};
+use crate::files;
 use crate::names::short;
 use crate::output::{Output, timestamp};
 use crate::serve::operator;
@@ -41,7 +42,8 @@ impl StatusCommand {
         let ports = replicas.iter().map(port).collect::<Outcome<Vec<_>>>()?;
         let deadline = Instant::now() + self.wait.unwrap_or_default();
         let (answers, all_serve) = loop {
-            let answers: Vec<_> = ports.iter().map(|&(replica, port)| ask(replica, port)).collect();
+            let answers: Vec<_> =
+                ports.iter().map(|&(replica, port)| ask(&config, replica, port)).collect();
             let all_serve =
                 answers.iter().all(|answer| answer.as_ref().is_ok_and(|status| status.serving));
             if all_serve || Instant::now() >= deadline {
@@ -87,12 +89,17 @@ pub fn operator_port(config: &Config, replica: usize) -> Outcome<SocketAddr> {
     })
 }
 
-fn ask(replica: usize, port: SocketAddr) -> Result<Status, String> {
+fn ask(config: &Config, replica: usize, port: SocketAddr) -> Result<Status, String> {
     let status = operator::fetch_status(port)?;
-    if status.replica == replica {
-        Ok(status)
-    } else {
-        Err(format!("replica {} is there", status.replica))
+    // Whoever may not read the key must go by the address.
+    let is_ours = match files::read_key(&config.key_file()) {
+        Ok(key) => key.public() == status.server,
+        Err(_) => config.replicas.iter().any(|it| it.address.0.to_string() == status.address),
+    };
+    match (is_ours, status.replica == replica) {
+        (false, _) => Err(format!("another server is there, {}", short(status.server))),
+        (_, false) => Err(format!("replica {} is there", status.replica)),
+        _ => Ok(status),
     }
 }
 
@@ -120,6 +127,10 @@ fn describe(status: &Status) -> Vec<String> {
         let Mismatches { calls, version, server } = seen;
         let key = server.map_or(String::new(), |server| format!(", key {}", short(server)));
         format!("  failed calls with a {peer} of another wire version: {calls} (last: version {version}{key})")
+    }));
+    lines.extend(status.unreached.iter().map(|Unreached { server, addresses, is_home }| {
+        let role = if *is_home { "a home that is owed news of a handoff" } else { "an authority" };
+        format!("  OUT OF REACH: server {} at {}, {role}", short(server), addresses.join(","))
     }));
     lines.extend(status.logs.iter().find_map(describe_leap));
     let offsets =
@@ -196,7 +207,8 @@ fn describe_leap(log: &guildhall_log::Status) -> Option<String> {
 
 fn describe_log(log: &guildhall_log::Status) -> String {
     let leader = log.leader.map_or("no leader".into(), |leader| format!("leader {leader}"));
-    let guildhall_log::Status { number, phase, term, applied_index, last_index, .. } = log;
+    let guildhall_log::Status { number, phase, term, applied_index, .. } = log;
+    let last_index = log.known_index();
     let mut line = format!(
         "  log {number}: {phase}; {leader}, term {term}, applied {applied_index} of {last_index}"
     );

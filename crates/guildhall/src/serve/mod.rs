@@ -2,6 +2,7 @@
 
 pub mod operator;
 mod own_calls;
+mod places;
 mod web;
 
 use std::fs::TryLockError;

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::{Response, StatusCode, header};
+use axum::middleware::map_response;
 use axum::routing::{get, post};
-use axum::serve::Listener;
 use axum::{Json, Router};
 use guildhall_host::{Clock, SystemClock};
 use guildhall_log::Role;
@@ -16,14 +16,11 @@ use guildhall_server::{Build, Server, Status};
 use metrics::gauge;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use serde::{Deserialize, Serialize};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
-use tokio_util::io::InspectReader;
+use tokio::net::TcpListener;
 
+use super::places::Places;
 use crate::failure::{OrFail, Outcome};
 
-/// Further callers wait in the backlog, where they hold none of the process's descriptors.
-const CONNECTIONS_MAX: usize = 8;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// How far a word on copies may be dated from this host's clock, so that none can be kept for later.
 const COPIES_CONFIRMED_WITHIN: Duration = Duration::from_secs(60);
@@ -92,25 +89,6 @@ impl Opening {
     }
 }
 
-/// A listener with [`CONNECTIONS_MAX`] places.
-struct Bounded(TcpListener, Arc<Semaphore>);
-
-impl Listener for Bounded {
-    /// The closure only holds the connection's place.
-    type Io = InspectReader<TcpStream, Box<dyn FnMut(&[u8]) + Send>>;
-    type Addr = SocketAddr;
-
-    async fn accept(&mut self) -> (Self::Io, SocketAddr) {
-        let place = self.1.clone().acquire_owned().await;
-        let (socket, caller) = Listener::accept(&mut self.0).await;
-        (InspectReader::new(socket, Box::new(move |_: &[u8]| _ = place.is_ok())), caller)
-    }
-
-    fn local_addr(&self) -> std::io::Result<SocketAddr> {
-        self.0.local_addr()
-    }
-}
-
 /// Starts recording metrics, and returns the future that answers on `listener`.
 pub fn serve(listener: TcpListener, opening: Opened) -> Outcome<impl Future<Output = ()>> {
     let metrics = PrometheusBuilder::new()
@@ -121,6 +99,7 @@ pub fn serve(listener: TcpListener, opening: Opened) -> Outcome<impl Future<Outp
     gauge!("guildhall_build_info", "version" => version, "wire" => wire.to_string(),
         "stream_format" => stream_format.to_string(), "data_format" => data_format.to_string())
     .set(1);
+    gauge!("guildhall_serving").set(0);
     let upkeep = keep_up(metrics.clone());
     let scrape = async move |State(opening): State<Opened>| {
         opening.server.get().into_iter().for_each(|server| publish(&server.status()));
@@ -132,8 +111,11 @@ pub fn serve(listener: TcpListener, opening: Opened) -> Outcome<impl Future<Outp
         .route("/metrics", get(scrape))
         .route(Matter::Time.path(), post(confirm_time))
         .route(Matter::Copies.path(), post(confirm_copies))
+        .layer(map_response(async |answer: axum::response::Response| {
+            ([(header::CONNECTION, "close")], answer)
+        }))
         .with_state(opening);
-    let listener = Bounded(listener, Arc::new(Semaphore::new(CONNECTIONS_MAX)));
+    let listener = Places::new(listener);
     Ok(async {
         // Neither ends: axum retries a failed accept.
         drop(tokio::join!(axum::serve(listener, routes), upkeep));
@@ -150,6 +132,7 @@ fn publish(status: &Status) {
     gauge!("guildhall_open_trunks").set(status.open_trunks as f64);
     gauge!("guildhall_damaged_values").set(status.damaged_values as f64);
     gauge!("guildhall_diverged_logs").set(status.diverged_logs.len() as f64);
+    gauge!("guildhall_unreached_servers").set(status.unreached.len() as f64);
     gauge!("guildhall_disk_full").set(u8::from(status.disk.is_full));
     gauge!("guildhall_disk_room_bytes").set(status.disk.room_bytes as f64);
     metrics::counter!("guildhall_disk_refusals_total").absolute(status.disk.refusals);

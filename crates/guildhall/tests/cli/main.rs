@@ -9,6 +9,7 @@ mod moves;
 mod offline;
 mod open_files;
 mod operating;
+mod operator_port;
 mod outages;
 mod profiles;
 mod released;

@@ -217,6 +217,8 @@ fn holes_past_the_end_of_every_log_cost_nothing_and_two_damaged_replicas_stay_sh
         let shown = ada.fails(&status(&server), Kind::Unreachable, "not every replica");
         shown.contains("damaged (0000") && shown.contains("the store is damaged")
     });
+    let unopened = server.config.replicas[1].operator.as_ref().unwrap().0;
+    assert!(guildhall::fetch(unopened, "/metrics").unwrap().contains("guildhall_serving 0"));
     server.stop(0, Signal::TERM).unwrap();
     edit_files(&server, 0, ".wal", flip);
     start(&mut server);

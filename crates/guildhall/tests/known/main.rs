@@ -4,5 +4,4 @@
 #[path = "../cli/fixture.rs"]
 mod fixture;
 
-mod operator_port;
 mod unread_logs;

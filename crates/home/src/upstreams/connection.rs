@@ -10,7 +10,7 @@ use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use guildhall_host::{Frames, Task};
-use guildhall_protocol::{Card, PublicKey, Signed, Status};
+use guildhall_protocol::{Card, Hint, PublicKey, Signed, Status};
 use guildhall_trunk::{Action, Down, Event, HomeEnd, RequestId, Up};
 use tokio::time::{Instant, sleep_until};
 
@@ -288,6 +288,10 @@ impl Connection {
                 self.publish(upstream);
                 self.upstreams.remind(upstream, round);
                 self.scout(round, upstream);
+                if round == 1 {
+                    let Hint { server, addresses } = upstream.card().value.hint;
+                    tracing::warn!(%server, ?addresses, "cannot reach an authority");
+                }
                 if upstream.yields() {
                     self.upstreams.review(upstream);
                 }

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use futures::channel::oneshot;
+use guildhall_host::Task;
 use guildhall_link::decode_frame;
 use guildhall_machine::TenureId;
 use guildhall_protocol::{ChainPart, Frame, GroupId, PublicKey, StreamId, Tip};
@@ -21,7 +23,7 @@ pub(crate) struct GroupRelay {
 impl Relay for GroupRelay {
     fn backfill(&self, stream: StreamId, user: PublicKey, from: u64) -> Backfill {
         let (upstreams, group) = (self.upstreams.clone(), self.group);
-        Box::pin(async move {
+        let fetch = async move {
             let mut least = 0;
             // Each round asks a later tenure than the last, so the chain's length bounds them.
             let (tenure, answer) = loop {
@@ -36,6 +38,13 @@ impl Relay for GroupRelay {
             let Down::Batch(sent) = Down::from_prefixed(&answer)? else { return None };
             let opening = sent.opening.as_ref().filter(|opening| opening.position == from)?;
             Batch::linked(&mut Tip::open(group, stream, opening).ok()?, tenure, sent)
+        };
+        // It holds a place on the trunk, so it must not wait for a slow reader to be polled.
+        let (done, fetched) = oneshot::channel();
+        let task = Task::spawn(async move { drop(done.send(fetch.await)) });
+        Box::pin(async move {
+            let _task = task;
+            fetched.await.ok()?
         })
     }
 

@@ -118,6 +118,7 @@ impl Replica {
             refilling: false,
             stopped: false,
             followers: Default::default(),
+            leader_holds: None,
             starts: [0; 3],
             trims: VecDeque::new(),
             trim_through: None,

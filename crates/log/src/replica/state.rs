@@ -42,6 +42,8 @@ pub struct State {
     pub refilling: bool,
     pub stopped: bool,
     pub followers: [Follower; 3],
+    /// A term, and how many entries its leader has said that it holds.
+    pub leader_holds: Option<(u64, u64)>,
     /// How often each peer has asked where this replica stands, as it does when it starts.
     pub starts: [u64; 3],
     /// Saved checkpoints, and when the entries that they cover must go.

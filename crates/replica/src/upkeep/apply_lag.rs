@@ -4,23 +4,24 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::shard::Shard;
 
-/// A machine is behind if it has not applied an entry that its log has held for this long.
+/// A machine is behind if it has not applied an entry that it has known of for this long.
 const LAG_MAX: Duration = Duration::from_secs(2);
 
 pub async fn watch(shard: Shard) {
     loop {
-        shard.until_confirmed().await;
+        // A confirmation shows only that it has what the leader had when it was asked for.
+        while timeout(LAG_MAX, shard.until_confirmed()).await.is_err() {}
         shard.state.keeps_up.store(true, Ordering::Relaxed);
         // Only indexes are compared from here on, since a confirmation would wake a resting log.
         let mut due = 0;
         while let status = shard.log.status()
-            && status.applied_index >= due.min(status.last_index)
+            && status.applied_index >= due.min(status.known_index())
         {
-            due = status.last_index;
+            due = status.known_index();
             sleep(LAG_MAX).await;
         }
         shard.state.keeps_up.store(false, Ordering::Relaxed);

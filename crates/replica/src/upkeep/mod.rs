@@ -97,6 +97,8 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
         }
         // The authority answers these.
         ReplicaRequest::Share { .. }
+        | ReplicaRequest::Reaches { .. }
+        | ReplicaRequest::StandIn { .. }
         | ReplicaRequest::Checked { .. }
         | ReplicaRequest::HasInquired { .. } => return Ok(PeerFrame::No),
         ReplicaRequest::Slots { tenure, stream, .. } => (tenure, stream, false),

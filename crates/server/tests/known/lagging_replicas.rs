@@ -62,35 +62,6 @@ fn a_replica_catches_up_if_what_the_others_hold_fits_its_disk() {
     });
 }
 
-/// `/health` gives what `serving` says.
-#[test]
-#[should_panic(expected = "K51: a replica that is over 10 s behind says that it serves")]
-fn a_replica_whose_link_is_slower_than_the_writes_does_not_say_that_it_serves() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let (site, behind) = (&scene.first, follower(&scene.first));
-        scene.world.set_uplink(&[site.node(behind).address()], link_of(1_000_000));
-        let owner = scene.through(site, site.leader());
-        let (stream, body) = (scene.stream, "x".repeat(12_500));
-        let _load = Task::spawn(async move {
-            loop {
-                let (_, ()) = tokio::join!(owner.send_text(stream, &body), sleep(ms(50)));
-            }
-        });
-        let (applied, mut goals) =
-            (|replica| site.status(replica).logs[0].applied_index, Vec::new());
-        for tenth in 0..600_usize {
-            goals.push(applied(site.leader()));
-            let is_far_behind = applied(behind) < goals[tenth.saturating_sub(100)];
-            assert!(
-                !(is_far_behind && site.status(behind).serving),
-                "K51: a replica that is over 10 s behind says that it serves"
-            );
-            sleep(ms(100)).await;
-        }
-    });
-}
-
 #[test]
 #[should_panic(expected = "K44: after ten minutes of purges the replica has not caught up")]
 fn a_refill_of_many_streams_on_a_slow_link_ends_although_purges_never_pause() {

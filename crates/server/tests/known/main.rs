@@ -23,7 +23,6 @@ mod long_handoffs;
 mod lost_replicas;
 mod renewals;
 mod set_ups;
-mod slow_readers;
 mod snapshots;
 mod sockets;
 mod stage;

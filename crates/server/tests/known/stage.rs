@@ -1,6 +1,6 @@
 //! What several of these tests do, beyond the harness.
 
-use guildhall_client::Error;
+use guildhall_client::{Error, Options};
 use guildhall_protocol::{Addressed, Content, Frame, Policy, StreamId, Tenure, Verdict};
 use guildhall_server::Config;
 use guildhall_testhost::{Uplink, World};
@@ -74,4 +74,29 @@ pub async fn make_circles(scene: &Scene, user: &User, count: usize) -> bool {
 pub fn order(scene: &Scene, target: &Site) -> JoinHandle<Result<Tenure, Error>> {
     let (owner, hint) = (scene.owner.clone(), target.hint());
     tokio::spawn(async move { owner.hand_off(&hint).await })
+}
+
+/// Hands the group to a far server, and has `strike` happen before the seals can arrive there.
+pub async fn release(scene: &Scene, uplink: Uplink, strike: impl FnOnce(&Site)) -> Site {
+    let target = scene.site("second").await;
+    scene.world.set_uplink(&target.config.replicas, Uplink { delay: ms(40), ..uplink });
+    order(scene, &target);
+    let began = Instant::now();
+    while !scene.first.is_in_phase("released") {
+        assert!(began.elapsed() < seconds(300), "no release");
+        sleep(ms(1)).await;
+    }
+    strike(&target);
+    target
+}
+
+/// Whether the owner, who reaches both servers, can write within `limit`.
+pub async fn is_served_within(scene: &Scene, limit: Duration) -> bool {
+    let owner = scene.device(&key_of("owner"), Options::default()).group;
+    let write = async {
+        while owner.send_text(scene.stream, "anyone there?").await.is_err() {
+            sleep(seconds(1)).await;
+        }
+    };
+    timeout(limit, write).await.is_ok()
 }

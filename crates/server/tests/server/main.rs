@@ -45,6 +45,7 @@ mod recovery;
 mod refills;
 mod refusals;
 mod rejoins;
+mod released_groups;
 mod retiring;
 mod rival_branches;
 mod rival_homes;
@@ -54,9 +55,14 @@ mod shared_pages;
 mod sick_disks;
 mod slow_copies;
 mod slow_links;
+mod slow_readers;
 mod slowness;
 mod spoilt_requests;
 mod spot_checks;
+#[allow(dead_code)]
+#[path = "../known/stage.rs"]
+mod stage;
+mod statuses;
 mod switch_faults;
 mod thin_answers;
 mod timing;

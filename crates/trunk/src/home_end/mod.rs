@@ -258,6 +258,18 @@ impl HomeEnd {
                 // It has had its wait, and a replica that wakes is to find a call there.
                 self.retry_at = now;
             }
+            self.borrow_estimate(index);
+        }
+    }
+
+    /// A replica that is first called during an outage connects when that ends, which is no measure
+    /// of the path. So it starts from the estimate of a fellow.
+    fn borrow_estimate(&mut self, index: usize) {
+        let peer = &self.peers[index];
+        if index >= self.siblings && peer.rtt.is_unknown() && peer.is_lost() {
+            let known =
+                self.peers[self.siblings..].iter().map(|it| it.rtt).filter(|it| !it.is_unknown());
+            self.peers[index].rtt = known.max_by_key(|it| it.timeout()).unwrap_or_default();
         }
     }
 

@@ -321,3 +321,30 @@ fn what_was_decided_for_the_old_addresses_is_not_done_at_the_new() {
         assert_eq!(actions, ["ping 0", "send 0 to 0"]);
     }
 }
+
+#[test]
+fn replicas_that_were_first_called_in_an_outage_do_not_hide_the_next() {
+    struct Unconnected;
+    impl Links for Unconnected {
+        fn progress(&self, _: usize) -> u64 {
+            0
+        }
+
+        fn round_trip(&self, _: usize) -> Option<Duration> {
+            None
+        }
+    }
+    let mut rig = Rig::established(0);
+    rig.end.peers[1..].iter_mut().for_each(|peer| peer.rtt = <_>::default());
+    rig.request(WRITE);
+    for _ in 0..80 {
+        rig.now += Duration::from_millis(100);
+        while rig.end.poll(rig.now, &Unconnected).is_some() {}
+    }
+    (0..3).for_each(|peer| rig.end.handle(Event::Confirmed(peer), rig.now, &Unconnected));
+    rig.poll();
+    assert_eq!(rig.end.outage(), None);
+    rig.request(WRITE);
+    rig.wait(1500);
+    assert!(rig.end.outage().is_some());
+}

@@ -9,7 +9,6 @@ use crate::harness::*;
 use crate::stage::*;
 
 #[test]
-#[should_panic(expected = "K83: a write to another group took over 5 s")]
 fn slow_readers_of_one_group_delay_no_write_through_their_home() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
@@ -43,7 +42,7 @@ fn slow_readers_of_one_group_delay_no_write_through_their_home() {
             quiet.send_text(quiet.id().stream(), "hello").await.unwrap();
             let took = began.elapsed();
             assert_eq!(home.status(0).open_tails, tails.len());
-            assert!(took < seconds(5), "K83: a write to another group took over 5 s: {took:?}");
+            assert!(took < seconds(5), "a write to another group took over 5 s: {took:?}");
             sleep(seconds(1)).await;
         }
     });
