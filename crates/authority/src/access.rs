@@ -59,7 +59,8 @@ impl Cut {
     pub fn offers(&self, user: PublicKey, after: StreamId) -> Vec<Offer> {
         let offer = |circle| {
             let state = self.group.streams.get(&circle)?.state();
-            let &Invite { expires, origin, .. } = state.live_invite(&user, self.time)?;
+            let &Invite { expires, origin, .. } =
+                self.group.standing_offer(circle, &user, self.time)?;
             Some(Offer { circle, name: state.settings.name.clone(), maker: origin?.maker, expires })
         };
         self.group.circles.offering(user, after).filter_map(offer).take(OFFERS_MAX).collect()

@@ -47,7 +47,7 @@ impl Digest {
         for (id, old, new) in diff(&old.groups, &new.groups) {
             for tenure in old.into_iter().chain(new).map(|group| &group.tenure) {
                 let progress = (tenure.arrival, tenure.attempt, tenure.chain.records().len());
-                let times = (tenure.release_by, &tenure.dating);
+                let times = (tenure.release_by, tenure.lapsed_offers.len(), &tenure.dating);
                 rows.push(row("tenure", id, (progress, tenure.key.public(), &tenure.phase, times)));
             }
             let cards = [old, new].map(|group| group.map_or(&no_cards, |it| &it.homes.cards));

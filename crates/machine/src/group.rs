@@ -54,6 +54,9 @@ pub struct TenureState {
     /// The latest time that the seals of that attempt may bear, once it is frozen.
     pub release_by: Time,
     pub dating: Dating,
+    /// Offers whose user was out of the group in the very second in which they were made, so that
+    /// their time cannot show it. Each is its circle and position, with when it expires.
+    pub lapsed_offers: OrdMap<(StreamId, u64), Time>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -156,6 +159,7 @@ impl TenureState {
             refusals: Refusals::default(),
             release_by: Time::MAX,
             dating: Dating::default(),
+            lapsed_offers: OrdMap::new(),
         }
     }
 

@@ -110,6 +110,12 @@ impl Homes {
         hints
     }
 
+    /// The chain has a new owner's record, so every home is owed a call again.
+    pub(super) fn forget_telling(&mut self) {
+        let untold = |home: &HomeCard| HomeCard { is_told: false, ..home.clone() };
+        self.cards = self.cards.iter().map(|(key, home)| (*key, untold(home))).collect();
+    }
+
     /// The homes with the most members, among those that have been told.
     pub fn for_link(&self) -> Vec<Hint> {
         self.largest(|home| home.is_told).into_iter().take(LINK_HOMES_MAX).cloned().collect()

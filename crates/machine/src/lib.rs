@@ -28,6 +28,7 @@ pub mod history;
 mod hold;
 mod homes;
 mod manifest;
+mod offers;
 #[cfg(feature = "planted")]
 pub mod planted;
 mod refusals;

@@ -45,6 +45,8 @@ pub(super) struct Sequencer<'a> {
     erasures: &'a mut u64,
     /// The format of members' entries: the latest, unless an earlier release logged the command.
     format: u8,
+    /// Offers end with their user's stay in the group, unless an earlier release logged the command.
+    ends_offers: bool,
 }
 
 impl View {
@@ -55,10 +57,11 @@ impl View {
         changes: &'a mut Changes,
     ) -> Option<Sequencer<'a>> {
         let format = if self.format() == 1 { FORMAT_1 } else { FORMAT_VERSION };
+        let ends_offers = self.format() >= 3;
         let group = Arc::make_mut(self.groups.get_mut(&id)?);
         let time = group.time(self.time);
         let erasures = &mut self.erasures;
-        Some(Sequencer { group, time, salt, changes, erasures, format })
+        Some(Sequencer { ends_offers, group, time, salt, changes, erasures, format })
     }
 
     pub(super) fn write(
@@ -68,6 +71,7 @@ impl View {
         salt: Salt,
         changes: &mut Changes,
     ) -> Option<Outcome> {
+        let tells_homes = self.format() >= 3;
         let mut sequencer =
             self.sequencer(id, salt, changes).filter(|it| it.group.tenure.takes_writes())?;
         let records = sequencer.group.tenure.chain.records().len();
@@ -79,6 +83,10 @@ impl View {
         }
         if sequencer.group.tenure.chain.records().len() > records {
             let chain = sequencer.group.tenure.chain.clone();
+            if tells_homes {
+                sequencer.group.homes.forget_telling();
+                changes.homes.insert(id);
+            }
             self.learn(Known { chain, card: None }, changes);
         }
         Some(Outcome::Written(written))
@@ -178,6 +186,9 @@ impl Sequencer<'_> {
             Arc::make_mut(&mut self.group.tenure).chain = Arc::new(chain);
         }
         if let Some(user) = removed {
+            if self.ends_offers {
+                self.group.lapse_offers(user, self.time);
+            }
             for &circle in self.group.circles.take(&user).iter() {
                 self.author(circle, Content::Removal { user }, None)
                     .expect("the index follows the rosters");
@@ -228,6 +239,13 @@ impl Sequencer<'_> {
                 if !inside && !self.group.circles.has_room(entry.author, self.time) =>
             {
                 Err(Refusal::TooLarge)
+            }
+            Content::Accept
+                if self.ends_offers
+                    && !inside
+                    && self.group.standing_offer(stream, &entry.author, self.time).is_none() =>
+            {
+                Err(Refusal::InviteInvalid)
             }
             Content::Add { user } | Content::Offer { user }
                 if inside && self.group.member(&user).is_none() =>

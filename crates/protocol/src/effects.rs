@@ -17,6 +17,13 @@ impl Member {
     }
 }
 
+impl Invite {
+    /// Whether this offer is no older than `member`'s stay in the group, as far as seconds show.
+    pub fn was_offered_since(&self, member: &Member) -> bool {
+        self.expires >= member.joined_at.saturating_add(OFFER_S)
+    }
+}
+
 impl State {
     /// Returns the row of whoever `entry` admits, for the caller to insert.
     pub(crate) fn update_maps(

@@ -122,7 +122,8 @@ async fn tell(local: LocalTenure, hint: &Hint, link: &Link) -> Option<()> {
     if !is_owed(&local, hint) {
         return Some(());
     }
-    let chain = local.glance()?.group.tenure.chain.part(0, Some(authority.replica.card()));
+    let told = local.glance()?.group.tenure.chain.clone();
+    let chain = told.part(0, Some(authority.replica.card()));
     let request = Request::Witness { group, chain, statement: None }.to_bytes();
     let call = link.errand(Route::Client, Lane::History, request);
     let (frame, _) = timeout(CALL_LIMIT, call).await.ok()?.ok()?;
@@ -132,6 +133,8 @@ async fn tell(local: LocalTenure, hint: &Hint, link: &Link) -> Option<()> {
         Heard::Client(Frame::Problem(Problem::UnknownGroup)) => false,
         _ => return None,
     };
+    // The owner may have changed during the call.
+    (local.glance()?.group.tenure.chain.last() == told.last()).then_some(())?;
     let step = HomeStep::Called { hint: hint.clone(), has_chain };
     local.shard().propose(&Command::Homes { tenure: local.id, step }).await.ok().map(drop)
 }
