@@ -3,6 +3,7 @@
 use std::fmt;
 
 use guildhall_host::NetError;
+use guildhall_protocol::limits::CHAIN_RECORDS_MAX;
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
     Addressed, Evidence, HandoffOutcome, Mismatch, Problem, PublicKey, Refusal, ReplayError,
@@ -74,6 +75,12 @@ pub enum Error {
     /// The server takes nothing that only adds. Reads, removals and purges go on.
     #[error("server {server:.12} is full; purge history, or ask its operator for more room")]
     Full { server: PublicKey },
+    /// The chain has no room for another handoff or change of the group's owner.
+    #[error(
+        "the group has had its {} handoffs and changes of owner, which is the limit; found a new group",
+        CHAIN_RECORDS_MAX - 1
+    )]
+    ChainFull,
     /// A purge named a position that the stream had not reached.
     #[error("nothing was purged: position {position} is past the stream's head; name earlier ones")]
     PastHead { position: u64 },

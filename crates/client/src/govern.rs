@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::FutureExt;
+use guildhall_protocol::limits::CHAIN_RECORDS_MAX;
 use guildhall_protocol::verify::{Lie, Receipt, Verifier};
 use guildhall_protocol::{
     Ask, Chain, Content, Endorsement, Frame, Hint, Operation, Order, PublicKey, Refusal, Request,
@@ -94,6 +95,10 @@ impl Question for HandOff<'_> {
     }
 }
 
+fn with_room(chain: &Chain) -> Result<&Chain, Error> {
+    (chain.records().len() < CHAIN_RECORDS_MAX).then_some(chain).ok_or(Error::ChainFull)
+}
+
 impl Group {
     /// Brings the chain up to date, from the authority itself if it can be reached.
     pub async fn locate(&self) -> Result<Arc<Chain>, Error> {
@@ -130,7 +135,7 @@ impl Group {
 
     /// Orders the tenure after the last of `chain`, and returns it once it has begun.
     async fn await_order(&self, chain: &Chain, target: &Hint) -> Result<Tenure, Error> {
-        let order = self.client().key().sign(chain.order(target.server));
+        let order = self.client().key().sign(with_room(chain)?.order(target.server));
         let number = order.value.tenure;
         let mut question = HandOff { order, target, attempt: None, asker: Asker::default() };
         let Err(error) = self.exchange(&mut question).await;
@@ -171,7 +176,9 @@ impl Group {
     ) -> Result<Receipt, Error> {
         let content = async {
             let record = match stream == self.id().stream() {
-                true => Some(self.client().key().sign(self.locate().await?.owner_change(user))),
+                true => Some(
+                    self.client().key().sign(with_room(&*self.locate().await?)?.owner_change(user)),
+                ),
                 false => None,
             };
             Ok(Content::PassOwnership { user, record })

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use guildhall_client::{Client, Cursor, Environment, Fault, Group, GroupState, Options};
-use guildhall_host::{SystemClock, SystemRandom};
+use guildhall_client::{CallError, Client, Cursor, Environment, Fault, Group, GroupState, Options};
+use guildhall_host::{NetError, SystemClock, SystemRandom};
 use guildhall_net::{HttpNet, NetOptions};
 use guildhall_protocol::verify::VerifiedSnapshot;
 use guildhall_protocol::{Card, Evidence, GroupId, Hint, Problem, SecretKey, StreamId, encode};
@@ -57,8 +57,14 @@ impl Account {
     pub fn ensure_key(&self) -> Outcome {
         let path = self.store.key_file();
         if !path.exists() {
-            files::create_key(&path)?;
-            self.output.note(format_args!("Made your key, {}. Back it up.", path.display()));
+            match files::create_key(&path) {
+                Ok(_) => {
+                    self.output.note(format_args!("Made your key, {}. Back it up.", path.display()))
+                }
+                // Another command has just made it.
+                Err(_) if path.exists() => {}
+                Err(failure) => return Err(failure),
+            }
         }
         Ok(())
     }
@@ -149,6 +155,12 @@ impl Account {
 
     /// Takes that name from a snapshot.
     pub fn saw(&mut self, snapshot: &VerifiedSnapshot) {
+        if snapshot.may_omit_circles() {
+            self.output.warn(format_args!(
+                "only the first {} of your circles are listed; leave some to see any others",
+                snapshot.streams().len() - 1
+            ));
+        }
         snapshot
             .streams()
             .first()
@@ -181,6 +193,7 @@ impl Account {
             if std::mem::replace(&mut opened.card, opened.group.card()) != opened.card {
                 outcome = outcome.and(follow_home(&self.store, &opened.group));
             }
+            let home = opened.group.client().profile().home;
             for incident in opened.group.take_incidents() {
                 match incident.fault {
                     Fault::Lied(_) => self.output.warn(incident),
@@ -189,6 +202,15 @@ impl Account {
                         evidence.chain().current().server,
                         keep_evidence(&self.store, &evidence)
                     )),
+                    Fault::Call(CallError::Net(NetError::WrongKey))
+                        if Some(incident.server) == home =>
+                    {
+                        self.output.warn(format_args!(
+                            "another key answers at the address of your home {:.12}; if its \
+                             operator has set it up anew: guildhall home change SERVER",
+                            incident.server
+                        ))
+                    }
                     Fault::Problem(Problem::NotRegistered) => self.output.warn(format_args!(
                         "your home {:.12} has no account for you; register again: \
                          guildhall register SERVER HANDLE",

@@ -1,13 +1,12 @@
 //! How a verified commit is shown: as JSON for programs, and as a line for people.
 
-use std::collections::BTreeMap;
-
 use guildhall_protocol::verify::Commit;
 use guildhall_protocol::{Content, Policy, Profile, PublicKey, Role, Setting, Slot};
 use serde_json::{Value, json};
 
 use crate::names::short;
 use crate::output::{quoted, span, timestamp};
+use crate::people::Names;
 
 /// A role as arguments and results spell it.
 pub fn role_name(role: Role) -> &'static str {
@@ -117,33 +116,25 @@ fn setting_json(setting: &Setting) -> Value {
     json!({ "setting": setting, "value": value })
 }
 
-/// Members' names, as far as they are known. A name is always shown with the start of its key,
-/// since anyone can take any name.
-#[derive(Default)]
-pub struct Names(BTreeMap<PublicKey, String>);
+/// The people whose names the line for `commit` shows, and does not hold itself.
+pub fn mentioned(commit: &Commit) -> impl Iterator<Item = PublicKey> {
+    let people = commit.entry().map(|entry| match &entry.content {
+        Content::Removal { user } => [None, Some(*user)],
+        content if content.is_by_authority() => [None, None],
+        Content::Add { user }
+        | Content::Offer { user }
+        | Content::Kick { user }
+        | Content::Ban { user }
+        | Content::Unban { user }
+        | Content::SetRole { user, .. }
+        | Content::PassOwnership { user, .. } => [Some(entry.author), Some(*user)],
+        Content::Join { profile, .. } if !profile.name.is_empty() => [None, None],
+        _ => [Some(entry.author), None],
+    });
+    people.into_iter().flatten().flatten()
+}
 
 impl Names {
-    /// In a larger group, the rest are shown by key alone.
-    pub const COUNT_MAX: usize = 4096;
-
-    /// Remembers a member's name.
-    pub fn learn(&mut self, user: PublicKey, profile: &Profile) {
-        let fits = self.0.len() < Self::COUNT_MAX || self.0.contains_key(&user);
-        if fits && !profile.name.is_empty() {
-            self.0.insert(user, profile.name.clone());
-        }
-    }
-
-    /// A member's name, if it is known.
-    pub fn get(&self, user: &PublicKey) -> Option<&String> {
-        self.0.get(user)
-    }
-
-    /// The start of a member's key, and their name if it is known.
-    pub fn of(&self, user: &PublicKey) -> String {
-        self.get(user).map_or(short(user), |name| format!("{} {}", short(user), quoted(name)))
-    }
-
     /// The commit for people. Only a message takes more than a line, and its later lines are
     /// marked, so that they cannot pass for other commits.
     pub fn describe(&mut self, commit: &Commit) -> Vec<String> {
@@ -157,6 +148,7 @@ impl Names {
         if let Content::Create { profile, .. }
         | Content::Join { profile, .. }
         | Content::SetProfile(profile) = &entry.content
+            && self.are_kept_in(commit.header().stream)
         {
             self.learn(entry.author, profile);
         }

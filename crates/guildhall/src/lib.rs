@@ -5,7 +5,7 @@
 //! | `commands` | The arguments and steps of each command, on the client library |
 //! | `account`, `store` | A user's key, home and verified state, between runs |
 //! | `visit`, `names` | Which group, circle or member an argument means |
-//! | `output`, `commits`, `failure` | What is printed, and the exit code |
+//! | `output`, `commits`, `people`, `failure` | What is printed, and the exit code |
 //! | [`config`], `serve` | A server's file, and the process that runs one replica |
 //! | [`local`], `demo` | Whole servers as child processes, and a tour of them |
 
@@ -19,6 +19,7 @@ mod files;
 pub mod local;
 mod names;
 mod output;
+mod people;
 mod process;
 mod serve;
 mod store;

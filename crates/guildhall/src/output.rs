@@ -48,12 +48,17 @@ impl Output {
         value: impl Serialize,
         lines: impl IntoIterator<Item: Display>,
     ) -> Outcome {
+        self.print(&self.text(value, lines))
+    }
+
+    /// What [`Output::emit_lines`] would print.
+    pub fn text(self, value: impl Serialize, lines: impl IntoIterator<Item: Display>) -> String {
         let mut text = String::new();
         match self.json {
             true => push_json(&mut text, &value),
             false => lines.into_iter().for_each(|line| push_line(&mut text, line)),
         }
-        self.print(&text)
+        text
     }
 
     /// Prints results that take one line each, in one write.
@@ -119,9 +124,19 @@ pub fn print(bytes: &[u8]) -> Outcome {
     })
 }
 
+/// As [`print`], on another thread. Requests and signals are then served while the reader pauses.
+pub async fn print_aside(text: String) -> Outcome {
+    if text.is_empty() {
+        return Ok(());
+    }
+    let printing = tokio::task::spawn_blocking(move || print(text.as_bytes()));
+    printing.await.expect("a panic ends the process")
+}
+
 /// Whether a character can move the cursor, start a control sequence or reorder what follows it.
 fn is_active(character: char) -> bool {
-    character.is_control() || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+    character.is_control()
+        || matches!(character, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
 
 fn push_escaped(text: &mut String, line: &str) {

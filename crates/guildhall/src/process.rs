@@ -18,7 +18,7 @@ pub const THREADS_VARIABLE: &str = "TOKIO_WORKER_THREADS";
 /// The lines that wait for whoever reads the log. Any more are dropped.
 const LOG_LINES_MAX: usize = 8192;
 /// How long a process that is ending waits for someone to read why.
-const LAST_WORDS: Duration = Duration::from_secs(2);
+pub const LAST_WORDS: Duration = Duration::from_secs(2);
 
 /// A panic means a broken invariant. A replica that ran on without one of its tasks could look
 /// healthy and never commit again, whereas its peers take over from one that has ended.

@@ -8,7 +8,6 @@ use guildhall_protocol::limits::LISTING_ROWS_MAX;
 use guildhall_protocol::verify::{Rows, VerifiedSnapshot, VerifiedStream};
 use guildhall_protocol::{MapName, PublicKey, StreamId};
 
-use crate::commits::Names;
 use crate::failure::Outcome;
 use crate::names::Search;
 
@@ -90,14 +89,4 @@ impl Visit {
         let (key, name) = search.finish_with_name(list)?;
         Ok(Found { key, name: Some(name).filter(|name| !name.is_empty()) })
     }
-}
-
-/// Members' names, from one page of the group's roster.
-pub async fn names(group: &Group) -> Outcome<Names> {
-    let mut names = Names::default();
-    let page = group.list(group.id().stream(), MapName::Roster, LISTING_ROWS_MAX).next().await?;
-    if let Some(Rows::Roster(rows)) = page.as_ref().map(|page| page.rows()) {
-        rows.iter().for_each(|(user, member)| names.learn(*user, &member.profile));
-    }
-    Ok(names)
 }

@@ -5,7 +5,7 @@ import { provenRows } from "../rules/map.js";
 import { headNamedBy, headOf, nextTenure, openTip, sameHead, type Tip, tipAfter } from "../rules/tip.js";
 import { Tree } from "../rules/tree.js";
 import type { Head, Header } from "../wire/entries.js";
-import type { Frame, Page, Refusal, StreamSnapshot } from "../wire/frames.js";
+import { type Frame, type Page, type Refusal, SNAPSHOT_STREAMS_MAX, type StreamSnapshot } from "../wire/frames.js";
 import type { Ask, Window } from "../wire/requests.js";
 import { type Hash, type Key, Member, type Settings } from "../wire/state.js";
 import type { Chain } from "./chain.js";
@@ -36,6 +36,8 @@ export type Snapshot = Verified<
     /** For each join, why it was refused, or null. */
     readonly refusals: readonly (Refusal | null)[];
     readonly streams: readonly StreamView[];
+    /** It lists as many streams as a snapshot can, so the user may be in more. Only release 0.1.0 allowed so many. */
+    readonly mayOmitCircles: boolean;
   }
 >;
 
@@ -92,7 +94,7 @@ export async function verifySnapshot(
   const streams = checked.map(({ tip, settings, member, seal, page }) =>
     verified({ state: streamState(tip, settings), member, seal: seal && pass(seal), page: page.map(pass) }),
   );
-  return verified({ statement, refusals, streams });
+  return verified({ statement, refusals, streams, mayOmitCircles: streams.length === SNAPSHOT_STREAMS_MAX });
 }
 
 /** Covers where each page starts and ends, and what it withholds. Null if there is no page. */

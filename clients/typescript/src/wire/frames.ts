@@ -75,6 +75,8 @@ export type Span = Infer<typeof Span>;
 export const Page = struct({ span: Span, purges: list(Span) });
 export type Page = Infer<typeof Page>;
 
+export const SNAPSHOT_STREAMS_MAX = 2048;
+
 export const StreamSnapshot = struct({
   head: option(struct({ header: Header, peaks: list(Hash), roots: Roots })),
   settings: Settings,
@@ -124,7 +126,7 @@ const statement = signed(Statement);
 export const Frame = variants({
   Chain: { value: ChainPart },
   Verdicts: { value: statement },
-  Snapshot: { statement, streams: list(StreamSnapshot, 2048) },
+  Snapshot: { statement, streams: list(StreamSnapshot, SNAPSHOT_STREAMS_MAX) },
   Listing: { statement, header: Header, roots: Roots, through: Hash, rows: Listing },
   Tail: { statement, steps: list(Step, 16_384) },
   Renew: {},

@@ -3,6 +3,7 @@
 mod cursors;
 mod federation;
 mod forks;
+mod governing;
 mod history;
 mod joins;
 mod lies;

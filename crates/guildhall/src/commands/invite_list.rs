@@ -12,12 +12,13 @@ use crate::account::Account;
 use crate::failure::Outcome;
 use crate::names::short;
 use crate::output::timestamp;
-use crate::visit::{self, Place};
+use crate::people::Names;
+use crate::visit::Place;
 
 pub async fn run(account: &mut Account, place: &Place) -> Outcome {
     let visit = account.visit(place).await?;
     let (group, stream) = (&visit.group, visit.stream);
-    let (names, now) = (visit::names(group).await?, visit.snapshot.time());
+    let (mut names, now) = (Names::new(group), visit.snapshot.time());
     let (mut members, mut replayed) = (BTreeMap::new(), None);
     let mut pages = group.list(stream, MapName::Invites, LISTING_ROWS_MAX);
     while let Some(page) = pages.next().await? {
@@ -39,10 +40,16 @@ pub async fn run(account: &mut Account, place: &Place) -> Outcome {
                 }
             }
             .unzip();
-            let is_live = if expires < now { Some(false) } else { is_backed };
+            let has_lapsed = invite.is_offer() && {
+                let member = group.member(group.id().stream(), key).await?;
+                !member.is_some_and(|member| invite.was_offered_since(&member))
+            };
+            names.look_up(maker.into_iter().chain(invite.is_offer().then_some(key))).await?;
+            let is_live = if expires < now || has_lapsed { Some(false) } else { is_backed };
             let term = match is_live {
                 Some(true) => format!("expires {}", timestamp(expires)),
                 Some(false) if expires < now => format!("expired {}", timestamp(expires)),
+                Some(false) if has_lapsed => "ended when they were out of the group".into(),
                 Some(false) => "died with its maker's right to invite".into(),
                 None => format!(
                     "expires {}, unless the stream's next write shows it dead",

@@ -77,7 +77,7 @@ impl Join {
             }),
             [joined].into_iter().chain(streams.map(stream_line)),
         )?;
-        let mut screen = Screen::new(output, &group).await.map_err(Failure::after_change)?;
+        let mut screen = Screen::new(output, &group);
         screen.only = (!saved.is_empty()).then_some(invited);
         while let Some(event) =
             session.next().await.map_err(|it| Failure::from(it).after_change())?
@@ -86,7 +86,7 @@ impl Join {
                 snapshot.streams().iter().for_each(|stream| account.shown(stream.id()));
             }
             if !matches!(event, Event::CaughtUp) {
-                screen.show(account, event)?;
+                screen.show(account, event).await.map_err(Failure::after_change)?;
             }
         }
         Ok(())

@@ -12,7 +12,8 @@ use crate::account::Account;
 use crate::commits::role_name;
 use crate::failure::{Failure, Outcome};
 use crate::output::{quoted, timestamp};
-use crate::visit::{self, Place};
+use crate::people::Names;
+use crate::visit::Place;
 
 const ROWS_PER_WRITE: usize = 1024;
 
@@ -125,17 +126,17 @@ impl MemberCommand {
 async fn roster(account: &mut Account, place: &Place) -> Outcome {
     let visit = account.visit(place).await?;
     let roster = visit.group.roster(visit.stream).await?;
-    // Names live in the group-wide stream alone.
-    let names = match place.circle {
-        Some(_) => visit::names(&visit.group).await?,
-        None => Default::default(),
-    };
+    let mut names = Names::new(&visit.group);
+    let has_names = names.are_kept_in(visit.stream);
+    if !has_names {
+        names.look_up(roster.members.iter().map(|(user, _)| *user)).await?;
+    }
     let mut members: Vec<_> = roster.members.iter().collect();
     members.sort_by_cached_key(|(_, member)| member.joined);
     for some in members.chunks(ROWS_PER_WRITE) {
         account.output.emit_each(some.iter().map(|&(user, member)| Row {
             user,
-            name: names.get(user).unwrap_or(&member.profile.name),
+            name: if has_names { Some(&member.profile.name) } else { names.get(user) },
             role: role_name(member.role),
             joined: member.joined,
             floor: member.floor,
@@ -150,7 +151,8 @@ async fn roster(account: &mut Account, place: &Place) -> Outcome {
 #[derive(serde::Serialize)]
 struct Row<'a> {
     user: &'a PublicKey,
-    name: &'a str,
+    /// `None` for someone who has left the group meanwhile.
+    name: Option<&'a str>,
     role: &'static str,
     joined: u64,
     floor: u64,
@@ -162,7 +164,8 @@ struct Row<'a> {
 impl fmt::Display for Row<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { user, role, name, since, .. } = *self;
-        write!(formatter, "{user} {role:<9} since {} {}", timestamp(since), quoted(name))
+        let name = name.map_or("(has left the group)".into(), quoted);
+        write!(formatter, "{user} {role:<9} since {} {name}", timestamp(since))
     }
 }
 

@@ -10,7 +10,8 @@ use crate::account::Account;
 use crate::failure::{Failure, Outcome};
 use crate::names::{Search, short};
 use crate::output::{quoted, timestamp};
-use crate::visit::{self, Place};
+use crate::people::Names;
+use crate::visit::Place;
 
 #[derive(clap::Subcommand)]
 pub enum OfferCommand {
@@ -57,7 +58,8 @@ impl OfferCommand {
 
 async fn list(account: &mut Account, group: &str) -> Outcome {
     let group = account.visit_group(account.find_group(group)?, &[]).await?.group;
-    let (offers, names) = (group.offers().await?, visit::names(&group).await?);
+    let (offers, mut names) = (group.offers().await?, Names::new(&group));
+    names.look_up(offers.iter().map(|offer| offer.maker)).await?;
     offers.iter().try_for_each(|Offer { circle, name, maker, expires }| {
         account.output.emit(
             json!({ "circle": circle, "name": name, "maker": maker, "expires": expires }),

@@ -6,18 +6,21 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use guildhall_client::{Event, Group, Session, View};
+use guildhall_client::{Error, Event, Group, Session, View};
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{StreamId, TailMode};
+use guildhall_protocol::{StreamId, TailMode, Tenure};
 use serde_json::json;
+use tokio::time::timeout;
 
+use super::light::Light;
 use crate::account::Account;
-use crate::commits::{self, Names};
+use crate::commits;
 use crate::failure::{Failure, Outcome};
 use crate::names::short;
 use crate::output::{self, Output, quoted};
-use crate::process::{self, Stop};
-use crate::visit::{self, Place};
+use crate::people::Names;
+use crate::process::{self, LAST_WORDS, Stop};
+use crate::visit::Place;
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
 const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
@@ -33,13 +36,13 @@ pub struct Screen {
     pub only: Option<Vec<StreamId>>,
     /// The stream whose commits were printed last.
     current: Option<StreamId>,
+    light: Option<Light>,
 }
 
 impl Screen {
-    pub async fn new(output: Output, group: &Group) -> Outcome<Self> {
-        let names = if output.json { Names::default() } else { visit::names(group).await? };
-        let output = output.until_closed();
-        Ok(Self { output, names, streams: BTreeMap::new(), only: None, current: None })
+    pub fn new(output: Output, group: &Group) -> Self {
+        let names = Names::new(group);
+        Self { output, names, streams: BTreeMap::new(), only: None, current: None, light: None }
     }
 
     pub fn shows(&self, stream: StreamId) -> bool {
@@ -51,85 +54,78 @@ impl Screen {
         format!("{}{}", short(stream), name.unwrap_or_default())
     }
 
-    pub fn show(&mut self, account: &mut Account, event: Event) -> Outcome {
-        let output = self.output;
-        match event {
+    /// If this is cancelled, the event does not count as shown.
+    pub async fn show(&mut self, account: &mut Account, mut event: Event) -> Outcome {
+        self.light.iter_mut().for_each(|light| light.thin(&mut event));
+        let stream = match &event {
+            Event::Commits { stream, .. }
+            | Event::StreamAdded(stream)
+            | Event::StreamRemoved(stream) => Some(*stream),
             Event::Snapshot(snapshot) => {
-                account.saw(&snapshot);
+                account.saw(snapshot);
+                None
+            }
+            _ => None,
+        };
+        if stream.is_none_or(|stream| self.shows(stream)) {
+            output::print_aside(self.text(event).await?).await?;
+            stream.into_iter().for_each(|stream| account.shown(stream));
+        }
+        Ok(())
+    }
+
+    async fn text(&mut self, event: Event) -> Outcome<String> {
+        let output = self.output;
+        let note = |line| {
+            output.note(line);
+            String::new()
+        };
+        Ok(match event {
+            Event::Snapshot(snapshot) => {
                 let streams = snapshot.streams().iter();
                 self.streams
                     .extend(streams.map(|stream| (stream.id(), stream.settings().name.clone())));
-                Ok(())
+                String::new()
             }
             Event::Reachable(is_reachable) if output.json => {
-                output.emit(json!({ "event": "reachable", "reachable": is_reachable }), "")
+                output.text(json!({ "event": "reachable", "reachable": is_reachable }), [""])
             }
-            Event::Offers if output.json => output.emit(json!({ "event": "offers" }), ""),
-            Event::Reachable(is_reachable) => {
-                output.note(match is_reachable {
-                    true => "the authority is in reach again",
-                    false => "the authority is out of reach; waiting",
-                });
-                Ok(())
-            }
-            Event::Offers => {
-                output.note("there is news of your offers; see the command `offers`");
-                Ok(())
-            }
-            Event::Commits { stream, .. }
-            | Event::StreamAdded(stream)
-            | Event::StreamRemoved(stream)
-                if !self.shows(stream) =>
-            {
-                Ok(())
-            }
+            Event::Offers if output.json => output.text(json!({ "event": "offers" }), [""]),
+            Event::Reachable(true) => note("the authority is in reach again"),
+            Event::Reachable(false) => note("the authority is out of reach; waiting"),
+            Event::Offers => note("there is news of your offers; see the command `offers`"),
+            Event::Commits { commits, .. } if output.json => json_lines(&commits),
             Event::Commits { stream, commits, .. } => {
-                if !output.json
-                    && !commits.is_empty()
-                    && self.current.replace(stream) != Some(stream)
-                {
-                    output.emit((), format_args!("-- {}", self.label(stream)))?;
-                }
-                self.print(&commits)?;
-                account.shown(stream);
-                Ok(())
+                let is_new = !commits.is_empty() && self.current.replace(stream) != Some(stream);
+                let title = is_new.then(|| format!("-- {}", self.label(stream)));
+                output.text((), title) + &self.lines(&commits).await?
             }
-            Event::CaughtUp if output.json => output.emit(json!({ "event": "caught_up" }), ""),
-            Event::CaughtUp => Ok(()),
-            Event::StreamAdded(stream) => {
-                output.emit(
-                    json!({ "event": "added", "stream": stream }),
-                    format_args!("-- you are now in {}", self.label(stream)),
-                )?;
-                account.shown(stream);
-                Ok(())
-            }
-            Event::StreamRemoved(stream) => {
-                output.emit(
-                    json!({ "event": "removed", "stream": stream }),
-                    format_args!("-- you are no longer in {}", self.label(stream)),
-                )?;
-                account.shown(stream);
-                Ok(())
-            }
-            Event::Handoff(tenure) => output.emit(
-                json!({ "event": "handoff", "tenure": tenure.number, "server": tenure.server }),
-                format_args!(
-                    "-- handoff verified: {} governs tenure {}",
-                    short(tenure.server),
-                    tenure.number
-                ),
+            Event::CaughtUp if output.json => output.text(json!({ "event": "caught_up" }), [""]),
+            Event::CaughtUp => String::new(),
+            Event::StreamAdded(stream) => output.text(
+                json!({ "event": "added", "stream": stream }),
+                [format!("-- you are now in {}", self.label(stream))],
             ),
-        }
+            Event::StreamRemoved(stream) => output.text(
+                json!({ "event": "removed", "stream": stream }),
+                [format!("-- you are no longer in {}", self.label(stream))],
+            ),
+            Event::Handoff(Tenure { number, server, .. }) => output.text(
+                json!({ "event": "handoff", "tenure": number, "server": server }),
+                [format!("-- handoff verified: {} governs tenure {number}", short(server))],
+            ),
+        })
     }
 
-    fn print(&mut self, commits: &[Commit]) -> Outcome {
-        match self.output.json {
-            true => output::print(json_lines(commits).as_bytes()),
-            false => self
-                .output
-                .emit_lines((), commits.iter().flat_map(|commit| self.names.describe(commit))),
+    /// The commits for people. In an outage, or once the user is out, a key stands without its name.
+    async fn lines(&mut self, commits: &[Commit]) -> Outcome<String> {
+        match self.names.look_up(commits.iter().flat_map(commits::mentioned)).await {
+            Err(error) if !error.is_passing() && !matches!(error, Error::Refused(_)) => {
+                return Err(error.into());
+            }
+            _ => {}
         }
+        Ok(self.output.text((), commits.iter().flat_map(|commit| self.names.describe(commit))))
     }
 }
 
@@ -163,7 +159,8 @@ impl Tail {
         let visit = account.visit(&self.place).await?;
         let group = &visit.group;
         let only = self.place.circle.as_ref().map(|_| vec![visit.stream]);
-        let mut screen = Screen { only, ..Screen::new(account.output, group).await? };
+        let light = self.light.then(|| Light::new(group));
+        let mut screen = Screen { only, light, ..Screen::new(account.output, group) };
         let saved = account.resume_points(group.id())?;
         let is_resumed = self.resume && !saved.is_empty();
         if is_resumed {
@@ -183,7 +180,9 @@ impl Tail {
             }
         }
         let mode = if self.light { TailMode::Messages } else { TailMode::Full };
-        let view = View { tail: (!self.no_follow).then_some(mode), ..View::default() };
+        // Only a tail has a mode.
+        let view =
+            View { tail: (self.light || !self.no_follow).then_some(mode), ..View::default() };
         follow(account, group.resume(&view).await?, &mut screen, !self.no_follow).await
     }
 }
@@ -193,7 +192,7 @@ async fn follow(
     account: &mut Account,
     mut session: Session,
     screen: &mut Screen,
-    outlasts_outages: bool,
+    follows: bool,
 ) -> Outcome {
     let mut stop = Stop::catch()?;
     let mut saves = tokio::time::interval(SAVE_INTERVAL);
@@ -215,13 +214,20 @@ async fn follow(
                 let is_over = |id| screen.shows(id) && session.group().cursor(id).is_none();
                 let is_last = screen.only.is_some()
                     && matches!(event, Event::StreamRemoved(id) if is_over(id));
-                screen.show(account, event)?;
+                let is_last = is_last || !follows && matches!(event, Event::CaughtUp);
+                let mut showing = pin!(screen.show(account, event));
+                tokio::select! {
+                    biased;
+                    shown = &mut showing => shown?,
+                    // A reader who is reading still gets whole lines.
+                    () = stop.requested() => return timeout(LAST_WORDS, showing).await.unwrap_or(Ok(())),
+                }
                 if is_last {
                     return Ok(());
                 }
                 (unsaved, connected) = (true, true);
             }
-            Err(error) if outlasts_outages && error.is_passing() => {
+            Err(error) if follows && error.is_passing() => {
                 if std::mem::take(&mut connected) {
                     screen
                         .output
@@ -267,10 +273,10 @@ impl History {
             }
             return Ok(());
         }
-        let mut screen = Screen::new(account.output, group).await?;
+        let mut screen = Screen::new(account.output, group);
         let mut parts = pin!(group.export(visit.stream, start..end, tasks, identity).await?);
         while let Some(commits) = parts.try_next().await? {
-            screen.print(&commits)?;
+            output::print(screen.lines(&commits).await?.as_bytes())?;
         }
         Ok(())
     }

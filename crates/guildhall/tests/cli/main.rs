@@ -16,4 +16,5 @@ mod released;
 mod resuming;
 mod route_times;
 mod serving;
+mod shown;
 mod slips;

@@ -1,5 +1,6 @@
 //! What the command line says when a home or the authority behind it fails.
 
+use guildhall::local::LocalServer;
 use rustix::process::Signal;
 
 use crate::fixture::*;
@@ -31,4 +32,21 @@ fn a_user_whose_home_has_lost_their_account_is_told_to_register_again() {
     start(&mut home);
     let (code, _, errors) = bo.run("send Guild hello", b"");
     assert!(code == 0 && errors.contains("register again"), "{code}: {errors}");
+}
+
+#[test]
+fn a_user_whose_home_has_a_new_key_is_told_so() {
+    let world = World::new();
+    let (authority, mut home) = (world.server("first", 3), world.server("home", 1));
+    let ((_, link), bo) = (world.guild(&authority), world.user("bo"));
+    bo.ok(&format!("register {} bo", home.hint));
+    bo.ok(&format!("join {link} --as bo"));
+    stop_all(&mut home, Signal::TERM);
+    let beside = |server: &LocalServer, name| server.config_file().with_file_name(name);
+    std::fs::remove_dir_all(beside(&home, "data")).unwrap();
+    let fresh = world.stopped_server("fresh", 1);
+    std::fs::copy(beside(&fresh, "server.key"), beside(&home, "server.key")).unwrap();
+    start(&mut home);
+    let (code, _, errors) = bo.run("send Guild hello", b"");
+    assert!(code == 0 && errors.contains("another key answers"), "{code}: {errors}");
 }

@@ -109,6 +109,12 @@ impl VerifiedSnapshot {
         &self.streams
     }
 
+    /// Whether it lists as many streams as a snapshot can, so that the reader may be in more.
+    /// Only release 0.1.0 let anyone be in so many.
+    pub fn may_omit_circles(&self) -> bool {
+        self.streams.len() == SNAPSHOT_STREAMS_MAX
+    }
+
     /// The streams, to take their pages.
     pub fn streams_mut(&mut self) -> &mut [VerifiedStream] {
         &mut self.streams

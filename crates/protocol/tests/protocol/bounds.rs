@@ -187,3 +187,20 @@ fn a_relay_cannot_make_a_tail_do_unbounded_work() {
     let keys = |count| (0..count).map(|at: usize| set_key(&at.to_string(), "")).collect();
     limit(KEYS_MAX - 2, |count| read(keys(count)) == Lie::Head);
 }
+
+#[test]
+fn a_snapshot_that_is_full_says_that_it_may_omit_circles() {
+    let mut group = early();
+    let open = |group: &Authority| {
+        let ask = group.ask("ada", Operation::Open(Open::default())).value;
+        let Frame::Snapshot { statement, streams } = group.answer(&ask) else { panic!("refused") };
+        let verifier = verify::Verifier { chain: &group.chain, authors: &verify::CheckAll };
+        verifier.snapshot(&ask, &[], statement, &streams).unwrap()
+    };
+    for _ in open(&group).streams().len()..SNAPSHOT_STREAMS_MAX - 1 {
+        group.create_circle("ada", Policy::Full);
+    }
+    assert!(!open(&group).may_omit_circles());
+    group.create_circle("ada", Policy::Full);
+    assert!(open(&group).may_omit_circles());
+}
