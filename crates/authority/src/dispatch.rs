@@ -19,6 +19,7 @@ impl Authority {
         self.replica.spawn(handoff::inquire(self.clone(), shard.clone()));
         self.replica.spawn(handoff::tell_homes(self.clone(), shard.clone()));
         self.replica.spawn(watch_quorum(shard.clone()));
+        self.replica.spawn(crate::reminders::remind_homes(self.clone(), shard.clone()));
     }
 
     /// Commits entries that came on no trunk.

@@ -17,6 +17,7 @@ mod planted;
 mod proposed;
 mod publish;
 mod queues;
+mod reminders;
 mod snapshot;
 mod submit;
 mod trunks;

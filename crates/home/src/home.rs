@@ -35,12 +35,13 @@ pub struct Home {
 }
 
 impl Home {
-    /// Opens no trunk yet. Its tasks end with the replica.
+    /// Its tasks end with the replica.
     pub fn start(replica: Arc<Replica>, local: impl LocalAuthority) -> Arc<Self> {
         let (upstreams, local) = (Upstreams::new(replica.clone()), Box::new(local));
         let (asking, introduced) = Default::default();
         let home = Arc::new(Self { replica, local, asking, introduced, upstreams });
         home.replica.spawn(home.upstreams.clone().sweep());
+        home.replica.spawn(home.clone().greet_authorities());
         home
     }
 

@@ -16,6 +16,7 @@
 
 mod accounts;
 mod caller;
+mod greetings;
 mod home;
 mod inquiry;
 mod lookup;

@@ -253,3 +253,36 @@ fn a_user_can_repeat_their_registration_when_the_home_takes_no_new_ones() {
         }
     });
 }
+
+#[test]
+fn a_home_that_moves_while_nobody_is_online_is_told_of_the_next_handoff() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        let member = scene.resident(&home).await;
+        scene.join(&member).await;
+        sleep(seconds(60)).await;
+        let home = move_replica(&scene, &home, 0).await;
+        sleep(seconds(60)).await;
+
+        let _second = retire(&scene).await;
+        let (_device, group) = restored(&scene, &member, Some(&home));
+        group.send_text(scene.stream, "back").await.unwrap();
+    });
+}
+
+#[test]
+fn a_home_that_is_put_back_from_a_backup_is_told_of_a_handoff_again() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        let member = scene.resident(&home).await;
+        scene.join(&member).await;
+        sleep(seconds(60)).await;
+        let backup = home.back_up();
+        let _second = retire(&scene).await;
+        home.restore(&backup).await;
+        sleep(seconds(300)).await;
+        member.group.send_text(scene.stream, "back").await.unwrap();
+    });
+}
