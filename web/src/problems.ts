@@ -19,6 +19,13 @@ export function explain(error: unknown): string {
   if (isFull || (error instanceof OutcomeUnknown ? error.cause : error) instanceof Full) {
     return "The server is full. You can still read, leave and delete. Ask its operator for more room.";
   }
+  const unsigned = error instanceof OutcomeUnknown ? error.cause : error;
+  const says = (kind: string) =>
+    unsigned instanceof Unreachable &&
+    unsigned.errors.some(({ cause }) => cause instanceof Declined && cause.problem.kind === kind);
+  const doubt = error instanceof OutcomeUnknown ? "No receipt came, so that may or may not be saved. " : "";
+  if (says("Full")) return `${doubt}Your home says that the group's server is full. Ask its operator for more room.`;
+  if (says("Stopped")) return `${doubt}Your home says that the group is stopped. Ask the operator of its server.`;
   if (error instanceof OutcomeUnknown) return "No receipt came, so that may or may not be saved.";
   if (error instanceof Declined && error.problem.kind === "NotAllowed") {
     return `This server does not let you register. Ask its operator to allow your key: ${loadKey().public}`;

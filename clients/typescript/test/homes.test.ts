@@ -3,7 +3,9 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { Client, parseHint, SecretKey, Withheld } from "../src/index.js";
+import { type Call, Client, parseHint, SecretKey, Withheld } from "../src/index.js";
+import { decode } from "../src/wire/bcs.js";
+import { Request } from "../src/wire/requests.js";
 import { type Cluster, startCluster } from "./cluster.js";
 import { IDLE, pinned, resident, WAITING } from "./resident.js";
 
@@ -174,4 +176,24 @@ test("a change of home that went direct is followed by a request through that ho
   requests.length = 0;
   await group.write(group.id, { kind: "SetProfile", value: { name: "", home: parseHint(cluster.hearth).server } });
   assert.deepEqual(requests, ["direct Submit", "home Open"]);
+});
+
+test("a join that was given up does not undo a leave", limit, async ({ signal }) => {
+  const link = await cluster.found("Abandoned");
+  const [kept, giveUp] = [[] as Call[], new AbortController()];
+  async function* call(call: Call) {
+    const request = decode(Request, call.body.subarray(1));
+    const operation = request.kind === "Ask" && request.value.value.operation;
+    if (kept.length === 0 && operation && operation.kind === "Open" && operation.joins.length > 0) {
+      kept.push(call);
+      giveUp.abort();
+    } else yield* pinned.call(call);
+  }
+  const client = new Client({ key: new SecretKey(), transport: { addresses: pinned.addresses, call } });
+  await assert.rejects(client.join(link, { signal: giveUp.signal }));
+  const { group, session } = await client.join(link, { signal });
+  session.close();
+  await group.write(group.id, { kind: "Leave" });
+  for (const call of kept) for await (const _ of pinned.call({ ...call, signal })) break;
+  assert.deepEqual([kept.length, (await group.snapshot()).streams], [1, []]);
 });

@@ -304,3 +304,11 @@ test("a server of another wire version is named as that, at once", async (contex
   assert.deepEqual([times("a1"), Date.now()], [[0], 0]);
   assert.deepEqual(await settled(client.register("ada")), new Incompatible(4));
 });
+
+for (const kind of ["Full", "Stopped"] as const) {
+  test(`a home's ${kind} is not final for a client that can call nobody else`, async (context) => {
+    const { client, group, settled } = await scene(context, () => ({ kind: "Problem", value: { kind } }), { home });
+    const error = await settled(client.group(group.id).snapshot());
+    assert.ok(error instanceof Unreachable && error.message.includes(kind), String(error));
+  });
+}

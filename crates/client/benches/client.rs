@@ -114,7 +114,8 @@ async fn start(directory: &Path, replicas: usize) -> Result<Hint> {
 }
 
 async fn write(group: &Group, commits: usize) -> Result<()> {
-    let writer = Writer::new(client(Options::default()).invited(&group.link(Vec::new())));
+    let writer =
+        Writer::new(client(Options::default()).invited(&group.last_known_link(Vec::new())));
     let content =
         Content::Message { content_type: "text/plain".into(), body: vec![b'x'; 100].into() };
     let (mut written, mut elapsed) = (0, Duration::ZERO);

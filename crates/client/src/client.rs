@@ -1,15 +1,17 @@
 //! One user: their key, their home, and their links to servers.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use guildhall_host::{Clock, Host, Net, Random};
 use guildhall_link::Link;
 use guildhall_protocol::verify::{AuthorCheck, CheckAll};
-use guildhall_protocol::{Hint, Profile, PublicKey, SecretKey};
-use parking_lot::Mutex;
+use guildhall_protocol::{Charter, Hint, Profile, PublicKey, SecretKey, Signed};
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::dispatcher::Dispatcher;
+use crate::unanswered::{InMemory, JoinLog};
 
 /// Links that a client remembers the health of.
 const LINKS_MAX: usize = 256;
@@ -48,6 +50,9 @@ pub struct Options {
     pub outage_limit: Duration,
     /// An open tail gets a spot check after this long, and at random up to as long again.
     pub spot_check_after: Duration,
+    /// Where joins are kept until they have a verdict. The default is in memory. An application that
+    /// may join, end, and then join and leave within two minutes gives one that outlasts it.
+    pub joins: Arc<dyn JoinLog>,
 }
 
 impl Default for Options {
@@ -60,6 +65,7 @@ impl Default for Options {
             time_limit: Duration::from_secs(20),
             outage_limit: Duration::from_secs(2),
             spot_check_after: Duration::from_secs(60),
+            joins: Arc::new(InMemory::default()),
         }
     }
 }
@@ -75,7 +81,11 @@ struct Shared {
     home: Option<Arc<Link>>,
     links: Mutex<Vec<Arc<Link>>>,
     dispatcher: Arc<Dispatcher>,
+    unfounded: Mutex<Unfounded>,
 }
+
+/// The charters of foundings that did not finish, by server and name.
+type Unfounded = BTreeMap<(PublicKey, String), Signed<Charter>>;
 
 impl Client {
     /// A client for the user with `key`. It opens nothing yet.
@@ -92,6 +102,7 @@ impl Client {
             home,
             links: Mutex::default(),
             dispatcher,
+            unfounded: Mutex::default(),
         }))
     }
 
@@ -113,6 +124,10 @@ impl Client {
 
     pub(crate) fn key(&self) -> &SecretKey {
         &self.0.key
+    }
+
+    pub(crate) fn unfounded(&self) -> MutexGuard<'_, Unfounded> {
+        self.0.unfounded.lock()
     }
 
     pub(crate) fn random(&self) -> &(dyn Random + 'static) {

@@ -175,10 +175,15 @@ impl<'a> Exchange<'a> {
             ways.retain(|it| !is_beside_the_point(it));
         }
         // Once the chain is known, a hint's lie is not what stands in the way.
-        match authority.map(|_| Error::summing_up(ways)) {
-            None => Error::summing_up(tried),
-            Some(Error::Unreachable { .. }) => Error::Unreachable { tried },
-            Some(error) => error,
+        let mut telling = if authority.is_some() { ways } else { tried.clone() };
+        // Nobody else can say for the authority that it is full or stopped.
+        telling.retain(|it| {
+            Some(it.server) == authority
+                || !matches!(it.fault, Fault::Problem(Problem::Full | Problem::Stopped))
+        });
+        match Error::summing_up(telling) {
+            Error::Unreachable { .. } => Error::Unreachable { tried },
+            error => error,
         }
     }
 }

@@ -7,12 +7,35 @@ use guildhall_host::{Lane, Route};
 use guildhall_link::{Link, decode_frame};
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
-    Chain, Charter, Content, Frame, Hint, Policy, Problem, RECORD_VERSION, Record, Registration,
-    Request,
+    Chain, Charter, Content, Frame, Hint, Policy, Problem, PublicKey, RECORD_VERSION, Record,
+    Refusal, Registration, Request, Signed,
 };
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Client, Error, Fault, Group, Incident};
+
+/// Leaves its charter for the next try, also if the call is cancelled.
+struct Unfinished<'a> {
+    client: &'a Client,
+    key: (PublicKey, String),
+    charter: Option<Signed<Charter>>,
+}
+
+impl Drop for Unfinished<'_> {
+    fn drop(&mut self) {
+        self.client.unfounded().extend(self.charter.take().map(|it| (self.key.clone(), it)));
+    }
+}
+
+impl Group {
+    /// Makes the first commit of a [chartered](Client::chartered) group, unless an earlier call has.
+    pub async fn create(&self, name: &str, history: Policy) -> Result<(), Error> {
+        match self.write(self.id().stream(), self.client().creation(name, history)).await {
+            Err(Error::Refused(Refusal::NoAccess)) => self.snapshot().await.map(drop),
+            written => written.map(drop),
+        }
+    }
+}
 
 impl Client {
     /// Claims `handle` at the user's home.
@@ -26,13 +49,29 @@ impl Client {
         }
     }
 
-    /// Founds a group that `server` governs and the user owns.
+    /// Founds a group that `server` governs and the user owns. A call that fails may have begun it.
+    /// The next one of this client's with that server and name then finishes the same group. To do
+    /// so after a restart, store a [charter](Self::charter) first, and take the steps one by one.
     pub async fn found(&self, server: &Hint, name: &str, history: Policy) -> Result<Group, Error> {
-        let content = Content::Create { name: name.into(), history, profile: self.profile() };
-        content.check_size()?;
+        self.creation(name, history).check_size()?;
+        let key = (server.server, name.to_owned());
+        let begun = self.unfounded().remove(&key);
+        let charter = begun.unwrap_or_else(|| self.charter(server.server));
+        let mut unfinished = Unfinished { client: self, key, charter: Some(charter.clone()) };
+        let group = self.chartered(server, charter).await?;
+        group.create(name, history).await?;
+        unfinished.charter = None;
+        Ok(group)
+    }
+
+    /// A new charter. It founds one group at `server`, however often it is sent. It is no secret.
+    pub fn charter(&self, server: PublicKey) -> Signed<Charter> {
         let (owner, salt) = (self.user(), self.random().bytes());
-        let charter = Charter { version: RECORD_VERSION, owner, server: server.server, salt };
-        let charter = self.key().sign(charter);
+        self.key().sign(Charter { version: RECORD_VERSION, owner, server, salt })
+    }
+
+    /// The group that `charter` founds, or has founded. It is empty until [`Group::create`].
+    pub async fn chartered(&self, server: &Hint, charter: Signed<Charter>) -> Result<Group, Error> {
         let link = self.link(server);
         let lied = |lie| Error::Lied { server: server.server, lie };
         let founded = self.call(&link, &Request::Found(charter.clone())).await;
@@ -43,15 +82,18 @@ impl Client {
             return Err(lied(Lie::Shape));
         };
         let chain = match &part.records[..] {
-            [Record::Genesis(genesis)] if genesis.charter == charter => {
+            [Record::Genesis(genesis), ..] if genesis.charter == charter => {
                 Chain::found(genesis.clone()).map_err(|error| lied(error.into()))?
             }
             _ => return Err(lied(Lie::OtherRequest)),
         };
         let group = self.group(chain.group(), std::slice::from_ref(server));
         group.learn(&part, &link).map_err(|fault| Incident { server: server.server, fault })?;
-        group.write(group.id().stream(), content).await?;
         Ok(group)
+    }
+
+    fn creation(&self, name: &str, history: Policy) -> Content {
+        Content::Create { name: name.into(), history, profile: self.profile() }
     }
 
     async fn call(&self, link: &Link, request: &Request) -> Result<Frame, Error> {

@@ -16,9 +16,7 @@ use crate::{Error, Group};
 
 impl Group {
     /// Publishes an invite to each of `streams`, and returns one link that holds them all.
-    ///
-    /// Beside the hints of [`Group::link`], the link names a few members' homes. They are told of
-    /// every handoff, so it outlives the present authority.
+    /// See [`Group::link`].
     pub async fn invite(
         &self,
         streams: &[StreamId],
@@ -26,11 +24,7 @@ impl Group {
         uses: Option<u32>,
     ) -> Result<InviteLink, Error> {
         let preparing = async {
-            let (homes, last) = self.homes().await?;
-            // The link must name every record, or it could not tell this branch from a rival.
-            if !self.chain().is_some_and(|chain| chain.has(last)) {
-                self.locate().await?;
-            }
+            let homes = self.prepare_link().await?;
             let valid_s = valid_for.as_secs().try_into().unwrap_or(Time::MAX);
             let terms = InviteTerms { expires: self.time().await?.saturating_add(valid_s), uses };
             Ok::<_, Error>((homes, terms))
@@ -64,9 +58,28 @@ impl Group {
         Ok((homes, last))
     }
 
-    /// A link with the present tenure and last record, and as hints the authority and the user's home.
-    pub fn link(&self, invites: Vec<(StreamId, SecretKey)>) -> InviteLink {
+    /// A link to `invites` that are published already, with the present tenure and last record. Its
+    /// hints are the authority, the user's home, and a few members' homes. Those are told of every
+    /// handoff, so it outlives the present authority.
+    pub async fn link(&self, invites: Vec<(StreamId, SecretKey)>) -> Result<InviteLink, Error> {
+        let homes = self.prepare_link().await?;
+        Ok(self.link_with(invites, &homes))
+    }
+
+    /// A link from what is known, which asks nobody. It may lack the chain's last records, and then
+    /// brings nobody off a rival branch.
+    pub fn last_known_link(&self, invites: Vec<(StreamId, SecretKey)>) -> InviteLink {
         self.link_with(invites, &[])
+    }
+
+    /// Brings the chain up to date, and returns the homes to name.
+    async fn prepare_link(&self) -> Result<Vec<Hint>, Error> {
+        let (homes, last) = self.homes().await?;
+        // The link must name every record, or it could not tell this branch from a rival.
+        if !self.chain().is_some_and(|chain| chain.has(last)) {
+            self.locate().await?;
+        }
+        Ok(homes)
     }
 
     fn link_with(&self, invites: Vec<(StreamId, SecretKey)>, homes: &[Hint]) -> InviteLink {

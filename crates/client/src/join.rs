@@ -47,7 +47,10 @@ impl Group {
             return Err(Error::InviteInvalid);
         }
         self.follow_link(link).await?;
-        self.start(view, link.invites.clone()).await
+        let session = self.start(view, link.invites.clone()).await?;
+        // The user may leave by another device. If this fails, a leave by this one tries again.
+        let _ = self.settle_joins().await;
+        Ok(session)
     }
 
     /// Starts a session as a member. Streams that were read before continue from where they were

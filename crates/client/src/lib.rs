@@ -72,6 +72,7 @@ mod submit;
 mod tail;
 mod time;
 mod turns;
+mod unanswered;
 mod write;
 mod writer;
 
@@ -89,4 +90,5 @@ pub use join::View;
 pub use listing::{Listings, Roster};
 pub use session::Session;
 pub use state::GroupState;
+pub use unanswered::JoinLog;
 pub use writer::Writer;

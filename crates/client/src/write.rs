@@ -94,6 +94,7 @@ impl Group {
 
     /// Leaves a circle, or by the group-wide stream the whole group.
     pub async fn leave(&self, stream: StreamId) -> Result<Receipt, Error> {
+        self.settle_joins().await?;
         self.write(stream, Content::Leave).await
     }
 

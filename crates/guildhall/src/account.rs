@@ -4,11 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use guildhall_client::{CallError, Client, Cursor, Environment, Fault, Group, GroupState, Options};
+use guildhall_client::{
+    CallError, Client, Cursor, Environment, Fault, Group, GroupState, JoinLog, Options,
+};
 use guildhall_host::{NetError, SystemClock, SystemRandom};
 use guildhall_net::{HttpNet, NetOptions};
 use guildhall_protocol::verify::VerifiedSnapshot;
-use guildhall_protocol::{Card, Evidence, GroupId, Hint, Problem, SecretKey, StreamId, encode};
+use guildhall_protocol::{
+    Addressed, Card, Evidence, GroupId, Hint, Problem, SecretKey, StreamId, encode,
+};
 
 use crate::failure::{Failure, Outcome};
 use crate::files;
@@ -29,6 +33,17 @@ struct Opened {
     card: Option<Card>,
 }
 
+/// A join is saved before it is sent, since a signal may end the command at any time.
+struct SavedJoins(Store, Output);
+
+impl JoinLog for SavedJoins {
+    fn update(&self, group: GroupId, change: &mut dyn FnMut(&mut Vec<Addressed>)) {
+        if let Err(failure) = self.0.update_unanswered(&format!("joins-{group}"), change) {
+            self.1.warn(format_args!("unanswered joins are not kept: {}", failure.cause));
+        }
+    }
+}
+
 /// See the module.
 pub struct Account {
     pub output: Output,
@@ -40,6 +55,7 @@ pub struct Account {
 
 impl Account {
     pub fn new(output: Output, store: Store, options: Options) -> Self {
+        let options = Options { joins: Arc::new(SavedJoins(store.clone(), output)), ..options };
         Self { output, store, options, opened: Vec::new() }
     }
 

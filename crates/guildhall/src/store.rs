@@ -72,6 +72,7 @@ struct Versioned<T> {
 }
 
 /// See the module.
+#[derive(Clone)]
 pub struct Store(PathBuf);
 
 impl Store {
@@ -138,6 +139,26 @@ impl Store {
         let lock = files::lock_file(&self.0)?;
         lock.lock().at("lock", &self.0)?;
         save(&self.group_file(group), change(self.group(group)?))
+    }
+
+    /// Changes a list of what may have been sent and has no answer yet, while no other command can.
+    pub fn update_unanswered<T: Clone + PartialEq + Serialize + DeserializeOwned, R>(
+        &self,
+        name: &str,
+        change: impl FnOnce(&mut Vec<T>) -> R,
+    ) -> Outcome<R> {
+        let lock = files::lock_file(&self.0)?;
+        lock.lock().at("lock", &self.0)?;
+        let path = self.0.join("unanswered").join(format!("{name}.json"));
+        let before: Vec<T> = load(&path)?.unwrap_or_default();
+        let mut after = before.clone();
+        let result = change(&mut after);
+        match after.is_empty() {
+            _ if after == before => {}
+            true => std::fs::remove_file(&path).at("remove", &path)?,
+            false => save(&path, after)?,
+        }
+        Ok(result)
     }
 
     pub fn forget_group(&self, group: GroupId) -> Outcome {

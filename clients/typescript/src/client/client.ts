@@ -40,7 +40,17 @@ export class Client {
     const [links, dispatcher] = [new Links(transport, homeLink !== null), new Dispatcher(homeLink, timeLimitMs)];
     const hint = home?.addresses && { server: home.server, addresses: home.addresses };
     const homeHint = hint && isValidHint(hint) ? hint : null;
-    this.user = { key, name, home: homeLink, homeHint, links, dispatcher, timeLimitMs, spotCheckAfterMs };
+    this.user = {
+      key,
+      name,
+      home: homeLink,
+      homeHint,
+      links,
+      joins: new Map(),
+      dispatcher,
+      timeLimitMs,
+      spotCheckAfterMs,
+    };
   }
 
   /** Registers the user at their home. Throws `Declined` if the handle is taken or the home says no. */

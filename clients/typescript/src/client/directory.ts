@@ -8,6 +8,7 @@ import { LIMITS } from "../rules/limits.js";
 import { type InviteLink, isValidHint } from "../rules/link.js";
 import { Chain, verifyCard } from "../verify/chain.js";
 import type { Verified } from "../verify/verified.js";
+import type { Addressed } from "../wire/entries.js";
 import type { Card, ChainPart, Hint } from "../wire/records.js";
 import type { Lookup, Request } from "../wire/requests.js";
 import type { Hash, Key, Signed } from "../wire/state.js";
@@ -24,6 +25,8 @@ export interface User {
   /** The home as other servers would call it, if the application has said. */
   readonly homeHint: Hint | null;
   readonly links: Links;
+  /** Each group's joins that have no verdict yet. */
+  readonly joins: Map<Hash, readonly Addressed[]>;
   readonly dispatcher: Dispatcher;
   readonly timeLimitMs: number;
   readonly spotCheckAfterMs: number;

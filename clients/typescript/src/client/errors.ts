@@ -174,7 +174,7 @@ export function failureOf(errors: readonly Error[]): Failure {
 }
 
 /** What the application is told of a request that met `errors`. Only the `believed` can speak for the authority. */
-export function errorFor(errors: readonly Error[], believed = errors): Error {
+export function errorFor(errors: readonly Error[], believed: readonly Error[] = []): Error {
   if (causes(believed).some((cause) => isDeclined(cause, "Stopped"))) return new Stopped();
   if (causes(believed).some((cause) => isDeclined(cause, "Full"))) return new Full();
   return incompatibility(errors) ?? new Unreachable(errors);

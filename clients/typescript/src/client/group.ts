@@ -27,6 +27,7 @@ import { readSaved, writeSaved } from "./saved.js";
 import { Follower, type GroupParts, type Session, type View } from "./session.js";
 import { never } from "./timing.js";
 import { Turns } from "./turns.js";
+import { noteJoins, noteVerdicts } from "./unanswered.js";
 import { type Leaving, Writes } from "./writes.js";
 
 /** One user's way into one group. The group-wide stream's id is `id`. */
@@ -130,7 +131,10 @@ export class Group {
           requester.deadline(),
         );
       });
-    return this.follow(view, joins);
+    const session = await this.follow(view, joins);
+    // The user may leave by another device. If this fails, a leave by this one tries again.
+    await this.settleJoins().catch(() => {});
+    return session;
   }
 
   /** Follows the user's streams from where the last session stopped. */
@@ -175,6 +179,7 @@ export class Group {
   /** Signs and commits any content. Throws `Refused`, `NotMember` or `OutcomeUnknown`. */
   async write(stream: Hash, content: Content): Promise<Receipt> {
     const { user, requester } = this.parts;
+    if (content.kind === "Leave" && user.joins.has(this.id)) await this.settleJoins();
     const sent: Addressed[] = [];
     const leaving = (unsent: Addressed) => {
       // Nobody has seen it yet, so it can be replaced.
@@ -251,19 +256,32 @@ export class Group {
     return found;
   }
 
+  /** Gets a verdict on each of the user's joins that has none. */
+  private async settleJoins(): Promise<void> {
+    const { user, requester } = this.parts;
+    const joins = user.joins.get(this.id);
+    if (joins) noteVerdicts(user, this.id, joins, await requester.submit(joins, { signal: never() }));
+  }
+
   private async follow(view: View, joins: () => Addressed[]): Promise<Session> {
     const follower = new Follower(this.parts, view);
     if (this.areCursorsCleared) this.parts.cursors.clear();
     this.areCursorsCleared = false;
+    const open = async (sent: readonly Addressed[]) => {
+      noteJoins(this.parts.user, this.id, sent);
+      const opened = await follower.open(sent);
+      noteVerdicts(this.parts.user, this.id, sent, opened.value.answer.refusals);
+      return opened;
+    };
     try {
       let sent = joins();
-      let opened = await follower.open(sent);
+      let opened = await open(sent);
       // The answer has set the clock. A fast one takes a round for the group, and one for its circles.
       for (let round = 0; round < 2 && opened.value.answer.refusals.some(isAboutTime); round++) {
         // A join that could still land is never replaced: a home could use it after the user had left.
         const [{ refusals }, anew] = [opened.value.answer, joins()];
         sent = sent.map((join, index) => (isAboutTime(refusals[index] ?? null) && anew[index]) || join);
-        opened = await follower.open(sent);
+        opened = await open(sent);
       }
       const { streams, refusals } = opened.value.answer;
       if (streams.length === 0)

@@ -99,7 +99,8 @@ export class GroupRouter {
     // Once the chain is known, a source's failure is not what stands in the way.
     const { probeErrors, sourceErrors } = this.errands;
     const errors = [...Home, ...(!this.directory.usable ? sourceErrors : Direct.length > 0 ? Direct : probeErrors)];
-    // A home's unsigned word for the authority stands only if that was not tried itself.
-    return errorFor(errors, Direct.length > 0 ? Direct : errors);
+    // Nobody else can say for the authority that it is full or stopped.
+    const isAtHome = this.user.home?.server === this.directory.chain?.current.server;
+    return errorFor(errors, Direct.length > 0 ? Direct : isAtHome ? Home : []);
   }
 }

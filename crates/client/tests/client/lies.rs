@@ -82,7 +82,7 @@ fn a_skipped_reordered_or_forged_handoff_is_caught() {
         let mut world = Federation::new(Policy::Full).await;
         world.owner.hand_off(&world.second).await.unwrap();
         world.owner.hand_off(&world.third).await.unwrap();
-        world.link = world.owner.link(world.link.invites.clone());
+        world.link = world.owner.last_known_link(world.link.invites.clone());
         for (lie, error) in lies {
             let alter = move |frame: &mut Frame| match frame {
                 Frame::Chain(part) if part.skipped == 0 => lie(&mut part.records),

@@ -17,5 +17,6 @@ mod reopening;
 mod routes;
 mod sessions;
 mod tamper;
+mod unanswered;
 mod witness;
 mod writes;

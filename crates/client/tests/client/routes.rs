@@ -300,3 +300,19 @@ fn a_homes_word_that_the_authority_is_full_or_stopped_does_not_outrank_that_ones
         });
     }
 }
+
+#[test]
+fn a_homes_word_that_the_authority_is_full_or_stopped_is_not_final_with_no_other_way() {
+    use guildhall_protocol::{InviteLink, Problem};
+
+    for problem in [Problem::Full, Problem::Stopped] {
+        run(async move {
+            let world = Federation::new(Policy::Full).await;
+            let user = world.resident().await;
+            user.net.rewrite(&world.home, move |_, _| vec![Frame::Problem(problem.clone())]);
+            let link = InviteLink { hints: Vec::new(), ..world.link.clone() };
+            let error = user.client.invited(&link).snapshot().await.unwrap_err();
+            assert!(error.is_passing(), "{error:?}");
+        });
+    }
+}

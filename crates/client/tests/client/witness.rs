@@ -196,7 +196,7 @@ fn a_new_link_rescues_a_member_from_a_former_authority() {
         let (state, images) = (session.group().state(), back_up(&world));
         drop(session);
         world.owner.hand_off(&world.second).await.unwrap();
-        let link = world.owner.link(world.link.invites.clone());
+        let link = world.owner.last_known_link(world.link.invites.clone());
         sleep(Duration::from_secs(5)).await;
         restore(&world, &images).await;
 

@@ -18,3 +18,4 @@ mod route_times;
 mod serving;
 mod shown;
 mod slips;
+mod unanswered;

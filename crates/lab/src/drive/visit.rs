@@ -191,7 +191,7 @@ impl Watcher {
     async fn drop_out(self, order: &PlannedReconnect) -> Option<Self> {
         let (member, cursors) = self.close();
         let (world, who) = (member.world.clone(), (member.user, member.number));
-        let (state, locator) = (member.group.state(), member.group.link(Vec::new()));
+        let (state, locator) = (member.group.state(), member.group.last_known_link(Vec::new()));
         drop(member);
         let back = world.clock.now() + order.away;
         if back > world.drain_end() {

@@ -11,6 +11,7 @@ mod harness;
 mod crowds;
 mod dishonest_homes;
 mod dishonest_sources;
+mod disputes;
 mod double_faults;
 mod false_histories;
 mod former_authorities;

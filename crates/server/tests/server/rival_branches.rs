@@ -450,3 +450,15 @@ fn a_new_link_names_a_record_that_its_maker_had_not_heard_of() {
         assert_eq!(link.last, Some(chain.last()));
     });
 }
+
+#[test]
+fn a_link_to_an_earlier_invite_names_a_record_that_its_maker_had_not_heard_of() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (heir, maker) = (scene.member().await, scene.member().await);
+        scene.owner.pass_ownership(scene.stream, heir.id).await.unwrap();
+        let last = Some(scene.owner.locate().await.unwrap().last());
+        assert_ne!(maker.group.last_known_link(Vec::new()).last, last);
+        assert_eq!(maker.group.link(scene.link.invites.clone()).await.unwrap().last, last);
+    });
+}

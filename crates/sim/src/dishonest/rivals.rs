@@ -21,7 +21,7 @@ use tokio::time::timeout;
 use super::memory::Memory;
 use super::visitor::LIFETIME_S;
 use super::{Liar, Move, Role};
-use crate::cast::{FOR_GOOD, NO_TAIL};
+use crate::cast::NO_TAIL;
 use crate::dice::{ms, seconds};
 use crate::{Cast, Rule};
 
@@ -160,7 +160,7 @@ pub async fn run(cast: Arc<Cast>, group: usize) {
 async fn come_back(cast: &Cast, group: usize, device: &Group) -> Result<(), Error> {
     let guild = &cast.groups[group];
     let maker = &guild.handles[0];
-    let link = cast.stage.vet(maker, maker.invite(&[guild.id.stream()], FOR_GOOD, None).await)?;
+    let link = cast.stage.vet(maker, maker.link(guild.link.invites.clone()).await)?;
     let mut joined = device.join(&link, &NO_TAIL).await.map(drop);
     if let Err(Error::Forked(evidence)) = &joined
         && evidence.check().is_ok()

@@ -1,0 +1,25 @@
+//! A command that got no answer is finished by its repeat.
+
+use std::fs;
+
+use guildhall::failure::Kind;
+use rustix::process::Signal;
+
+use crate::fixture::{World, copy_tree, start, stop_all};
+
+#[test]
+fn a_repeat_of_an_unanswered_founding_gives_the_same_group() {
+    let world = World::new();
+    let (mut ember, ada, twin) = (world.server("ember", 3), world.user("ada"), world.user("twin"));
+    let create = format!("group create Guild --server {}", ember.hint);
+    stop_all(&mut ember, Signal::TERM);
+    ada.fails(&format!("--timeout 1s {create}"), Kind::Unreachable, "finishes the same group");
+    start(&mut ember);
+    // As if the first try had arrived after all.
+    copy_tree(&ada.profile, &twin.profile);
+    let founded = twin.column(&create, "group");
+    assert_eq!(ada.column(&create, "group"), founded);
+    ada.ok("send Guild founded");
+    assert_eq!(fs::read_dir(ada.profile.join("unanswered")).unwrap().count(), 0);
+    assert_ne!(ada.column(&create, "group"), founded);
+}
