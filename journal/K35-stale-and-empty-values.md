@@ -8,12 +8,12 @@
 | Past 4,096 members, a circle's roster had empty names, and `tail`, `history --text`, `offers` and `invite list` had none | Names came from the roster's first page | Those that are missing are looked up, or the rest of the roster is read if there are over 256. `roster` prints `null` for someone who has left meanwhile. |
 | A member whom release 0.1.0 put in over 2,047 circles was not told that a snapshot lists no more | Nothing marked it | `may_omit_circles`, `mayOmitCircles`, and a warning on the command line |
 
-A name that is cleared is now forgotten too.
+A name that is cleared is now forgotten too, and a `tail` of one circle follows changes of name.
 
 **Cost.** One call to each home after a change of owner. A link that is made in that moment names only the homes that have been told.
 
-**What remains.** A home whose card the authority does not hold is not called. A `tail` of one circle, or a light one, does not see a member's later change of name.
+**What remains.** A home whose card the authority does not hold is not called. A light `tail` skips changes of name with all other changes of state.
 
-**Tests.** `a_home_hears_of_a_new_owner` and `a_circle_has_its_members_names_in_a_group_of_any_size`, both seen to fail without the fix. `a_snapshot_that_is_full_says_that_it_may_omit_circles`, for a method that is new.
+**Tests.** `a_home_hears_of_a_new_owner`, `a_tail_of_one_circle_follows_a_change_of_name` and `a_circle_has_its_members_names_in_a_group_of_any_size`, all seen to fail without the fix. `a_snapshot_that_is_full_says_that_it_may_omit_circles`, for a method that is new.
 
 **Scripts.** The testers' `clients/21` and `field/5`.

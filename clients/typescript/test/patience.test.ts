@@ -96,7 +96,7 @@ test("a write that has waited for the link is signed anew before it leaves", lim
   assert.ok((deadlines[0] ?? 0) >= entry.deadline + 100, `${deadlines} after ${entry.deadline}`);
 });
 
-test("a link too slow for a whole page gets smaller ones", limit, async () => {
+test("a link too slow for a whole page gets smaller ones, and a snapshot without any", limit, async () => {
   const writer = await member();
   const sent = await Promise.all(Array.from({ length: 17 }, () => writer.sendText(writer.id, "x".repeat(60_000))));
   let isSlow = false;
@@ -114,6 +114,14 @@ test("a link too slow for a whole page gets smaller ones", limit, async () => {
   let count = 0;
   for await (const page of group.pages(group.id, sent[0]?.position)) count += page.length;
   assert.equal(count, 18);
+  group.clearCursors();
+  const session = await group.resume({ screen: 18 });
+  for await (const event of session) {
+    if (event.kind === "Commits") count -= event.commits.length;
+    if (event.kind === "CaughtUp") break;
+  }
+  session.close();
+  assert.equal(count, 0);
 });
 
 test("more tails than a connection has streams leave room for a write", limit, async () => {

@@ -208,6 +208,7 @@ impl Observer for Attempt<'_> {
     fn heard(&self, bytes: u64) {
         self.signs.lock().doubt.take_if(|fault| *fault == Fault::Silent);
         self.signs.lock().bytes_heard += bytes;
+        self.group.knowledge().bytes_heard += bytes;
         self.tell(News::Heard(bytes));
     }
 }

@@ -91,6 +91,8 @@ pub(crate) struct Knowledge {
     pub time: AuthorityTime,
     /// The most slots that a read asks for. It is lowered for a link too slow for a whole page.
     pub page_slots_max: u32,
+    /// Of all long replies, whole or not.
+    pub bytes_heard: u64,
     incidents: VecDeque<Incident>,
 }
 
@@ -124,6 +126,7 @@ impl Group {
             lookup: None,
             time: AuthorityTime::new(client.clock()),
             page_slots_max: PAGE_SLOTS_MAX,
+            bytes_heard: 0,
             incidents: VecDeque::new(),
         });
         let route = client.dispatcher().new_id();

@@ -135,6 +135,18 @@ pub fn mentioned(commit: &Commit) -> impl Iterator<Item = PublicKey> {
 }
 
 impl Names {
+    /// Takes the name that `commit` gives its author, if any.
+    pub fn note(&mut self, commit: &Commit) {
+        if let Some(entry) = commit.entry()
+            && let Content::Create { profile, .. }
+            | Content::Join { profile, .. }
+            | Content::SetProfile(profile) = &entry.content
+            && self.are_kept_in(commit.header().stream)
+        {
+            self.learn(entry.author, profile);
+        }
+    }
+
     /// The commit for people. Only a message takes more than a line, and its later lines are
     /// marked, so that they cannot pass for other commits.
     pub fn describe(&mut self, commit: &Commit) -> Vec<String> {
@@ -145,13 +157,7 @@ impl Names {
                 return vec![format!("{lead} * a message, withheld by the purge at {purge}")];
             }
         };
-        if let Content::Create { profile, .. }
-        | Content::Join { profile, .. }
-        | Content::SetProfile(profile) = &entry.content
-            && self.are_kept_in(commit.header().stream)
-        {
-            self.learn(entry.author, profile);
-        }
+        self.note(commit);
         let author = match entry.content.is_by_authority() {
             true => "the authority".into(),
             false => self.of(&entry.author),

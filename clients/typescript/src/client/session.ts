@@ -12,7 +12,7 @@ import type { TailMode, Window } from "../wire/requests.js";
 import type { Hash, Key } from "../wire/state.js";
 import { type Cursor, type Cursors, cursorAfter, cursorAt, isDue } from "./cursors.js";
 import type { Directory, User } from "./directory.js";
-import { Declined, Forked, Full, Incompatible, Refused, Stopped } from "./errors.js";
+import { Declined, Forked, Full, Incompatible, Refused, Stopped, Unreachable } from "./errors.js";
 import type { Terms, Won } from "./exchange.js";
 import { type GroupReader, NO_SLOTS, newest } from "./reader.js";
 import type { Reply, Requester } from "./requester.js";
@@ -131,10 +131,17 @@ export class Follower {
     const { reader, directory } = this.parts;
     this.opened?.hangUp();
     const expected = [directory.group, ...joins.map(({ stream }) => stream)];
-    const opened = await reader.open(
-      { joins, tail: this.mode, expected, windowOf: (stream) => this.windowOf(stream) },
-      { ...terms, signal: this.round.signal },
-    );
+    let heardBytes = 0;
+    const heard = (bytes: number) => {
+      heardBytes += bytes;
+    };
+    const ask = (windowOf: (stream: Hash) => Window) =>
+      reader.open({ joins, tail: this.mode, expected, windowOf }, { ...terms, signal: this.round.signal, heard });
+    const opened = await ask((stream) => this.windowOf(stream)).catch((error: unknown) => {
+      if (!(error instanceof Unreachable) || heardBytes < LIMITS.bodyBytes) throw error;
+      // Time ran out while it was arriving, so its pages are read apart.
+      return ask(() => NO_SLOTS);
+    });
     this.opened = opened;
     this.announcedTenure ??= opened.value.chain.current.number;
     if (this.round.signal.aborted) opened.hangUp();

@@ -46,6 +46,22 @@ fn an_offer_ends_when_its_user_is_out_of_the_group() {
 }
 
 #[test]
+#[should_panic(expected = "K34: the offer is back after a handoff")]
+fn an_offer_that_ended_within_its_first_second_stays_ended_after_a_handoff() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (user, owner) = (world.homeless(), &world.owner);
+        let circle = owner.create_circle("staff", Policy::Full).await.unwrap();
+        join(&world, &user).await;
+        owner.add(circle, user.client.user()).await.unwrap();
+        owner.kick(world.stream, user.client.user()).await.unwrap();
+        let group = join(&world, &user).await;
+        owner.hand_off(&world.second).await.unwrap();
+        assert!(group.offers().await.unwrap().is_empty(), "K34: the offer is back after a handoff");
+    });
+}
+
+#[test]
 fn a_home_hears_of_a_new_owner() {
     run(async {
         let world = Federation::new(Policy::Full).await;

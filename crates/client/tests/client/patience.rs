@@ -138,3 +138,14 @@ fn a_link_too_slow_for_a_whole_page_gets_smaller_ones() {
         assert_eq!(export(&group, world.stream).await.iter().sum::<usize>() as u64, last + 1);
     });
 }
+
+#[test]
+fn a_link_too_slow_for_a_snapshot_with_pages_gets_one_without() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let group = on_slow_link(&world, &writer(&world).await.0, 120_000);
+        let last = world.post_sized(world.stream, 18, 60_000).await;
+        let mut session = group.resume(&<_>::default()).await.unwrap();
+        assert_eq!(positions(&catch_up(&mut session).await, world.stream), span(0..=last));
+    });
+}

@@ -70,6 +70,8 @@ impl Screen {
         if stream.is_none_or(|stream| self.shows(stream)) {
             output::print_aside(self.text(event).await?).await?;
             stream.into_iter().for_each(|stream| account.shown(stream));
+        } else if let (Event::Commits { commits, .. }, false) = (event, self.output.json) {
+            commits.iter().for_each(|commit| self.names.note(commit));
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! What commands print is whole and current, whatever the group's size or the reader's pace.
 
-use std::io::Read;
+use std::io::{BufRead, BufReader, Read};
 
 use guildhall_client::{Client, Environment, Options, Writer};
 use guildhall_net::{NetOptions, system_host};
@@ -123,4 +123,25 @@ fn an_offer_that_a_ban_has_ended_is_listed_as_dead() {
     assert_eq!(ada.column("invite list Guild/Plans", "live"), [true]);
     ada.ok("ban Guild bob");
     assert_eq!(ada.column("invite list Guild/Plans", "live"), [false]);
+}
+
+#[test]
+fn a_tail_of_one_circle_follows_a_change_of_name() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, _) = world.guild(&server);
+    ada.ok("circle create Guild Plans");
+    let bob = world.member("bob", &ada.invite("Guild --with Plans"));
+    bob.ok("send Guild/Plans before");
+    let mut tail = ada.command("tail Guild/Plans").spawn().unwrap();
+    let mut lines = BufReader::new(tail.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.ends_with("\"bob\": before")));
+    bob.ok("name Guild robert");
+    // The streams of one tail come in no order, so the name may be a message late.
+    bob.ok("send Guild/Plans between");
+    assert!(lines.any(|line| line.ends_with(": between")));
+    bob.ok("send Guild/Plans after");
+    let line = lines.find(|line| line.ends_with(": after"));
+    drop((tail.kill(), tail.wait()));
+    assert!(line.as_ref().is_some_and(|line| line.contains("\"robert\"")), "{line:?}");
 }
