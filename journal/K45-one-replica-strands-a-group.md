@@ -1,20 +1,18 @@
-# K45: One source replica that cannot reach the target strands a released group
+# K45: one source replica that could not reach the target stranded a released group
 
-**Open. No fix has been tried.** Found by the testers of handoffs and of the record, both models, with their scripts `handoff/05` and
-`record/2a`.
+**Found by** the testers of handoffs and of the record, both models, with their scripts `handoff/05` and `record/2a`.
 
-## How it shows
+**How it showed.** The leader of the source's log lost its way to the target, and kept that to its fellows. A group that it had just released was served by nobody, and every other handoff of that log was abandoned.
 
-Just after the release, the leader of the source's log loses its way to the target and keeps that to its fellows. Nobody serves the group
-for the two minutes of the test.
+**Cause.** Only the leader drove a handoff, from its own host, and only to the addresses in the order.
 
-## Cause
+**Fix.** `authority/src/handoff/stand_in.rs`. While no replica of the target answers the leader, it asks its fellows to try. If one gets through, and the leader still does not a second later, that fellow takes the steps for as
+long as the leader's call is open. Steps were already safe to take twice. After the release, the addresses on the target's card are called too.
 
-Only the log's leader drives a handoff (`authority/src/handoff/mod.rs`). It repeats from its own host for ever, and neither asks a fellow
-nor gives up the lead.
+Two other ways were weighed and not built. Passing the lead on would let any target move a log. Having all three send after a release would treble the seals on [a slow link](K78-seals-choke-a-slow-link.md), and would not help before the release.
 
-## Expected failures
+**Cost.** While a target is silent, each of its handoffs makes two more pings, with a backoff of up to 5.5 s. Two new requests between replicas.
 
-- `a_released_group_is_served_while_only_the_sources_leader_cannot_reach_the_target`, in `crates/server/tests/known/stranded_groups.rs`
+**Not changed.** Only the leader tells homes of a handoff, and only the target's leader asks for a copy's fate. Both repeat until they get through.
 
-Also run once with the trigger left out. With the same cut at a follower the group is served.
+**Tests.** `server/released_groups.rs`: the leader cut off after the release, the leader cut off all along, and the one named replica gone. All three fail with the stand-in switched off. Both scripts pass with and without their controls.

@@ -1,23 +1,20 @@
-# K48: A home stays with a replica that cannot do the job
+# K48: a home stayed with a replica that could not do the job
 
-**Open. No fix has been tried.** Found by the testers of homes and of the record, both models, with their scripts `home/03` and `record/2b`.
+**Found by** the testers of homes and of the record, both models, with their scripts `home/03` and `record/2b`.
 
-## How it shows
+**How it showed.** A trunk led to a replica that had lost one of its logs, and tails got commits only every 5 s. And when the first replica of a home lost its uplink, users who could not go direct were cut off.
 
-One replica of a home of three loses its links to users and to the authority, and keeps those to its fellows. For a minute every write of a
-user who cannot go direct fails as `Unreachable`. Apart from this, a cut between two of the authority's replicas leaves the one with a
-home's trunk some logs, but not the group's. A commit then takes 4 s to reach a tail through that home.
+**Cause.** An opening and a ping passed on any one log. A home's replicas went through the first that was running, whatever it could reach.
 
-## Cause
+**Fix.**
+- At the authority, a replica that [yields](K46-a-dead-history-disk-keeps-the-lead.md) closes its trunks, and refuses openings and pings. It keeps the lead of its other logs: after a cut between two leaders, passing them on would repeat every half minute.
+- At the home, a replica that has had no byte from an authority has its fellows ping it (`home/src/scout.rs`). A yes counts as a user's check does. If the replica is still cut off after that, it sends its siblings, requests and tails elsewhere.
+- A lookup whose hint does not answer is made again by a second replica. Otherwise nobody could join a new group through that home.
 
-A home's replicas all go through the first that is running. Its `Outage` is only passed on to users, and the others never try the authority
-themselves (`trunk/src/home_end/search.rs`). At the authority, an opening and a ping pass on any one log (`confirm_any`), so the home sees
-nothing wrong.
+**What failed.** First each sibling tried the authority itself whenever the trunk's replica reported an outage. That made 65 calls in 12 s at an authority with no quorum, where 36 are allowed, and broke two
+more tests, one of them of the 3 s in which a home says that it is cut off.
 
-## Expected failures
+**Cost.** While an authority is wholly silent, two more pings from each home after 1 s, 3 s and then every 8 s. A lookup whose hints are all dead makes twice the calls and can take twice as long. A lost uplink still costs a few seconds:
+the script's write ended 4.8 s after the cut, and 1.1 s in its control.
 
-- `a_home_serves_its_users_while_one_of_its_replicas_has_no_uplink`, in `crates/server/tests/known/lost_replicas.rs`
-- `a_home_takes_its_trunk_from_a_replica_that_cannot_serve_the_group`, in `crates/server/tests/known/lost_replicas.rs`
-
-Also run once with the trigger left out. If the home's replica loses all its links, the writes are saved. With the cut at a replica that the
-home does not prefer, commits come within a second.
+**Tests.** `server/lost_links.rs`. All three fail with the fixes switched off. Both scripts pass with and without their controls.

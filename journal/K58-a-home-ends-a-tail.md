@@ -1,18 +1,16 @@
-# K58: A home ends a tail that should stay open
+# K58: a home ended a tail that should stay open
 
-**Open. No fix has been tried.** Found by the tester of the record, a model, with their checker.
+**Partly fixed.** Found by the tester of the record, a model, with their checker.
 
-## How it shows
+**How it showed.** A released group took 8 s to be activated. The tail through a home was ended and had to be opened again. No commit was missed.
 
-A released group takes 8 s to be activated. The tail through a home is ended and must be opened again, where the protocol says that it stays
-open. No commit is missed.
+**Cause.** The target let a trunk's subscription wait 5 s for an arriving group, and then ended it with `Renew`.
 
-## Cause
+**Fix.** It waits for as long as the copy is promised or ready (`tail/src/trunks.rs`).
 
-The target lets a trunk's subscription wait 5 s for an arriving group, and then ends it with `Renew` (`authority/src/trunks.rs`).
+**Test.** `a_tail_through_a_home_stays_open_while_a_target_takes_long_to_activate`, in `server/released_groups.rs`, was the expected failure. The tester's checker was not run again.
 
-## Expected failures
+**Still open.** Once 4,096 changes wait on a trunk, it takes no more for any group. So a home with that many readers of the group still gets `Renew` after 5 s. To end that, the wire needs a way to say "state them again later".
+The expected failure is `a_large_homes_subscriptions_wait_for_a_target_that_takes_long_to_activate`, in `crates/server/tests/known/stranded_groups.rs`. With one reader fewer it passes.
 
-- `a_tail_through_a_home_stays_open_while_a_target_takes_long_to_activate`, in `crates/server/tests/known/stranded_groups.rs`
-
-Also run once with the trigger left out. After a wait of 2 s the tail goes on.
+The tester also saw `Renew` at times when the authority lost a leader. That was not looked into, and no test shows it.
