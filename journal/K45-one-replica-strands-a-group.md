@@ -15,4 +15,4 @@ Two other ways were weighed and not built. Passing the lead on would let any tar
 
 **Not changed.** Only the leader tells homes of a handoff, and only the target's leader asks for a copy's fate. Both repeat until they get through.
 
-**Tests.** `server/released_groups.rs`: the leader cut off after the release, the leader cut off all along, and the one named replica gone. All three fail with the stand-in switched off. Both scripts pass with and without their controls.
+**Tests.** `server/released_groups.rs`: the leader cut off after the release, the leader cut off all along, and the one named replica gone. All three fail with the stand-in switched off. Both scripts pass with and without their controls, and so does the story of the one address.

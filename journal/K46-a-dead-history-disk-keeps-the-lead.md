@@ -6,7 +6,7 @@
 
 **Cause.** Only the write-ahead log was watched. Retention and handoffs run at the leader alone, and need its store.
 
-**Fix.** One rule, in `replica/src/fitness.rs`: an unfit replica yields while a fellow says that it is fit.
+**Fix.** One rule, in `replica/src/yielding.rs`: an unfit replica yields while a fellow says that it is fit.
 - A disk *fails* if a checkpoint does, or a damaged value cannot be stored and read back. Without the read back, a disk that takes writes and gives nothing would be called mended each second.
 - It *hangs* if one call to a store's files outlasts two looks. Calls are numbered at the disk, not at the store, whose rewrites may rightly take minutes. That needs no clock.
 - A failing replica gives up its trunks and the lead. A hung one also refuses every request and fails the reads that wait, since its threads may all be stuck.

@@ -17,4 +17,4 @@ more tests, one of them of the 3 s in which a home says that it is cut off.
 **Cost.** While an authority is wholly silent, two more pings from each home after 1 s, 3 s and then every 8 s. A lookup whose hints are all dead makes twice the calls and can take twice as long. A lost uplink still costs a few seconds:
 the script's write ended 4.8 s after the cut, and 1.1 s in its control.
 
-**Tests.** `server/lost_links.rs`. All three fail with the fixes switched off. Both scripts pass with and without their controls.
+**Tests.** `server/lost_links.rs`. All three fail with the fixes switched off. Both scripts pass with and without their controls, and `home/03` also with a refill in place of the cut.

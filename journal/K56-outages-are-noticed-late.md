@@ -19,4 +19,5 @@ takes that much silence for normal.
 
 The expected failure is `an_idle_tail_soon_leaves_a_replica_that_freezes`, in `crates/server/tests/known/lost_replicas.rs`. If another replica freezes, the message comes.
 
-No test shows a read on a dead connection, or a tail that does not return to its home after a split.
+No test shows a read on a dead connection: the scripts `older/46` and `47` still fail. `older/51`, a tail that does not return to its home after a split, passed in one run, but
+nothing here was aimed at it.

@@ -4,15 +4,13 @@
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use guildhall_flow::WAIT_LIMIT;
-use guildhall_host::{Call, Frames, Lane, Route};
+use guildhall_host::{Call, Frames, Host, Lane, Route};
 use guildhall_link::Link;
 use guildhall_protocol::{Hint, Problem, encode_versioned};
 use guildhall_replica::{Answer, Replica, one};
 use guildhall_trunk::{Down, FRAME_BYTES_MAX, Up};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
-
-use crate::Home;
 
 /// To another replica of this home: does this authority answer it?
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,13 +48,10 @@ impl Scout {
         };
         timeout(WAIT_LIMIT, any).await.unwrap_or(false)
     }
-}
 
-impl Home {
-    /// Pings an authority for a fellow replica.
-    pub async fn answer_scout(&self, Scout(hint): Scout) -> Answer {
-        let host = &self.replica.host;
-        let link = Link::new(&hint, host.net.clone(), host.random.clone());
+    /// Pings the authority for the fellow that has sent this.
+    pub async fn answer(self, host: &Host) -> Answer {
+        let link = Link::new(&self.0, host.net.clone(), host.random.clone());
         match link.errand(Route::Trunk, Lane::Live, encode_versioned(&Up::Ping)).await {
             Ok((frame, _)) if Down::from_prefixed(&frame) == Some(Down::Done) => Ok(one(frame)),
             _ => Err(Problem::Unavailable.into()),

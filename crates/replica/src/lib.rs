@@ -10,7 +10,7 @@
 //! | `directory` | The chains that this server knows |
 //! | `admission`, `signatures` | Limits on work in progress, and signatures checked in batches |
 //! | `disk`, `space` | Measuring the disk, and keeping its reserve |
-//! | `fitness` | Yielding to a fellow while this replica is unfit |
+//! | `fitness`, `yielding` | Yielding to a fellow while this replica is unfit |
 //! | `memory` | How much of it handoffs may take |
 //! | `answer`, [`peer`], `fragment`, `versions` | How a call ends, and what servers say to each other |
 //! | [`upkeep`] | Retention, erasure, repair and comparison |
@@ -44,6 +44,7 @@ mod signatures;
 mod space;
 pub mod upkeep;
 mod versions;
+mod yielding;
 
 pub use admission::{Admission, COPY_PIECES_MAX, Load, Reader, SNAPSHOT_PART_BYTES, Ticket};
 pub use answer::{Answer, Reply, bad_request, one, respond};

@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::admission::Admission;
 use crate::disk::Volumes;
-use crate::fitness::Fitness;
+use crate::fitness::Finding;
 use crate::memory::Memory;
 use crate::open::{open_shard, survey};
 use crate::shard::Shard;
@@ -36,7 +36,7 @@ pub struct Replica {
     pub space: Space,
     pub memory: Memory,
     pub versions: Versions,
-    pub(crate) fitness: Fitness,
+    pub(crate) fitness: Mutex<Finding>,
     pub fanout: Arc<Fanout>,
     /// Those that homes have opened to this replica.
     pub trunks: Trunks,
@@ -124,7 +124,7 @@ impl Replica {
             signatures: Signatures::default(),
             admission: Admission::default(),
             versions: Versions::new(),
-            fitness: Fitness::default(),
+            fitness: Mutex::default(),
             fanout,
             trunks: Trunks::default(),
             learning: RwLock::default(),

@@ -76,7 +76,9 @@ impl Handler for Server {
                 })
             }
             (Route::Replica, _) if body.first() == Some(&Scout::REPLICA_TAG) => {
-                respond(async move { self.home.answer_scout(decode_versioned(&body[1..])?).await })
+                respond(async move {
+                    decode_versioned::<Scout>(&body[1..])?.answer(&self.replica.host).await
+                })
             }
             _ => one(bad_request("not a request for this route").0),
         }
