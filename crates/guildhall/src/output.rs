@@ -124,7 +124,7 @@ pub fn print(bytes: &[u8]) -> Outcome {
     })
 }
 
-/// As [`print`], on another thread. Requests and signals are then served while the reader pauses.
+/// As [`print()`], on another thread. Requests and signals are then served while the reader pauses.
 pub async fn print_aside(text: String) -> Outcome {
     if text.is_empty() {
         return Ok(());
