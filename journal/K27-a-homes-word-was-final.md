@@ -13,3 +13,5 @@
 "a home's Full is not final for a client that can call nobody else" in `routing.test.ts`.
 
 **Cost.** Such a client keeps trying a group that truly is stopped.
+
+Both tests were seen to fail without the fix.

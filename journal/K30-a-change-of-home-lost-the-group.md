@@ -21,3 +21,9 @@ has both orders on real processes. TypeScript has one in `homes.test.ts` and one
 **Cost.** One more round trip for each `SetProfile` through a home, of at most 5 s. One more hint in each stored group.
 
 **Scripts.** `record/1a` and `1b` pass, with and without their control.
+
+**A request that another replica took.** Only the trunk's replica has a home's card, and a busy home spreads its requests. A replica that lacks a wanted card now asks its
+fellows to keep it. The test is `a_home_is_told_of_a_handoff_whichever_replica_took_its_request`, seen to fail without it.
+
+**Still open.** A group keeps the cards of 4,096 homes, and further ones are not told: `every_home_in_the_roster_is_told_of_a_handoff`, in `crates/machine/src/homes.rs`, is an
+expected failure. By reading, a full authority keeps no new card until a later request of that home's finds room.

@@ -13,7 +13,7 @@ take already, so they are mended too. Asking after every direct answer doubled t
 At first a home also sent the card when the lookup named no addresses, which only added frames.
 
 **Tests**, in `crates/server/tests/server/moves.rs`: `members_learn_new_addresses_by_whatever_they_do` (with no home, the authority or another as home; writing or
-following), `a_server_that_is_restored_...` and `a_user_can_repeat_their_registration_...`. The first and last were seen to fail without the fix. TypeScript has one in `moves.test.ts`.
+following), `a_server_that_is_restored_...` and `a_user_can_repeat_their_registration_...`. All three were seen to fail without the fix. TypeScript has one in `moves.test.ts`.
 
 **Cost.** A client with no home makes one more small request beside a live one, at most once in 2 s.
 

@@ -13,3 +13,8 @@ for applications that must outlast a restart. A first commit that is refused bec
 **Tests.** `a_founding_that_is_repeated_finishes_the_same_group` in `crates/client/tests/client/unanswered.rs`, and `crates/guildhall/tests/cli/unanswered.rs`.
 
 **Cost.** One more file is written and removed for each `group create`. A founding that nobody repeats still leaves an empty group on the server.
+
+The library's test was seen to fail without the fix.
+
+**Script.** `field/3` still exited 1, and its control passed. It wants the id after the failed command, and in that run its cut came before the founding's answer, when no client can know
+the id. A copy that cuts 0.4 s later passes. So does one that keeps the cut, repeats the command, and requires that the server has one group, which works.

@@ -21,3 +21,5 @@ The authority then refuses them as `AlreadyMember`, and keeps that refusal. The 
 
 **Still open.** A device that never hears of the join cannot settle it: `an_abandoned_join_does_not_undo_another_devices_join_and_leave` is an expected failure.
 A restart is such a device too, for the TypeScript client and for a Rust application with no `JoinLog` of its own.
+
+Both tests were seen to fail without the fix. `returns/4` passes, with and without its control.

@@ -14,3 +14,5 @@ tried every 10 s, until it is filed. Past 16,384 of them, those of groups that w
 without a crash, and `a_group_that_was_first_used_through_a_full_home_is_not_forgotten_there`.
 
 **Cost.** A `Witness` that overtakes the home's own filing adds one command to its log.
+
+**Script.** The tester's passes, with and without its control.

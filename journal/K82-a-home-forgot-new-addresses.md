@@ -14,3 +14,5 @@ One stored card for each server would have changed the checkpoint's format for t
 **A wrong guess.** A home seemed to ignore a newer card that a user hands in. A test of that passed with no change, since the home asks the user's hints once the old addresses fail.
 
 **Cost.** Each opening of a trunk compares the cards of that server's groups. A change of address adds one command for each of them.
+
+**Script.** The tester's passes, also with a tail in another group, and with its control.

@@ -16,3 +16,6 @@ And 10 s after its start a home opens a trunk to each authority that it knows, t
 
 **Not covered.** For up to 5 minutes, a restored home that was the authority still says `Stopped`. An authority that is down or full for all of those 30 s keeps the old addresses
 until a user comes.
+
+Both tests were seen to fail without the fix.
+The tester's script passes with a wait of 310 s in place of its 20 s, and with its control.

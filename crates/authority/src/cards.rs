@@ -4,6 +4,7 @@ use std::sync::{Arc, Weak};
 
 use guildhall_machine::{Command, HomeStep};
 use guildhall_protocol::{Card, PublicKey, Signed};
+use guildhall_replica::peer::{PeerFrame, ReplicaRequest, all_replicas_say};
 use guildhall_replica::{Answer, Floor, Load, bad_request};
 
 use crate::{Authority, LocalTenure};
@@ -46,16 +47,39 @@ impl Authority {
 impl LocalTenure {
     /// Notes that `home` knows this group. If the proposal is lost, its next request makes another.
     pub(crate) fn keep_card_of(&self, home: PublicKey) {
-        let cards = &self.authority.trunk_cards;
-        let Some(card) = cards.open.lock().get(&home).and_then(Weak::upgrade) else { return };
-        let is_wanted = self.glance().is_some_and(|cut| cut.group.homes.wants(&card.value));
+        let (cards, card) = (&self.authority.trunk_cards, self.trunk_card(home));
+        let is_wanted = self.glance().is_some_and(|cut| match &card {
+            Some(card) => cut.group.homes.wants(&card.value),
+            None => cut.group.homes.lacks(&home),
+        });
         if is_wanted && cards.proposed.lock().insert((self.id, home)) {
             let local = self.clone();
             self.replica().spawn(async move {
-                local.propose_card(card).await;
+                match card {
+                    Some(card) => local.propose_card(card).await,
+                    // A busy home spreads its requests, and shows its card only on its trunk.
+                    None => {
+                        let request = ReplicaRequest::KeepCard { tenure: local.id, home };
+                        let replica = local.replica();
+                        all_replicas_say(&replica.host, &replica.config, &request).await;
+                    }
+                }
                 local.authority.trunk_cards.proposed.lock().remove(&(local.id, home));
             });
         }
+    }
+
+    /// The same for a request that a fellow replica has taken, and may have applied first.
+    pub(crate) async fn keep_card_for_fellow(&self, home: PublicKey) -> Answer<PeerFrame> {
+        let Some(card) = self.trunk_card(home) else { return Ok(PeerFrame::No) };
+        if self.current().await?.group.homes.wants(&card.value) {
+            self.propose_card(card).await;
+        }
+        Ok(PeerFrame::Yes)
+    }
+
+    fn trunk_card(&self, home: PublicKey) -> Option<Arc<Signed<Card>>> {
+        self.authority.trunk_cards.open.lock().get(&home).and_then(Weak::upgrade)
     }
 
     async fn propose_card(&self, card: Arc<Signed<Card>>) {

@@ -62,6 +62,9 @@ impl Authority {
             ReplicaRequest::Checked { tenure, attempt, runs } => {
                 handoff::take_checked(&self.tenure(tenure), attempt, runs).await?
             }
+            ReplicaRequest::KeepCard { tenure, home } => {
+                self.tenure(tenure).keep_card_for_fellow(home).await?
+            }
             ReplicaRequest::HasInquired { log } => {
                 let has_ended =
                     self.inquiries.get(usize::from(log)).is_some_and(|it| it.has_ended());

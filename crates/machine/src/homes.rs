@@ -89,8 +89,15 @@ impl Homes {
     pub fn wants(&self, card: &Card) -> bool {
         match self.cards.get(&card.hint.server).map(|kept| &kept.card.value) {
             Some(kept) => kept.serial < card.serial && kept.hint != card.hint,
-            None => self.cards.len() < CARDS_MAX && self.members.contains_key(&card.hint.server),
+            None => self.lacks(&card.hint.server),
         }
+    }
+
+    /// Whether a first card of `home` is wanted.
+    pub fn lacks(&self, home: &PublicKey) -> bool {
+        self.cards.len() < CARDS_MAX
+            && self.members.contains_key(home)
+            && !self.cards.contains_key(home)
     }
 
     /// Keeps the card if it is wanted, and returns whether it was.
@@ -154,5 +161,16 @@ mod tests {
         assert_eq!(later.map(|(at, serial)| wants(&homes, 0, at, serial)), [false, false, true]);
         homes.moved(Some(key(0)), Some(key(1)));
         assert!(homes.card(&key(0)).is_none() && wants(&homes, CARDS_MAX, "old:1", 5));
+    }
+
+    #[test]
+    #[should_panic(expected = "K30: home 4096 is never told of a handoff")]
+    fn every_home_in_the_roster_is_told_of_a_handoff() {
+        let mut homes = Homes::default();
+        for number in 0..=CARDS_MAX {
+            let home = card(number, "home:1", 1);
+            homes.moved(None, Some(home.card.value.hint.server));
+            assert!(homes.keep(home), "K30: home {number} is never told of a handoff");
+        }
     }
 }

@@ -15,9 +15,9 @@ use guildhall_machine::history::{Block, ReadError, Reader};
 use guildhall_machine::{Hashed, Misdated, NextStep, Refused, Run, TenureId};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
-    Card, ClockFault, DecodeError, Frame, Hash, Hint, Opening, Order, Positions, Record, Signature,
-    Signed, StreamId, Succession, Time, WIRE_VERSION, decode_message, decode_versioned, encode,
-    encode_versioned,
+    Card, ClockFault, DecodeError, Frame, Hash, Hint, Opening, Order, Positions, PublicKey, Record,
+    Signature, Signed, StreamId, Succession, Time, WIRE_VERSION, decode_message, decode_versioned,
+    encode, encode_versioned,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -120,6 +120,8 @@ pub enum ReplicaRequest {
     Reaches { tenure: TenureId, attempt: u64 },
     /// Take the attempt's steps in the leader's place.
     StandIn { tenure: TenureId, attempt: u64 },
+    /// This home knows the group: have that keep its card, if its trunk is at this replica.
+    KeepCard { tenure: TenureId, home: PublicKey },
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.

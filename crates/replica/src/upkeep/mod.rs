@@ -99,6 +99,7 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
         ReplicaRequest::Share { .. }
         | ReplicaRequest::Reaches { .. }
         | ReplicaRequest::StandIn { .. }
+        | ReplicaRequest::KeepCard { .. }
         | ReplicaRequest::Checked { .. }
         | ReplicaRequest::HasInquired { .. } => return Ok(PeerFrame::No),
         ReplicaRequest::Slots { tenure, stream, .. } => (tenure, stream, false),

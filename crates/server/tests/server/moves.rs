@@ -1,8 +1,10 @@
 //! Servers change their addresses and members their homes, and nobody loses the way to a group.
 
 use guildhall_client::{Group, Options};
-use guildhall_protocol::Policy;
+use guildhall_host::Route;
+use guildhall_protocol::{Content, Policy, Profile, encode_versioned};
 use guildhall_server::{Allow, Config};
+use guildhall_trunk::Up;
 
 use crate::harness::*;
 
@@ -285,4 +287,28 @@ fn a_home_that_is_put_back_from_a_backup_is_told_of_a_handoff_again() {
         sleep(seconds(300)).await;
         member.group.send_text(scene.stream, "back").await.unwrap();
     });
+}
+
+#[test]
+fn a_home_is_told_of_a_handoff_whichever_replica_took_its_request() {
+    for replica in 0..3 {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (home, member) = (scene.home("home").await, scene.member().await);
+            // The trunk opens, for someone whom the roster does not name.
+            assert!(scene.resident(&home).await.group.snapshot().await.is_err());
+            let wire = scene.wire(Some(home.key()));
+            let moved = Content::SetProfile(Profile { name: "ada".into(), home: Some(home.key()) });
+            let request =
+                wire.submit(vec![wire.entry(&member.key, scene.stream, moved)]).to_bytes();
+            let (record, held, opening) = (None, None, None);
+            let up = Up::Pass { tenure: 0, record, time_left_ms: 5000, request, held, opening };
+            wire.raw((&scene.first, replica), Route::Trunk, encode_versioned(&up)).await;
+            sleep(seconds(60)).await;
+
+            let _second = retire(&scene).await;
+            let (_device, group) = restored(&scene, &member, Some(&home));
+            assert!(group.snapshot().await.is_ok(), "by replica {replica}");
+        });
+    }
 }
