@@ -16,3 +16,10 @@ Its tests, seen to fail with the limits taken out, are `answers_that_an_authorit
 
 **Still open**, each with its expected failure in `crates/server/tests/known/greedy_users.rs`: long chains (`12`), and a group that grows where it is.
 By reading, a handoff's target can also answer each of its source's calls with 48 MiB, and a thin answer that waits for its batches is held as decoded.
+
+No fix has been tried for those two. Only a handoff's copy is booked against the memory. The tests ask for a refusal, and run no process out of memory.
+
+| Expected failure | What is taken, by the measure that refuses handoffs |
+|---|---|
+| `a_group_cannot_grow_past_its_servers_memory` | 4,000 circles from four keys, 27 MiB, by replicas that are told that they have 16 |
+| `one_users_chains_cannot_outgrow_their_homes_memory` | 12,288 records, 12 MiB, by a home that is told that it has 8. It keeps them over a restart. |
