@@ -10,3 +10,6 @@ ignore that, the composer also empties the box when it takes it over, which is a
 
 **Tests.** `web/test/drafts.test.ts` goes back to the page in Chromium, once as it is and once with the attribute taken off. Both failed before. A restart
 of the browser was not tried: it uses the same restoring of forms.
+
+**A second way**, found by the tester of the clients' fixes, a model: Undo in the group's box brought back text that had been typed in a circle, since setting a box's value does not empty its history. Each change of stream now
+makes a new box. Its test is in the same file, and failed before.

@@ -5,7 +5,7 @@ import { byId, count } from "./dom.js";
 import { clearProblem, showProblem } from "./problems.js";
 
 export class Composer {
-  private readonly box = byId<HTMLTextAreaElement>("draft");
+  private box = byId<HTMLTextAreaElement>("draft");
   /** The drafts of the streams that are not shown. */
   private readonly drafts = new Map<Hash, string>();
 
@@ -17,8 +17,8 @@ export class Composer {
     // Text that a browser has restored may have been typed for any stream.
     this.box.value = "";
     const form = byId<HTMLFormElement>("compose");
-    this.box.addEventListener("keydown", (event) => {
-      if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+    form.addEventListener("keydown", (event) => {
+      if (event.target !== this.box || event.key !== "Enter" || event.shiftKey || event.isComposing) return;
       event.preventDefault();
       form.requestSubmit();
     });
@@ -36,7 +36,11 @@ export class Composer {
   show(stream: Hash): void {
     this.drafts.set(this.stream, this.box.value);
     this.stream = stream;
-    this.box.value = this.drafts.get(stream) ?? "";
+    // A box remembers its edits, so Undo in the same one would bring the other stream's text back.
+    const fresh = this.box.cloneNode() as HTMLTextAreaElement;
+    fresh.value = this.drafts.get(stream) ?? "";
+    this.box.replaceWith(fresh);
+    this.box = fresh;
   }
 
   /** Hides the box, unless it holds text that the user may want to copy. */

@@ -32,3 +32,17 @@ test("the browser is asked to keep the key for good", async (context) => {
   const page = await member(context, "Lasting", (page) => page.addInitScript(script));
   assert.equal(await page.evaluate("window.wasAsked"), true);
 });
+
+test("undo and redo bring no text of a circle into the group's box", async (context) => {
+  const page = await member(context, "Undoing");
+  await enterCircle(page, "Undoing", "Hidden");
+  await page.getByLabel("Message").pressSequentially("for the circle only");
+  await page.keyboard.press("ControlOrMeta+A");
+  await page.keyboard.press("Backspace");
+  await page.getByRole("button", { name: "Undoing" }).click();
+  for (const keys of ["Z", "Z", "Shift+Z", "Shift+Z"]) {
+    await page.getByLabel("Message").press(`ControlOrMeta+${keys}`);
+    assert.equal(await page.getByLabel("Message").inputValue(), "");
+  }
+  await say(page, "for everyone");
+});
