@@ -11,7 +11,7 @@ use guildhall_protocol::{Charter, Hint, Profile, PublicKey, SecretKey, Signed};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::dispatcher::Dispatcher;
-use crate::unanswered::{InMemory, JoinLog};
+use crate::join_log::{InMemory, JoinLog};
 
 /// Links that a client remembers the health of.
 const LINKS_MAX: usize = 256;

@@ -1,32 +1,10 @@
 //! Joins that got no verdict. A home may still deliver one, and it would undo a later leave. So it
 //! is sent again once the user is in, which has it refused for good.
 
-use std::collections::BTreeMap;
-
 use guildhall_protocol::limits::ENTRIES_MAX;
-use guildhall_protocol::{Addressed, GroupId, Refusal};
-use parking_lot::Mutex;
+use guildhall_protocol::{Addressed, Refusal};
 
 use crate::{Error, Group};
-
-/// Where a client keeps the joins that it has signed, until each has a verdict.
-pub trait JoinLog: Send + Sync {
-    /// Applies `change` to those of `group`. They are sent as soon as this returns.
-    fn update(&self, group: GroupId, change: &mut dyn FnMut(&mut Vec<Addressed>));
-}
-
-/// A [`JoinLog`] that ends with the process.
-#[derive(Default)]
-pub(crate) struct InMemory(Mutex<BTreeMap<GroupId, Vec<Addressed>>>);
-
-impl JoinLog for InMemory {
-    fn update(&self, group: GroupId, change: &mut dyn FnMut(&mut Vec<Addressed>)) {
-        let mut groups = self.0.lock();
-        let mut joins = groups.remove(&group).unwrap_or_default();
-        change(&mut joins);
-        groups.extend((!joins.is_empty()).then_some((group, joins)));
-    }
-}
 
 impl Group {
     fn update_joins(&self, mut change: impl FnMut(&mut Vec<Addressed>)) {
