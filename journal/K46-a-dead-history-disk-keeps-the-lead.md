@@ -21,3 +21,8 @@ is not handed its logs back for 30 s. A disk that nothing touches is not found t
 **Tests.** `server/sick_disks.rs`, with a disk that dies, one that only cannot be read, and one that hangs (`harness/hang.rs`). With yielding switched off, four of its five fail. The fifth,
 `disks_that_hang_at_all_three_take_none_of_them_out`, failed on the wrong first version. The two expected failures became its first two, with 20 s where they allowed 120 s or more.
 Both scripts pass with and without their controls. The seeded simulation does not have these faults.
+
+**The fix caused a bug**, which the tester of the fixes of unfit replicas, a model, found. With reads of 3.2 s at all three, each replica gave a read up just before it returned, to a fellow that
+seemed fit because nothing had touched its disk. History could not be read, and a handoff never ended. A replica now does not call itself fit for a minute after a hang, so the last one keeps
+its work. The tester's script then read the history in 10 s, with two yields. `disks_that_are_all_slow_do_not_pass_a_read_round_for_ever` failed before. The cost: a disk that hangs within a
+minute of both fellows' hangs keeps its duties for the rest of that minute. A timed read of the fellow's own disk was not tried, since its cache would answer.

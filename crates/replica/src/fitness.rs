@@ -32,5 +32,7 @@ pub(crate) struct Finding {
     /// A call to a disk has outlasted a period.
     pub is_slow: bool,
     pub hangs: bool,
+    /// For so many more periods, a hang that has ended keeps it from calling itself fit.
+    pub doubted_periods: u32,
     pub has_fit_fellow: bool,
 }

@@ -23,6 +23,9 @@ use crate::{Replica, Shard};
 
 /// A disk hangs if a call outlasts this many periods.
 const HUNG_PERIODS: usize = 2;
+/// A disk is found slow only while it is used. If each replica called itself fit again at once,
+/// a read that takes long at all three would be passed round for ever.
+const DOUBTED_PERIODS: u32 = 60;
 
 fn fault(shard: &Shard) -> Option<Unfit> {
     let flags = [&shard.state.usage.is_failing, &shard.state.is_unmended];
@@ -41,8 +44,8 @@ impl Replica {
 
     /// What it tells a fellow. A hang that they share is seen here before it is there.
     pub(crate) fn is_fit(&self) -> bool {
-        let is_slow = self.fitness.lock().is_slow;
-        !is_slow && self.unfit().is_none()
+        let Finding { is_slow, doubted_periods, .. } = *self.fitness.lock();
+        !is_slow && doubted_periods == 0 && self.unfit().is_none()
     }
 
     /// [`Self::unfit`], if a fellow is fit to take its place.
@@ -74,7 +77,12 @@ impl Replica {
             let is_late = |due: Vec<u64>| calls().zip(due).any(|(it, due)| it.lacks_any_of(due));
             self.fitness.lock().is_slow = counts.back().cloned().is_some_and(is_late);
             let hangs = counts.len() == HUNG_PERIODS && counts.pop_front().is_some_and(is_late);
-            self.fitness.lock().hangs = hangs;
+            {
+                let found = &mut *self.fitness.lock();
+                let left = found.doubted_periods.saturating_sub(1);
+                (found.hangs, found.doubted_periods) =
+                    (hangs, if hangs { DOUBTED_PERIODS } else { left });
+            }
             // An election is over by the next look.
             let is_unfit = self.unfit().is_some();
             let lasts = hangs || is_unfit && was_unfit;

@@ -135,3 +135,28 @@ fn disks_that_hang_at_all_three_take_none_of_them_out() {
         }
     });
 }
+
+/// Each is found slow only when it is read, so the others always seem fit.
+#[test]
+fn disks_that_are_all_slow_do_not_pass_a_read_round_for_ever() {
+    run(async {
+        let (scene, hangs) = scene().await;
+        let site = &scene.first;
+        let mut served = Vec::new();
+        for replica in [0, 1, 2, 0, 1, 2] {
+            hangs[replica].begin();
+            let owner = scene.through(site, replica);
+            let is_hung = || site.status(replica).unfit == Some(Unfit::DiskHangs);
+            tokio::select! {
+                biased;
+                _ = within(seconds(5), "it is found slow", is_hung) => {}
+                _ = history(&owner, scene.stream) => panic!("the read did not reach the disk"),
+            }
+            sleep(ms(500)).await;
+            served.push(site.status(replica).serving);
+            hangs[replica].end();
+            sleep(seconds(2)).await;
+        }
+        assert_eq!(served, [false, false, true, true, true, true]);
+    });
+}

@@ -11,6 +11,7 @@ use std::task::{Context, Poll};
 
 use futures::future::BoxFuture;
 use guildhall_host::{Disk, File, FreeSpace, Host, Threads};
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
@@ -23,13 +24,21 @@ thread_local! {
     static REPORT: RefCell<Option<Job>> = const { RefCell::new(None) };
 }
 
-/// Once it has begun, no file in the sealed directory opens, and the call never returns.
+/// Once it has begun, no file in the sealed directory opens, and the call returns only at its end.
 #[derive(Clone, Default)]
-pub struct Hang(Arc<AtomicBool>);
+pub struct Hang(Arc<AtomicBool>, Arc<Mutex<Vec<std::thread::JoinHandle<()>>>>);
 
 impl Hang {
     pub fn begin(&self) {
         self.0.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns once the jobs that hung have ended.
+    pub fn end(&self) {
+        self.0.store(false, Ordering::Relaxed);
+        let threads = std::mem::take(&mut *self.1.lock());
+        threads.iter().for_each(|thread| thread.thread().unpark());
+        threads.into_iter().for_each(|thread| thread.join().unwrap());
     }
 
     pub fn put_under(&self, host: Host) -> Host {
@@ -43,11 +52,12 @@ impl Hang {
             return Some(job());
         }
         let ((end, ended), runtime) = (mpsc::channel(), Handle::current());
-        std::thread::spawn(move || {
+        let thread = std::thread::spawn(move || {
             let (_entered, hung) = (runtime.enter(), end.clone());
             REPORT.set(Some(Box::new(move || _ = hung.send(None))));
             let _ = end.send(Some(job()));
         });
+        self.1.lock().push(thread);
         ended.recv_timeout(seconds(10)).ok()?
     }
 
@@ -96,7 +106,7 @@ impl Disk for Hanging<dyn Disk> {
             && let Some(report) = REPORT.take()
         {
             report();
-            loop {
+            while self.1.0.load(Ordering::Relaxed) {
                 std::thread::park();
             }
         }
