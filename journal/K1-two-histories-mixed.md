@@ -28,6 +28,7 @@ and a request was repeated after its sender had gone on. Both made a history's o
 
 Data from earlier releases, and seeds, have the name zero until their next loss. Giving them a new one would have refused every backup from before
 the upgrade. So two histories that **both** date from an earlier release are still not told apart.
+No test shows that, since no fixture has two histories of one server. [Old backups that pass for the latest](K6-copies-passed-for-the-disks.md) have an expected failure.
 
 A letter has its own version, in the place where earlier ones had the recipient's index. Each side drops the other's, and the newer one says so in `status`.
 

@@ -9,6 +9,6 @@ Times are in seconds, so an offer that is made in the very second of a removal i
 
 **Options not taken.** A `Removal` in the offering circle: released clients' folds refuse that for someone who is not in it, and would call the authority a liar. Moving the return's time past the offer's: the group would see that a hidden circle had made one.
 
-**What remains.** If the offer, the removal and the return all fall in one second, `invite list` still calls the offer live, and a later handoff brings it back, since the tenure's note is not copied. That has an expected failure in `governing.rs`.
+**What remains.** If the offer, the removal and the return all fall in one second, `invite list` still calls the offer live, and a later handoff brings it back, since the tenure's note is not copied. The expected failures are in `crates/guildhall/tests/known/stale_lines.rs` and `crates/client/tests/client/governing.rs`.
 
 **Tests.** `an_offer_ends_when_its_user_is_out_of_the_group` and `an_offer_that_a_ban_has_ended_is_listed_as_dead`, both seen to fail without the fix. **Script:** the tester's `field/4`.

@@ -14,6 +14,8 @@ The tests are `a_group_that_has_come_back_from_a_retired_server_leaves_no_old_co
 `crates/server/tests/server/retiring.rs`. Both were seen to fail without the fix. `handoff/02` passes in both stories, and so does its control.
 
 A source that never hears of the later handoff, and whose target is gone, still keeps its copy. It cannot tell that from a target that will come back and need the seals.
+The expected failure is `a_source_whose_target_has_handed_the_group_on_and_gone_keeps_no_purged_text`, in `crates/server/tests/known/leftovers.rs`: an hour after the purge, all three replicas have the text.
+It takes a source that is out of everyone's reach meanwhile. Where the owner's client could reach it and went on running, the copy was erased within the hour.
 
 ## A long copy: open, and no fix has been tried
 

@@ -19,5 +19,9 @@ takes that much silence for normal.
 
 The expected failure is `an_idle_tail_soon_leaves_a_replica_that_freezes`, in `crates/server/tests/known/lost_replicas.rs`. If another replica freezes, the message comes.
 
-No test shows a read on a dead connection: the scripts `older/46` and `47` still fail. `older/51`, a tail that does not return to its home after a split, passed in one run, but
+A home's connection for history dies in silence behind a proxy, while its trunk lives. The next read waits 12 to 18 s, where a new connection would answer at once. The scripts `older/46` and `47` still
+fail so. The expected failure is `a_read_through_a_home_soon_leaves_a_connection_that_has_died`, in `crates/guildhall/tests/known/dead_connections.rs`. If the trunk's connection dies too, the read takes 0.3 s.
+By reading, the home gives such a connection up only if nothing on it is acknowledged, and a proxy does acknowledge. A ping beside a late read would tell.
+
+`older/51`, a tail that does not return to its home after a split, passed in one run, but
 nothing here was aimed at it.

@@ -17,5 +17,9 @@ it.
 
 - `replicas_that_are_300_ms_apart_keep_their_leader`, in `crates/server/tests/known/set_ups.rs`
 - `a_server_of_one_replica_keeps_its_accounts_when_two_are_added`, in `crates/server/tests/known/set_ups.rs`
+- `a_tail_asks_a_reverse_proxy_not_to_hold_it_back`, in `crates/net/tests/loopback/web.rs`
 
-No test shows stock nginx, one balancer for three replicas, or names with only IPv6 addresses.
+Stock nginx holds an open answer back, so a page behind it gets no snapshot. The third test needs no nginx: it asks for the header `x-accel-buffering: no`. With a stand-in for the listener,
+nginx 1.22.1 passed an open answer on with that header, and held it without. Until it is sent, `proxy_buffering off` does the same.
+
+No test shows one balancer for three replicas, or names with only IPv6 addresses.

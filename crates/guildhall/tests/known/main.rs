@@ -3,5 +3,10 @@
 #[allow(dead_code)]
 #[path = "../cli/fixture.rs"]
 mod fixture;
+#[path = "../cli/released/servers.rs"]
+mod servers;
 
+mod dead_connections;
+mod old_backups;
+mod stale_lines;
 mod unread_logs;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use guildhall_host::{Call, Net, NetError, Route};
-use guildhall_net::{HttpNet, Identity, Limits, connect_tcp};
+use guildhall_net::{HttpNet, Identity, Limits, NetOptions, connect_tcp};
 use h2::SendStream;
 use h2::client::{ResponseFuture, SendRequest};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -228,6 +228,19 @@ async fn a_user_whose_connection_is_full_of_tails_opens_another() {
     let tails = (0..Limits::default().anonymous_calls_max).map(|_| hold(&net, &server));
     let _tails = futures::future::join_all(tails).await;
     assert!(soon(fetch(&net, server.call("a write"))).await.is_ok());
+}
+
+#[tokio::test]
+#[should_panic(expected = "K36: 256 of 300 tails are open, on 1 connection")]
+async fn a_user_who_opens_more_tails_at_once_than_a_connection_holds_gets_them_all() {
+    let (server, tap) = (Server::start(Limits::default()), Tap::default());
+    let net = tap.net(NetOptions::user());
+    // Each task's result keeps its tail open.
+    let _tails = Vec::from_iter((0..300).map(|_| tokio::spawn(net.call(server.call("hold")))));
+    let open = || server.script.open_responses();
+    until(|| open() >= Limits::default().anonymous_calls_max as usize).await;
+    let all = tokio::time::timeout(Duration::from_secs(3), until(|| open() == 300)).await;
+    assert!(all.is_ok(), "K36: {} of 300 tails are open, on {} connection", open(), tap.dialled());
 }
 
 #[tokio::test]

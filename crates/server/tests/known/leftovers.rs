@@ -31,3 +31,33 @@ fn text_that_is_purged_during_a_long_copy_does_not_stay_at_the_target() {
         );
     });
 }
+
+/// With a replica down, the second server cannot yet tell the first that it may erase its copy. It
+/// is retired before the two can talk again.
+#[test]
+#[should_panic(expected = "K49: an hour after its purge, the text is on the first server's disks")]
+fn a_source_whose_target_has_handed_the_group_on_and_gone_keeps_no_purged_text() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (position, second) = (scene.say(REGRET).await, scene.site("second").await);
+        second.crash((second.leader() + 1) % 3);
+        scene.owner.hand_off(&second.hint()).await.unwrap();
+        scene.first.each(|node| scene.world.isolate(node.address()));
+        let third = scene.hand_off("third").await;
+        let is_empty =
+            || second.statuses().iter().all(|it| it.groups == 0 && it.unsettled.is_empty());
+        within(seconds(60), "no groups and no handoffs", is_empty).await;
+        second.crash_all();
+
+        purge(&scene, position).await;
+        scene.world.node("owner:0").kill();
+        scene.world.heal();
+        sleep(HOUR).await;
+        assert_eq!(third.files_with(REGRET.as_bytes()), []);
+        let files = scene.first.files_with(REGRET.as_bytes());
+        assert!(
+            files.is_empty(),
+            "K49: an hour after its purge, the text is on the first server's disks: {files:?}"
+        );
+    });
+}

@@ -16,8 +16,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 /// Unpacks the fixture into `directory`, and returns once ember, frost and hearth serve their old
 /// data on free ports.
 pub fn start(program: &Path, format: &str, directory: &Path) -> [LocalServer; 3] {
-    let (mut tar, archive) = (Command::new("tar"), format!("{FIXTURES}/format-{format}.tar.gz"));
-    assert!(tar.args(["-xzf", &archive, "-C"]).arg(directory).status().unwrap().success());
+    unpack(format, directory);
     let mut servers = ["ember", "frost", "hearth"].map(|name| adopt(program, directory, name));
     servers.iter_mut().for_each(|server| server.start_all().unwrap());
     let began = Instant::now();
@@ -26,6 +25,11 @@ pub fn start(program: &Path, format: &str, directory: &Path) -> [LocalServer; 3]
         std::thread::sleep(Duration::from_millis(20));
     }
     servers
+}
+
+pub fn unpack(format: &str, directory: &Path) {
+    let (mut tar, archive) = (Command::new("tar"), format!("{FIXTURES}/format-{format}.tar.gz"));
+    assert!(tar.args(["-xzf", &archive, "-C"]).arg(directory).status().unwrap().success());
 }
 
 /// A server with the fixture's key, data and config file, in which only the addresses are new.

@@ -1,0 +1,39 @@
+# K69: The page trusts the server that sends its code
+
+**Open. No fix is possible within a page.** Found by a model that read the manual. The loss of the key was on an earlier list of faults.
+
+## How it shows
+
+The page comes from the user's home. A home that adds one line to the script is sent the user's key at the next visit. With a few more, the page shows
+a message that nobody wrote, beside five passed checks. Anyone who can get a certificate for the home's name can do the same.
+
+## Why a page cannot check its server
+
+Take any page that is meant to notice a changed script, and two worlds. In one, the home is honest and has installed a new release. In the other, it is
+dishonest and sends code of its own. In both, the browser gets new bytes from the same origin, under a valid certificate. It knows nothing else about
+Guildhall, so it runs both, with that origin's storage. Whatever would have told them apart is code that the home sent, and the dishonest home leaves it out.
+
+| Weighed on paper | Why it fails |
+|---|---|
+| A hash of the script in the page, or a stricter content security policy | The home sends those too. |
+| A service worker that keeps the first version, or checks signatures | The browser fetches the worker's own update from the home. A first visit has no worker. |
+| A key that scripts cannot export | The changed script still signs with it for as long as the page is open, and still shows what it likes. |
+| The page from another host | That host is then trusted in the same way. |
+
+## What a user can do
+
+Get the code from someone other than the home: use the command line, or an application with either library built in. Or use the page of a home that they
+run or trust. A key that a page has held is known to whoever served that page, if they wished, so it should not own a group.
+
+## Lasting storage: partly fixed
+
+A browser may drop a site's storage, and with it the only copy of the key. The page now asks for lasting storage (`askToKeep` in `web/src/storage.ts`). The test is
+"the browser is asked to keep the key for good", in `web/test/drafts.test.ts`. A browser may refuse, and the page does not say so. The user then needs a new invite once the key is dropped.
+No test shows that, and nothing was tried in Safari.
+
+## Expected failures
+
+Both are in `web/test/trust.test.ts`, where the browser's interception stands in for the home.
+
+- "a home cannot take its user's key"
+- "a home cannot show a message that nobody wrote as checked"
