@@ -24,3 +24,7 @@ The tester's script `operator/05` passes, with and without its trigger.
 
 **Cost.** One rename for each batch that seals a pack. If an earlier release died while writing its very first sealed pack, that replica must be started empty.
 Three tests that damage every file in turn now skip the empty ones.
+
+**A way that this missed**, found by the tester of the fixes of logs, a model. A server got its sealed directory by replacing its replicas, and all three later started once on the old data directories. A refilled store numbers
+its packs from 0 again, so the sealed directory did not look newer, and was swept on all three. Both directories of a store now hold an empty file named for the time at which the store was made (`disk/pairing.rs`). Packs under
+another such name count as damage. `the_data_directory_from_before_a_refill_does_not_sweep_the_sealed_one` failed before.

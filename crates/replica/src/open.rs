@@ -13,7 +13,7 @@ use guildhall_store::{PackStore, StoreError};
 use guildhall_tail::Fanout;
 
 use crate::Config;
-use crate::disk::{Calls, Contents, Stamp, Volumes};
+use crate::disk::{Calls, Contents, Pair, Stamp, Volumes};
 use crate::driver::Machine;
 use crate::peer::{ReplicaRequest, all_replicas_say};
 use crate::shard::Shard;
@@ -158,12 +158,22 @@ async fn load(
     log: u8,
     set_aside: bool,
 ) -> Result<Loaded, StoreError> {
-    let (disk, [current, sealed]) = (host.disk.clone(), config.store_directories(log));
+    let (disk, directories) = (host.disk.clone(), config.store_directories(log));
+    let now = host.clock.wall();
     let load = move || {
+        let ([current, sealed], pair) =
+            (&directories, Pair { disk: &*disk, directories: &directories });
         if set_aside {
-            PackStore::set_aside(disk.clone(), &current, &sealed)?;
+            PackStore::set_aside(disk.clone(), current, sealed)?;
+            pair.part()?;
         }
-        let store = PackStore::open_with_limits(disk, &current, &sealed, volumes.store_limits())?;
+        pair.check()?;
+        let store =
+            PackStore::open_with_limits(disk.clone(), current, sealed, volumes.store_limits())?;
+        // A disk that is quite full must still open.
+        if let Err(error) = pair.tie(now) {
+            tracing::warn!(%error, "cannot mark the store's directories; the next start tries again");
+        }
         let mut archive = Archive::new(Arc::new(store));
         archive.volumes = Some(volumes);
         let (view, mark) = guildhall_machine::load(&archive)?;

@@ -1,12 +1,14 @@
 //! What is measured of the disk, and of the data on its way there.
 
 mod calls;
+mod pairing;
 mod reading;
 mod stamps;
 mod usage;
 mod volumes;
 
 pub use calls::Calls;
+pub use pairing::Pair;
 pub use reading::{Floor, Peer, Reading};
 pub use stamps::{Contents, Stamp};
 pub use usage::Usage;

@@ -99,6 +99,36 @@ fn an_older_data_directory_sweeps_the_sealed_one_only_if_both_others_are_whole()
 }
 
 #[test]
+fn the_data_directory_from_before_a_refill_does_not_sweep_the_sealed_one() {
+    run(async {
+        let scene = sealed_scene().await;
+        let site = &scene.first;
+        // Erasures raise the numbers of the packs past those that a refill will use.
+        for position in 11..16 {
+            scene.owner.retract(scene.stream, position).await.unwrap();
+            sleep(seconds(60)).await;
+        }
+        // As if the server had had no sealed directory then.
+        let mut early = site.back_up();
+        for image in &mut early {
+            let packs = image.files.clone().into_iter().filter_map(|(path, bytes)| {
+                let name = path.strip_prefix("/sealed").ok()?;
+                (name.extension()? == "pack").then(|| (Path::new("/data").join(name), bytes))
+            });
+            image.files.extend(packs);
+        }
+        for replica in site.replicas() {
+            site.crash(replica);
+            site.node(replica).disk().wipe();
+            site.start_all().await;
+            sleep(seconds(30)).await;
+        }
+        let mixed = with(&early, "/sealed", &site.back_up());
+        assert!(matches!(refusal(site, &mixed).await, OpenError::Damaged(_)));
+    });
+}
+
+#[test]
 fn a_damaged_store_is_not_given_up_on_the_word_of_another_history() {
     for is_data_gone in [false, true] {
         run(async {
