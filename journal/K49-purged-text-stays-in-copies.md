@@ -17,6 +17,10 @@ A source that never hears of the later handoff, and whose target is gone, still 
 The expected failure is `a_source_whose_target_has_handed_the_group_on_and_gone_keeps_no_purged_text`, in `crates/server/tests/known/leftovers.rs`: an hour after the purge, all three replicas have the text.
 It takes a source that is out of everyone's reach meanwhile. Where the owner's client could reach it and went on running, the copy was erased within the hour.
 
+That fix could erase the only copy, as [the one for held tenures](K87-a-stopped-tenure-was-kept-for-good.md) did, which the tester of the handoffs' fixes, a model, found. The target may have handed the group to a server
+that was then lost. So may one that says `Settled`, which the last release believed too. Now the chain's last tenure must be on all three replicas of its server, or in this log, and that server's chain must end there.
+It costs one more call for each handoff. The test is `a_released_copy_is_kept_if_its_target_has_passed_the_group_to_a_server_that_is_lost`, in `retiring.rs`, seen to fail without the change.
+
 ## A long copy: open, and no fix has been tried
 
 Text that is purged 5 s into a slow copy is on the target's disks a minute later. A pass of a copy reads one view to its end, so a purge travels only in the next.

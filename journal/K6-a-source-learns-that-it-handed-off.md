@@ -32,6 +32,15 @@ In `crates/server/tests/server/lost_handoffs.rs`. The first two were seen to fai
 
 After all three replicas were down, a group's first answer waits for a round trip to those homes, or 2 s if one is silent. Each replica makes up to five calls for each group.
 
+## A witness that starts late
+
+Found by the tester of the handoffs' fixes, a model. Each witness was asked once. After a shared power cut, a home that started 5 s later was never heard, and the source went on giving receipts.
+
+The leader now asks the silent ones again in the background, after pauses that double from 2 s to a minute, until they answer. One that is gone costs a call a minute for each log, however many groups it had.
+A first try, by every replica and at most 10 s apart, broke the test of what a dead home may cost: 74 calls in two minutes, where 20 are allowed.
+A replica that restarts alone does not take the asking up again. The test is `a_home_that_starts_late_shows_it_then_and_what_was_written_meanwhile_is_kept`, seen to fail without the change.
+The tester's script passes, with and without its control.
+
 ## What cannot be closed
 
 A server that is rolled back whole, and reaches no witness, sees just what a power cut shows. To wait for one would let a dead home stop the group. Homes show a missed handoff, not lost commits.

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use guildhall_flow::Turns;
 use guildhall_machine::TenureId;
-use guildhall_protocol::{Card, GroupId, PublicKey, Signed};
+use guildhall_protocol::{Card, GroupId, Hint, PublicKey, Signed};
 use guildhall_replica::{Load, Replica};
 use guildhall_tail::RateLimit;
 use parking_lot::Mutex;
@@ -77,7 +77,8 @@ pub struct TrunkCards {
 #[derive(Default)]
 pub struct Inquiry {
     pub has_ended: AtomicBool,
-    pub asked: Mutex<BTreeMap<TenureId, Arc<OnceCell<()>>>>,
+    /// For each tenure, the witnesses that have not answered.
+    pub asked: Mutex<BTreeMap<TenureId, Arc<OnceCell<Vec<Hint>>>>>,
 }
 
 impl Inquiry {

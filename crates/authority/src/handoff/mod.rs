@@ -25,7 +25,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use guildhall_host::Task;
-use guildhall_machine::Phase;
+use guildhall_machine::{Halt, Phase};
 use guildhall_replica::Shard;
 
 use crate::Authority;
@@ -39,7 +39,7 @@ pub use target::{
 pub use tell::tell_homes;
 pub use witnesses::inquire;
 
-/// On the leader, keeps one task running for each handoff that the log is part of, and each stopped tenure.
+/// On the leader, keeps one task running for each handoff that the log is part of, and each held tenure.
 pub async fn supervise(authority: Arc<Authority>, shard: Shard) {
     let (mut leads, mut phases) = (shard.log.leads(), shard.state.phases.subscribe());
     let mut tasks = BTreeMap::new();
@@ -48,10 +48,10 @@ pub async fn supervise(authority: Arc<Authority>, shard: Shard) {
         let leading = *leads.borrow_and_update();
         for tenure in shard.view().groups.values().map(|group| &group.tenure).filter(|_| leading) {
             let local = || authority.tenure(tenure.id);
-            let is_halted = matches!(tenure.phase, Phase::Halted(_));
-            let key = (tenure.id, tenure.arrival, tenure.attempt, is_halted);
+            let is_held = matches!(tenure.phase, Phase::Halted(Halt::Held(_)));
+            let key = (tenure.id, tenure.arrival, tenure.attempt, is_held);
             let task = match (running.remove(&key), tenure.outgoing(), tenure.incoming()) {
-                (_, None, None) if !is_halted => continue,
+                (_, None, None) if !is_held => continue,
                 (Some(task), ..) => task,
                 (_, None, None) => {
                     Task::spawn(superseded::await_successor(local(), tenure.attempt))

@@ -171,6 +171,9 @@ impl Driver {
                 return Err(Failure::Final(HandoffOutcome::Clocks(ClockFault::SourceUnconfirmed)));
             }
             (Phase::Released { .. }, _) if self.has_gone_further() => {
+                if !self.local.is_safe_further_on().await {
+                    return Err(again("the group is not known to be safe with its last authority"));
+                }
                 self.propose(SourceStep::Erase).await?;
             }
             (Phase::Released { activated: true, .. }, _) => {
@@ -182,6 +185,10 @@ impl Driver {
                         self.activate(group, &mut sender).await?;
                     }
                     return Err(again("not all of the target's replicas have the group"));
+                }
+                let (target, next) = (&self.attempt.target, self.local.id.next());
+                if !is_renewal && !self.local.ends_at(target, next).await {
+                    return Err(again("the target has not shown that it still has the group"));
                 }
                 // Again, for the homes that came during the last pass.
                 self.send_cards(&group).await?;
@@ -265,8 +272,8 @@ impl Driver {
             // If the tenure has begun there, this server has lost its release. The chain ends it here.
             PeerFrame::Yes => {
                 let asked = self.local.ask_for_chain(&self.attempt.target).await;
-                return Err(match asked.filter(|()| self.local.redirect().is_ok()) {
-                    Some(()) => Failure::Final(HandoffOutcome::Declined),
+                return Err(match asked.flatten().filter(|_| self.local.redirect().is_ok()) {
+                    Some(_) => Failure::Final(HandoffOutcome::Declined),
                     None => again("the target says that it has begun the tenure"),
                 });
             }

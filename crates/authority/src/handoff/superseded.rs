@@ -1,5 +1,7 @@
-//! A stopped tenure is kept because it may be all that is left of its group. Once the group is safe
-//! with a later authority, it only keeps text that has been purged there, and a key.
+//! A tenure that is held or released is kept because it may be all that is left of its group. Once the
+//! group is safe with a later authority, it only keeps text that has been purged there, and a key.
+//!
+//! One that stopped while it served is never erased. It may have signed commits that no other has.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +9,8 @@ use std::time::Duration;
 use guildhall_flow::{CALL_LIMIT, backoff};
 use guildhall_host::{Lane, Route};
 use guildhall_link::Link;
-use guildhall_machine::{Command, Known, SourceStep};
+use guildhall_machine::{Command, Known, SourceStep, TenureId};
+use guildhall_protocol::Hint;
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 use tokio::time::{sleep, timeout};
 
@@ -16,34 +19,44 @@ use crate::LocalTenure;
 /// The longest wait between two looks.
 const LOOK_PAUSE_MAX: Duration = Duration::from_secs(10);
 
-/// Runs on the leader, and erases the tenure when it can.
+/// Runs on the leader, and erases a held tenure when it can.
 pub async fn await_successor(local: LocalTenure, attempt: u64) {
     for looks in 1.. {
         sleep(backoff(looks, LOOK_PAUSE_MAX, local.replica().host.random.below(u64::MAX))).await;
-        if let Some(known) = local.later_chain()
-            && is_safe(&local, &known).await
-        {
+        if local.is_safe_further_on().await {
             let erase = Command::Source { tenure: local.id, attempt, step: SourceStep::Erase };
             let _ = local.shard().propose(&erase).await;
         }
     }
 }
 
-/// Whether the chain's last tenure is in this log, or on all three replicas of its own server.
-async fn is_safe(local: &LocalTenure, known: &Known) -> bool {
-    let (replica, tenure) = (local.replica(), known.tenure());
-    if known.chain.current().server == replica.config.key.public() {
-        return local.shard().view().has_activated(tenure);
-    }
-    let Some(card) = &known.card else { return false };
-    let link = Link::new(&card.value.hint, replica.host.net.clone(), replica.host.random.clone());
-    let call =
-        link.errand(Route::Server, Lane::History, PeerRequest::Settled { tenure }.to_bytes());
-    let Ok(Ok((frame, _))) = timeout(CALL_LIMIT, call).await else { return false };
-    matches!(Heard::from_prefixed(&frame), Some(Heard::Peer(PeerFrame::Yes)))
-}
-
 impl LocalTenure {
+    /// Whether a later tenure, the chain's last, is in this log or on all three replicas of its server.
+    pub(super) async fn is_safe_further_on(&self) -> bool {
+        let Some(known) = self.later_chain() else { return false };
+        let (replica, tenure) = (self.replica(), known.tenure());
+        if known.chain.current().server == replica.config.key.public() {
+            return self.shard().view().groups.get(&tenure).is_some_and(|it| !it.tenure.is_copy());
+        }
+        let Some(hint) = known.hint() else { return false };
+        let link = Link::new(hint, replica.host.net.clone(), replica.host.random.clone());
+        let call =
+            link.errand(Route::Server, Lane::History, PeerRequest::Settled { tenure }.to_bytes());
+        let Ok(Ok((frame, _))) = timeout(CALL_LIMIT, call).await else { return false };
+        matches!(Heard::from_prefixed(&frame), Some(Heard::Peer(PeerFrame::Yes)))
+            && self.ends_at(hint, tenure).await
+    }
+
+    /// Whether the chain ends at `tenure` for its server, at `hint`, too. A server also calls a tenure
+    /// settled that it has handed on and erased, so this is asked after that word.
+    pub(super) async fn ends_at(&self, hint: &Hint, tenure: TenureId) -> bool {
+        let Some(Some(part)) = self.ask_for_chain(hint).await else { return false };
+        self.later_chain().is_some_and(|known| {
+            known.tenure() == tenure
+                && known.chain.records().get(part.skipped as usize..) == Some(&part.records[..])
+        })
+    }
+
     /// The group's chain, if it continues this tenure's own as far as a later tenure.
     pub(super) fn later_chain(&self) -> Option<Arc<Known>> {
         let own = self.glance()?.group.tenure.chain.clone();

@@ -323,3 +323,26 @@ fn a_held_group_is_erased_once_it_is_safe_with_a_later_authority_and_no_sooner()
         });
     }
 }
+
+#[test]
+fn a_held_group_is_kept_while_the_last_server_that_is_known_has_only_passed_it_on() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let site = &scene.first;
+        scene.say("PRECIOUS").await;
+        site.settle().await;
+        let backup = site.back_up().remove(2);
+        let second = scene.hand_off("second").await;
+        let (chain, group) = (scene.owner.chain().unwrap(), scene.owner.id());
+        let card = second.config.key.sign(scene.owner.card().unwrap());
+        scene.owner.hand_off(&site.hint()).await.unwrap();
+        sleep(seconds(45)).await;
+        assert_eq!(second.files_with(b"PRECIOUS"), []);
+
+        site.restore(&[backup, Image::default(), Image::default()]).await;
+        let shown = Request::Witness { group, chain: chain.part(0, Some(card)), statement: None };
+        scene.wire(None).call((site, 0), &shown).await;
+        sleep(seconds(90)).await;
+        assert_ne!(site.files_with(b"PRECIOUS"), []);
+    });
+}

@@ -1,6 +1,6 @@
 //! A server whose three machines are rolled back to before a release learns that it has handed off.
 
-use guildhall_protocol::Policy;
+use guildhall_protocol::{Policy, Request};
 
 use crate::harness::*;
 
@@ -91,5 +91,48 @@ fn silent_homes_cost_two_seconds_after_a_power_cut_and_nothing_after_one_restart
         site.start_all().await;
         sleep(ms(300)).await;
         assert!(write().await < ms(100));
+    });
+}
+
+#[test]
+fn a_home_that_starts_late_shows_it_then_and_what_was_written_meanwhile_is_kept() {
+    run(async {
+        let (scene, homes, member) = with_homes().await;
+        let (before, forgetful) = (scene.first.back_up(), scene.wire(None));
+        let _second = scene.hand_off("second").await;
+        sleep(seconds(60)).await;
+        homes.iter().for_each(Site::crash_all);
+        scene.first.restore(&before).await;
+        let entry = forgetful.entry(&key_of("owner"), scene.stream, text("ONLY HERE"));
+        let answer = forgetful.call((&scene.first, 0), &forgetful.submit(vec![entry])).await;
+        assert_eq!(verdicts(&answer).len(), 1);
+        sleep(seconds(10)).await;
+        homes[1].start_all().await;
+        sleep(seconds(30)).await;
+        assert_saved(&scene, &member).await;
+        sleep(seconds(90)).await;
+        assert_ne!(scene.first.files_with(b"ONLY HERE"), []);
+    });
+}
+
+#[test]
+fn commits_that_only_a_server_which_has_stood_down_has_are_kept() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, before, forgetful) = (&scene.first, scene.first.back_up(), scene.wire(None));
+        let second = scene.hand_off("second").await;
+        site.restore(&before).await;
+        let entry = forgetful.entry(&key_of("owner"), scene.stream, text("ONLY HERE"));
+        assert_eq!(
+            verdicts(&forgetful.call((site, 0), &forgetful.submit(vec![entry])).await).len(),
+            1
+        );
+        let card = second.config.key.sign(scene.owner.card().unwrap());
+        let chain = scene.owner.chain().unwrap().part(0, Some(card));
+        let shown = Request::Witness { group: scene.owner.id(), chain, statement: None };
+        forgetful.call((site, 0), &shown).await;
+        sleep(seconds(90)).await;
+        assert!(site.is_in_phase("stood down"));
+        assert_ne!(site.files_with(b"ONLY HERE"), []);
     });
 }

@@ -7,7 +7,7 @@ use futures::{StreamExt, stream};
 use guildhall_client::{Options, View};
 use guildhall_host::{Handler, Incoming, Response, Route};
 use guildhall_protocol::{
-    Card, Content, Frame, InviteLink, Policy, Problem, Profile, PublicKey, SecretKey,
+    Card, Content, Frame, InviteLink, Policy, Problem, Profile, PublicKey, Request, SecretKey,
     encode_versioned,
 };
 use guildhall_server::Config;
@@ -242,4 +242,39 @@ fn a_renewal_leaves_no_old_copy_while_a_replica_is_down() {
         sleep(seconds(35)).await;
         assert_eq!(site.files_with(b"REGRETTED"), []);
     });
+}
+
+#[test]
+fn a_released_copy_is_kept_if_its_target_has_passed_the_group_to_a_server_that_is_lost() {
+    for is_shown in [true, false] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (site, second) = (&scene.first, scene.site("second").await);
+            scene.say("PRECIOUS").await;
+            second.crash((second.leader() + 1) % 3);
+            scene.owner.hand_off(&second.hint()).await.unwrap();
+            site.crash_all();
+            let third = scene.hand_off("third").await;
+            second.start_all().await;
+            sleep(seconds(45)).await;
+            assert_eq!(second.files_with(b"PRECIOUS"), []);
+            third.crash_all();
+
+            if is_shown {
+                second.crash_all();
+            }
+            site.start_all().await;
+            if is_shown {
+                let card = third.config.key.sign(scene.owner.card().unwrap());
+                let chain = scene.owner.chain().unwrap().part(0, Some(card));
+                let shown = Request::Witness { group: scene.owner.id(), chain, statement: None };
+                scene.wire(None).call((site, 0), &shown).await;
+            }
+            sleep(seconds(60)).await;
+            assert_ne!(site.files_with(b"PRECIOUS"), [], "shown the chain: {is_shown}");
+            third.start_all().await;
+            sleep(seconds(60)).await;
+            assert_eq!(site.files_with(b"PRECIOUS"), []);
+        });
+    }
 }
