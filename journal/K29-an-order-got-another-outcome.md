@@ -18,3 +18,10 @@ The command uses the new `Group::move_to`, which returns the present tenure if t
 
 `an_order_gets_its_own_outcome_and_never_that_of_another`, in `crates/server/tests/server/handoffs.rs`, and the repeat in the command line's `a_stale_invite_leads_through_a_handoff`.
 Both were seen to fail without the fix. Both scripts pass, with and without their controls.
+
+## "Handed off" while the group was leaving
+
+Found by the tester of the handoffs' fixes, a model. `move_to` looked only at the chain, so an owner who named the present server during a handoff was told that it was done.
+
+It now sends an order that names no attempt. That begins nothing, and is refused with `HandoffUnderWay` while the group is leaving, by the last release too. Where nothing moved, the command says "Nothing to hand off".
+The test is `a_move_to_the_present_server_is_refused_while_the_group_is_leaving`, in `handoffs.rs`, seen to fail without the change. The tester's script passes, with and without its control.

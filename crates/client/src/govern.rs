@@ -95,6 +95,38 @@ impl Question for HandOff<'_> {
     }
 }
 
+/// An order that names no attempt, and so begins none. It is refused while the group is leaving.
+struct Stay<'a>(HandOff<'a>);
+
+impl Question for Stay<'_> {
+    type Sent = Ask;
+    type Answer = ();
+
+    fn routing(&self) -> Routing {
+        Routing::Direct
+    }
+
+    fn request(
+        &mut self,
+        group: &Group,
+        tenure: u32,
+        via: Option<PublicKey>,
+    ) -> Result<(Request, Ask), Error> {
+        self.0.request(group, tenure, via)
+    }
+
+    fn check(
+        &mut self,
+        group: &Group,
+        verifier: Verifier<'_>,
+        ask: Ask,
+        frame: Frame,
+    ) -> Result<(), Setback> {
+        let Err(setback) = self.0.check(group, verifier, ask, frame);
+        self.0.attempt.take().map(drop).ok_or(setback)
+    }
+}
+
 fn with_room(chain: &Chain) -> Result<&Chain, Error> {
     (chain.records().len() < CHAIN_RECORDS_MAX).then_some(chain).ok_or(Error::ChainFull)
 }
@@ -115,7 +147,8 @@ impl Group {
     }
 
     /// As [`Self::hand_off`], but if `target` governs already, it returns that tenure. It can be
-    /// repeated at any time, and never begins a second handoff.
+    /// repeated at any time, and never begins a second handoff. While one to another server is under
+    /// way, it is refused with [`Refusal::HandoffUnderWay`].
     pub async fn move_to(&self, target: &Hint) -> Result<Tenure, Error> {
         self.order(target, false).await
     }
@@ -125,12 +158,21 @@ impl Group {
         let homes = self.homes().map(|homes| Ok(homes.map_or(Vec::new(), |(homes, _)| homes)));
         let (chain, homes) = futures::try_join!(self.locate(), homes)?;
         let is_there = chain.current().server == target.server && !may_renew;
-        let tenure =
-            if is_there { *chain.current() } else { self.await_order(&chain, target).await? };
+        let tenure = match is_there {
+            true => self.stay(&chain, target).await?,
+            false => self.await_order(&chain, target).await?,
+        };
         self.add_hint(target.clone());
         self.probe().await.map_err(|error| if is_there { error } else { error.after_change() })?;
         self.endorse(homes).await;
         Ok(tenure)
+    }
+
+    /// The present tenure, once its server, `target`, has said that it is handing the group to no other.
+    async fn stay(&self, chain: &Chain, target: &Hint) -> Result<Tenure, Error> {
+        let order = self.client().key().sign(chain.order(target.server));
+        let question = HandOff { order, target, attempt: None, asker: Asker::default() };
+        self.exchange(&mut Stay(question)).await.map(|()| *chain.current())
     }
 
     /// Orders the tenure after the last of `chain`, and returns it once it has begun.

@@ -44,7 +44,7 @@ impl GovernanceCommand {
 
 async fn hand_off(account: &mut Account, group: &str, server: Option<Hint>) -> Outcome {
     let group = account.visit_group(account.find_group(group)?, &[]).await?.group;
-    group.locate().await?;
+    let before = *group.locate().await?.current();
     let unknown =
         || Failure::usage("the authority's addresses are not known").next("name the server");
     let is_renewal = server.is_none();
@@ -78,9 +78,13 @@ async fn hand_off(account: &mut Account, group: &str, server: Option<Hint>) -> O
         _ => error.into(),
     })?;
     let (number, server, key) = (tenure.number, short(tenure.server), short(tenure.key));
+    let (news, which) = match number == before.number {
+        true => ("Nothing to hand off", "the"),
+        false => ("Handed off", "the new"),
+    };
     account.output.done(
         json!({ "tenure": number, "server": tenure.server, "key": tenure.key }),
-        format_args!("Handed off: server {server} governs tenure {number}, with the new key {key}"),
+        format_args!("{news}: server {server} governs tenure {number}, with {which} key {key}"),
     );
     Ok(())
 }

@@ -252,3 +252,15 @@ fn an_order_gets_its_own_outcome_and_never_that_of_another() {
         assert_eq!(order(closed.hint(), Some(1)).await, declined);
     });
 }
+
+#[test]
+fn a_move_to_the_present_server_is_refused_while_the_group_is_leaving() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (second, here) = (scene.site("second").await, scene.first.hint());
+        assert_eq!(scene.owner.move_to(&here).await.unwrap().number, 0);
+        second.crash_all();
+        let _ = timeout(seconds(2), scene.owner.move_to(&second.hint())).await;
+        assert_eq!(scene.owner.move_to(&here).await, Err(Refusal::HandoffUnderWay.into()));
+    });
+}
