@@ -33,3 +33,11 @@ The script passes in both stories, with and without its control.
 
 A source that is down for over 5 minutes while frozen aborts, where it went on. A try whose caller hangs up before the log has answered stays charged,
 or a source could write to a full disk without end.
+
+## A client of the last release called the server a liar
+
+Found by the tester of the handoffs' fixes, a model. `Clocks` was a new variant of a signed verdict, within one wire version, so that client could not decode it.
+
+The authority now signs `Declined`, and the fault follows the frame as addition 0. Homes pass a frame on whole. The Rust client turns the two back into `Clocks`, and both clients refuse the variant in a verdict.
+An earlier client says "declined". The tests are `a_fault_of_clocks_is_signed_as_an_outcome_that_the_last_release_knows`, seen to fail without the change, and `a_home_passes_a_fault_of_clocks_on`,
+in `handoff_times.rs`. The tester's script passes, with and without its control.

@@ -20,7 +20,7 @@ And nobody compared the two servers' times.
 - So it does while either time is not confirmed. A renewal stays with the same log, and is made all the same.
 
 The source compares the times, by the limit that `Promised` already carried. A request of its own at the offer would find a skew before the copy, but
-would have ended every handoff to a server of the last release. Now only one with misdated commits does, as "declined".
+would have ended every handoff to a server of the last release.
 
 Not chosen: to let a group run behind its log until it has caught up, which would keep invites whole too. Retries are forgotten by the log's time, so an entry could land twice.
 
@@ -38,4 +38,23 @@ In `crates/server/tests/server/handoff_times.rs`, each seen to fail without the 
 ## Cost
 
 A group cannot leave or enter a server whose time is not confirmed, nor enter one that is over 60 s ahead. A skew is found only once the copy is whole.
-Within the 60 s, invites end that much sooner. Handoffs between servers whose times agree send nothing more.
+Within the 60 s, invites end that much sooner. Each handoff takes one more round trip, before the notice.
+
+## Beside the last release
+
+Both were found by the tester of the handoffs' fixes, a model.
+
+**A target of the last release** does not know `Misdated`, and the handoff ended as "declined": on a skew of a second, or for good after any leap. Now it goes on, unless a stream with a retention
+has a message among the dates, or the target is ahead and any stream has a retention. It then ends with `Incompatible`, whose text names the cause. A retention that is set later, at that target, goes by the dates.
+
+**A source of the last release** compares no times, so a target that was days ahead purged fresh messages. A source now always sends `Misdated`, if only with no rows. A target that was sent none
+takes all of the gap between the seals and its own time for its lead. Seals that were only late then keep text that much longer. Such a source's own leaps cannot be seen from the target.
+
+The tests are in `handoff_times.rs`, each seen to fail without the change:
+
+- `an_earlier_release_that_is_ahead_is_given_the_group_unless_it_would_purge_early`
+- `a_leap_keeps_a_group_from_an_earlier_release_only_while_it_protects_a_message`
+- `a_target_that_is_ahead_purges_nothing_early_although_its_source_says_nothing_of_dates`
+
+With the program of `2f16cb8`, the tester's scripts pass for a skew, a leap and a target that is ahead, and so do their controls. The story of an old source's outage still fails: upgrade the source first.
+Its expected failure is `a_target_keeps_what_an_earlier_release_dated_before_a_confirmation`, in the same file.

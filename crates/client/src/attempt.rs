@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use crate::error::{Fault, Incident};
+use crate::error::{Error, Fault, Incident};
 use crate::group::Group;
 use crate::question::{Question, Routing, Setback};
 use crate::router::{Event, Id, News, Way};
@@ -115,9 +115,9 @@ impl<'a> Attempt<'a> {
         };
         self.signs.lock().may_have_arrived =
             had_arrived || !called.as_ref().is_err_and(CallError::is_unsent);
-        let (frame, reply) = called.map_err(Fault::from)?;
+        let (bytes, reply) = called.map_err(Fault::from)?;
         link.close(Some(reply.replica));
-        let frame = group.decode(&frame)?;
+        let frame = group.decode(&bytes)?;
         if let Frame::Chain(part) = &frame {
             group.learn(part, &link)?;
         }
@@ -133,7 +133,12 @@ impl<'a> Attempt<'a> {
         }
         let chain = group.knowledge().directory.usable().cloned().ok_or(Fault::Behind)?;
         let verifier = Verifier { chain: &chain, authors: &*client.options().authors };
-        let answer = question.lock().check(group, verifier, sent, frame)?;
+        let answer = match question.lock().check(group, verifier, sent, frame) {
+            Err(Setback::Final(Error::HandoffFailed(outcome))) => {
+                return Err(Error::HandoffFailed(outcome.explained_by(&bytes)).into());
+            }
+            answer => answer?,
+        };
         if !is_direct {
             group.knowledge().known_to_home = Some(chain.current().record);
         }

@@ -43,12 +43,18 @@ pub struct Dating {
 
 impl Dating {
     pub(super) fn inherit(&mut self, misdated: Vec<Misdated>) {
-        self.inherited = misdated;
+        // A row that says nothing shows, until the tenure begins, that the source has had its say.
+        self.inherited = if misdated.is_empty() { vec![Misdated::everything(0)] } else { misdated };
     }
 
     /// The tenure begins at the log's time `now`, after seals of the time `sealed`.
     pub(super) fn begin(&mut self, now: Time, sealed: Time) {
         (self.began, self.lead_s) = (now, sealed.saturating_sub(now));
+        // A source of an earlier release compares no times. If the seals were only late, this keeps text longer.
+        if self.inherited.is_empty() {
+            self.inherited.push(Misdated::everything(now.saturating_sub(sealed)));
+        }
+        self.inherited.retain(|it| it.by_s > 0);
         // A source has no say in the age of what comes after it.
         self.inherited.iter_mut().for_each(|it| it.end = it.end.min(now.max(sealed)));
     }

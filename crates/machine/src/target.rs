@@ -212,7 +212,7 @@ impl View {
             return Some(self.reject(group, Fault::Unfinished, changes));
         }
         if matches!(then, NextStep::Activate(_)) && self.format() >= 3 {
-            let sealed = group.time(self.time);
+            let sealed = group.group_wide().map_or(self.time, |stream| stream.tip().time());
             Arc::make_mut(&mut group.tenure).dating.begin(self.time, sealed);
         }
         let chain = group.tenure.chain.clone();

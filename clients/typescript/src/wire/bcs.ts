@@ -150,14 +150,24 @@ export function decode<T>(codec: Codec<T>, bytes: Uint8Array): T {
 
 /** As `decode`, for a frame. What a later release adds after it is ignored: numbered `bytes`, ascending. */
 export function decodeMessage<T>(codec: Codec<T>, bytes: Uint8Array): T {
+  return decodeWithAdditions(codec, bytes).value;
+}
+
+/** As `decodeMessage`, with the additions by their numbers. */
+export function decodeWithAdditions<T>(
+  codec: Codec<T>,
+  bytes: Uint8Array,
+): { value: T; additions: Map<number, Uint8Array> } {
   const reader = new Reader(bytes);
   const value = codec.read(reader);
-  for (let last = -1; reader.left > 0; reader.take(reader.length())) {
+  const additions = new Map<number, Uint8Array>();
+  for (let last = -1; reader.left > 0; ) {
     const number = reader.number(1);
     check(number > last, "Malformed");
+    additions.set(number, reader.take(reader.length()));
     last = number;
   }
-  return value;
+  return { value, additions };
 }
 
 function unsigned(width: number): Codec<number> {

@@ -1,6 +1,20 @@
 // The formats of what a server answers. A value of these types is only a claim until `verify/` has passed it.
 
-import { bytes, choice, type Infer, list, option, string, struct, u8, u32, u64, variants } from "./bcs.js";
+import {
+  bytes,
+  choice,
+  decode,
+  decodeWithAdditions,
+  type Infer,
+  list,
+  option,
+  string,
+  struct,
+  u8,
+  u32,
+  u64,
+  variants,
+} from "./bcs.js";
 import { Addressed, Entry, Head, Header, Opening } from "./entries.js";
 import { ChainPart, ChainRecord, Hint } from "./records.js";
 import { Hash, Invite, Key, Member, Roots, Salt, Settings, signed, token } from "./state.js";
@@ -36,6 +50,7 @@ const ClockFault = variants({
   TargetAhead: { value: u32 },
   TargetBehind: { value: u32 },
 });
+export type ClockFault = Infer<typeof ClockFault>;
 
 const HandoffOutcome = variants({
   Declined: {},
@@ -43,7 +58,6 @@ const HandoffOutcome = variants({
   CopyFailed: {},
   Incompatible: { value: u8 },
   NoRoom: {},
-  Clocks: { value: ClockFault },
 });
 
 export const Verdict = variants({
@@ -144,3 +158,9 @@ export const Evidence = variants({
   Branches: { group: Hash, records: list(ChainRecord), first: ChainRecord, second: ChainRecord },
 });
 export type Evidence = Infer<typeof Evidence>;
+
+/** The fault of clocks for which a handoff was declined, from addition 0 of a frame without its length. It is only advice. */
+export function clockFault(frame: Uint8Array): ClockFault | undefined {
+  const added = decodeWithAdditions(Frame, frame).additions.get(0);
+  return added && decode(ClockFault, added);
+}

@@ -1,7 +1,10 @@
 //! Whether two servers' times let a group pass from one to the other.
 
+use guildhall_machine::history::{Archive, Reach, ReadError, Reader};
+use guildhall_machine::{Group, Misdated};
 use guildhall_protocol::{ClockFault, Time};
 use guildhall_replica::peer::FOREIGN_LEAD_S_MAX;
+use guildhall_replica::upkeep::has_message_dated;
 
 /// How far a target's time may be ahead of the group's. Retention makes up for it, but invites and
 /// the deadlines of entries come so much sooner.
@@ -34,4 +37,22 @@ pub fn terms(now: Time, time_limit: Option<Time>) -> Result<Terms, ClockFault> {
     }
     let release_by = now.saturating_add(RELEASE_WAIT_S).min(time_limit - MARGIN_S);
     Ok(Terms { release_by, target_lead_s })
+}
+
+/// Whether a target that knew nothing of `misdated` would end a message's retention early. Blocks.
+pub fn would_purge_early(
+    group: &Group,
+    archive: &Archive,
+    misdated: &[Misdated],
+) -> Result<bool, ReadError> {
+    for stream in group.streams.values().filter(|it| it.state().settings.retention_s.is_some()) {
+        let reader = Reader::new(stream, archive, Reach::Bulk);
+        for &Misdated { start, end, .. } in misdated {
+            // A span with no end also covers what is written from now until the freeze.
+            if end == Time::MAX || has_message_dated(&reader, stream.size(), start..end)? {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }

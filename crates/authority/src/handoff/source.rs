@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use guildhall_flow::{RETRY_MAX, WAIT_LIMIT, backoff};
 use guildhall_machine::{Attempt, Command, Group, Misdated, NextStep, Outcome, Phase, SourceStep};
-use guildhall_protocol::{Claim, ClockFault, HandoffOutcome, Record, Time};
+use guildhall_protocol::{Claim, ClockFault, HandoffOutcome, Record, Time, WIRE_VERSION};
 use guildhall_replica::peer::{PeerFrame, PeerRequest, ReplicaRequest, all_replicas_say};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -381,13 +381,22 @@ impl Driver {
         let mut misdated = group.tenure.dating.misdated(&log.leaps());
         misdated
             .extend((terms.target_lead_s > 0).then(|| Misdated::everything(terms.target_lead_s)));
-        if !misdated.is_empty() {
-            let (tenure, attempt) = (self.local.id.next(), self.number);
-            let PeerFrame::Yes =
-                self.call(PeerRequest::Misdated { tenure, attempt, misdated }).await?
-            else {
-                return Err(Failure::Final(HandoffOutcome::CopyFailed));
-            };
+        // Also with none, or the target would take a delay of the seals for a lead of its own.
+        let (tenure, attempt) = (self.local.id.next(), self.number);
+        let request = PeerRequest::Misdated { tenure, attempt, misdated: misdated.clone() };
+        match self.call(request).await {
+            Ok(PeerFrame::Yes) => {}
+            Ok(_) => return Err(Failure::Final(HandoffOutcome::CopyFailed)),
+            // An earlier release does not know the request, and takes every date at its word.
+            Err(Failure::Final(HandoffOutcome::Declined)) => {
+                let group = self.group().ok_or_else(|| again("the attempt is over"))?;
+                let look =
+                    move |archive: &_, _| clocks::would_purge_early(&group, archive, &misdated);
+                if self.local.shard().state.read_for_copy(look).await.map_err(again)? {
+                    return Err(Failure::Final(HandoffOutcome::Incompatible(WIRE_VERSION)));
+                }
+            }
+            Err(failure) => return Err(failure),
         }
         Ok(terms.release_by)
     }

@@ -30,7 +30,7 @@ async fn false_target(
             PeerRequest::Copy { runs, then, .. } => {
                 answer(runs.first().map(|(run, _)| run.start), then)?
             }
-            PeerRequest::Fits { .. } => PeerFrame::Yes,
+            PeerRequest::Fits { .. } | PeerRequest::Misdated { .. } => PeerFrame::Yes,
             PeerRequest::Settled { .. } => PeerFrame::No,
             _ => return None,
         };

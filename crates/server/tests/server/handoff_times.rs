@@ -1,7 +1,17 @@
 //! A handoff changes no deadline, and clocks that would make it do so stop it before the freeze.
 
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
 use guildhall_client::{Error, View};
-use guildhall_protocol::{ClockFault, HandoffOutcome, Policy, Refusal, Setting};
+use guildhall_host::{Handler, Incoming, Response, Route};
+use guildhall_protocol::{
+    ClockFault, Frame, HandoffOutcome, Operation, Policy, Problem, Refusal, Setting, Verdict,
+    WIRE_VERSION,
+};
+use guildhall_server::Server;
+use guildhall_server::peers::{PeerFrame, PeerRequest};
 
 use crate::harness::*;
 
@@ -224,5 +234,135 @@ fn a_source_whose_time_passes_the_targets_limit_during_the_freeze_does_not_relea
             timeout(seconds(60), async { tokio::join!(order, strike) }).await.unwrap();
         assert_eq!(ended, Err(Error::HandoffFailed(HandoffOutcome::Stalled)));
         scene.say("served").await;
+    });
+}
+
+/// A replica that is never told of misdated commits, and gives the source this answer instead.
+struct Untold(Arc<Server>, Bytes);
+
+impl Handler for Untold {
+    fn handle(self: Arc<Self>, request: Incoming) -> Response {
+        match PeerRequest::from_bytes(&request.body) {
+            Ok(PeerRequest::Misdated { .. }) if request.route == Route::Server => {
+                stream::iter([self.1.clone()]).boxed()
+            }
+            _ => self.0.clone().handle(request),
+        }
+    }
+}
+
+async fn untold_site_at(scene: &Scene, offset_s: i64, answer: Bytes) -> Site {
+    let site = site_at(scene, "second", offset_s).await;
+    for replica in site.replicas() {
+        site.node(replica).serve(Arc::new(Untold(site.server(replica), answer.clone())));
+    }
+    site
+}
+
+/// A target as the last release runs it.
+async fn earlier_site_at(scene: &Scene, offset_s: i64) -> Site {
+    let unknown = Frame::Problem(Problem::BadRequest("malformed bytes".into())).to_bytes();
+    untold_site_at(scene, offset_s, unknown).await
+}
+
+const INCOMPATIBLE: Error = Error::HandoffFailed(HandoffOutcome::Incompatible(WIRE_VERSION));
+
+#[test]
+fn a_target_that_is_ahead_purges_nothing_early_although_its_source_says_nothing_of_dates() {
+    run(async {
+        let scene = retaining(40).await;
+        let second = untold_site_at(&scene, 50, PeerFrame::Yes.to_bytes()).await;
+        scene.say("fresh").await;
+        scene.owner.hand_off(&second.hint()).await.unwrap();
+        assert_purged_after(&scene, 36, 13).await;
+    });
+}
+
+#[test]
+fn an_earlier_release_that_is_ahead_is_given_the_group_unless_it_would_purge_early() {
+    run(async {
+        let scene = retaining(200).await;
+        let second = earlier_site_at(&scene, 5).await;
+        scene.say("fresh").await;
+        assert_eq!(scene.owner.hand_off(&second.hint()).await, Err(INCOMPATIBLE));
+        scene.owner.set(scene.stream, Setting::RetentionS(None)).await.unwrap();
+        scene.owner.hand_off(&second.hint()).await.unwrap();
+    });
+}
+
+#[test]
+fn a_leap_keeps_a_group_from_an_earlier_release_only_while_it_protects_a_message() {
+    for is_misdated in [false, true] {
+        run(async {
+            let scene = retaining(200).await;
+            boot(&scene.first, 30 * DAY_S).await;
+            sleep(seconds(30)).await;
+            if is_misdated {
+                scene.say("dated a month early").await;
+            }
+            confirm(&scene.first).await;
+            let second = earlier_site_at(&scene, 30 * DAY_S - 5).await;
+            said(&scene).await;
+            if is_misdated {
+                assert_eq!(scene.owner.hand_off(&second.hint()).await, Err(INCOMPATIBLE));
+                sleep(seconds(240)).await;
+            }
+            scene.say("dated rightly").await;
+            scene.owner.hand_off(&second.hint()).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_fault_of_clocks_is_signed_as_an_outcome_that_the_last_release_knows() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (target, wire) = (site_at(&scene, "ahead", 300).await, scene.wire(None));
+        let (owner, chain) = (key_of("owner"), scene.owner.chain().unwrap());
+        let order = owner.sign(chain.order(target.key()));
+        let order = Operation::HandOff { order, target: target.hint(), attempt: Some(1) };
+        let request = wire.ask(&owner, order);
+        let answer = wire.raw((&scene.first, 0), Route::Client, request.to_bytes()).await;
+        let answer = guildhall_protocol::decode_message(&answer[4..]).unwrap();
+        assert_eq!(verdicts(&answer), [Verdict::Handoff(HandoffOutcome::Declined)]);
+    });
+}
+
+#[test]
+fn a_home_passes_a_fault_of_clocks_on() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (target, home) = (site_at(&scene, "ahead", 300).await, scene.home("home").await);
+        let heir = scene.resident(&home).await;
+        scene.join(&heir).await;
+        scene.owner.pass_ownership(scene.stream, heir.id).await.unwrap();
+        scene.first.each(|node| scene.world.cut(heir.node.address(), node.address()));
+        heir.group.snapshot().await.unwrap();
+        let ended = heir.group.hand_off(&target.hint()).await;
+        let Err(Error::HandoffFailed(HandoffOutcome::Clocks(fault))) = ended else {
+            panic!("{ended:?}")
+        };
+        assert!(matches!(fault, ClockFault::TargetAhead(299..=301)));
+    });
+}
+
+#[test]
+#[should_panic(
+    expected = "K4: a fresh message from a source that says nothing of its leap is purged"
+)]
+fn a_target_keeps_what_an_earlier_release_dated_before_a_confirmation() {
+    run(async {
+        let scene = retaining(200).await;
+        boot(&scene.first, 30 * DAY_S).await;
+        scene.say("dated a month early").await;
+        let second = untold_site_at(&scene, 30 * DAY_S, PeerFrame::Yes.to_bytes()).await;
+        confirm(&scene.first).await;
+        scene.owner.hand_off(&second.hint()).await.unwrap();
+        sleep(seconds(30)).await;
+        let is_kept = said(&scene).await.len() == 1;
+        assert!(
+            is_kept,
+            "K4: a fresh message from a source that says nothing of its leap is purged"
+        );
     });
 }

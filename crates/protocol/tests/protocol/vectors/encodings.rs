@@ -197,10 +197,6 @@ pub fn all() -> Value {
             verdicts(2).chain(verdicts(3)).chain([
                 Verdict::Handoff(HandoffOutcome::Incompatible(3)),
                 Verdict::Handoff(HandoffOutcome::NoRoom),
-                Verdict::Handoff(HandoffOutcome::Clocks(ClockFault::SourceUnconfirmed)),
-                Verdict::Handoff(HandoffOutcome::Clocks(ClockFault::TargetUnconfirmed)),
-                Verdict::Handoff(HandoffOutcome::Clocks(ClockFault::TargetAhead(61))),
-                Verdict::Handoff(HandoffOutcome::Clocks(ClockFault::TargetBehind(7300))),
                 Verdict::Joined,
                 Verdict::Pages(Hash([5; 32])),
             ]),
