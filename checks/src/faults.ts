@@ -1,6 +1,7 @@
 // Faults that the promises cover: a server loses at most one disk, and is well again before its next fault.
 
 import { randomBytes } from "node:crypto";
+import { statSync } from "node:fs";
 import { appendFile, cp, readFile, rm, writeFile } from "node:fs/promises";
 import { dirname } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -45,7 +46,7 @@ export async function rollBackAll(replicas: readonly Replica[], others: readonly
 
 /** Flips one bit of a file, or cuts the file off. */
 async function damage(replica: Replica, dice: Dice): Promise<void> {
-  const file = dice.pick(replica.files().filter((name) => !name.endsWith("lock")));
+  const file = dice.pick(replica.files().filter((name) => !name.endsWith("lock") && statSync(name).size > 0));
   const bytes = await readFile(file);
   // Zeros at the end are room that is not yet used.
   const used = bytes.findLastIndex((byte) => byte !== 0) + 1;

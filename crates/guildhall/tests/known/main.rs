@@ -7,6 +7,6 @@ mod fixture;
 mod servers;
 
 mod dead_connections;
-mod old_backups;
+mod old_files;
 mod stale_lines;
 mod unread_logs;
