@@ -9,7 +9,7 @@ silent before it has any estimate now starts from a fellow's. One that really is
 
 The test is `replicas_that_were_first_called_in_an_outage_do_not_hide_the_next`, in `trunk/src/home_end/tests.rs`, and fails without the fix. In one run of `record/3` the second cut took 1.6 s.
 
-Its control, a single cut, took 2.2 to 2.5 s in eight runs of nine, and **17 s in one**, on a machine with about three times as many runnable threads as cores. The cause was not found. The released program took 2.1 to 2.4 s in
+Its control, a single cut, took 2.2 to 2.5 s in eight runs of nine, and **17 s in one**, on a machine with about three times as many runnable threads as cores. It is [still open](#open-a-single-cut). The released program took 2.1 to 2.4 s in
 five runs of six, and 6.6 s in one.
 
 ## Open: no fix has been tried
@@ -25,3 +25,20 @@ By reading, the home gives such a connection up only if nothing on it is acknowl
 
 `older/51`, a tail that does not return to its home after a split, passed in one run, but
 nothing here was aimed at it.
+
+## Open: a single cut
+
+A tester of the fixes, a model, brought that 17 s about at will, on real processes. The home has three replicas, and a firewall drops all packets between it and the authority. The released program has it too.
+
+| Before the cut | One user's `send` takes |
+|---|---|
+| Another user of the home has a tail open | 2.1 to 2.5 s |
+| Nobody has a tail open, and the user has sent one message a second | 14 to 17 s in five runs of five, and 6.4 s in a later one |
+| A tail is open, and the authority's three replicas were paused for 3 s, some 40 s earlier | Over 5 s in 12 runs of 13 |
+
+All the home's replicas notice within 1.4 s, but the first round of `Check`s does not lead to `CutOff`. Why was not traced. The suspects are `path_works` in `trunk/src/home_end/search.rs`, and a `Check`
+that misses the waiting request in `home/src/outage.rs`. Then `checkers` gives the draws at 2, 4 and 8 s to the replicas in turn, whether or not anybody waits there, and `reached` waits as long as the
+outage has lasted. That predicts 6, 10 and 17 s. The suggested fix is to let each replica with a waiter draw in every early round, and to bound that wait while few are waiting.
+
+**It has no expected failure, since neither harness shows it.** On simulated time, 40 writes took 1.5 to 2.5 s, with and without a tail and the pause. On real processes, with no tail and a relay that
+falls silent for servers, 36 took 1.7 to 2.5 s. A relay acknowledges packets and a firewall does not, which may be the difference.
