@@ -24,3 +24,11 @@ becomes of the profile.
 without its control.
 
 **Cost.** None.
+
+## `join` and `key new` still exited 1 on a full disk
+
+**Found by** the tester of the clients' fixes, a model, with the script `r-clients/5`. `join >/dev/full` exited 1 with the user in and a
+one-use link spent. **Cause:** it did not print by `Output::done`, and nor did `key new`, `server init` and the two confirmations of
+`server`. **Fix:** they warn and exit 0. What `join` could not print stays unread for `tail --resume`.
+**Test:** `a_new_key_and_a_join_are_done_although_they_cannot_be_printed`, which failed without the fix. The script passes now, with and
+without its control.

@@ -20,3 +20,24 @@ the old program never dropped. The four scripts fail at `2f16cb8`, and pass now 
 
 **Cost.** A profile of `2f16cb8` may say "removed" once for each circle that it left earlier, and shows a stream that it never tailed
 from the admission.
+
+## The fix skipped a stay between two runs
+
+**Found by** the tester of the clients' fixes, a model, with the script `r-clients/3`. The user entered a circle with full history, was
+sent a message, left and came back, all between two runs. The message was never shown, with exit 0. `2f16cb8` showed it among its newest 20.
+
+**Cause.** [The rule](where-a-stream-starts.md) cut a screen after the user's last removal, whether or not that stay had been delivered,
+and `tail` asked for no screen of a new circle. What was unread when a snapshot told of a removal was skipped after a return too.
+
+**Fix.** Both libraries and the profile remember where each of the last 1,024 dropped cursors was, and a return goes on from there. Any
+other new stream gets an uncut screen, which in `tail` is `-n` long. If that starts above the floor, `tail` says so, and names `history`.
+
+**Tests.** `a_stay_between_two_runs_is_shown_once`, "a return skips no stay" in both libraries, and the vectors. The three failed without
+the fix. The script passes now, with and without its control.
+
+**Cost.** Up to 80 KB more in a Rust state, and 40 KB in TypeScript's. A return to full history delivers all that came since the removal.
+
+**Still open.** A first stay that no run has seen, and that lies before the screen, is pointed to but not shown. Steps: as above, with
+`-n 1` or with 20 more commits before the second run. An open session that misses a whole first stay has no screen in Rust, and does the same.
+The roster has only the latest admission, so finding the first would mean reading every new circle back to its floor. The expected
+failure is `a_first_stay_is_shown_although_it_ended_before_the_screen`.

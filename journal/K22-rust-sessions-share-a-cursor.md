@@ -23,3 +23,19 @@ been read, and so expected the very skip that is the bug. It now opens once with
 outweigh a snapshot's pages too. Each opening keeps the limit on bytes.
 
 **Cost.** Each session holds a copy of the cursors.
+
+## What the fix left, and what it broke
+
+**Found by** the tester of the clients' fixes, a model, with the scripts `r-clients/2a`, `2b` and `4`.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| A merge brought back a cursor from before a kick, and commits came twice | A dropped cursor had no position to compare | It keeps one (`Progress::Left`), and only a cursor past it outlasts it |
+| After one session had dropped a cursor, another could never bring it back | The same | The same |
+| After `clear_cursors`, a first screen of 5 had over 100 commits | The open session put a new circle's cursor back, so the group looked read | A session from before the call no longer moves the group's cursors |
+
+**Tests.** In `cursors.rs`: `a_merge_brings_back_no_cursor_...`, `a_session_that_reads_on_after_a_return_...` and
+`an_open_session_does_not_undo_...`. All failed without the fix. The scripts pass now, with and without their controls.
+`a_snapshot_lists_a_whole_allowance_...` has its opening of 1,000 gaps and 24 screens again, whose new circles come from the admission.
+`a_return_to_the_whole_history_repeats_nothing_...` expected the messages just before a kick to be skipped, when a snapshot told of it.
+It now wants every position once.

@@ -25,3 +25,9 @@ fix. The script passes now with and without its control. A profile that `2f16cb8
 at 1,024 circles, and 2,308,668 once all had been left one by one.
 
 **Cost.** No portable evidence against the oldest of those heads. With 1,024 circles that is all but the last four or so snapshots'.
+
+## An abridged statement could be sent as a witness
+
+**Found by** the tester of the clients' fixes, a model, by reading. `hold_to_heads` showed the authority the statement of a contradicted
+head even if it had been abridged, so that its signature no longer held. Both places that disown an answer now choose their witnesses
+in one function. `an_abridged_statement_is_not_shown_as_a_witness` tests that function. It was not shown on real processes.

@@ -85,7 +85,7 @@ function scene(rival: Branch, options?: Partial<Options>) {
     const heads = hasServed ? [{ stream: id, position: 7n, id, tenure: 1 }] : [];
     const hints = [hintOf(source), hintOf(target)];
     return client.restore(
-      writeSaved({ group: id, chain: rival.part, hints, heads, receipts: [], cursors: [], isResumed: false }),
+      writeSaved({ group: id, chain: rival.part, hints, heads, receipts: [], cursors: [], isResumed: false, left: [] }),
     );
   };
   return { client, sent, misled };

@@ -19,11 +19,11 @@ import { PinnedTransport } from "../src/net/pinned.js";
 import { type Cluster, startCluster } from "./cluster.js";
 import { shown, vectors } from "./vectors.js";
 
-for (const { name, floor, joined, end, cursor, resumed, screen, removals, kind, start } of vectors("starts").cases) {
+for (const { name, floor, joined, end, cursor, resumed, screen, left, kind, start } of vectors("starts").cases) {
   test(`starts: ${name}`, () => {
     const admission = { floor: BigInt(floor), joined: BigInt(joined), end: BigInt(end) };
     const held = cursor ? { commits: BigInt(cursor[0]), messages: BigInt(cursor[1]) } : undefined;
-    const found = startOf(admission, held, resumed, BigInt(screen), removals.map(BigInt));
+    const found = startOf(admission, held, resumed, BigInt(screen), left === null ? undefined : BigInt(left));
     assert.deepEqual([found.kind, shown([found.cursor.commits, found.cursor.messages])], [kind, start]);
   });
 }
@@ -158,6 +158,31 @@ test("a return to the whole history repeats nothing, in one session or after a r
   await app.catchUp(next);
   next.close();
   assert.equal(app.positions.get(group.id)?.at(-1), kicked + 1n);
+});
+
+test("a return skips no stay that was not delivered, be it the first or a later one", limit, async () => {
+  const { client, group, session, app, circle, enter, kick, post } = await scene("full");
+  session.close();
+  let saved = group.save();
+  const read = async () => {
+    const next = client.restore(saved);
+    const session = await next.resume();
+    await app.catchUp(session);
+    session.close();
+    saved = next.save();
+  };
+  const stayUnseen = async (count: number) => {
+    await enter(circle);
+    await post(circle, count);
+    const kicked = await kick(circle);
+    await enter(circle);
+    await read();
+    assert.equal(app.positions.get(circle)?.length, Number(kicked) + 2);
+  };
+  await stayUnseen(1);
+  await kick(circle);
+  await read();
+  await stayUnseen(60);
 });
 
 test("a closed session delivers nothing more, and moves no cursor", limit, async () => {

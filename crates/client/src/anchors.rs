@@ -146,18 +146,23 @@ impl Anchors {
             }
         }
         let lost = self.beyond(&statement.value).chain(self.all().filter(|_| lie == Lie::Fork));
-        let mut statements: Vec<_> =
-            lost.filter(|old| old.is_provable()).map(|old| old.statement.clone()).collect();
-        statements.dedup_by(|one, other| Arc::ptr_eq(one, other));
-        statements.truncate(WITNESSES_MAX);
-        Setback::Disowned(lie, statements)
+        disowned(lie.clone(), lost)
     }
+}
+
+/// With those statements of the `lost` heads that can still be shown to the authority.
+fn disowned<'a>(lie: Lie, lost: impl Iterator<Item = &'a SignedHead>) -> Setback {
+    let mut statements: Vec<_> =
+        lost.filter(|old| old.is_provable()).map(|old| old.statement.clone()).collect();
+    statements.dedup_by(|one, other| Arc::ptr_eq(one, other));
+    statements.truncate(WITNESSES_MAX);
+    Setback::Disowned(lie, statements)
 }
 
 /// Fails if the page of `stream` has another commit in the place of one of `heads`.
 pub(crate) fn hold_to_heads(heads: &Heads, stream: &VerifiedStream) -> Result<(), Setback> {
     match heads.contradicted(stream.id(), stream.page()) {
-        Some(lost) => Err(Setback::Disowned(Lie::Fork, vec![lost.statement.clone()])),
+        Some(lost) => Err(disowned(Lie::Fork, [lost].into_iter())),
         None => Ok(()),
     }
 }
@@ -179,4 +184,17 @@ fn beyond_seal(chain: &Chain, old: &SignedHead, part: &StreamSnapshot) -> Option
         (Addressed { stream: old.head.stream, entry }, (*old.statement).clone());
     let evidence = Evidence::BeyondSeal { chain: chain.clone(), statement, seal };
     evidence.check().is_ok().then_some(evidence)
+}
+
+#[test]
+fn an_abridged_statement_is_not_shown_as_a_witness() {
+    use guildhall_protocol::{CommitId, GroupId, StreamId, decode};
+
+    let head = Head { stream: StreamId::ZERO, position: 1, id: CommitId::ZERO };
+    let (group, heads, verdicts) = (GroupId::ZERO, vec![head], Vec::new());
+    let value = Statement { group, tenure: 0, time: 0, request: None, heads, verdicts };
+    let whole = Arc::new(Signed { value, signature: decode(&[0; 64]).unwrap() });
+    let lost = [crate::signed_head::abridged(&whole), whole.clone()];
+    let lost = lost.map(|statement| SignedHead { head, statement });
+    assert!(matches!(disowned(Lie::Fork, lost.iter()), Setback::Disowned(_, it) if it == [whole]));
 }

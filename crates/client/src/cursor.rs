@@ -1,6 +1,6 @@
 //! How far each stream has been handed to the application.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use guildhall_protocol::verify::Commit;
 use guildhall_protocol::{StreamId, TailMode};
@@ -84,17 +84,52 @@ impl Cursor {
     }
 }
 
-/// Each stream's cursor.
+/// How many streams that the user has left are remembered. The one that was left first makes way.
+pub const LEFT_STREAMS_MAX: usize = 1024;
+
+/// What has been delivered of one stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Progress {
+    Unread,
+    At(Cursor),
+    /// The user's removal was told, and no message from this position on was delivered.
+    Left(u64),
+}
+
+impl Progress {
+    /// With nothing delivered from `position` on.
+    pub fn capped(self, position: u64) -> Self {
+        match self {
+            Self::Unread => self,
+            Self::At(cursor) => Self::At(cursor.capped(position)),
+            Self::Left(next) => Self::Left(next.min(position)),
+        }
+    }
+
+    /// With all that either has delivered. Only a cursor that is past a removal outlasts it.
+    fn furthest(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Unread, it) | (it, Self::Unread) => it,
+            (Self::At(one), Self::At(other)) => Self::At(one.furthest(other)),
+            (Self::Left(one), Self::Left(other)) => Self::Left(one.max(other)),
+            (Self::At(cursor), Self::Left(next)) | (Self::Left(next), Self::At(cursor)) => {
+                if cursor.messages > next { Self::At(cursor) } else { Self::Left(next) }
+            }
+        }
+    }
+}
+
+/// Each stream's progress.
 ///
 /// Applications store this in any serde format, positional ones too, so its shape stays that of
 /// format 1: a map from stream to position. The position is `messages`. Where `commits` is less,
-/// it is in a second row, under the stream's id with every bit inverted. `has_left` is a row under
-/// the id of zeros.
+/// it is in a second row, under the stream's id with every bit inverted. A stream that was left has
+/// a second row too, under its [`mark`], which holds its place in the order of leaving.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Cursors {
     streams: BTreeMap<StreamId, Cursor>,
-    /// Whether the last cursor went with the user's removal.
-    has_left: bool,
+    /// In the order of leaving. None of them is in `streams`.
+    left: Vec<(StreamId, u64)>,
 }
 
 impl Cursors {
@@ -102,22 +137,34 @@ impl Cursors {
         self.streams.get(&stream).copied()
     }
 
-    pub fn set(&mut self, stream: StreamId, cursor: Option<Cursor>) {
-        match cursor {
-            Some(cursor) => self.streams.insert(stream, cursor),
-            None => self.streams.remove(&stream),
-        };
-        self.has_left &= self.streams.is_empty();
+    pub fn progress(&self, stream: StreamId) -> Progress {
+        let left = || self.left.iter().find(|(id, _)| *id == stream).map(|it| Progress::Left(it.1));
+        self.get(stream).map(Progress::At).or_else(left).unwrap_or(Progress::Unread)
+    }
+
+    pub fn set(&mut self, stream: StreamId, progress: Progress) {
+        if self.progress(stream) == progress {
+            return;
+        }
+        if self.streams.remove(&stream).is_none() {
+            self.left.retain(|(id, _)| *id != stream);
+        }
+        match progress {
+            Progress::Unread => {}
+            Progress::At(cursor) => drop(self.streams.insert(stream, cursor)),
+            Progress::Left(next) => self.left.push((stream, next)),
+        }
+        self.left.drain(..self.left.len().saturating_sub(LEFT_STREAMS_MAX));
     }
 
     /// Has `stream` delivered again from `position`.
     pub fn rewind(&mut self, stream: StreamId, position: u64) {
-        self.set(stream, self.get(stream).map(|cursor| cursor.capped(position)));
+        self.set(stream, self.progress(stream).capped(position));
     }
 
     /// Whether the group has been read before, so that a stream with no cursor is a new one.
     pub fn is_resumed(&self) -> bool {
-        self.has_left || !self.streams.is_empty()
+        !self.left.is_empty() || !self.streams.is_empty()
     }
 
     /// Where a session in `mode` starts each stream.
@@ -125,40 +172,43 @@ impl Cursors {
         self.streams.iter().map(|(stream, cursor)| (*stream, cursor.start(mode))).collect()
     }
 
-    /// Follows a session whose own cursor has gone from `before` to `after`. If something else has
-    /// moved this one meanwhile, it keeps what that has delivered, and stays away if it was dropped.
-    pub fn follow(&mut self, stream: StreamId, before: Option<Cursor>, after: Option<Cursor>) {
-        let ours = self.get(stream);
-        let moved = match (ours, after) {
-            _ if ours == before => after,
-            (Some(ours), Some(after)) => Some(ours.furthest(after)),
-            // A session that is further ahead may have seen the user come back.
-            (ours, _) => ours.filter(|ours| before.is_some_and(|before| before.is_behind(*ours))),
-        };
-        self.set(stream, moved);
-        self.has_left |= ours.is_some() && self.streams.is_empty();
+    /// Follows a session that has gone from `before` to `after`. If something else has moved this
+    /// meanwhile, it keeps what that has delivered, and stays unread if the application said so.
+    pub fn follow(&mut self, stream: StreamId, before: Progress, after: Progress) {
+        match (self.progress(stream), before) {
+            (ours, _) if ours == before => self.set(stream, after),
+            (Progress::Unread, Progress::At(_)) => {}
+            (ours, _) => self.set(stream, ours.furthest(after)),
+        }
     }
 
     /// Takes what `other` has changed since `base`. Where both have changed a cursor, a step back
     /// of this one stands, and otherwise the further of the two.
     pub fn merge(&mut self, other: &Self, base: &Self) {
-        let has_left = if self.has_left == base.has_left { other.has_left } else { self.has_left };
-        for &stream in BTreeSet::from_iter(other.streams.keys().chain(base.streams.keys())) {
-            let merged = match [base, self, other].map(|cursors| cursors.get(stream)) {
-                [base, ours, theirs] if theirs == base => ours,
+        for stream in other.known().chain(base.known()) {
+            let merged = match [base, self, other].map(|cursors| cursors.progress(stream)) {
+                [base, _, theirs] if theirs == base => continue,
                 [base, ours, theirs] if ours == base => theirs,
-                [Some(base), Some(ours), _] if ours.is_behind(base) => Some(ours),
-                [_, Some(ours), Some(theirs)] => Some(ours.furthest(theirs)),
-                [_, ours, theirs] => ours.or(theirs),
+                [Progress::At(base), Progress::At(ours), _] if ours.is_behind(base) => continue,
+                [_, ours, theirs] => ours.furthest(theirs),
             };
             self.set(stream, merged);
         }
-        self.has_left = has_left && self.streams.is_empty();
+    }
+
+    fn known(&self) -> impl Iterator<Item = StreamId> {
+        self.streams.keys().copied().chain(self.left.iter().map(|(stream, _)| *stream))
     }
 }
 
 fn inverted(stream: StreamId) -> StreamId {
     StreamId(stream.0.map(|byte| !byte))
+}
+
+/// The id with its first half zeroed, which no stream has, since ids are hashes.
+fn mark(mut stream: StreamId) -> StreamId {
+    stream.0[..16].fill(0);
+    stream
 }
 
 impl Serialize for Cursors {
@@ -168,19 +218,43 @@ impl Serialize for Cursors {
             rows.insert(stream, messages);
             rows.extend((commits < messages).then_some((inverted(stream), commits)));
         }
-        rows.extend(self.has_left.then_some((StreamId::ZERO, 0)));
+        for (order, &(stream, next)) in (0..).zip(&self.left) {
+            rows.extend([(stream, next), (mark(stream), order)]);
+        }
         rows.serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Cursors {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let mut rows = BTreeMap::<StreamId, u64>::deserialize(deserializer)?;
-        let has_left = rows.remove(&StreamId::ZERO).is_some();
-        let cursor = |(&stream, &messages): (&StreamId, &u64)| {
+        let rows = BTreeMap::<StreamId, u64>::deserialize(deserializer)?;
+        let mut cursors = Self::default();
+        for (&stream, &messages) in rows.iter().filter(|(id, _)| mark(**id) != **id) {
             let commits = rows.get(&inverted(stream)).copied().unwrap_or(messages);
-            (commits <= messages).then_some((stream, Cursor { commits, messages }))
-        };
-        Ok(Self { streams: rows.iter().filter_map(cursor).collect(), has_left })
+            if rows.contains_key(&mark(stream)) {
+                cursors.left.push((stream, messages));
+            } else if commits <= messages {
+                cursors.streams.insert(stream, Cursor { commits, messages });
+            }
+        }
+        cursors.left.sort_by_key(|(stream, _)| rows[&mark(*stream)]);
+        Ok(cursors)
     }
+}
+
+#[test]
+fn the_streams_that_were_left_last_are_kept_and_stored_in_order() {
+    use guildhall_protocol::{decode, encode};
+
+    let id = |number: u64| {
+        let mut id = [7; 32];
+        id[24..].copy_from_slice(&number.to_le_bytes());
+        StreamId(id)
+    };
+    let mut cursors = Cursors::default();
+    (0..=LEFT_STREAMS_MAX as u64).for_each(|it| cursors.set(id(it), Progress::Left(it)));
+    cursors.set(id(5000), Progress::At(Cursor { commits: 1, messages: 2 }));
+    let stored: Cursors = decode(&encode(&cursors)).unwrap();
+    assert_eq!([0, 1].map(|it| stored.progress(id(it))), [Progress::Unread, Progress::Left(1)]);
+    assert_eq!((stored.streams, stored.left), (cursors.streams, cursors.left));
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use guildhall_protocol::verify::Commit;
 use guildhall_protocol::{Head, StreamId, TailMode};
 
-use crate::cursor::Cursors;
+use crate::cursor::{Cursors, Progress};
 use crate::start::Start;
 use crate::{Cursor, Event, Group, Origin};
 
@@ -26,19 +26,21 @@ pub(crate) struct Delivery {
     cursors: Cursors,
     /// How many of the group's rewinds those have followed.
     rewinds: usize,
+    /// How often the group's cursors had been cleared. After one more, this moves them no longer.
+    clearings: u64,
 }
 
 impl Delivery {
     pub fn new(group: Group, mode: TailMode) -> Self {
-        let (cursors, rewinds) = {
+        let (cursors, rewinds, clearings) = {
             let knowledge = group.knowledge();
-            (knowledge.cursors.clone(), knowledge.rewinds.len())
+            (knowledge.cursors.clone(), knowledge.rewinds.len(), knowledge.clearings)
         };
-        Self { group, mode, events: VecDeque::new(), cursors, rewinds }
+        Self { group, mode, events: VecDeque::new(), cursors, rewinds, clearings }
     }
 
-    pub fn cursor(&self, stream: StreamId) -> Option<Cursor> {
-        self.cursors.get(stream)
+    pub fn progress(&self, stream: StreamId) -> Progress {
+        self.cursors.progress(stream)
     }
 
     /// See [`Cursors::is_resumed`].
@@ -111,30 +113,38 @@ impl Delivery {
     pub fn next(&mut self) -> Option<Event> {
         let (mut event, movement) = self.events.pop_front()?;
         match (movement, &mut event) {
-            (Move::Place(places), _) => {
-                places.into_iter().for_each(|(stream, cursor)| self.set(stream, Some(cursor)))
-            }
+            (Move::Place(places), _) => places
+                .into_iter()
+                .for_each(|(stream, cursor)| self.set(stream, Progress::At(cursor))),
             (Move::Pass(mode, start), Event::Commits { stream, head, commits, .. }) => {
-                let mut cursor = self.cursor(*stream).expect("a stream begins before its commits");
+                let mut cursor =
+                    self.cursors.get(*stream).expect("a stream begins before its commits");
                 cursor.deliver(mode, (start, head.position + 1), commits);
-                self.set(*stream, Some(cursor));
+                self.set(*stream, Progress::At(cursor));
             }
             (Move::Pass(..), _) => unreachable!("only commits are passed"),
-            (Move::Drop(stream), _) => self.set(stream, None),
+            (Move::Drop(stream), _) => {
+                if let Some(cursor) = self.cursors.get(stream) {
+                    self.set(stream, Progress::Left(cursor.messages));
+                }
+            }
         }
         Some(event)
     }
 
-    fn set(&mut self, stream: StreamId, after: Option<Cursor>) {
-        let before = self.cursor(stream);
+    fn set(&mut self, stream: StreamId, after: Progress) {
+        let before = self.progress(stream);
         if before == after {
             return;
         }
-        self.cursors.follow(stream, before, after);
+        self.cursors.set(stream, after);
         let knowledge = &mut *self.group.knowledge();
+        if knowledge.clearings != self.clearings {
+            return;
+        }
         // What was queued before a rewind must not carry the group's cursor past it again.
         let rewinds = knowledge.rewinds[self.rewinds..].iter().filter(|(id, _)| *id == stream);
         let limit = rewinds.map(|(_, position)| *position).min().unwrap_or(u64::MAX);
-        knowledge.cursors.follow(stream, before, after.map(|cursor| cursor.capped(limit)));
+        knowledge.cursors.follow(stream, before, after.capped(limit));
     }
 }

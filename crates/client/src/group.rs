@@ -13,7 +13,7 @@ use guildhall_protocol::{
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::timeout;
 
-use crate::cursor::{Cursor, Cursors};
+use crate::cursor::{Cursor, Cursors, Progress};
 use crate::directory::Directory;
 use crate::heads::Heads;
 use crate::outbox::Outbox;
@@ -71,6 +71,8 @@ pub(crate) struct Knowledge {
     pub directory: Directory,
     pub heads: Heads,
     pub cursors: Cursors,
+    /// How often [`Group::clear_cursors`] has been called.
+    pub clearings: u64,
     /// See [`Group::rewinds`].
     pub rewinds: Vec<(StreamId, u64)>,
     pub counts: Counts,
@@ -115,6 +117,7 @@ impl Group {
             directory: Directory::new(chain, least_tenure, card, hints),
             heads: heads.into(),
             cursors,
+            clearings: 0,
             rewinds: Vec::new(),
             counts: Counts::default(),
             outboxes: BTreeMap::new(),
@@ -181,7 +184,8 @@ impl Group {
     /// counts as unread, like one that the user has just entered. The verified heads stay, so a
     /// rollback is still caught.
     pub fn set_cursor(&self, stream: StreamId, next: Option<u64>) {
-        self.knowledge().cursors.set(stream, next.map(Cursor::at));
+        let progress = next.map(Cursor::at).map_or(Progress::Unread, Progress::At);
+        self.knowledge().cursors.set(stream, progress);
     }
 
     /// How far `stream` has been delivered, for an application that stores this apart.
@@ -192,12 +196,21 @@ impl Group {
     /// Puts back what [`Group::cursor`] gave.
     pub fn restore_cursor(&self, stream: StreamId, cursor: Cursor) {
         let commits = cursor.commits.min(cursor.messages);
-        self.knowledge().cursors.set(stream, Some(Cursor { commits, ..cursor }));
+        self.knowledge().cursors.set(stream, Progress::At(Cursor { commits, ..cursor }));
     }
 
-    /// Forgets every read position, so that the next session starts with first screens.
+    /// Puts back the last [`Cursor::messages`] of a stream whose cursor went with the user's
+    /// removal. If they return, it goes on from there.
+    pub fn restore_left(&self, stream: StreamId, next: u64) {
+        self.knowledge().cursors.set(stream, Progress::Left(next));
+    }
+
+    /// Forgets every read position, so that the next session starts with first screens. A session
+    /// that is open goes on as before, but no longer moves the group's cursors.
     pub fn clear_cursors(&self) {
-        self.knowledge().cursors = Cursors::default();
+        let knowledge = &mut *self.knowledge();
+        knowledge.cursors = Cursors::default();
+        knowledge.clearings += 1;
     }
 
     /// What its requests have cost.

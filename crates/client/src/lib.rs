@@ -80,7 +80,7 @@ mod writer;
 pub use audit::{Audit, AuditProgress};
 pub use authors::SharedAuthorCheck;
 pub use client::{Client, Environment, Options};
-pub use cursor::Cursor;
+pub use cursor::{Cursor, LEFT_STREAMS_MAX};
 pub use diagnose::{Diagnosis, SourceReport};
 pub use error::{AuditFault, Error, Fault, Incident};
 pub use event::{Event, Origin};

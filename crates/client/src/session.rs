@@ -219,10 +219,9 @@ impl Session {
         let (id, head, member) = (stream.id(), stream.head(), stream.member());
         let end = head.position + 1;
         let screen = page.first().map_or(end, Commit::position);
-        let removals = page.iter().filter(|it| self.removes_user(it)).map(Commit::position);
         let admission = Admission { floor: member.floor, joined: member.joined, end };
-        let (cursor, is_resumed) = (self.delivery.cursor(id), self.delivery.is_resumed());
-        let start = Start::of(admission, cursor, is_resumed, screen, removals);
+        let (progress, is_resumed) = (self.delivery.progress(id), self.delivery.is_resumed());
+        let start = Start::of(admission, progress, is_resumed, screen);
         self.delivery.begin(id, start);
         // A tail of heads is ahead of its cursor.
         let first = next.map_or(start.cursor().commits, |next| next.clamp(member.floor, end));

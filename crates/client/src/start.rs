@@ -2,6 +2,7 @@
 //! both clients to it.
 
 use crate::Cursor;
+use crate::cursor::Progress;
 
 /// The user's place in a stream, by a snapshot.
 #[derive(Clone, Copy)]
@@ -26,27 +27,22 @@ pub(crate) enum Start {
 }
 
 impl Start {
-    /// `screen` is where the stream's first screen begins, or its end if it has none. `removals`
-    /// are the positions in that screen which remove the user.
+    /// `screen` is where the stream's first screen begins, or its end if it has none.
     pub fn of(
         Admission { floor, joined, end }: Admission,
-        cursor: Option<Cursor>,
+        progress: Progress,
         is_resumed: bool,
         screen: u64,
-        removals: impl Iterator<Item = u64>,
     ) -> Self {
-        match cursor {
+        match progress {
             // A cursor at 0 has delivered nothing that a hole could follow.
-            Some(cursor) if (1..floor).contains(&cursor.commits) => {
+            Progress::At(cursor) if (1..floor).contains(&cursor.commits) => {
                 Self::Returned(cursor.raised(floor).capped(end))
             }
-            Some(cursor) => Self::Continued(cursor.raised(floor).capped(end)),
-            // All that an earlier stay has delivered lies before the removal that ended it.
-            None if is_resumed => {
-                let unread = removals.map(|position| position + 1).fold(screen, u64::max);
-                Self::Entered(Cursor::at(unread.min(joined)))
-            }
-            None => Self::First(Cursor::at(screen)),
+            Progress::At(cursor) => Self::Continued(cursor.raised(floor).capped(end)),
+            Progress::Left(next) => Self::Entered(Cursor::at(next.min(joined).max(floor))),
+            Progress::Unread if is_resumed => Self::Entered(Cursor::at(screen.min(joined))),
+            Progress::Unread => Self::First(Cursor::at(screen)),
         }
     }
 
@@ -71,10 +67,10 @@ fn streams_start_as_the_vectors_say() {
             pair.map(|[commits, messages]| Cursor { commits, messages })
         };
         let [floor, joined, end, screen] = ["floor", "joined", "end", "screen"].map(number);
-        let removals: Vec<u64> = from_value(case["removals"].clone()).unwrap();
+        let left = case["left"].as_u64().map_or(Progress::Unread, Progress::Left);
+        let progress = cursor("cursor").map_or(left, Progress::At);
         let (admission, is_resumed) = (Admission { floor, joined, end }, case["resumed"] == true);
-        let start =
-            Start::of(admission, cursor("cursor"), is_resumed, screen, removals.into_iter());
+        let start = Start::of(admission, progress, is_resumed, screen);
         let expected =
             format!("{}({:?})", case["kind"].as_str().unwrap(), cursor("start").unwrap());
         assert_eq!(format!("{start:?}"), expected, "{}", case["name"]);

@@ -99,7 +99,9 @@ impl GroupState {
         self.heads = heads.store();
         let rewinds = self.rewinds.strip_prefix(&base.rewinds[..]).unwrap_or(&self.rewinds);
         // The other's position in those streams may lie in the history that was given up.
-        rewinds.iter().for_each(|&(stream, _)| other.cursors.set(stream, self.cursors.get(stream)));
+        rewinds
+            .iter()
+            .for_each(|&(stream, _)| other.cursors.set(stream, self.cursors.progress(stream)));
         self.cursors.merge(&other.cursors, &base.cursors);
     }
 

@@ -189,6 +189,13 @@ impl Account {
         Ok(self.store.group(group)?.map(|saved| saved.cursors()).unwrap_or_default())
     }
 
+    /// Has each stream that `tail` saw the user leave go on from there, if they have returned.
+    pub fn restore_left(&self, group: &Group) -> Outcome {
+        let left = self.store.group(group.id())?.into_iter().flat_map(|saved| saved.left);
+        left.for_each(|(stream, next)| group.restore_left(stream, next));
+        Ok(())
+    }
+
     /// Notes that a stream of the group opened last has been shown up to its cursor, or to its end.
     pub fn shown(&mut self, stream: StreamId) {
         if let Some(Opened { group, unread, .. }) = self.opened.last_mut() {
@@ -280,7 +287,7 @@ fn keep_evidence(store: &Store, evidence: &Evidence) -> String {
 impl Opened {
     fn merge(&mut self, saved: Option<SavedGroup>) -> SavedGroup {
         let mut state = self.group.state();
-        let (mut name, mut unread, mut skipped) = Default::default();
+        let (mut name, mut unread, mut skipped, mut left) = Default::default();
         let own = state.clone();
         if let Some(saved) = saved {
             match &self.basis {
@@ -288,17 +295,19 @@ impl Opened {
                 Some(basis) => state.merge_since(basis, saved.state),
                 None => state.merge(saved.state),
             }
-            (name, unread, skipped) = (saved.name, saved.unread, saved.skipped);
+            (name, unread, skipped, left) = (saved.name, saved.unread, saved.skipped, saved.left);
         }
         self.basis = Some(own);
         let name = self.name.clone().unwrap_or(name);
-        let mut saved = SavedGroup { name, unread, skipped, state };
+        let mut saved = SavedGroup { name, unread, skipped, left, state };
         let shown = std::mem::take(&mut self.unread);
         shown.into_iter().for_each(|(stream, cursor)| saved.set_cursor(stream, cursor));
         for (stream, position) in self.group.rewinds() {
             if let Some(cursor) = saved.cursor(stream) {
                 saved.set_cursor(stream, Some(cursor.capped(position)));
             }
+            let left = saved.left.iter_mut().filter(|(id, _)| *id == stream);
+            left.for_each(|(_, next)| *next = position.min(*next));
         }
         saved
     }

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use guildhall_client::{Cursor, GroupState};
+use guildhall_client::{Cursor, GroupState, LEFT_STREAMS_MAX};
 use guildhall_host::{Disk, SystemDisk};
 use guildhall_protocol::{Evidence, GroupId, Hint, StreamId, Tag, hash};
 use serde::de::DeserializeOwned;
@@ -34,6 +34,9 @@ pub struct SavedGroup {
     /// The first commit that `tail --light` has skipped, if that is earlier.
     #[serde(default)]
     pub skipped: BTreeMap<StreamId, u64>,
+    /// The last `unread` of the streams that `tail` has seen the user leave, in that order.
+    #[serde(default)]
+    pub left: Vec<(StreamId, u64)>,
     pub state: GroupState,
 }
 
@@ -52,12 +55,15 @@ impl SavedGroup {
     pub fn set_cursor(&mut self, stream: StreamId, cursor: Option<Cursor>) {
         match cursor {
             Some(Cursor { commits, messages }) => {
-                self.unread.insert(stream, messages);
+                if self.unread.insert(stream, messages).is_none() {
+                    self.left.retain(|(id, _)| *id != stream);
+                }
                 self.skipped.remove(&stream);
                 self.skipped.extend((commits < messages).then_some((stream, commits)));
             }
             None if self.unread.len() > 1 => {
-                self.unread.remove(&stream);
+                self.left.extend(self.unread.remove_entry(&stream));
+                self.left.drain(..self.left.len().saturating_sub(LEFT_STREAMS_MAX));
                 self.skipped.remove(&stream);
             }
             None => {}

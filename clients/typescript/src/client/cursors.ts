@@ -12,18 +12,40 @@ import type { Hash } from "../wire/state.js";
 export const Cursor = struct({ commits: u64, messages: u64 });
 export type Cursor = Infer<typeof Cursor>;
 
+/** How many streams that the user has left are remembered. The one that was left first makes way. */
+const LEFT_STREAMS_MAX = 1024;
+
 /** Each stream's cursor. */
 export class Cursors extends Map<Hash, Cursor> {
   /** Whether the group has been read before, so that a stream with no cursor is a new one. It outlasts a removal. */
   isResumed = false;
+  /** The last `messages` of each stream whose cursor went with the user's removal, in the order of leaving. */
+  readonly left = new Map<Hash, bigint>();
 
   override set(stream: Hash, cursor: Cursor): this {
     this.isResumed = true;
+    this.left.delete(stream);
     return super.set(stream, cursor);
+  }
+
+  /** Drops the cursor of a stream that the user has left. If they return, it goes on from there. */
+  leave(stream: Hash): void {
+    const cursor = this.get(stream);
+    if (cursor) this.left.set(stream, cursor.messages);
+    this.delete(stream);
+    for (const first of [...this.left.keys()].slice(0, -LEFT_STREAMS_MAX)) this.left.delete(first);
+  }
+
+  /** Has `stream` delivered again from `position`. */
+  rewind(stream: Hash, position: bigint): void {
+    const [cursor, left] = [this.get(stream), this.left.get(stream)];
+    if (cursor) this.set(stream, capped(cursor, position));
+    if (left !== undefined) this.left.set(stream, smaller(left, position));
   }
 
   override clear(): void {
     this.isResumed = false;
+    this.left.clear();
     super.clear();
   }
 }

@@ -73,6 +73,7 @@ export class Group {
     for (const head of saved.heads) reader.hold(head);
     for (const receipt of saved.receipts) requester.ledger.receipts.add(receipt);
     for (const [stream, cursor] of saved.cursors) cursors.set(stream, cursor);
+    for (const [stream, next] of saved.left) cursors.left.set(stream, next);
     cursors.isResumed = saved.isResumed;
     return group;
   }
@@ -89,6 +90,7 @@ export class Group {
       receipts: requester.ledger.receipts.all(),
       cursors: [...cursors],
       isResumed: cursors.isResumed,
+      left: [...cursors.left],
     });
   }
 

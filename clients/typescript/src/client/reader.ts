@@ -13,7 +13,7 @@ import type { Head } from "../wire/entries.js";
 import type { Frame, Offer } from "../wire/frames.js";
 import type { Ask, MapName, Operation, Window } from "../wire/requests.js";
 import { type Hash, ZERO } from "../wire/state.js";
-import { type Cursor, capped, smaller } from "./cursors.js";
+import { Cursors, smaller } from "./cursors.js";
 import { Forked, Refused, Unreachable } from "./errors.js";
 import type { Terms, Won } from "./exchange.js";
 import { type Held, LEFT, RECEIPTS_MAX } from "./receipts.js";
@@ -51,7 +51,7 @@ export class GroupReader {
 
   constructor(
     private readonly requester: Requester,
-    private readonly cursors = new Map<Hash, Cursor>(),
+    private readonly cursors = new Cursors(),
   ) {
     this.checks = new Turns(requester.timeLimitMs);
   }
@@ -312,8 +312,7 @@ export class GroupReader {
     if (this.heads.get(stream)?.tenure === tenure) this.heads.delete(stream);
     this.requester.ledger.forget(stream, tenure);
     if (shown) this.hold(shown);
-    const cursor = this.cursors.get(stream);
-    if (cursor) this.cursors.set(stream, capped(cursor, position));
+    this.cursors.rewind(stream, position);
   }
 
   private snapshot(operation: Operation, terms: Terms): Promise<Won<Reply<Snapshot>>> {

@@ -11,7 +11,7 @@ import { Held } from "./receipts.js";
 const VERSION = 3;
 const common = { group: Hash, chain: ChainPart, hints: list(Hint) };
 const held = { ...common, heads: list(Held), receipts: list(Held), cursors: list(pair(Hash, Cursor)) };
-const Saved = struct({ ...held, isResumed: bool });
+const Saved = struct({ ...held, isResumed: bool, left: list(pair(Hash, u64)) });
 type Saved = Infer<typeof Saved>;
 /** Written by releases 0.2.0 and 0.3.0. */
 const Version2 = struct(held);
@@ -28,7 +28,7 @@ export function readSaved(text: string): Saved {
     if (bytes[0] === VERSION) return decode(Saved, bytes.subarray(1));
     if (bytes[0] === 2) {
       const old = decode(Version2, bytes.subarray(1));
-      return { ...old, isResumed: old.cursors.length > 0 };
+      return { ...old, isResumed: old.cursors.length > 0, left: [] };
     }
     if (bytes[0] === 1) {
       const old = decode(Version1, bytes.subarray(1));
@@ -36,7 +36,7 @@ export function readSaved(text: string): Saved {
       const tenure = old.chain.records.filter(({ kind }) => kind === "Handoff").length;
       const heads = old.heads.map((head) => ({ ...head, tenure }));
       const cursors = old.cursors.map(([stream, next]): [Hash, Cursor] => [stream, cursorAt(next)]);
-      return { ...old, heads, receipts: [], cursors, isResumed: cursors.length > 0 };
+      return { ...old, heads, receipts: [], cursors, isResumed: cursors.length > 0, left: [] };
     }
   } catch {
     // Reported below, since no server is to blame.

@@ -257,12 +257,11 @@ export class Follower {
     this.followed.clear();
     for (const { state } of snapshot.streams) this.followed.set(state.head.stream, state);
     for (const stream of [...cursors.keys()]) if (!this.followed.has(stream)) yield () => this.remove(stream);
-    const starts: (Start & { view: StreamView; page: readonly Commit[] })[] = [];
-    for (const view of snapshot.streams) starts.push({ view, ...(await this.start(view)) });
+    const starts = snapshot.streams.map((view) => ({ view, ...this.start(view) }));
     // The cursor is taken as it is by then, since another call may set it back.
     const place = ({ view, cursor }: (typeof starts)[number]) => {
       const { stream } = view.state.head;
-      cursors.set(stream, cursors.has(stream) ? this.startAfter(view, []).cursor : cursor);
+      cursors.set(stream, cursors.has(stream) || cursors.left.has(stream) ? this.start(view).cursor : cursor);
     };
     for (const start of starts.filter(({ kind }) => kind === "Returned")) {
       yield () => {
@@ -275,10 +274,10 @@ export class Follower {
       return { kind: "Snapshot", snapshot };
     };
     yield* this.announce();
-    for (const { view, cursor, page } of this.mode === "Heads" ? [] : starts) {
+    for (const { view, cursor } of this.mode === "Heads" ? [] : starts) {
       const { state } = view;
       let next = this.nextOf(cursor);
-      for await (const commits of this.backlog(view, page, next)) {
+      for await (const commits of this.backlog(view, next)) {
         const [start, last] = [next, commits.at(-1)];
         if (!last || this.wouldSkip(last.stream, start)) return false;
         yield () => this.deliver(this.mode, commits, state, start, last);
@@ -291,34 +290,17 @@ export class Follower {
     return true;
   }
 
-  /** Where a stream starts, with the page that is at hand of it. */
-  private async start(view: StreamView): Promise<Start & { page: readonly Commit[] }> {
-    const start = this.startAfter(view, []);
-    if (start.kind !== "Entered" || start.cursor.commits === view.member.joined) return { ...start, page: view.page };
-    // A tail of heads reads no screen, which alone would show an earlier stay.
-    if (this.mode === "Heads") return { ...start, cursor: cursorAt(view.member.joined), page: [] };
-    const page: Commit[] = [];
-    for await (const commits of this.backlog(view, view.page, start.cursor.commits)) page.push(...commits);
-    if (page.at(-1)?.position !== view.state.head.position) throw new Refused("NoAccess");
-    return { ...this.startAfter(view, page), page };
-  }
-
-  private startAfter({ state: { head }, member: { floor, joined } }: StreamView, screen: readonly Commit[]): Start {
-    const [{ cursors, user }, end] = [this.parts, head.position + 1n];
-    const removals = screen.filter((commit) => removes(commit, user.key.public)).map(({ position }) => position);
+  private start({ state: { head }, member: { floor, joined } }: StreamView): Start {
+    const [{ cursors }, { stream }, end] = [this.parts, head, head.position + 1n];
     const { start } = windowRange(this.screen, floor, end);
-    return startOf({ floor, joined, end }, cursors.get(head.stream), cursors.isResumed, start, removals);
+    return startOf({ floor, joined, end }, cursors.get(stream), cursors.isResumed, start, cursors.left.get(stream));
   }
 
   /**
    * From `start` to the head, of which `page` may be any part. It stops before a hole, which means that the user has
    * left and come back since the snapshot.
    */
-  private async *backlog(
-    { state: { head } }: StreamView,
-    page: readonly Commit[],
-    start: bigint,
-  ): AsyncGenerator<readonly Commit[]> {
+  private async *backlog({ state: { head }, page }: StreamView, start: bigint): AsyncGenerator<readonly Commit[]> {
     const read = (from: bigint, end: bigint) =>
       this.parts.reader.pages(head.stream, from, end, this.round.signal, true);
     const [held, size] = [page.filter(({ position }) => position >= start), head.position + 1n];
@@ -351,7 +333,7 @@ export class Follower {
 
   private remove(stream: Hash): Event {
     this.followed.delete(stream);
-    this.parts.cursors.delete(stream);
+    this.parts.cursors.leave(stream);
     return { kind: "StreamRemoved", stream };
   }
 

@@ -15,21 +15,20 @@ export interface Start {
   readonly cursor: Cursor;
 }
 
-/** `screen` is where the first screen begins, and `removals` are the positions in it which remove the user. */
+/** `screen` is where the first screen begins, and `left` is where the cursor was when a removal dropped it. */
 export function startOf(
   { floor, joined, end }: Admission,
   cursor: Cursor | undefined,
   isResumed: boolean,
   screen: bigint,
-  removals: readonly bigint[],
+  left: bigint | undefined,
 ): Start {
   if (cursor) {
     // A cursor at 0 has delivered nothing that a hole could follow.
     const isHole = cursor.commits > 0n && cursor.commits < floor;
     return { kind: isHole ? "Returned" : "Continued", cursor: capped(raised(cursor, floor), end) };
   }
-  if (!isResumed) return { kind: "First", cursor: cursorAt(screen) };
-  // All that an earlier stay has delivered lies before the removal that ended it.
-  const unread = removals.reduce((next, position) => larger(next, position + 1n), screen);
-  return { kind: "Entered", cursor: cursorAt(smaller(unread, joined)) };
+  if (left !== undefined) return { kind: "Entered", cursor: cursorAt(larger(smaller(left, joined), floor)) };
+  if (isResumed) return { kind: "Entered", cursor: cursorAt(smaller(screen, joined)) };
+  return { kind: "First", cursor: cursorAt(screen) };
 }

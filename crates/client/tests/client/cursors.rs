@@ -14,9 +14,13 @@ const NO_TAIL: View = View { first_screen: 50, streams: None, tail: None };
 /// A circle that the user of `group` has entered.
 async fn enter(world: &Federation, group: &Group, history: Policy) -> StreamId {
     let circle = world.owner.create_circle("Inner", history).await.unwrap();
+    admit(world, group, circle).await;
+    circle
+}
+
+async fn admit(world: &Federation, group: &Group, circle: StreamId) {
     world.owner.add(circle, group.client().user()).await.unwrap();
     group.accept(circle).await.unwrap();
-    circle
 }
 
 async fn unread(group: &Group) -> Vec<Event> {
@@ -80,14 +84,15 @@ fn a_return_to_the_whole_history_repeats_nothing_although_no_cursor_is_left() {
     run(async {
         let world = Federation::new(Policy::Full).await;
         let (user, mut session) = world.member(false).await;
+        let first = session.group().cursor(world.stream).unwrap().commits;
         world.post(3).await;
-        let kicked = world.owner.kick(world.stream, user.client.user()).await.unwrap().position();
-        until(&mut session, is_removal).await;
+        world.owner.kick(world.stream, user.client.user()).await.unwrap();
+        let mut events = until(&mut session, is_removal).await;
         let group = user.client.restore(decode(&encode(&session.group().state())).unwrap());
         assert_eq!(group.cursor(world.stream), None);
         let last = world.post(3).await + 1;
-        let events = catch_up(&mut group.join(&world.link, &NO_TAIL).await.unwrap()).await;
-        assert_eq!(positions(&events, world.stream), span(kicked + 1..=last));
+        events.extend(catch_up(&mut group.join(&world.link, &NO_TAIL).await.unwrap()).await);
+        assert_eq!(positions(&events, world.stream), span(first..=last));
         group.clear_cursors();
         assert_eq!(positions(&unread(&group).await, world.stream), span(0..=last));
     });
@@ -103,6 +108,63 @@ fn a_first_screen_skips_nothing_of_a_circle_that_was_entered_meanwhile() {
         let view = View { streams: Some(vec![circle]), ..NO_TAIL };
         let events = catch_up(&mut group.resume(&view).await.unwrap()).await;
         assert_eq!(positions(&events, circle), span(last - 80..=last));
+    });
+}
+
+#[test]
+fn a_return_skips_no_stay_that_was_not_delivered() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (user, session) = world.member(false).await;
+        let (mut group, me) = (session.group().clone(), user.client.user());
+        let circle = world.owner.create_circle("Inner", Policy::Full).await.unwrap();
+        let (view, mut seen) = (View { streams: Some(vec![circle]), ..NO_TAIL }, Vec::new());
+        // The second time, the stay is longer than a screen.
+        for count in [1, 60] {
+            admit(&world, &group, circle).await;
+            world.post_sized(circle, count, 8).await;
+            let kicked = world.owner.kick(circle, me).await.unwrap().position();
+            admit(&world, &group, circle).await;
+            let events = catch_up(&mut group.resume(&view).await.unwrap()).await;
+            seen.extend(positions(&events, circle));
+            assert_eq!(seen, span(0..=kicked + 2));
+            world.owner.kick(circle, me).await.unwrap();
+            assert!(unread(&group).await.iter().any(is_removal));
+            group = user.client.restore(decode(&encode(&group.state())).unwrap());
+        }
+    });
+}
+
+#[test]
+fn a_session_that_reads_on_after_a_return_restores_the_cursor_that_another_dropped() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (user, mut quick) = world.member(false).await;
+        let group = quick.group().clone();
+        let mut slow = group.resume(&View::default()).await.unwrap();
+        catch_up(&mut slow).await;
+        world.owner.kick(world.stream, user.client.user()).await.unwrap();
+        until(&mut quick, is_removal).await;
+        user.client.join(&world.link, &NO_TAIL).await.unwrap();
+        slow.reconnect();
+        let last = world.post(5).await;
+        reach(&mut slow, world.stream, last).await;
+        assert_eq!(group.cursor(world.stream), Some(Cursor::at(last + 1)));
+    });
+}
+
+#[test]
+fn an_open_session_does_not_undo_the_clearing_of_cursors() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (_user, mut session) = world.member(false).await;
+        let (group, last) = (session.group().clone(), world.post(20).await);
+        group.clear_cursors();
+        let circle = enter(&world, &group, Policy::Full).await;
+        until(&mut session, |it| matches!(it, Event::StreamAdded(id) if *id == circle)).await;
+        let view = View { first_screen: 5, ..NO_TAIL };
+        let events = catch_up(&mut group.resume(&view).await.unwrap()).await;
+        assert_eq!(positions(&events, world.stream), span(last - 4..=last));
     });
 }
 
@@ -135,5 +197,26 @@ fn a_merge_keeps_what_either_process_has_dropped_set_back_or_read() {
         }
         let read = (Some(Cursor::at(last + 1)), true);
         assert_eq!(cursors(merged(&idle, &base, reader.state())), read);
+    });
+}
+
+#[test]
+fn a_merge_brings_back_no_cursor_from_before_a_removal() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (user, mut session) = world.member(false).await;
+        let base = session.group().state();
+        let early = user.client.restore(base.clone());
+        world.post(1).await;
+        unread(&early).await;
+        world.post(1).await;
+        let kicked = world.owner.kick(world.stream, user.client.user()).await.unwrap().position();
+        until(&mut session, is_removal).await;
+        for (ours, theirs) in [(session.group(), &early), (&early, session.group())] {
+            let group = merged(ours, &base, theirs.state());
+            assert_eq!(group.cursor(world.stream), None);
+            let events = catch_up(&mut group.join(&world.link, &NO_TAIL).await.unwrap()).await;
+            assert_eq!(positions(&events, world.stream), [kicked + 1]);
+        }
     });
 }

@@ -116,7 +116,11 @@ fn unreachable_unregistered_invalid_and_banned_are_told_apart() {
         let stranger =
             world.user_with(Options { home: Some(world.home.clone()), ..Options::default() });
         let error = stranger.client.join(&world.link, &view).await.err().unwrap();
-        assert!(error.is_passing() && error.to_string().contains("not registered"), "{error}");
+        let Error::Unreachable { tried } = &error else { panic!("{error}") };
+        let [home, authority] = &tried[..] else { panic!("{error}") };
+        assert_eq!([home.server, authority.server], [world.home.server, world.first.server]);
+        assert_eq!(home.fault, Fault::Problem(Problem::NotRegistered));
+        assert!(matches!(authority.fault, Fault::Call(_)), "{error}");
         let unhinted = stranger.client.group(world.link.group, &[]).snapshot().await.err();
         assert_eq!(unhinted, Some(Error::NotRegistered { home: world.home.server }));
     });

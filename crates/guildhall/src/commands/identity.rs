@@ -93,17 +93,22 @@ impl IdentityCommand {
 impl KeyCommand {
     fn run(self, account: &Account) -> Outcome {
         let path = account.store.key_file();
-        let key = match self {
+        let value = |user| json!({ "user": user, "file": path.to_string_lossy() });
+        match self {
             Self::New if path.exists() => {
-                return Err(Failure::local(format_args!("{} already exists", path.display()))
-                    .next("for a second identity, use another --profile"));
+                Err(Failure::local(format_args!("{} already exists", path.display()))
+                    .next("for a second identity, use another --profile"))
             }
-            Self::New => files::create_key(&path)?,
-            Self::Show => account.key()?,
-        };
-        account
-            .output
-            .emit(json!({ "user": key.public(), "file": path.to_string_lossy() }), key.public())
+            Self::New => {
+                let user = files::create_key(&path)?.public();
+                account.output.done(value(user), user);
+                Ok(())
+            }
+            Self::Show => {
+                let user = account.key()?.public();
+                account.output.emit(value(user), user)
+            }
+        }
     }
 }
 

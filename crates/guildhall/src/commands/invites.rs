@@ -51,6 +51,7 @@ impl Join {
         // In a group that has been read before, the link's streams go on where they stopped, and
         // the others are left to `tail --resume`.
         let saved = account.resume_points(link.group)?;
+        account.restore_left(&group)?;
         let invited = Vec::from_iter(link.invites.iter().map(|(stream, _)| *stream));
         for (&id, &cursor) in &saved {
             let is_shown = invited.contains(&id);
@@ -69,14 +70,14 @@ impl Join {
         let tenure = snapshot.statement().value.tenure;
         let streams = snapshot.streams().iter();
         let joined = format!("Joined {}, verified up to tenure {tenure}", link.group);
-        output.emit_lines(
+        let mut printed = output.emit_lines(
             json!({
                 "group": link.group,
                 "tenure": tenure,
                 "streams": streams.clone().map(stream_json).collect::<Vec<_>>(),
             }),
-            [joined].into_iter().chain(streams.map(stream_line)),
-        )?;
+            [joined.clone()].into_iter().chain(streams.map(stream_line)),
+        );
         let mut screen = Screen::new(output, &group);
         screen.only = (!saved.is_empty()).then_some(invited);
         while let Some(event) =
@@ -85,9 +86,19 @@ impl Join {
             if saved.is_empty() && matches!(event, Event::Snapshot(_)) {
                 snapshot.streams().iter().for_each(|stream| account.shown(stream.id()));
             }
-            if !matches!(event, Event::CaughtUp) {
-                screen.show(account, event).await.map_err(Failure::after_change)?;
+            if printed.is_ok() && !matches!(event, Event::CaughtUp) {
+                printed = screen.show(account, event).await;
             }
+            if printed.is_err() {
+                break;
+            }
+        }
+        // The user is in, whatever became of the output. What was not printed stays unread.
+        match printed {
+            Err(failure) if failure.kind == Kind::Local => {
+                output.warn(format_args!("{joined}; {}", failure.cause));
+            }
+            printed => printed.map_err(Failure::after_change)?,
         }
         Ok(())
     }

@@ -30,8 +30,10 @@ pub const PAST_THE_HEAD: u64 = u64::MAX;
 /// Prints a session's events.
 pub struct Screen {
     output: Output,
+    group: Group,
     names: Names,
     streams: BTreeMap<StreamId, String>,
+    floors: BTreeMap<StreamId, u64>,
     /// The streams to show, if not all.
     pub only: Option<Vec<StreamId>>,
     /// The stream whose commits were printed last.
@@ -42,7 +44,8 @@ pub struct Screen {
 impl Screen {
     pub fn new(output: Output, group: &Group) -> Self {
         let names = Names::new(group);
-        Self { output, names, streams: BTreeMap::new(), only: None, current: None, light: None }
+        let (group, (streams, floors)) = (group.clone(), Default::default());
+        Self { output, group, names, streams, floors, only: None, current: None, light: None }
     }
 
     pub fn shows(&self, stream: StreamId) -> bool {
@@ -85,6 +88,7 @@ impl Screen {
         Ok(match event {
             Event::Snapshot(snapshot) => {
                 let streams = snapshot.streams().iter();
+                self.floors = streams.clone().map(|it| (it.id(), it.readable().start)).collect();
                 self.streams
                     .extend(streams.map(|stream| (stream.id(), stream.settings().name.clone())));
                 String::new()
@@ -104,10 +108,16 @@ impl Screen {
             }
             Event::CaughtUp if output.json => output.text(json!({ "event": "caught_up" }), [""]),
             Event::CaughtUp => String::new(),
-            Event::StreamAdded(stream) => output.text(
-                json!({ "event": "added", "stream": stream }),
-                [format!("-- you are now in {}", self.label(stream))],
-            ),
+            Event::StreamAdded(stream) => {
+                let mut value = json!({ "event": "added", "stream": stream });
+                let mut line = format!("-- you are now in {}", self.label(stream));
+                let start = self.group.cursor(stream).map(|cursor| cursor.commits);
+                if let Some(start) = start.filter(|start| Some(start) > self.floors.get(&stream)) {
+                    value["from"] = start.into();
+                    line += &format!("; `history` has what lies before position {start}");
+                }
+                output.text(value, [line])
+            }
             Event::StreamRemoved(stream) => output.text(
                 json!({ "event": "removed", "stream": stream }),
                 [format!("-- you are no longer in {}", self.label(stream))],
@@ -166,6 +176,7 @@ impl Tail {
         let saved = account.resume_points(group.id())?;
         let is_resumed = self.resume && !saved.is_empty();
         if is_resumed {
+            account.restore_left(group)?;
             let shown = saved.iter().filter(|(id, _)| screen.shows(**id));
             shown.for_each(|(id, cursor)| group.restore_cursor(*id, *cursor));
         }
@@ -183,8 +194,10 @@ impl Tail {
         }
         let mode = if self.light { TailMode::Messages } else { TailMode::Full };
         // Only a tail has a mode.
-        let view =
-            View { tail: (self.light || !self.no_follow).then_some(mode), ..View::default() };
+        let tail = (self.light || !self.no_follow).then_some(mode);
+        // A screen is only read of those that have no cursor, which are new.
+        let streams = Some(visit.snapshot.streams().iter().map(|stream| stream.id()).collect());
+        let view = View { first_screen: self.last, streams, tail };
         follow(account, group.resume(&view).await?, &mut screen, !self.no_follow).await
     }
 }

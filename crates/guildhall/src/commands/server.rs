@@ -127,7 +127,8 @@ impl Recipient {
             match operator::confirm(operator_port(&config, replica)?, &key, matter, time) {
                 Ok(()) => {
                     let done = format!("replica {replica} {done}, and tells the others");
-                    return output.emit(json!({ "replica": replica, "confirmed": true }), done);
+                    output.done(json!({ "replica": replica, "confirmed": true }), done);
+                    return Ok(());
                 }
                 Err(reason) => reasons.push(format!("replica {replica}: {reason}")),
             }
@@ -159,6 +160,7 @@ impl Init {
             output.note("It admits nobody until you change [allow] in that file.");
         }
         output.note("Members know it as:");
-        output.emit(json!({ "server": hint.to_string(), "config": path.to_string_lossy() }), hint)
+        output.done(json!({ "server": hint.to_string(), "config": path.to_string_lossy() }), hint);
+        Ok(())
     }
 }

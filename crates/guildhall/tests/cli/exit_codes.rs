@@ -66,6 +66,21 @@ fn a_saved_write_is_done_although_its_receipt_cannot_be_printed() {
 }
 
 #[test]
+fn a_new_key_and_a_join_are_done_although_they_cannot_be_printed() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let ((ada, link), bo) = (world.guild(&server), world.user("bo"));
+    ada.ok("send Guild welcome");
+    drop(fs::remove_file(bo.profile.join("user.key")));
+    for (line, said) in [("key new", "cannot write"), (&format!("join {link} --as bo"), "Joined")] {
+        let (code, errors) = run_into(&bo, line, full_disk());
+        assert!(code == 0 && errors.contains(said), "{code}: {errors}");
+    }
+    let lines = bo.json("tail Guild --resume --no-follow -n 0");
+    assert!(lines.iter().any(|line| line["text"] == "welcome"), "{lines:?}");
+}
+
+#[test]
 fn a_profile_that_cannot_be_written_holds_back_no_warning() {
     let world = World::new();
     let (authority, mut home) = (world.server("first", 3), world.server("home", 1));

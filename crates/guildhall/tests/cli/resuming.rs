@@ -90,3 +90,43 @@ fn joining_a_circle_leaves_the_other_streams_unread() {
     assert_eq!(shown(&bob, &format!("join {}", ada.invite("Guild/Plans")))[1..], earlier);
     assert_eq!(resume(&bob, "Guild"), unread);
 }
+
+/// Bob is in the circle for some messages, and leaves and returns, all without a `tail`.
+fn stay_unseen(ada: &User, bob: &User, numbers: Range<u32>) {
+    let enter = || drop((ada.ok("add Guild/Plans bob"), bob.ok("accept Guild/Plans")));
+    enter();
+    send(ada, "Guild/Plans", numbers);
+    bob.ok("leave Guild/Plans");
+    enter();
+}
+
+#[test]
+fn a_stay_between_two_runs_is_shown_once() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, link) = world.guild(&server);
+    let bob = world.member("bob", &link);
+    ada.ok("circle create Guild Plans --history full");
+    stay_unseen(&ada, &bob, 0..1);
+    assert_eq!(shown(&bob, "tail Guild --resume --no-follow"), ["added", "0"]);
+    send(&ada, "Guild/Plans", 1..2);
+    ada.ok("kick Guild/Plans bob");
+    assert_eq!(resume(&bob, "Guild"), ["removed"]);
+    stay_unseen(&ada, &bob, 2..4);
+    assert_eq!(resume(&bob, "Guild"), ["added", "1", "2", "3"]);
+}
+
+#[test]
+#[should_panic(expected = "K20: a first stay before the screen is only pointed to")]
+fn a_first_stay_is_shown_although_it_ended_before_the_screen() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, link) = world.guild(&server);
+    let bob = world.member("bob", &link);
+    ada.ok("circle create Guild Plans --history full");
+    stay_unseen(&ada, &bob, 0..1);
+    let lines = bob.json("tail Guild --resume --no-follow -n 1");
+    let is_shown = lines.iter().any(|line| line["text"] == "0");
+    assert!(is_shown || lines.iter().any(|line| line["event"] == "added" && line["from"] == 6));
+    assert!(is_shown, "K20: a first stay before the screen is only pointed to");
+}

@@ -97,7 +97,9 @@ fn a_snapshot_lists_a_whole_allowance_with_the_largest_settings_and_pages_follow
         let circles = make(&scene, &member, CIRCLES_MAX, &contents).await;
 
         // The screens too weigh more than a snapshot's pages may.
-        for (gaps, screens) in [(&circles[..], &[][..]), (&[], &circles[..88])] {
+        for (gaps, screens) in
+            [(&circles[..], &[][..]), (&[], &circles[..88]), circles.split_at(1000)]
+        {
             member.group.clear_cursors();
             gaps.iter().for_each(|circle| member.group.set_cursor(*circle, Some(10)));
             let view = View { first_screen: 1, streams: Some(screens.into()), tail: None };
@@ -106,8 +108,11 @@ fn a_snapshot_lists_a_whole_allowance_with_the_largest_settings_and_pages_follow
             assert!(member.group.counts().received_bytes - before < SNAPSHOT_BYTES_MAX);
             assert_eq!(session.snapshot().streams().len(), 1 + CIRCLES_MAX);
             let events = catch_up(&mut session).await;
-            let mut wanted = gaps.iter().chain(screens);
-            assert!(wanted.all(|circle| positions(&delivered(&events, *circle)) == [10]));
+            let got = |circle: &StreamId| positions(&delivered(&events, *circle));
+            // In a group that has been read, a new circle starts no later than the admission.
+            let first = if gaps.is_empty() { 10 } else { 0 };
+            assert!(gaps.iter().all(|circle| got(circle) == [10]));
+            assert!(screens.iter().all(|circle| got(circle) == span(first..=10)));
         }
     });
 }
