@@ -33,7 +33,8 @@ and `tail` asked for no screen of a new circle. What was unread when a snapshot 
 other new stream gets an uncut screen, which in `tail` is `-n` long. If that starts above the floor, `tail` says so, and names `history`.
 
 **Tests.** `a_stay_between_two_runs_is_shown_once`, "a return skips no stay" in both libraries, and the vectors. The three failed without
-the fix. The script passes now, with and without its control.
+the fix. The script passes now, with and without its control. The load generator's watcher has its own copy of the rule, and its
+`no_gaps` gate failed for four returns until it too expected them from where the reader had stopped.
 
 **Cost.** Up to 80 KB more in a Rust state, and 40 KB in TypeScript's. A return to full history delivers all that came since the removal.
 

@@ -43,6 +43,8 @@ pub struct Member {
     pub seen: Arc<Seen>,
     /// The latest tenure that it has verified a snapshot or a chain of.
     pub tenure_known: u32,
+    /// How far it had got in each stream when it last left that.
+    pub left: super::watcher::Cursors,
 }
 
 impl World {
@@ -135,7 +137,7 @@ impl Member {
         let tap = Tap { world: world.clone(), net, seen: seen.clone() };
         let group = open(&world.client(user, style, Arc::new(tap)));
         let tenure_known = group.chain().map_or(0, |chain| chain.current().number);
-        Self { world: world.clone(), user, number, group, seen, tenure_known }
+        Self { world: world.clone(), user, number, group, seen, tenure_known, left: <_>::default() }
     }
 
     /// A member who knows the group's present chain.

@@ -192,18 +192,21 @@ impl Watcher {
         let (member, cursors) = self.close();
         let (world, who) = (member.world.clone(), (member.user, member.number));
         let (state, locator) = (member.group.state(), member.group.last_known_link(Vec::new()));
+        let left = member.left.clone();
         drop(member);
         let back = world.clock.now() + order.away;
         if back > world.drain_end() {
             return None;
         }
         world.clock.sleep_until(back).await;
-        let cursors = if order.keeps_cache { cursors } else { Cursors::new() };
+        let (cursors, left) = if order.keeps_cache { (cursors, left) } else { <_>::default() };
         let open = |client: &guildhall_client::Client| -> Group {
             if order.keeps_cache { client.restore(state) } else { client.invited(&locator) }
         };
         let errand = Errand { cursors, ..Errand::new(Purpose::Reconnect, back) };
-        let again = Member::new(&world, who, Style::Shared, open).visit(errand).await;
+        let mut member = Member::new(&world, who, Style::Shared, open);
+        member.left = left;
+        let again = member.visit(errand).await;
         world.crowds.of(who.1).away.remove(&who.0);
         again
     }

@@ -157,6 +157,9 @@ impl Watcher {
             }
             // Before catching up it tells of an absence that the snapshot has already ended.
             Event::StreamRemoved(stream) if self.is_caught_up => {
+                self.member
+                    .left
+                    .extend(self.streams.get(&stream).map(|it| (stream, it.tail.end())));
                 let world = &self.member.world;
                 let runs = self
                     .streams
@@ -186,6 +189,7 @@ impl Watcher {
 
     fn take_snapshot(&mut self, snapshot: &VerifiedSnapshot) {
         self.close_runs();
+        self.member.left.extend(self.cursors.iter().filter(|it| snapshot.stream(*it.0).is_none()));
         let (reopening, opens) =
             (self.member.seen.reopening_since(), self.member.seen.take_opens());
         if std::mem::replace(&mut self.has_snapshot, true) {
@@ -246,7 +250,8 @@ impl Watcher {
         let (head, row) = (stream.head(), stream.member());
         world.note_saved(number, head.position);
         let run = |kind, expect| RunBuilder::new(reader, number, kind, expect, self.began);
-        let cursor = self.cursors.get(&id).map(|cursor| row.floor.max(*cursor));
+        let cursor = self.cursors.get(&id).or(self.member.left.get(&id));
+        let cursor = cursor.map(|cursor| row.floor.max(*cursor));
         let wanted = world.plan.scenario.clients.first_screen_commits;
         let has_screen = cursor.is_none() && wanted > 0 && self.screens.contains(&id);
         // A stream that turns up in a resumed session is owed from the reader's admission.
