@@ -15,6 +15,7 @@ mod purged;
 mod refusals;
 mod reopening;
 mod routes;
+mod second_tries;
 mod sessions;
 mod tamper;
 mod unanswered;

@@ -5,6 +5,7 @@ mod failures;
 mod fixture;
 mod limits;
 mod pools;
+mod shedding;
 mod strangers;
 mod threads;
 mod unread;

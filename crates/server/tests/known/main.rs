@@ -19,6 +19,7 @@ mod greedy_users;
 mod held_heads;
 mod hidden_load;
 mod lagging_replicas;
+mod leaving;
 mod leftovers;
 mod long_handoffs;
 mod lost_replicas;
