@@ -54,3 +54,18 @@ The simulation has no fault of this kind yet. The log's own test names a history
 `queues::direct_joins_near_capacity_come_back_after_a_stop_of_twelve_seconds` began to fail, since founding a log draws more random numbers. After the stop,
 all three logs reported a stalled write, and turned heartbeats away. The first follower to recover campaigned at once on that silence, won, and handed the
 lead back three seconds later, which with syncs of 500 ms refused a write. A replica now listens for one election timeout after it has kept out of Raft. The test is unchanged.
+
+## A log that was set aside took an old name
+
+**Found by** the tester of the fixes of logs, a model.
+
+**How it showed.** After a restore or confirmed copies, and before the next checkpoint, a sector of one log could not be read. That replica then held "another history" for good.
+
+**Cause.** With its files set aside, the log took its name from the checkpoint, which was saved under the name before.
+
+**Fix.** It takes the name that the survey found, in the log's files or else in the store's stamp, if that has the checkpoint's root. To write a new index while setting aside was weighed.
+That would have missed a crash in between, and a log whose files were removed.
+
+**Test.** `wrong_directories::a_log_that_is_gone_refills_although_its_checkpoint_is_from_before_a_restore`, which failed without the fix. It costs nothing.
+
+The tester's script `r-identity/2` passes both ways, and so does its control.

@@ -15,7 +15,7 @@ the latest, as after a move. The operator goes back to the originals, or restore
 The inode number alone is not enough: ext4 gives a copy the number that the removed original has just freed. The device number is left out, because it changes when a disk is moved.
 The time of birth counts only where both readings have one. The index also names its last segment's file, since `rsync` from a recent snapshot replaces only that.
 
-## What cannot be closed
+## What is not closed
 
 | Case | Why |
 |---|---|
@@ -33,3 +33,32 @@ The tester's script `disks/2` passes, with and without its trigger.
 
 **Cost.** One command after copying the files of two or three replicas at once, and earlier backups then no longer replace a replica. On a file system whose inode numbers
 do not outlast a mount, it is needed after each stop of two replicas. Two tests and the outside check, which roll a server back on purpose, now give that word.
+
+## The only original was given up on the word of copies
+
+**Found by** the tester of the fixes of logs, a model.
+
+**How it showed.** Two disks were lost, and their backups unpacked. The survivor started once with its sealed volume away, or with read errors. It set its files aside.
+`status` then advised emptying the other two, and after that the survivor's files were erased.
+
+**Cause.** A damaged replica counted a copy as whole, which the gate does not.
+
+**Fix.** A damaged log or store is given up only if both peers have their original files. If it cannot be mended, the operator moves its directories aside and starts it empty, and
+the copies then wait for a word as usual. `status` says to move directories aside, not to empty them.
+
+**Tests.** `histories::a_damaged_log_is_not_given_up_on_the_word_of_copies`, which also takes both ways on, and `wrong_directories::a_damaged_store_is_not_given_up_on_the_word_of_copies`.
+Both failed without the fix. The tester's script `r-identity/1` passes both ways, and so do its controls.
+
+**Cost.** Damage beside a copy that has not caught up needs the operator.
+
+## Still open, though they could be closed
+
+The same tester showed that three ways in the table above leave a trace. Each loses a confirmed commit and uses its position again, as in the last release. There was no time to try these fixes.
+
+| Steps | What would show it |
+|---|---|
+| Stop all three, `cp -al` their directories, start, purge, commit, stop, and put the copies in their place | A directory cannot be linked, so the index could name its directory too. |
+| `cp -a` a snapshot of all three over their running directories' files, after a commit and a power cut | The segment's time of change then differs from its time of modification. Plain `cp` would still be missed. |
+| Replicas 0 and 1 each start once without their volume, and refill. A commit is made while 2 is down. All stop, and both volumes come back | Replica 2 answered both replacements. Each directory could draw a name when it has caught up, for its peers to note durably. |
+
+Each has an expected failure on real processes, in `crates/guildhall/tests/known/old_files.rs`.

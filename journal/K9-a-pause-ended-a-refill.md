@@ -20,3 +20,14 @@ that the replica is still catching up, and as before that nobody is elected and 
 The tester's script `log/5` passes, with and without its trigger.
 
 **Cost.** A replacement waits for a refill that is under way. If that refill cannot end, as on a disk that is too small, restarting its replica lets the loss be found.
+
+## Still open: a restart in place of the pause
+
+**Found by** the tester of the fixes of logs, a model.
+
+**Steps.** Replica 2 is being refilled when 1 is lost. Replica 0, which has every commit, restarts. Replacing 1 then holds every group.
+
+**Cause.** `Gate::finding` waits for a refill only if an original has passed its gate, and the restarted one cannot without the replacement's answer. To wait here too would be to wait for ever.
+The original would have to pass on the word of the replica that is behind, whose answer would need to say what it waits for. That changes the start rule, and there was no time to try it and have it checked.
+
+The expected failure is `refills::a_restart_of_the_whole_replica_during_a_refill_is_no_loss`.

@@ -42,7 +42,7 @@ pub struct Standing {
 }
 
 impl Standing {
-    fn is_original(&self) -> bool {
+    pub fn is_original(&self) -> bool {
         self.is_own && !self.is_copy
     }
 }

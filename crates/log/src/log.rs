@@ -53,8 +53,20 @@ impl<M: Machine> Clone for Log<M> {
 impl<M: Machine> Log<M> {
     /// Reads the log's files and returns, without waiting for peers.
     pub async fn open(host: Host, config: Config, machine: M) -> Result<Self, OpenError> {
+        Self::open_in(host, config, machine, None).await
+    }
+
+    /// Like [`Log::open`], for a caller that knows the history which the log was `last` in. If the
+    /// log's files are gone, the checkpoint may know it only by a name from before a restore.
+    pub async fn open_in(
+        host: Host,
+        config: Config,
+        machine: M,
+        last: Option<History>,
+    ) -> Result<Self, OpenError> {
         config.check()?;
-        let (mark, history) = read_mark(&config, machine.opened_mark())?;
+        let (mark, saved) = read_mark(&config, machine.opened_mark())?;
+        let history = saved.map(|saved| last.filter(|it| it.root == saved.root).unwrap_or(saved));
         let Opened { wal, writer, time } =
             Wal::open(&host, &config, mark.position, history).await?;
         if let Some(version) = wal.last_command().await.and_then(|it| M::newer_format(&it)) {
@@ -138,10 +150,10 @@ impl<M: Machine> Log<M> {
         self.now().saturating_add(time::FOREIGN_LEAD_S_MAX)
     }
 
-    /// Whether this replica's files are whole and its own, so that a damaged peer can rely on them.
+    /// Whether this replica's files are whole and no copy, so that a damaged peer can rely on them.
     pub fn is_whole(&self) -> bool {
         let held = self.0.replica.wal.progress();
-        held.is_own && !held.damaged
+        held.is_original() && !held.damaged
     }
 
     /// Waits until this replica has met both peers in another history than `known`, and returns that.

@@ -145,10 +145,10 @@ async fn rename(replica: &Replica) -> bool {
     replica.wal.progress().history != from
 }
 
-/// Waits until both peers have data of their own, and of the history that the damaged files hold.
+/// Waits until both peers have their original files, and of the history that the damaged files hold.
 async fn until_two_are_whole(replica: &Replica) {
     loop {
-        ask_both(replica, None, |standing| standing.is_own).await;
+        ask_both(replica, None, |standing| standing.is_original()).await;
         if find(replica) != Finding::Apart {
             return;
         }

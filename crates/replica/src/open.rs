@@ -36,8 +36,9 @@ pub enum OpenError {
     /// The store is damaged, and no other copy is known to be whole.
     #[error(
         "{0}. It was left as it is, because two other replicas did not confirm that they hold \
-         whole copies of the same history. Start them, or check that the data and sealed \
-         directories are mounted, and belong together"
+         the same history in their original files. Start them, or check that the data and sealed \
+         directories are mounted, and belong together. If this replica cannot be mended, move its \
+         directories aside, keep them, and start it empty"
     )]
     Damaged(StoreError),
     /// A store's directory holds another server's history, or another than its log does.
@@ -286,7 +287,7 @@ pub async fn open_shard(
             renamed.await.map_err(StoreError::Io)?;
         }
         let machine = Machine::new(state.clone(), mark.clone());
-        Ok(Log::open(host.clone(), settings.clone(), machine).await?)
+        Ok(Log::open_in(host.clone(), settings.clone(), machine, survey.history).await?)
     };
     let log = open_or_set_aside((host, config), &survey, report, &open_log).await?;
     Ok(Shard { state, log })

@@ -192,7 +192,7 @@ fn describe_copies(log: &guildhall_log::Status) -> Option<String> {
     matches!(log.phase, Phase::Copies { .. }).then(|| {
         "  COPIES NOT CONFIRMED: a copy may lack later commits. If the originals exist, start on those. \
          If none of those replicas has run since it was copied, run `guildhall server confirm-copies`. \
-         Otherwise keep the newest directory and empty the other two, which holds the groups."
+         Otherwise keep the newest directory and move the other two aside, which holds the groups."
             .into()
     })
 }

@@ -339,3 +339,29 @@ fn disks_that_are_copied_one_at_a_time_need_no_word_and_all_at_once_need_one() {
         });
     }
 }
+
+#[test]
+fn a_damaged_log_is_not_given_up_on_the_word_of_copies() {
+    for is_mended in [true, false] {
+        run(async {
+            let cluster = used(0).await;
+            let copies = [1, 2].map(|replica| image(&cluster, replica).copied());
+            if is_mended {
+                cluster.write(0, 3).await;
+            }
+            let [original, ..] = [0, 1, 2].map(|replica| take(&cluster, replica));
+            let mut damaged = original.clone();
+            damaged.files.retain(|path, _| !path.ends_with("wal.index"));
+            for (replica, disk) in [&damaged, &copies[0], &copies[1]].into_iter().enumerate() {
+                start_on(&cluster, replica, disk).await;
+            }
+            sleep(seconds(20)).await;
+            assert!(image(&cluster, 0) == damaged, "its files have changed");
+
+            start_on(&cluster, 0, &if is_mended { original } else { Image::default() }).await;
+            assert_shut_on_copies(&cluster, if is_mended { &[1, 2] } else { &[0, 1, 2] }).await;
+            cluster.log(1).confirm_copies();
+            cluster.check().await;
+        });
+    }
+}

@@ -144,3 +144,42 @@ fn a_damaged_store_is_not_given_up_on_the_word_of_another_history() {
         });
     }
 }
+
+#[test]
+fn a_damaged_store_is_not_given_up_on_the_word_of_copies() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, early) = (&scene.first, scene.first.back_up());
+        seal_more(&scene).await;
+        site.crash_all();
+        let mut only = site.back_up().remove(0);
+        only.files.retain(|path, _| !path.starts_with("/sealed"));
+        site.node(0).disk().restore(&only);
+        for replica in [1, 2] {
+            site.node(replica).disk().restore(&early[replica].clone().copied());
+            site.start(replica).await;
+        }
+        assert!(matches!(site.try_start(0).await, Err(OpenError::Damaged(_))));
+        assert!(site.back_up()[0] == only);
+    });
+}
+
+#[test]
+fn a_log_that_is_gone_refills_although_its_checkpoint_is_from_before_a_restore() {
+    run(async {
+        let scene = sealed_scene().await;
+        let (site, only) = (&scene.first, scene.first.back_up().remove(2));
+        site.restore(&[Image::default(), Image::default(), only.clone()]).await;
+        sleep(seconds(1)).await;
+        site.crash(2);
+        // Setting a log aside leaves as little of it.
+        let mut now = site.back_up().remove(2);
+        now.files.retain(|path, bytes| !path.starts_with("/data") || bytes.is_empty());
+        let is_stored = |path: &Path| path.starts_with("/data/store-0");
+        let checkpoint = only.contents().filter(|(path, _)| is_stored(path));
+        now.files.extend(checkpoint.map(|(path, bytes)| (path.clone(), bytes.clone())));
+        site.node(2).disk().restore(&now);
+        site.start(2).await;
+        within(seconds(30), "all serve", || site.statuses().iter().all(|it| it.serving)).await;
+    });
+}
