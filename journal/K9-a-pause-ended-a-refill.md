@@ -21,13 +21,18 @@ The tester's script `log/5` passes, with and without its trigger.
 
 **Cost.** A replacement waits for a refill that is under way. If that refill cannot end, as on a disk that is too small, restarting its replica lets the loss be found.
 
-## Still open: a restart in place of the pause
+## A restart in place of the pause
 
 **Found by** the tester of the fixes of logs, a model.
 
-**Steps.** Replica 2 is being refilled when 1 is lost. Replica 0, which has every commit, restarts. Replacing 1 then holds every group.
+**How it showed.** Replica 2 was being refilled when 1 was lost. Replica 0, which had every commit, restarted. Replacing 1 then held every group.
 
-**Cause.** `Gate::finding` waits for a refill only if an original has passed its gate, and the restarted one cannot without the replacement's answer. To wait here too would be to wait for ever.
-The original would have to pass on the word of the replica that is behind, whose answer would need to say what it waits for. That changes the start rule, and there was no time to try it and have it checked.
+**Cause.** The gate waited for a refill only if an original had passed its own gate, which the restarted one cannot do without the replacement's answer.
 
-The expected failure is `refills::a_restart_of_the_whole_replica_during_a_refill_is_no_loss`.
+**Fix.** A replica that is catching up, and found no loss, says which position it waits for. An original that has as much passes its gate, and the replacement waits for the refill.
+Commits from before the refill began are within that position. Each later one is on the original or on the replica being refilled, which has kept running, and so has every later term.
+If that one restarts too, the loss is found as before.
+
+**Test.** `refills::a_restart_of_the_whole_replica_during_a_refill_is_no_loss`. Without the fix, its story recorded a loss.
+
+**Cost.** One more field in the answer that a starting replica gets.

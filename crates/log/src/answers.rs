@@ -121,12 +121,16 @@ async fn standing(replica: &Replica, peer: usize) -> Option<Standing> {
 
 pub fn own_standing(replica: &Replica) -> Standing {
     // The stage is read first, since the stamp comes before the opening.
-    let stage = replica.state.lock().gate.stage();
+    let (stage, awaited) = {
+        let gate = &replica.state.lock().gate;
+        (gate.stage(), gate.awaited())
+    };
     // The term is read last, so that it is no older than the last entry.
     let Progress { last, is_own, is_copy, .. } = replica.wal.progress();
     let lineage = replica.wal.lineage();
     let (history, offer) = (lineage.history, lineage.best_offer());
-    Standing { last, is_own, is_copy, stage, history, offer, term: replica.wal.ballot().term }
+    let term = replica.wal.ballot().term;
+    Standing { last, is_own, is_copy, stage, awaited, history, offer, term }
 }
 
 async fn append(replica: &Replica, leader: usize, append: Append) -> Option<Answer> {

@@ -36,6 +36,8 @@ pub struct Standing {
     /// Its files were copied, and have not caught up since.
     pub is_copy: bool,
     pub stage: Stage,
+    /// See [`Gate::awaited`].
+    pub awaited: Option<Position>,
     pub history: Option<History>,
     /// The greatest name that it has agreed to go on to.
     pub offer: Option<History>,
@@ -44,6 +46,13 @@ pub struct Standing {
 impl Standing {
     pub fn is_original(&self) -> bool {
         self.is_own && !self.is_copy
+    }
+
+    /// Whether these two hold every commit between them, although `other` is being refilled. What
+    /// was committed before that passed its gate is in this original, and it has lost nothing since.
+    fn covers(&self, other: &Self) -> bool {
+        let has_awaited = other.awaited.is_some() && self.last >= other.awaited;
+        self.is_original() && !other.is_original() && has_awaited
     }
 }
 
@@ -72,6 +81,7 @@ pub struct Gate {
     nonce: u64,
     answers: BTreeMap<usize, Option<Standing>>,
     stage: Stage,
+    has_found_loss: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,7 +97,8 @@ pub enum Stage {
 
 impl Gate {
     pub fn new(nonce: u64, peers: impl Iterator<Item = usize>) -> Self {
-        Self { nonce, answers: peers.map(|peer| (peer, None)).collect(), stage: Stage::Asking }
+        let answers = peers.map(|peer| (peer, None)).collect();
+        Self { nonce, answers, stage: Stage::Asking, has_found_loss: false }
     }
 
     pub fn nonce(&self) -> u64 {
@@ -128,12 +139,15 @@ impl Gate {
         let is_new = all.values().all(|standing| standing.last.is_none());
         let is_refilling = all.values().any(|it| it.stage == Stage::Behind && !it.is_original())
             && all.values().any(|it| it.stage == Stage::Open && it.is_original());
+        let is_covered = all.values().any(|one| all.values().any(|other| one.covers(other)));
         all.retain(|_, standing| !standing.is_original());
         let doubted = Vec::from_iter(all.keys().copied());
         all.retain(|_, standing| !standing.is_own);
         match (all.len(), doubted.len()) {
             (1.., _) if is_new => Finding::New,
-            (_, 2..) if is_refilling => Finding::Refilling,
+            // The refill has no other source, so this replica cannot wait for it.
+            (_, 2..) if is_covered && own.is_original() => Finding::Sound,
+            (_, 2..) if is_refilling || is_covered => Finding::Refilling,
             (2.., _) => Finding::Loss(all.into_keys().collect()),
             (_, 2..) => Finding::Copies(doubted),
             _ => Finding::Sound,
@@ -143,6 +157,15 @@ impl Gate {
     /// The answers that have come.
     pub fn standings(&self) -> impl Iterator<Item = Standing> {
         self.answers.values().flatten().copied()
+    }
+
+    /// The position that this replica is catching up to, if the log had lost nothing up to there.
+    pub fn awaited(&self) -> Option<Position> {
+        self.best().filter(|_| self.stage == Stage::Behind && !self.has_found_loss)
+    }
+
+    pub fn note_loss(&mut self) {
+        self.has_found_loss = true;
     }
 
     /// The spent vote is durable.

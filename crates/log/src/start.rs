@@ -99,6 +99,7 @@ async fn pass_gate(replica: &Replica) -> bool {
     let term = term.expect("both peers have answered") + u64::from(is_loss);
     if is_loss {
         replica.losses.find(term);
+        replica.state.lock().gate.note_loss();
     }
     replica.save_ballot(Ballot::spent(term)).await;
     replica.has_started.send_replace(true);

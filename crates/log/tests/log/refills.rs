@@ -7,7 +7,6 @@ use guildhall_testhost::run;
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, ms, seconds, until};
-use crate::ledger::LOSS;
 
 /// Replica 2 has begun a refill that takes 20 s, and replica 1's disk is lost.
 async fn lose_one_during_a_refill(seed: u64) -> Arc<Cluster> {
@@ -85,16 +84,15 @@ fn a_refill_that_waits_for_what_only_the_lost_replica_had_ends_as_a_loss() {
 }
 
 #[test]
-#[should_panic(expected = "K9: a loss is recorded, although one replica had every commit")]
 fn a_restart_of_the_whole_replica_during_a_refill_is_no_loss() {
-    run(async {
-        let cluster = lose_one_during_a_refill(1).await;
-        cluster.start(0).await;
-        sleep(seconds(2)).await;
-        cluster.start(1).await;
-        sleep(seconds(60)).await;
-        assert!(cluster.replicas().all(|replica| cluster.status(replica).available));
-        let is_loss = cluster.lines(0).iter().any(|(id, _)| *id == LOSS);
-        assert!(!is_loss, "K9: a loss is recorded, although one replica had every commit");
-    });
+    for seed in 0..6 {
+        run(async {
+            let cluster = lose_one_during_a_refill(seed).await;
+            cluster.start(0).await;
+            sleep(seconds(seed)).await;
+            cluster.start(1).await;
+            sleep(seconds(60)).await;
+            cluster.check().await;
+        });
+    }
 }
