@@ -33,6 +33,6 @@ The tester's script `log/5` passes, with and without its trigger.
 Commits from before the refill began are within that position. Each later one is on the original or on the replica being refilled, which has kept running, and so has every later term.
 If that one restarts too, the loss is found as before.
 
-**Test.** `refills::a_restart_of_the_whole_replica_during_a_refill_is_no_loss`. Without the fix, its story recorded a loss.
+**Test.** `refills::a_restart_of_the_whole_replica_during_a_refill_is_no_loss`. Without the fix, its story recorded a loss. The tester's script `r-identity/5` passes, with and without its trigger.
 
 **Cost.** One more field in the answer that a starting replica gets.
