@@ -168,12 +168,14 @@ impl Grant {
         &self,
         archive: &Archive,
         want: Want,
+        page_bytes: usize,
         runs: &[Positions],
     ) -> Result<(StreamSnapshot, Blanks), ReadError> {
         let bare = Want { window: Window::NONE, ..want };
         let part = self.snapshot(archive, Reach::Bulk, Some(&bare), false, 0)?;
         let reader = Reader::new(&self.stream, archive, Reach::Bulk);
-        let (page, blanks) = reader.page_with_blanks(want.window, self.floor, runs)?.unzip();
+        let (page, blanks) =
+            reader.page_with_blanks(want.window, self.floor, page_bytes, runs)?.unzip();
         Ok((StreamSnapshot { page, ..part }, blanks.unwrap_or_default()))
     }
 

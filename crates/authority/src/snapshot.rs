@@ -11,7 +11,9 @@ use guildhall_protocol::{
     Ask, Frame, Hash, Operation, Page, Problem, PublicKey, Refusal, Signed, Statement, StreamId,
     StreamSnapshot, Verdict, Want, Window,
 };
-use guildhall_replica::{Answer, Load, Reader, SNAPSHOT_PART_BYTES, bad_request, one};
+use guildhall_replica::{
+    Answer, Load, PAGE_PART_BYTES, Reader, SNAPSHOT_PART_BYTES, bad_request, one,
+};
 use guildhall_tail::Tail;
 use guildhall_trunk::{Down, Held, HeldStream, Thin};
 
@@ -168,7 +170,8 @@ impl LocalTenure {
         })?;
         let claim = ask.claim(user);
         self.check_ask(&recent, &ask, claim.digest, claim.holds()).await?;
-        let share = admission.admit(vec![Load::Pages(Reader { user, relay })])?;
+        let own = Load::Pages(Reader { user, relay });
+        let share = admission.admit(vec![own])?;
 
         if admission.in_flight(Load::History) + admission.in_flight(Load::HomesHistory)
             >= CROWD_PAGES
@@ -184,12 +187,23 @@ impl LocalTenure {
         let sign = |grant: &Grant, pages| {
             cut.sign(Some(claim.digest), vec![grant.head()], Vec::from_iter::<Option<_>>(pages))
         };
+        // With no room, each reader has one short page at a time. To refuse them all would let a
+        // few who do not read keep the rest from history.
+        let has_room = admission.full(&[Load::UnsentPages]).is_empty();
+        if !has_room && admission.in_flight(own) > 1 {
+            return Err(admission.refuse(Load::UnsentPages));
+        }
+        let page_bytes = if has_room { PAGE_BYTES_MAX } else { PAGE_PART_BYTES };
         let frame = match ask.value.operation {
             Operation::Read(want) => {
                 let (grant, archive) = (grant(want.stream)?, &self.shard().state.archive);
                 let runs = held.as_ref().and_then(|held| held.streams.get(&want.stream));
-                let (part, blanks) =
-                    grant.page(archive, want, runs.map_or(&[], HeldStream::whole_runs))?;
+                let (part, blanks) = grant.page(
+                    archive,
+                    want,
+                    page_bytes,
+                    runs.map_or(&[], HeldStream::whole_runs),
+                )?;
                 let statement = sign(&grant, Verdict::on_pages(std::slice::from_ref(&part)));
                 frame(statement, (vec![part], &[grant.settings_digest()]), held.as_ref(), &blanks)
             }
@@ -210,6 +224,11 @@ impl LocalTenure {
             _ => return Err(bad_request("not a read")),
         };
         metrics::counter!("guildhall_pages_total").increment(1);
+        let frame = admission.count_page(frame);
+        if !has_room {
+            // The transport takes a short page whole, so it outlasts its response.
+            return Ok(one(share.attach(frame)));
+        }
         // The share is held until the response is gone, so a reader who stalls uses up only their own.
         Ok(share.keep_with(one(frame)).boxed())
     }

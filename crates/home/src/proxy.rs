@@ -202,7 +202,11 @@ impl Home {
             Operation::Read(_)
             | Operation::List { .. }
             | Operation::Offers { .. }
-            | Operation::Seal { .. } => pass(Class::History(user), request).await.map(one),
+            | Operation::Seal { .. } => {
+                let page = pass(Class::History(user), request).await?;
+                // Not `Busy`, which would keep the user from going direct.
+                Ok(one(self.replica.admission.hold_page(page).or(Err(Problem::Unavailable))?))
+            }
         }
     }
 

@@ -17,6 +17,8 @@ use crate::answer::{Answer, Reply};
 pub const COPY_PIECES_MAX: usize = 64;
 /// A snapshot of this size or more is large, and counts once for each such part that it begins.
 pub const SNAPSHOT_PART_BYTES: usize = 256 << 10;
+/// A page counts once for each whole such part of it, so a short one never does.
+pub const PAGE_PART_BYTES: usize = 64 << 10;
 /// A request counts once for each whole such part of it, so a small one never does.
 const REQUEST_PART_BYTES: usize = 8 << 10;
 /// So does an answer that is arriving from an authority.
@@ -72,6 +74,8 @@ pub enum Load {
     ReaderSnapshots(Reader),
     /// The same, of all readers.
     Snapshots,
+    /// Parts of all pages and listings that have not been sent yet.
+    UnsentPages,
     /// Parts of the answers that an authority has begun to send a home for one user.
     ReaderAnswers(PublicKey),
     /// The same, for all users.
@@ -111,6 +115,7 @@ impl Load {
                 ("snapshot_bytes_per_reader", (24 << 20) / SNAPSHOT_PART_BYTES, 500)
             }
             Self::Snapshots => ("snapshot_bytes", (256 << 20) / SNAPSHOT_PART_BYTES, 500),
+            Self::UnsentPages => ("page_bytes", (128 << 20) / PAGE_PART_BYTES, 500),
             // All the snapshots and pages that an authority lets one user have under way.
             Self::ReaderAnswers(_) => {
                 ("answer_bytes_per_reader", (96 << 20) / ANSWER_PART_BYTES, 500)
@@ -126,8 +131,11 @@ struct Counts {
     fired: BTreeMap<&'static str, u64>,
 }
 
-#[derive(Clone, Default)]
-pub struct Admission(Arc<Mutex<Counts>>);
+#[derive(Clone)]
+pub struct Admission {
+    counts: Arc<Mutex<Counts>>,
+    memory_bytes: usize,
+}
 
 /// Counts against some limits until it is dropped.
 pub struct Ticket {
@@ -136,6 +144,21 @@ pub struct Ticket {
 }
 
 impl Admission {
+    pub fn new(memory_bytes: u64) -> Self {
+        let memory_bytes = usize::try_from(memory_bytes).unwrap_or(usize::MAX);
+        Self { counts: Arc::default(), memory_bytes }
+    }
+
+    /// The transport closes connections once a quarter of the memory is unsent. What is admitted
+    /// stays below that, or readers would lose their answers and ask for them again without end.
+    fn limit(&self, load: Load) -> usize {
+        load.limit().1.min(match load {
+            Load::Snapshots => self.memory_bytes / 8 / SNAPSHOT_PART_BYTES,
+            Load::UnsentPages => self.memory_bytes / 16 / PAGE_PART_BYTES,
+            _ => usize::MAX,
+        })
+    }
+
     /// Shows each limit's counter at zero, so that a monitor sees its first rise.
     pub fn announce_counters() {
         let (stream, user) = (StreamId::ZERO, PublicKey::ZERO);
@@ -153,6 +176,7 @@ impl Admission {
             Load::Errands,
             Load::Replica,
             Load::Snapshots,
+            Load::UnsentPages,
             Load::Answers,
         ];
         for load in by_stream.into_iter().chain(by_key).chain(by_reader).chain(queues).chain(shared)
@@ -191,6 +215,22 @@ impl Admission {
         Ok(self.admit(Load::of_snapshots(reader).repeat(parts))?.attach(frame))
     }
 
+    /// Counts a page or a listing until the transport has let go of it.
+    pub fn count_page(&self, frame: Bytes) -> Bytes {
+        match frame.len() / PAGE_PART_BYTES {
+            0 => frame,
+            parts => self.force(vec![Load::UnsentPages; parts]).attach(frame),
+        }
+    }
+
+    /// The same, unless it is not short and there is no room for it.
+    pub fn hold_page(&self, frame: Bytes) -> Answer<Bytes> {
+        if frame.len() >= PAGE_PART_BYTES {
+            self.check(&[Load::UnsentPages])?;
+        }
+        Ok(self.count_page(frame))
+    }
+
     /// The same reply, which counts as it arrives for `user`, until it is dropped. It fails where
     /// there is no room for more.
     pub fn hold_answer(
@@ -217,31 +257,32 @@ impl Admission {
 
     /// The indices of those of `loads` that are at their limits.
     pub fn full(&self, loads: &[Load]) -> Vec<usize> {
-        let counts = self.0.lock();
-        let is_full =
-            |load: &Load| counts.in_flight.get(load).is_some_and(|&count| count >= load.limit().1);
+        let counts = self.counts.lock();
+        let is_full = |load: &Load| {
+            counts.in_flight.get(load).is_some_and(|&count| count >= self.limit(*load))
+        };
         (0..loads.len()).filter(|&index| is_full(&loads[index])).collect()
     }
 
     pub fn in_flight(&self, load: Load) -> usize {
-        self.0.lock().in_flight.get(&load).copied().unwrap_or(0)
+        self.counts.lock().in_flight.get(&load).copied().unwrap_or(0)
     }
 
     pub fn force(&self, loads: Vec<Load>) -> Ticket {
-        let mut counts = self.0.lock();
+        let mut counts = self.counts.lock();
         loads.iter().for_each(|load| *counts.in_flight.entry(*load).or_default() += 1);
-        Ticket { counts: self.0.clone(), loads }
+        Ticket { counts: self.counts.clone(), loads }
     }
 
     /// Tells the caller when to come back, and the operator which limit fired.
     pub fn refuse(&self, load: Load) -> Reply {
-        *self.0.lock().fired.entry(load.limit().0).or_default() += 1;
+        *self.counts.lock().fired.entry(load.limit().0).or_default() += 1;
         load.refusals().increment(1);
         Problem::Busy { retry_after_ms: load.limit().2 }.into()
     }
 
     pub fn fired(&self) -> BTreeMap<String, u64> {
-        self.0.lock().fired.iter().map(|(limit, count)| (limit.to_string(), *count)).collect()
+        self.counts.lock().fired.iter().map(|(limit, count)| (limit.to_string(), *count)).collect()
     }
 }
 
@@ -254,7 +295,7 @@ impl Ticket {
     }
 
     /// The same bytes, which keep the ticket until the transport has let go of the last of them.
-    fn attach(self, bytes: Bytes) -> Bytes {
+    pub fn attach(self, bytes: Bytes) -> Bytes {
         struct Counted {
             bytes: Bytes,
             _ticket: Ticket,

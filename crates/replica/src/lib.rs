@@ -46,7 +46,9 @@ pub mod upkeep;
 mod versions;
 mod yielding;
 
-pub use admission::{Admission, COPY_PIECES_MAX, Load, Reader, SNAPSHOT_PART_BYTES, Ticket};
+pub use admission::{
+    Admission, COPY_PIECES_MAX, Load, PAGE_PART_BYTES, Reader, SNAPSHOT_PART_BYTES, Ticket,
+};
 pub use answer::{Answer, Reply, bad_request, one, respond};
 pub use config::{Allow, Config};
 pub use disk::Floor;

@@ -118,11 +118,11 @@ impl Replica {
         let replica = Arc::new(Self {
             space,
             memory: Memory::new(shards.iter().map(|shard| shard.state.clone()).collect()),
+            admission: Admission::new(host.memory_bytes),
             host,
             config,
             shards,
             signatures: Signatures::default(),
-            admission: Admission::default(),
             versions: Versions::new(),
             fitness: Mutex::default(),
             fanout,

@@ -77,12 +77,12 @@ impl Reader<'_> {
         &self,
         window: Window,
         floor: u64,
+        bytes_max: usize,
         held: &[Positions],
     ) -> Result<Option<(Page, Blanks)>, ReadError> {
         let wanted = window.within(floor..self.stream.size());
         let forwards = matches!(window, Window::From { .. });
-        let built =
-            (!wanted.is_empty()).then(|| self.build(wanted, forwards, PAGE_BYTES_MAX, held));
+        let built = (!wanted.is_empty()).then(|| self.build(wanted, forwards, bytes_max, held));
         Ok(built.transpose()?.map(|(page, _, blanks)| (page, blanks)))
     }
 

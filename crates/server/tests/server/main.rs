@@ -68,6 +68,7 @@ mod thin_answers;
 mod timing;
 mod trunk_bytes;
 mod trunks;
+mod unsent_pages;
 mod versions;
 mod warming;
 mod wrong_directories;

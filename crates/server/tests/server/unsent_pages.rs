@@ -1,0 +1,84 @@
+//! Answers that wait to be sent stay below the limit at which the transport closes connections.
+
+use futures::future::join_all;
+use guildhall_protocol::{Frame, Operation, Policy, Problem, Want};
+
+use crate::harness::*;
+
+/// It has room for 1 MiB of pages and 2 MiB of snapshots.
+async fn shrink(site: &Site) {
+    *site.memory_bytes.lock() = [Some(16 << 20); 3];
+    site.crash_all();
+    site.start_all().await;
+}
+
+fn large_page(scene: &Scene) -> Operation {
+    Operation::Read(Want { known: None, ..whole(scene.stream) })
+}
+
+#[test]
+fn with_no_room_for_pages_each_reader_has_one_short_one_at_a_time_and_finishes() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        shrink(&scene.first).await;
+        let readers = join_all((0..7).map(|_| scene.member())).await;
+        scene.repeat(scene.stream, &"x".repeat(30_000), 30).await;
+        let (wire, all) = (scene.wire(None), history(&scene.owner, scene.stream).await.len());
+        let page = |reader: usize| wire.ask(&readers[reader].key, large_page(&scene));
+        let mut unread = Vec::new();
+        for (reader, replica) in (0..6).map(|reader| (reader, reader % 3)) {
+            unread.push(wire.begin((&scene.first, replica), &page(reader)).await);
+            sleep(ms(20)).await;
+        }
+        let at = (&scene.first, 0);
+        let size = async || wire.call(at, &page(6)).await.to_bytes().len();
+        assert!((30_000..100_000).contains(&size().await));
+        unread.push(wire.begin(at, &page(0)).await);
+        sleep(ms(20)).await;
+        assert!(is_busy(&wire.call(at, &page(0)).await) && scene.first.fired("page_bytes") > 0);
+        assert_eq!(history(&readers[6].group, scene.stream).await.len(), all);
+        drop(unread);
+        sleep(ms(20)).await;
+        assert!(size().await > 900_000);
+    });
+}
+
+#[test]
+fn a_home_with_no_room_for_a_page_lets_its_user_go_direct() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        shrink(&home).await;
+        let reader = scene.resident(&home).await;
+        scene.join(&reader).await;
+        scene.repeat(scene.stream, &"x".repeat(30_000), 30).await;
+        let (mut wire, all) = (scene.wire(None), history(&scene.owner, scene.stream).await.len());
+        wire.via = Some(home.key());
+        let (page, mut unread) = (wire.ask(&reader.key, large_page(&scene)), Vec::new());
+        for _ in 0..2 {
+            unread.push(wire.begin((&home, 0), &page).await);
+            sleep(ms(100)).await;
+        }
+        assert!(wire.call((&home, 0), &page).await == Frame::Problem(Problem::Unavailable));
+        assert_eq!(history(&reader.group, scene.stream).await.len(), all);
+        drop(unread);
+        sleep(ms(20)).await;
+        assert!(matches!(wire.call((&home, 0), &page).await, Frame::Snapshot { .. }));
+    });
+}
+
+#[test]
+fn a_small_machine_has_room_for_fewer_large_snapshots() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        shrink(&scene.first).await;
+        scene.repeat(scene.stream, &"x".repeat(30_000), 30).await;
+        let (wire, at, mut unread) = (scene.wire(None), (&scene.first, 0), Vec::new());
+        let large = wire.ask(&key_of("owner"), open(vec![whole_screen(scene.stream)], None));
+        for _ in 0..2 {
+            unread.push(wire.begin(at, &large).await);
+            sleep(ms(20)).await;
+        }
+        assert!(is_busy(&wire.call(at, &large).await) && scene.first.fired("snapshot_bytes") > 0);
+    });
+}
