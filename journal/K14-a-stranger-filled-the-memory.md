@@ -20,7 +20,7 @@ With 1,500 connections of unread refusals the peak was 553 MiB, and 427 MiB unde
 - The limits on calls and connections were the same for any machine. They now follow its memory.
 
 **Whom to close.** The connection that holds most is an honest home with a backlog, once a stranger spreads theirs thin. The longest silent one is
-nobody, once the stranger reads a byte now and then. Bytes times the time that they have waited is large only for those who do not read.
+nobody, once the stranger reads a byte now and then. So it is the one with most bytes times the time that they have waited.
 
 **Not done.**
 - To stop reading from a connection that cannot write. A home's pings and requests would wait behind its own backlog.
@@ -37,3 +37,32 @@ the limit on connections bounds. A frame may still decode to as much as the prot
 **Tests**, seen to fail with the fix taken out: `crates/net/tests/loopback/unread.rs`, `all_the_lists_of_a_message_together_are_limited_as_they_decode` in `protocol`,
 and `a_strangers_requests_count_as_what_they_take_in_memory_on_every_route` in `server`. TypeScript's is `bounds.test.ts`.
 The test that held 30,000 calls on one connection now does so as a fellow replica, since for any other server that was the bug.
+
+## The fix closed honest readers
+
+**Found by** the tester of the fixes against outsiders, a model. More members paged history at once than the new limit holds, behind an ordinary
+uplink. Each was closed just before its page ended, and its retry closed the next.
+
+**Cause.** Nothing held pages back before they were built, so closing was the only brake. And the guess that only those who do not read have old bytes
+was wrong: a frame counts whole until its last byte leaves, so the reader nearest to the end ranks first.
+
+**Fix.** Unsent pages count as `page_bytes`, a quarter of the transport's limit. Past it each reader has one page of 64 KiB at a time, and `Busy` for
+a second. A home with no room answers `Unavailable`, as it does for a snapshot. `snapshot_bytes` follows the memory, at half of the transport's limit.
+`Busy` for every page was not chosen: a few keys that do not read would then keep everyone from history.
+
+| The tester's script | Before | After |
+|---|---|---|
+| 540 exports of 3 MB, 400 Mbit/s, 512 MiB of memory | 17 done in 100 s, 32,804 connections closed | All in 41 s, none closed, peak 152 MiB |
+| Its control, with 16 GiB | All in 43 s | All in 42 s |
+| 800 readers of one whole page, 300 Mbit/s | 7 in 75 s | All in 49 s, none cut off, peak 333 MiB |
+| Its control, with 450 | All in 13 s | All in 19 s |
+
+The second script throws a short page away and asks for the whole again, which no client does. It counts those as cut off, so a copy told them apart.
+`stress/05` to `08` and their controls still pass.
+
+**Cost.** While 128 MiB of pages are unsent, history takes more round trips and signatures, and a home's users go direct for it.
+
+**What remains**, by reading. Whom to close is chosen as before. So a crowd that fills the transport's limit with what is not counted can still lose its
+answers near their end: on a large machine some 2,200 snapshots just under 256 KiB at once, or 6,000 short pages, and a quarter of that with 512 MiB.
+
+**Tests**, all three seen to fail without the fix: `crates/server/tests/server/unsent_pages.rs`.
