@@ -145,3 +145,26 @@ fn three_backups_from_before_the_upgrade_are_not_served_as_the_latest() {
         "K6: three backups of 0.3.0 are served without a later commit"
     );
 }
+
+/// Both histories have the name that earlier releases' data gets.
+#[test]
+#[should_panic(expected = "K1: a disk from a trial of the same data is let in")]
+fn a_disk_from_a_trial_of_data_from_before_the_upgrade_is_kept_out() {
+    let worlds = [World::new(), World::new()];
+    let [mut real, mut trial] = worlds.each_ref().map(|world| {
+        let [_, frost, _] = servers::start(PROGRAM.as_ref(), "2b", world.path());
+        world.user("ada").ok(&format!("--direct group show Guild --server {}", frost.hint));
+        world.user("ada").ok(&format!("--direct send Guild {}", frost.hint));
+        frost
+    });
+    stop_all(&mut trial, Signal::TERM);
+    real.stop(2, Signal::TERM).unwrap();
+    fs::remove_dir_all(real.config.directory(2)).unwrap();
+    fs::rename(trial.config.directory(2), real.config.directory(2)).unwrap();
+    real.start(2).unwrap();
+    let status = format!("status --config {}", real.config_file().display());
+    let differs = || worlds[0].user("ada").run(&status, b"").1.contains("DIFFERS");
+    // Two histories in one log may also end a replica.
+    eventually("it is let in, or says why not", || real.is_ready().unwrap_or(true) || differs());
+    assert!(differs(), "K1: a disk from a trial of the same data is let in");
+}
