@@ -28,7 +28,9 @@ and a request was repeated after its sender had gone on. Both made a history's o
 
 Data from earlier releases, and seeds, have the name zero until their next loss. Giving them a new one would have refused every backup from before
 the upgrade. So two histories that **both** date from an earlier release are still not told apart.
-No test shows that, since no fixture has two histories of one server. [Old backups that pass for the latest](K6-copies-passed-for-the-disks.md) have an expected failure.
+That holds for an upgraded server until its first restore or `confirm-copies`, also for what it has written since the upgrade. The expected failure is
+`a_disk_from_a_trial_of_data_from_before_the_upgrade_is_kept_out`, in `crates/guildhall/tests/known/old_files.rs`. The trial's disk is let in. In a debug build, one of the two healthy replicas
+then aborted on an assertion of the Raft library in five runs of six.
 
 A letter has its own version, in the place where earlier ones had the recipient's index. Each side drops the other's, and the newer one says so in `status`.
 
