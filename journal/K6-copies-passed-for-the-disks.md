@@ -25,7 +25,7 @@ The time of birth counts only where both readings have one. The index also names
 | One disk is lost and one is rolled back so, or has a flipped bit in a last write whose mark a power cut took | The third may know that it lacks entries only if it was up. The promise is for one fault at a time. |
 | Backups that 0.3.0 or earlier wrote | They do not say which file they were. Taking them all for copies would stop every upgrade at a command. |
 
-The first and fourth are expected failures in `crates/server/tests/known/snapshots.rs`, and the last in `crates/guildhall/tests/known/old_backups.rs`. Such a server still stops a group once it is shown a head or a chain that it has lost.
+The first and fourth are expected failures in `crates/server/tests/known/snapshots.rs`, and the last in `crates/guildhall/tests/known/old_files.rs`. Such a server still stops a group once it is shown a head or a chain that it has lost.
 
 **Tests.** The last four of `crates/log/tests/log/histories.rs`, and `slips::three_copies_are_served_only_on_the_operators_word` on real processes. Each failed without its check.
 
