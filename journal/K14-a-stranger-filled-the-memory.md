@@ -64,5 +64,6 @@ The second script throws a short page away and asks for the whole again, which n
 
 **What remains**, by reading. Whom to close is chosen as before. So a crowd that fills the transport's limit with what is not counted can still lose its
 answers near their end: on a large machine some 2,200 snapshots just under 256 KiB at once, or 6,000 short pages, and a quarter of that with 512 MiB.
+The expected failure, on the transport alone, is `a_caller_who_keeps_reading_outlasts_later_ones_who_read_nothing`, in `crates/net/tests/loopback/shedding.rs`.
 
 **Tests**, all three seen to fail without the fix: `crates/server/tests/server/unsent_pages.rs`.
