@@ -1,6 +1,6 @@
 # K93: A leave in TypeScript loses its place
 
-**Open. No fix has been tried.** Found by the tester of the libraries' fixes, a model. It came with [the fix of K80](K80-an-abandoned-join-undid-a-leave.md).
+Found by the tester of the libraries' fixes, a model. It came with [the fix of K80](K80-an-abandoned-join-undid-a-leave.md).
 
 ## How it shows
 
@@ -10,10 +10,12 @@ A join gets no answer. The program later writes a `Leave` and, without waiting, 
 
 `write` in `clients/typescript/src/client/group.ts` awaits `settleJoins` before the leave takes its place in the stream's order of writes. By reading, Rust's `leave` does too.
 
-## Suggested fix
+## Fix
 
-Take the place first, and settle the joins in that turn, as Rust's `retract` does with its read.
+In both libraries the leave takes its place first, and settles the joins in that turn.
 
-## Expected failure
+## Test
+
+It was an expected failure until the fix:
 
 "a write does not overtake a leave after a join that got no answer", in `clients/typescript/test/leaving.test.ts`.

@@ -1,6 +1,6 @@
 # K94: A repeated founding keeps the first try's history policy
 
-**Open. No fix has been tried.** Found by the tester of the libraries' fixes, a model. It came with [the fix of K32](K32-a-founding-lost-its-id.md).
+Found by the tester of the libraries' fixes, a model. It came with [the fix of K32](K32-a-founding-lost-its-id.md).
 
 ## How it shows
 
@@ -11,10 +11,12 @@ That is the first try's group, so newcomers read all of its past. `Client::found
 
 An unfinished charter is kept by server and name alone, both in `Client::found` and in `found` of `crates/guildhall/src/commands/groups.rs`. `Group::create` takes a first commit that an earlier try made for its own, whatever that commit says.
 
-## Suggested fix
+## Fix
 
-Keep the charter by its policy too. In `Group::create`, compare the first commit with what was asked for.
+An unfinished charter is kept by its history policy too, in the library and in the profile. A founding with another policy makes another group. `Group::create` still trusts its caller to repeat the same arguments.
 
-## Expected failure
+## Test
+
+It was an expected failure until the fix:
 
 `a_founding_with_another_policy_does_not_finish_an_unanswered_one`, in `crates/client/tests/client/second_tries.rs`.

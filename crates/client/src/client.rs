@@ -84,8 +84,8 @@ struct Shared {
     unfounded: Mutex<Unfounded>,
 }
 
-/// The charters of foundings that did not finish, by server and name.
-type Unfounded = BTreeMap<(PublicKey, String), Signed<Charter>>;
+/// The charters of foundings that did not finish, by server, name and whether history is full.
+type Unfounded = BTreeMap<(PublicKey, String, bool), Signed<Charter>>;
 
 impl Client {
     /// A client for the user with `key`. It opens nothing yet.

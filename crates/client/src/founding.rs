@@ -17,7 +17,7 @@ use crate::{Client, Error, Fault, Group, Incident};
 /// Leaves its charter for the next try, also if the call is cancelled.
 struct Unfinished<'a> {
     client: &'a Client,
-    key: (PublicKey, String),
+    key: (PublicKey, String, bool),
     charter: Option<Signed<Charter>>,
 }
 
@@ -50,11 +50,11 @@ impl Client {
     }
 
     /// Founds a group that `server` governs and the user owns. A call that fails may have begun it.
-    /// The next one of this client's with that server and name then finishes the same group. To do
+    /// The next one of this client's with the same arguments then finishes the same group. To do
     /// so after a restart, store a [charter](Self::charter) first, and take the steps one by one.
     pub async fn found(&self, server: &Hint, name: &str, history: Policy) -> Result<Group, Error> {
         self.creation(name, history).check_size()?;
-        let key = (server.server, name.to_owned());
+        let key = (server.server, name.to_owned(), history == Policy::Full);
         let begun = self.unfounded().remove(&key);
         let charter = begun.unwrap_or_else(|| self.charter(server.server));
         let mut unfinished = Unfinished { client: self, key, charter: Some(charter.clone()) };

@@ -49,7 +49,8 @@ impl Group {
         self.follow_link(link).await?;
         let session = self.start(view, link.invites.clone()).await?;
         // The user may leave by another device. If this fails, a leave by this one tries again.
-        let _ = self.settle_joins().await;
+        let snapshot = session.snapshot().clone();
+        let _ = self.settle_joins(|stream| snapshot.stream(stream).is_some()).await;
         Ok(session)
     }
 

@@ -2,7 +2,7 @@
 //! is sent again once the user is in, which has it refused for good.
 
 use guildhall_protocol::limits::ENTRIES_MAX;
-use guildhall_protocol::{Addressed, Refusal};
+use guildhall_protocol::{Addressed, Refusal, StreamId};
 
 use crate::{Error, Group};
 
@@ -35,11 +35,15 @@ impl Group {
         }
     }
 
-    /// Gets a verdict on each of the user's joins that has none.
-    pub(crate) async fn settle_joins(&self) -> Result<(), Error> {
+    /// Gets a verdict on each of the user's joins that has none, to the streams that they `are_in`.
+    /// Any other would be committed.
+    pub(crate) async fn settle_joins(
+        &self,
+        are_in: impl Fn(StreamId) -> bool,
+    ) -> Result<(), Error> {
         let mut joins = Vec::new();
         self.update_joins(|kept| joins.clone_from(kept));
-        joins.retain(|join| join.entry.author == self.client().user());
+        joins.retain(|join| join.entry.author == self.client().user() && are_in(join.stream));
         if joins.is_empty() {
             return Ok(());
         }

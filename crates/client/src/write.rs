@@ -94,8 +94,14 @@ impl Group {
 
     /// Leaves a circle, or by the group-wide stream the whole group.
     pub async fn leave(&self, stream: StreamId) -> Result<Receipt, Error> {
-        self.settle_joins().await?;
-        self.write(stream, Content::Leave).await
+        let leave = async {
+            match self.settle_joins(|joined| joined == stream).await {
+                // A full server takes no join, and must still let its members leave.
+                Ok(()) | Err(Error::Full { .. }) => Ok(Content::Leave),
+                Err(error) => Err(error),
+            }
+        };
+        self.write_once_known(stream, leave).await
     }
 
     /// Removes a member of lower rank.

@@ -135,7 +135,8 @@ export class Group {
       });
     const session = await this.follow(view, joins);
     // The user may leave by another device. If this fails, a leave by this one tries again.
-    await this.settleJoins().catch(() => {});
+    const entered = session.snapshot.streams.map(({ state }) => state.head.stream);
+    await this.settleJoins(entered).catch(() => {});
     return session;
   }
 
@@ -181,7 +182,6 @@ export class Group {
   /** Signs and commits any content. Throws `Refused`, `NotMember` or `OutcomeUnknown`. */
   async write(stream: Hash, content: Content): Promise<Receipt> {
     const { user, requester } = this.parts;
-    if (content.kind === "Leave" && user.joins.has(this.id)) await this.settleJoins();
     const sent: Addressed[] = [];
     const leaving = (unsent: Addressed) => {
       // Nobody has seen it yet, so it can be replaced.
@@ -190,7 +190,11 @@ export class Group {
         : unsent;
       return sent[0];
     };
-    const signed = this.sign(stream, content).then((entry) => [entry]);
+    const sign = () => this.sign(stream, content).then((entry) => [entry]);
+    // A full server takes no join, and must still let its members leave.
+    const signIfFull = (error: unknown) => (error instanceof Full ? sign() : Promise.reject(error));
+    const mustSettle = content.kind === "Leave" && user.joins.has(this.id);
+    const signed = mustSettle ? this.settleJoins([stream]).then(sign, signIfFull) : sign();
     const [result = "Misplaced"] = await this.commit(signed, leaving, sent);
     if (typeof result === "string") throw errorForEntry(sent[0] as Addressed, result);
     // The entry may have gone direct, and the former home is told of no more handoffs.
@@ -258,11 +262,11 @@ export class Group {
     return found;
   }
 
-  /** Gets a verdict on each of the user's joins that has none. */
-  private async settleJoins(): Promise<void> {
+  /** Gets a verdict on each of the user's joins that has none, to `streams` that they are in. Any other would land. */
+  private async settleJoins(streams: readonly Hash[]): Promise<void> {
     const { user, requester } = this.parts;
-    const joins = user.joins.get(this.id);
-    if (joins) noteVerdicts(user, this.id, joins, await requester.submit(joins, { signal: never() }));
+    const joins = user.joins.get(this.id)?.filter(({ stream }) => streams.includes(stream));
+    if (joins?.length) noteVerdicts(user, this.id, joins, await requester.submit(joins, { signal: never() }));
   }
 
   private async follow(view: View, joins: () => Addressed[]): Promise<Session> {

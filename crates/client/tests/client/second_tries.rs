@@ -7,7 +7,6 @@ use guildhall_testhost::run;
 use crate::federation::*;
 
 #[test]
-#[should_panic(expected = "K92: leaving one circle has put the user into another")]
 fn a_leave_does_not_finish_a_join_that_never_arrived() {
     run(async {
         let world = Federation::new(Policy::Full).await;
@@ -25,14 +24,11 @@ fn a_leave_does_not_finish_a_join_that_never_arrived() {
         assert!(!is_in().await);
 
         group.leave(left).await.unwrap();
-        assert!(!is_in().await, "K92: leaving one circle has put the user into another");
+        assert!(!is_in().await, "leaving one circle has put the user into another");
     });
 }
 
 #[test]
-#[should_panic(
-    expected = "K94: a newcomer to a group founded with since-join reads from position 0"
-)]
 fn a_founding_with_another_policy_does_not_finish_an_unanswered_one() {
     run(async {
         let world = Federation::new(Policy::Full).await;
@@ -54,7 +50,7 @@ fn a_founding_with_another_policy_does_not_finish_an_unanswered_one() {
         let floor = group.member(stream, newcomer.user()).await.unwrap().unwrap().floor;
         assert!(
             floor > secret,
-            "K94: a newcomer to a group founded with since-join reads from position {floor}"
+            "a newcomer to a group founded with since-join reads from position {floor}"
         );
     });
 }

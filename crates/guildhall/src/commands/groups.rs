@@ -134,14 +134,15 @@ async fn found(
     name: &str,
     history: Policy,
 ) -> Outcome<GroupId> {
-    type Begun = Vec<(String, Signed<Charter>)>;
+    type Begun = Vec<((String, Policy), Signed<Charter>)>;
     Content::Create { name: name.into(), history, profile: client.profile() }
         .check_size()
         .map_err(Error::from)?;
     let file = format!("charters-{}", server.server);
     let charter = account.store.update_unanswered(&file, |begun: &mut Begun| {
-        let earlier = begun.iter().position(|(other, _)| other == name);
-        begun.extend(earlier.is_none().then(|| (name.into(), client.charter(server.server))));
+        let asked = (name.to_owned(), history);
+        let earlier = begun.iter().position(|(other, _)| *other == asked);
+        begun.extend(earlier.is_none().then(|| (asked, client.charter(server.server))));
         begun[earlier.unwrap_or(begun.len() - 1)].1.clone()
     })?;
     let repeat = |failure: Failure| match failure.kind {

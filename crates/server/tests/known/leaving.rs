@@ -6,7 +6,6 @@ use crate::harness::*;
 use crate::stage::*;
 
 #[test]
-#[should_panic(expected = "K91: the leave fails with Some(Full")]
 fn a_member_whose_join_to_a_circle_met_a_full_server_can_leave() {
     run(async {
         let scene = scene_on_disks_of(96).await;
@@ -27,6 +26,6 @@ fn a_member_whose_join_to_a_circle_met_a_full_server_can_leave() {
         other.group.leave(scene.stream).await.unwrap();
         assert!(user.group.join(&link, &View::default()).await.is_err());
         let error = user.group.leave(scene.stream).await.err();
-        assert!(error.is_none(), "K91: the leave fails with {error:?}");
+        assert!(error.is_none(), "the leave fails with {error:?}");
     });
 }
