@@ -19,6 +19,3 @@ until a user comes.
 
 Both tests were seen to fail without the fix.
 The tester's script passes with a wait of 310 s in place of its 20 s, and with its control.
-
-**The greeting's first pace was too quick.** At one authority each 100 ms, the 80 servers of a small `long-tail.toml` opened about 20,000 connections just after their start, and the lab, which relays them all, ran
-out of open files and never began. It is now one each 5 s, so a home that knows 400 authorities takes 33 minutes to greet them all.

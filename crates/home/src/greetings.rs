@@ -10,9 +10,8 @@ use tokio::time::sleep;
 
 use crate::Home;
 
-/// Between two of them. Each trunk closes by itself after 30 s, so only a few are open at once, even
-/// if every home of a federation has just started.
-const PAUSE: Duration = Duration::from_secs(5);
+/// Between two of them. Each trunk closes by itself.
+const PAUSE: Duration = Duration::from_millis(100);
 
 impl Home {
     pub(crate) async fn greet_authorities(self: Arc<Self>) {
