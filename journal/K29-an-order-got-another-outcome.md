@@ -25,3 +25,5 @@ Found by the tester of the handoffs' fixes, a model. `move_to` looked only at th
 
 It now sends an order that names no attempt. That begins nothing, and is refused with `HandoffUnderWay` while the group is leaving, by the last release too. Where nothing moved, the command says "Nothing to hand off".
 The test is `a_move_to_the_present_server_is_refused_while_the_group_is_leaving`, in `handoffs.rs`, seen to fail without the change. The tester's script passes, with and without its control.
+
+**Left by the last tester**, a model. Naming the present server first prints "Copying the history", which is not so. And by reading, it sends that server a signed order for the next tenure, which never ends (K60).

@@ -1,0 +1,27 @@
+# What the mends of 0.4.0 cost
+
+`2f16cb8` against `806515a`, release builds, each with its own lab, alternately and three times each on an idle machine of 32 cores. Every gate held in all twelve runs.
+Later mends are not in these figures. Each bug's own file has its cost in availability.
+
+| Scenario | Figure | `2f16cb8` | `806515a` |
+|---|---|---|---|
+| `smoke` | Calm join p99, ms | 11.4, 9.4, 9.1 | 9.6, 8.9, 11.2 |
+| | Commit p99, ms | 7.3, 6.4, 5.8 | 5.8, 6.0, 6.9 |
+| | Handoff, s | 0.40, 0.39, 0.40 | 0.39, 0.40, 0.40 |
+| `stampede-direct` | Authority's processor time for a join, µs | 4,512, 4,244, 4,298 | 4,583, 4,675, 4,576 |
+| | Commit p99, ms (budget 25) | 18.0, 23.4, 21.2 | 20.4, **30.1**, **27.5** |
+| | Calm join p99, ms (budget 50) | 42.9, **74.5**, 32.8 | 36.6, 45.2, 40.7 |
+| | Join p99 at the switch, ms | 98.7, 74.7, 75.8 | 74.9, 84.2, 68.8 |
+| | Handoff, s | 4.17, 3.37, 3.56 | 3.50, 3.55, 3.73 |
+
+A join costs the authority about 7% more, which is outside the earlier range. Commits under the rush missed their budget twice. Neither was traced to one mend.
+
+## Connections at a start
+
+After a start of all three replicas, each asks the largest homes of every group for its chain, and those connections stay until they are idle. The lab relays all of a federation's
+connections in one process. With 80 servers and 2,400 groups that start together it reached its 20,000 open files and never began, where `b2366e5` began after 23 s.
+
+My first guess was that homes greet every authority after a start. Slowing that fiftyfold changed nothing, and it was taken back. Most of the connections had carried one small request, which fits
+the questions about chains, but that was not confirmed by leaving them out. Closing each after its answer is the thing to try.
+
+`slow-phones.toml` missed a deadline in nine runs of nine with debug builds on a busy machine, and held every gate in one run of a release build. That is not explained.
