@@ -14,12 +14,39 @@
 Its tests, seen to fail with the limits taken out, are `answers_that_an_authority_never_ends_are_held_only_up_to_a_limit` in `server` and
 `an_errands_answer_is_no_larger_than_a_chain` in `link`. The buffer has none.
 
-**Still open**, each with its expected failure in `crates/server/tests/known/greedy_users.rs`: long chains (`12`), and a group that grows where it is.
-By reading, a handoff's target can also answer each of its source's calls with 48 MiB, and a thin answer that waits for its batches is held as decoded.
+## What is stored
 
-No fix has been tried for those two. Only a handoff's copy is booked against the memory. The tests ask for a refusal, and run no process out of memory.
+**How it showed.** Only a handoff's copy was booked against the memory. Replicas that were told of 16 MiB took 4,000 circles from four keys, 27 MiB by the
+measure that refuses handoffs. A home with 8 MiB filed 12,288 records of made-up chains (`12`), and loaded them again at each start.
 
-| Expected failure | What is taken, by the measure that refuses handoffs |
+**Fix.** Whatever is stored is booked at the proposer, against the footprint that copies already went by. No command and no rule of the machine changes.
+[Limits](../docs/limits.md#memory) has the figures.
+
+| Option for groups | Verdict |
 |---|---|
-| `a_group_cannot_grow_past_its_servers_memory` | 4,000 circles from four keys, 27 MiB, by replicas that are told that they have 16 |
-| `one_users_chains_cannot_outgrow_their_homes_memory` | 12,288 records, 12 MiB, by a home that is told that it has 8. It keeps them over a restart. |
+| A quota for each member | Keys cost nothing, so it bounds nothing. Divided by the roster's size, it would refuse a moderator's 250 circles in a large group. |
+| One limit for the server | The group that fills it stops all others. |
+| An equal share for each group | One large group among thousands of small ones is the normal case. |
+| **A group must leave free a part of what it holds** | Chosen. It needs no state, refuses the largest first, and gives a lone group most of the room. |
+
+Rows stop before messages, so a full group can still talk. Messages must stop too, since a last block makes a circle five times its size.
+A ban was first let through as a removal, but a member can ban 65,536 made-up keys from their own circles.
+
+| Option for chains | Verdict |
+|---|---|
+| Drop the least used | Absent members, `founded_by` and `has_activated` rest on them. |
+| Charge the user who brought the group | Anyone can extend a chain with `Witness`. And a user who spent their allowance would freeze the chain of an honest group that they had brought. |
+| One budget | One user's long chains would keep every later group out, for good. |
+| **A budget for each of three lengths, and a queue in memory for the rest** | Chosen. The oldest in the queue goes first, so whoever fills it costs others only a lookup. |
+
+**Tests**, each seen to fail without the fix: the five of `crates/server/tests/server/growth.rs`. `the_footprint_covers_chains` in `replica` holds the count against the allocator's.
+
+**Cost.** A group stops growing at 3/8 of the memory, where it used to grow until the process died. Each write takes two more locks, which was not measured.
+Like a full disk, the refusal shows that the group and its server hold much, hidden circles included. It does not show which, or how much.
+
+**What remains**, by reading.
+- A group that is larger than the greedy one is refused before it. While one group holds over a quarter of the memory, the server takes no handoffs.
+- Once a user has filled the room for chains of over 64 records, honest ones of that length are kept only in memory there.
+- A refused removal is remembered until its deadline, 1,024 for each member, and no removal is refused for lack of memory.
+- Someone who may found groups can leave a long chain behind with each that they hand away.
+- A handoff's target can answer each of its source's calls with 48 MiB, and a thin answer that waits for its batches is held as decoded.

@@ -83,9 +83,11 @@ impl LocalTenure {
     }
 
     async fn propose_card(&self, card: Arc<Signed<Card>>) {
-        if !self.replica().space.has_room(Floor::Additions) {
-            return;
-        }
+        let replica = self.replica();
+        let cut = self.glance().filter(|_| replica.space.has_room(Floor::Additions));
+        let Some(cut) = cut else { return };
+        let Ok(_memory) = replica.memory.book_card(&cut.group).await else { return };
+        drop(cut);
         let command = Command::Homes { tenure: self.id, step: HomeStep::Keep(vec![card]) };
         if let Err(error) = self.shard().propose(&command).await {
             tracing::debug!(group = %self.id.group, %error, "cannot keep a home's card");

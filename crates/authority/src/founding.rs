@@ -40,6 +40,7 @@ impl Authority {
         };
         let mut founded = self.founded_by(charter.clone()).await?;
         if founded.is_none() {
+            let _memory = self.replica.memory.book_founding().await?;
             let _booking = self.replica.space.book(Floor::Additions, COMMAND_BYTES).await?;
             let known = Known { chain, card: None };
             founded = match self.replica.shards[log]
@@ -80,7 +81,11 @@ impl Authority {
         if let Some(better) = better
             && !self.is_dead_end(&better).await?
         {
-            self.replica.file(&better).await?;
+            if let Err(problem) = self.replica.file(&better).await {
+                // The caller will try again, and until then users need not go to a former authority.
+                self.replica.learn_verified(better);
+                return Err(problem.into());
+            }
             self.replica.announce_chain(group);
         }
         // The word of a branch's own server moves it to a rival, and here that is this one.

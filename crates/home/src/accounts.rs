@@ -24,10 +24,17 @@ impl Home {
         {
             return Err(bad_request("the registration is not signed for this server"));
         }
-        let booking = match self.replica.config.registrations.admits(&user) {
-            true => self.replica.space.book(Floor::Additions, COMMAND_BYTES).await,
-            false => Err(Problem::NotAllowed),
+        let book = async {
+            self.replica
+                .config
+                .registrations
+                .admits(&user)
+                .then_some(())
+                .ok_or(Problem::NotAllowed)?;
+            self.replica.memory.check_account()?;
+            self.replica.space.book(Floor::Additions, COMMAND_BYTES).await
         };
+        let booking = book.await;
         if let Err(problem) = booking {
             // A repeat adds nothing, so it needs neither the operator's leave nor room.
             let view = self.replica.shards[0].confirmed_view().await?;

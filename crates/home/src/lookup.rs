@@ -12,9 +12,6 @@ use guildhall_replica::{Answer, Load};
 
 use crate::{Home, Inquiry};
 
-/// Groups that one user may bring to a replica's directory. Others can still bring theirs.
-const INTRODUCED_MAX: u32 = 2048;
-
 impl Home {
     /// The records of `group` after the first `had`, for anyone who knows its id.
     pub async fn chain(&self, group: GroupId, had: u32, last: Option<Hash>) -> Answer<Frame> {
@@ -106,7 +103,9 @@ impl Home {
         let mut introduced = self.introduced.lock();
         match introduced.get(&user).copied().unwrap_or(0).saturating_add_signed(change) {
             0 => introduced.remove(&user),
-            count @ ..=INTRODUCED_MAX => introduced.insert(user, count),
+            count if change < 0 || count <= self.replica.memory.introductions_max() => {
+                introduced.insert(user, count)
+            }
             _ => return Err(Problem::NotAllowed),
         };
         Ok(())

@@ -13,6 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use guildhall_host::SystemDisk;
 use guildhall_machine::fixture::{OWNER, TENURE, chain, key};
+use guildhall_machine::footprint::Footprint;
 use guildhall_machine::history::{Archive, PAGE_BYTES_MAX, Reach, Reader};
 use guildhall_machine::{Changes, Command, Known, Outcome, TenureId, View, Write, Written};
 use guildhall_protocol::{
@@ -130,7 +131,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     (1..MEMBERS).for_each(|it| apply(&mut view, crowd.now, crowd.join(it, it as usize % 2)));
 
     let (_checkpoint, mut published, began) = (view.clone(), view.clone(), crowd.now + 1000);
-    let mut footprint = view.footprint_after(&View::default(), 0);
+    let mut footprint = Footprint::default().after(&View::default(), &view);
     let (mut other, [mut applying, mut publishing, mut answering]) =
         (vec![0_u8; OTHER_BYTES], [Duration::ZERO; 3]);
     for first in (0..JOINS).step_by(JOINS_PER_VIEW as usize) {
@@ -143,7 +144,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             commands.iter().for_each(|bytes| apply(&mut view, crowd.now, decode(bytes)));
         });
         timed(&mut publishing, || {
-            footprint = view.footprint_after(&published, footprint);
+            footprint = footprint.after(&published, &view);
             published = view.clone();
         });
         // Each of three replicas answers a third.

@@ -1,12 +1,13 @@
-//! What a view keeps in memory for its groups, by counting rows. Each figure is a little above what
+//! What a view keeps in memory, by counting rows. Each figure is a little above what
 //! the allocator counts, with the indexes that follow from the row. Blocks that wait for a
 //! checkpoint are left out. No replicated decision may depend on this: replicas differ in it.
 
+use guildhall_protocol::{Content, encode};
 use imbl::OrdMap;
 
 use crate::history::{BLOCK_SLOTS, Stream};
 use crate::row_bytes::{INDEX_BYTES, ROW_BYTES, SMALL_ROW_BYTES, STREAM_BYTES, of_slots};
-use crate::{Group, Run, View, diff};
+use crate::{Group, Known, Run, TenureId, View, diff};
 
 /// An incoming copy may always have this much in requests, so no other can hold up its seals.
 pub const REQUEST_BYTES: u64 = 1 << 20;
@@ -18,6 +19,37 @@ const GROUP_BYTES: u64 = 8 << 10;
 const RECORD_BYTES: u64 = 1 << 10;
 /// A home's card at its largest.
 const CARD_BYTES: u64 = 4 << 10;
+/// A group in the directory, besides its records and the text of its card.
+const KNOWN_BYTES: u64 = 3 << 10;
+/// A user with the longest handle.
+const ACCOUNT_BYTES: u64 = 256;
+
+/// Chains of up to 8 records, of up to 64, and the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Length {
+    Short,
+    Medium,
+    Long,
+}
+
+impl Length {
+    pub fn of(known: &Known) -> Self {
+        match known.chain.records().len() {
+            ..=8 => Self::Short,
+            9..=64 => Self::Medium,
+            _ => Self::Long,
+        }
+    }
+}
+
+/// That of one view. Cloning is cheap.
+#[derive(Clone, Debug, Default)]
+pub struct Footprint {
+    groups: OrdMap<TenureId, u64>,
+    groups_bytes: u64,
+    /// By [`Length`].
+    chains_bytes: [u64; 3],
+}
 
 impl Stream {
     fn footprint(&self) -> u64 {
@@ -41,8 +73,7 @@ impl Group {
     }
 
     fn own_footprint(&self) -> u64 {
-        GROUP_BYTES
-            + self.tenure.chain.records().len() as u64 * RECORD_BYTES
+        of_group(self.tenure.chain.records().len())
             + self
                 .tenure
                 .incoming()
@@ -52,26 +83,70 @@ impl Group {
     }
 }
 
-impl View {
-    /// The footprint of this view, from that of `old`. It looks only at the streams that differ.
-    pub fn footprint_after(&self, old: &Self, old_bytes: u64) -> u64 {
-        let (mut added, mut removed, no_streams) = (0, 0, OrdMap::new());
-        for (_, old, new) in diff(&old.groups, &self.groups) {
-            removed += old.map_or(0, |group| group.own_footprint());
-            added += new.map_or(0, |group| group.own_footprint());
-            let [old, new] = [old, new].map(|group| group.map_or(&no_streams, |it| &it.streams));
-            for (_, old, new) in diff(old, new) {
+impl Footprint {
+    /// That of `new`, if this is that of `old`. It looks only at what differs.
+    pub fn after(&self, old: &View, new: &View) -> Self {
+        let (mut next, no_streams) = (self.clone(), OrdMap::new());
+        for (&id, old, new) in diff(&old.groups, &new.groups) {
+            let [mut removed, mut added] =
+                [old, new].map(|it| it.map_or(0, |it| it.own_footprint()));
+            let streams = [old, new].map(|group| group.map_or(&no_streams, |it| &it.streams));
+            for (_, old, new) in diff(streams[0], streams[1]) {
                 removed += old.map_or(0, |stream| stream.footprint());
                 added += new.map_or(0, |stream| stream.footprint());
             }
+            next.groups_bytes = next.groups_bytes + added - removed;
+            match new {
+                Some(_) => next.groups.insert(id, next.of_group(id) + added - removed),
+                None => next.groups.remove(&id),
+            };
         }
-        old_bytes + added - removed
+        for (_, old, new) in diff(&old.directory, &new.directory) {
+            old.inspect(|it| next.chains_bytes[Length::of(it) as usize] -= of_known(it));
+            new.inspect(|it| next.chains_bytes[Length::of(it) as usize] += of_known(it));
+        }
+        next
+    }
+
+    /// Copies included.
+    pub fn of_groups(&self) -> u64 {
+        self.groups_bytes
+    }
+
+    pub fn of_group(&self, id: TenureId) -> u64 {
+        self.groups.get(&id).copied().unwrap_or(0)
+    }
+
+    /// The directory's chains of that length.
+    pub fn of_chains(&self, length: Length) -> u64 {
+        self.chains_bytes[length as usize]
     }
 }
 
-/// What a copy takes before its first run, if its chain has so many `records`.
+/// What a group takes with no stream, if its chain has so many `records`.
+pub fn of_group(records: usize) -> u64 {
+    GROUP_BYTES + records as u64 * RECORD_BYTES
+}
+
+/// The same of a copy, before its first run.
 pub fn of_offer(records: usize) -> u64 {
-    GROUP_BYTES + records as u64 * RECORD_BYTES + REQUEST_BYTES
+    of_group(records) + REQUEST_BYTES
+}
+
+/// What a chain takes in the directory.
+pub fn of_known(known: &Known) -> u64 {
+    let card_bytes = encode(&known.card).len() as u64;
+    KNOWN_BYTES + known.chain.records().len() as u64 * RECORD_BYTES + card_bytes
+}
+
+pub fn of_accounts(count: usize) -> u64 {
+    count as u64 * ACCOUNT_BYTES
+}
+
+/// About the most that an entry adds, besides its place in its stream's last block.
+pub fn of_entry(content: &Content) -> u64 {
+    let beginning = if matches!(content, Content::Create { .. }) { STREAM_BYTES } else { 0 };
+    beginning + ROW_BYTES + INDEX_BYTES
 }
 
 pub fn of_refusals(count: usize) -> u64 {

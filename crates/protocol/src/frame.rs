@@ -189,7 +189,7 @@ pub enum Problem {
     #[error("the server has stopped the group, because it lost part of its history")]
     Stopped,
     /// The server has no room for what only adds, or the caller has used their part of its reserve.
-    #[error("the server's disk is full")]
+    #[error("the server is full")]
     Full,
 }
 

@@ -80,6 +80,12 @@ pub enum Load {
     ReaderAnswers(PublicKey),
     /// The same, for all users.
     Answers,
+    /// What groups keep. The replica's `memory` counts this and the next two, and refuses with `Full`.
+    GroupMemory,
+    /// The chains in the directory.
+    ChainMemory,
+    /// Registered users.
+    AccountMemory,
 }
 
 impl Load {
@@ -121,6 +127,9 @@ impl Load {
                 ("answer_bytes_per_reader", (96 << 20) / ANSWER_PART_BYTES, 500)
             }
             Self::Answers => ("answer_bytes", (512 << 20) / ANSWER_PART_BYTES, 500),
+            Self::GroupMemory => ("group_memory", usize::MAX, 0),
+            Self::ChainMemory => ("chain_memory", usize::MAX, 0),
+            Self::AccountMemory => ("account_memory", usize::MAX, 0),
         }
     }
 }
@@ -178,6 +187,9 @@ impl Admission {
             Load::Snapshots,
             Load::UnsentPages,
             Load::Answers,
+            Load::GroupMemory,
+            Load::ChainMemory,
+            Load::AccountMemory,
         ];
         for load in by_stream.into_iter().chain(by_key).chain(by_reader).chain(queues).chain(shared)
         {
@@ -276,9 +288,13 @@ impl Admission {
 
     /// Tells the caller when to come back, and the operator which limit fired.
     pub fn refuse(&self, load: Load) -> Reply {
+        self.note_refusal(load);
+        Problem::Busy { retry_after_ms: load.limit().2 }.into()
+    }
+
+    pub(crate) fn note_refusal(&self, load: Load) {
         *self.counts.lock().fired.entry(load.limit().0).or_default() += 1;
         load.refusals().increment(1);
-        Problem::Busy { retry_after_ms: load.limit().2 }.into()
     }
 
     pub fn fired(&self) -> BTreeMap<String, u64> {

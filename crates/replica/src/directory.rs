@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use guildhall_flow::{SWEEP_PERIOD, UPKEEP_PERIOD};
+use guildhall_machine::footprint::Length;
 use guildhall_machine::{Command, Group, Known, TenureId};
 use guildhall_protocol::{Card, ChainPart, GroupId, Problem, PublicKey, Signed, Tagged};
 use tokio::time::sleep;
@@ -11,15 +12,11 @@ use crate::disk::Floor;
 use crate::space::COMMAND_BYTES;
 use crate::{Replica, Shard};
 
-/// Chains that a full server keeps in memory until it has room. Beyond this, those of groups that
-/// it has never filed make way.
-const UNFILED_MAX: usize = 16_384;
-
 impl Replica {
     pub fn known(&self, group: GroupId) -> Option<Arc<Known>> {
-        let learning = self.learning.read().get(&group).cloned();
+        let unfiled = self.unfiled.read().get(group).cloned();
         let length = |known: &Arc<Known>| known.chain.records().len();
-        self.filed(group).into_iter().chain(learning).max_by_key(length)
+        self.filed(group).into_iter().chain(unfiled).max_by_key(length)
     }
 
     /// The part of [`Self::known`] that outlasts a restart.
@@ -41,32 +38,39 @@ impl Replica {
 
     /// Verifies `part`, and files what is new in it. Everyone here sees it at once.
     pub fn learn(self: &Arc<Self>, group: GroupId, part: &ChainPart) {
-        let ours = self.known(group);
-        let Some(shown) = Known::from_part(ours.as_deref(), group, part) else { return };
-        let mut learning = self.learning.write();
-        let better = match learning.get(&group).or(ours.as_ref()) {
+        if let Some(shown) = Known::from_part(self.known(group).as_deref(), group, part) {
+            self.learn_verified(shown);
+        }
+    }
+
+    /// The same, of a verified chain. It stays in memory while there is no room to file it.
+    pub fn learn_verified(self: &Arc<Self>, shown: Known) {
+        let group = shown.chain.group();
+        let mut unfiled = self.unfiled.write();
+        let filed = self.filed(group);
+        let ours = filed.iter().chain(unfiled.get(group)).max_by_key(|it| it.chain.records().len());
+        let better = match ours {
             Some(ours) => ours.improved_by(&shown),
             None => Some(shown),
         };
         let Some(better) = better.map(Arc::new) else { return };
-        learning.insert(group, better.clone());
-        drop(learning);
-        let replica = self.clone();
+        // The task must not keep a chain that has made way.
+        let (replica, ours) = (self.clone(), Arc::downgrade(&better));
+        let is_owed = filed.is_some() && Length::of(&better) == Length::Short;
+        let may_yield = !is_owed && !self.may_end_tenure(&better);
+        unfiled.insert(better, may_yield, self.memory.unfiled_limit_bytes());
+        drop(unfiled);
         self.spawn(async move {
             replica.announce_chain(group);
-            let is_latest = |it: Option<&Arc<Known>>| it.is_some_and(|it| Arc::ptr_eq(it, &better));
-            while let Err(problem) = replica.file(&better).await {
+            let is_ours = |it: &Arc<Known>| std::ptr::eq(Arc::as_ptr(it), ours.as_ptr());
+            let file = async || {
+                let latest = replica.unfiled.read().get(group).cloned();
+                replica.file(&*latest.filter(is_ours)?).await.err()
+            };
+            while let Some(problem) = file().await {
                 sleep(if problem == Problem::Full { SWEEP_PERIOD } else { UPKEEP_PERIOD }).await;
-                let learning = replica.learning.read();
-                let makes_way = learning.len() > UNFILED_MAX && replica.filed(group).is_none();
-                if makes_way || !is_latest(learning.get(&group)) {
-                    break;
-                }
             }
-            let mut learning = replica.learning.write();
-            if is_latest(learning.get(&group)) {
-                learning.remove(&group);
-            }
+            replica.unfiled.write().remove_if(group, is_ours);
         });
     }
 
@@ -116,7 +120,7 @@ impl Replica {
         let known = Known::new(Arc::new(rival), part.card.clone());
         self.propose_chain(&known, &Command::ChangeBranch { known: known.clone(), left }).await?;
         tracing::warn!(%group, %speaker, "the group's chain has a rival branch: an authority signed two");
-        self.learning.write().retain(|_, learning| !learning.chain.has(left));
+        self.unfiled.write().remove_if(group, |unfiled| unfiled.chain.has(left));
         self.announce_chain(group);
         Ok(())
     }
@@ -125,18 +129,26 @@ impl Replica {
         self.propose_chain(known, &Command::Learn(known.clone())).await
     }
 
-    /// A chain that may end a tenure here is filed even on a full disk.
+    /// A chain that may end a tenure here is filed even with no room in memory or on the disk.
     async fn propose_chain(&self, known: &Known, command: &Command) -> Result<(), Problem> {
         let (group, records) = (known.chain.group(), known.chain.records().len());
-        let (shard, tenure) = (self.shard(group), |number| TenureId { group, number });
-        let is_behind = |held: &Arc<Group>| held.tenure.chain.records().len() < records;
-        let tenures = tenure(0)..=tenure(u32::MAX);
-        let may_end = shard.view().groups.range(tenures).any(|(_, held)| is_behind(held));
-        let _booking = match self.space.book(Floor::Additions, records * COMMAND_BYTES).await {
-            Err(_) if may_end => None,
-            booking => Some(booking?),
+        let may_end = self.may_end_tenure(known);
+        let book = async {
+            let memory = self.memory.book_chain(self.filed(group).as_deref(), known).await?;
+            Ok((memory, self.space.book(Floor::Additions, records * COMMAND_BYTES).await?))
         };
-        shard.propose(command).await.map(drop).or(Err(Problem::Unavailable))
+        let _bookings = match book.await {
+            Err(problem) if !may_end => return Err(problem),
+            bookings => bookings.ok(),
+        };
+        self.shard(group).propose(command).await.map(drop).or(Err(Problem::Unavailable))
+    }
+
+    fn may_end_tenure(&self, known: &Known) -> bool {
+        let (group, records) = (known.chain.group(), known.chain.records().len());
+        let tenures = TenureId { group, number: 0 }..=TenureId { group, number: u32::MAX };
+        let is_behind = |held: &Arc<Group>| held.tenure.chain.records().len() < records;
+        self.shard(group).view().groups.range(tenures).any(|(_, held)| is_behind(held))
     }
 
     /// Has `listener` told of each group whose chain or card has changed. Only the first counts.

@@ -7,11 +7,11 @@
 //! | `config`, `open`, `replica` | What an operator sets, and starting and stopping |
 //! | `shard`, `driver`, `shard_state` | One log, what applies it, and the result |
 //! | `checkpoints` | Saving that result, and erasing what it replaced |
-//! | `directory` | The chains that this server knows |
+//! | `directory`, `unfiled` | The chains that this server knows |
 //! | `admission`, `signatures` | Limits on work in progress, and signatures checked in batches |
 //! | `disk`, `space` | Measuring the disk, and keeping its reserve |
 //! | `fitness`, `yielding` | Yielding to a fellow while this replica is unfit |
-//! | `memory` | How much of it handoffs may take |
+//! | `memory` | How much of it groups, copies, chains and accounts may take |
 //! | `answer`, [`peer`], `fragment`, `versions` | How a call ends, and what servers say to each other |
 //! | [`upkeep`] | Retention, erasure, repair and comparison |
 //! | [`seed`] | Builds a replica's data offline |
@@ -42,6 +42,7 @@ mod shard;
 mod shard_state;
 mod signatures;
 mod space;
+mod unfiled;
 pub mod upkeep;
 mod versions;
 mod yielding;

@@ -1,12 +1,11 @@
 //! A running replica: the parts that its home and its authority share.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use futures::future::{join_all, try_join_all};
 use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_host::Host;
-use guildhall_machine::{Known, TenureId};
+use guildhall_machine::TenureId;
 use guildhall_protocol::{Card, GroupId, Signed};
 use guildhall_tail::{Fanout, Trunks};
 use parking_lot::{Mutex, RwLock};
@@ -21,6 +20,7 @@ use crate::open::{open_shard, survey};
 use crate::shard::Shard;
 use crate::signatures::Signatures;
 use crate::space::Space;
+use crate::unfiled::Unfiled;
 use crate::versions::Versions;
 use crate::{Config, OpenError};
 
@@ -40,8 +40,7 @@ pub struct Replica {
     pub fanout: Arc<Fanout>,
     /// Those that homes have opened to this replica.
     pub trunks: Trunks,
-    /// Chains that were just learned, and are still on their way into the log.
-    pub(crate) learning: RwLock<BTreeMap<GroupId, Arc<Known>>>,
+    pub(crate) unfiled: RwLock<Unfiled>,
     pub(crate) chain_listener: OnceLock<Box<dyn Fn(GroupId) + Send + Sync>>,
     successor_listener: OnceLock<SuccessorListener>,
     card: Mutex<Signed<Card>>,
@@ -115,10 +114,12 @@ impl Replica {
         let measured = shards.clone();
         let space = host.threads.blocking(move || Space::new(volumes, measured)).await;
         let space = space.map_err(OpenError::Space)?;
+        let admission = Admission::new(host.memory_bytes);
+        let states = shards.iter().map(|shard| shard.state.clone()).collect();
         let replica = Arc::new(Self {
             space,
-            memory: Memory::new(shards.iter().map(|shard| shard.state.clone()).collect()),
-            admission: Admission::new(host.memory_bytes),
+            memory: Memory::new(states, admission.clone()),
+            admission,
             host,
             config,
             shards,
@@ -127,7 +128,7 @@ impl Replica {
             fitness: Mutex::default(),
             fanout,
             trunks: Trunks::default(),
-            learning: RwLock::default(),
+            unfiled: RwLock::default(),
             chain_listener: OnceLock::new(),
             successor_listener: OnceLock::new(),
             card: Mutex::new(card),

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use guildhall_host::Host;
+use guildhall_machine::footprint::Footprint;
 use guildhall_machine::history::{Archive, Reach, ReadError};
 use guildhall_machine::{Changes, TenureId, View};
 use guildhall_protocol::Hint;
@@ -45,7 +46,7 @@ pub struct ShardState {
     pub archive: Archive,
     views: watch::Sender<Arc<View>>,
     /// That of the latest view.
-    footprint: AtomicU64,
+    footprint: Mutex<Footprint>,
     /// Changes whenever a tenure changes phase.
     pub phases: watch::Sender<()>,
     /// While this replica leads: takes the tenures that may have homes to tell of their chain.
@@ -80,7 +81,7 @@ impl ShardState {
             config,
             checkpoints: Checkpoints::new(&archive, &view),
             archive,
-            footprint: view.footprint_after(&View::default(), 0).into(),
+            footprint: Footprint::default().after(&View::default(), &view).into(),
             views: watch::Sender::new(Arc::new(view)),
             phases: watch::Sender::new(()),
             untold: Mutex::default(),
@@ -106,9 +107,9 @@ impl ShardState {
         self.views.subscribe()
     }
 
-    /// About what the log's groups keep in memory.
-    pub fn footprint(&self) -> u64 {
-        self.footprint.load(Ordering::Relaxed)
+    /// About what the latest view keeps in memory.
+    pub fn footprint(&self) -> Footprint {
+        self.footprint.lock().clone()
     }
 
     /// Whether copies take no more until a checkpoint has stored the blocks that `view` holds of them.
@@ -126,8 +127,8 @@ impl ShardState {
     pub fn publish(&self, view: Arc<View>, changes: Changes) {
         // Under the lock, so that whoever sees the view has been told whose access it changes.
         let mut old = view;
-        let footprint = old.footprint_after(&self.view(), self.footprint());
-        self.footprint.store(footprint, Ordering::Relaxed);
+        let footprint = self.footprint().after(&self.view(), &old);
+        *self.footprint.lock() = footprint;
         self.views.send_modify(|view| {
             std::mem::swap(view, &mut old);
             wake_tails(&self.hubs, &self.fanout, view, &changes);

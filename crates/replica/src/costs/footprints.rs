@@ -1,6 +1,11 @@
-//! The footprint by which copies are refused, beside what the allocator counts.
+//! The footprint by which growth is refused, beside what the allocator counts.
 
-use guildhall_protocol::{Content, InviteTerms, Setting, Time};
+use std::sync::Arc;
+
+use guildhall_machine::{Command, Known, footprint};
+use guildhall_protocol::{
+    Chain, Charter, Content, Genesis, InviteTerms, RECORD_VERSION, Record, SecretKey, Setting, Time,
+};
 
 use super::rig::*;
 
@@ -8,15 +13,15 @@ use super::rig::*;
 fn assert_counted(name: &str, grow: impl FnOnce(&mut Rig)) {
     let mut rig = Rig::new();
     rig.admit(1..9);
-    let before = rig.state.footprint();
+    let before = rig.state.footprint().of_groups();
     let cost = rig.measure(name, |rig| {
         grow(rig);
         rig.checkpoint();
     });
-    let counted = (rig.state.footprint() - before) as i64;
+    let counted = (rig.state.footprint().of_groups() - before) as i64;
     assert!((cost.kept..4 * cost.kept).contains(&counted), "{name}: {counted}, {cost:?}");
     let groups = rig.view().groups.values().map(|group| group.footprint()).sum::<u64>();
-    assert_eq!(rig.state.footprint(), groups);
+    assert_eq!(rig.state.footprint().of_groups(), groups);
 }
 
 #[test]
@@ -65,4 +70,29 @@ fn the_footprint_covers_retries() {
             circles.iter().for_each(|circle| rig.write(*circle, [(owner(), message(1))]));
         }
     });
+}
+
+#[test]
+fn the_footprint_covers_chains() {
+    let (key, id) = (SecretKey::from_seed([9; 32]), SecretKey::from_seed([9; 32]).public());
+    for records in [1, 5, 33] {
+        let made_up = |salt| {
+            let charter = Charter { version: RECORD_VERSION, owner: id, server: id, salt };
+            let mut chain = Chain::found(Genesis::sign(key.sign(charter), id, &key)).unwrap();
+            for _ in 1..records {
+                let record = Record::owner(key.sign(chain.owner_change(id)), &key);
+                chain = chain.appended(&[record]).unwrap();
+            }
+            Known { chain: Arc::new(chain), card: None }
+        };
+        let chains = Vec::from_iter((0..200).map(|salt| made_up([salt; 16])));
+        let (mut rig, length) = (Rig::new(), footprint::Length::of(&chains[0]));
+        let before = rig.state.footprint().of_chains(length);
+        let cost = rig.measure("chains", |rig| {
+            chains.iter().for_each(|known| _ = rig.apply(&Command::Learn(known.clone())));
+            rig.checkpoint();
+        });
+        let counted = (rig.state.footprint().of_chains(length) - before) as i64;
+        assert!((cost.kept..4 * cost.kept).contains(&counted), "{records}: {counted}, {cost:?}");
+    }
 }

@@ -244,7 +244,7 @@ impl Space {
 }
 
 /// Whether the content takes away text, a member, a right or a way in.
-fn removes(content: &Content) -> bool {
+pub(crate) fn removes(content: &Content) -> bool {
     matches!(
         content,
         Content::Leave

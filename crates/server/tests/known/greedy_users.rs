@@ -1,11 +1,8 @@
 //! What one user does in their group must not be paid for by other groups.
 
 use futures::future::join_all;
-use guildhall_client::{Error, Group, GroupState, Options};
-use guildhall_protocol::{
-    Chain, Charter, Content, Frame, Genesis, Operation, Policy, Profile, RECORD_VERSION, Record,
-    Request,
-};
+use guildhall_client::{Error, Group, Options};
+use guildhall_protocol::{Content, Operation, Policy, Profile};
 use guildhall_testhost::Uplink;
 
 use crate::harness::*;
@@ -16,77 +13,6 @@ async fn other_group(scene: &Scene) -> (Group, String) {
     let founder = scene.device(&key_of("another owner"), Options::default());
     let group = founder.group.client().found(&scene.first.hint(), "Other", Policy::Full).await;
     (group.unwrap(), founder.node.address().into())
-}
-
-#[test]
-#[should_panic(expected = "K52: replicas with 16 MiB of memory took 4000 circles")]
-fn a_group_cannot_grow_past_its_servers_memory() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        *scene.first.memory_bytes.lock() = [Some(16 * MIB); 3];
-        scene.first.crash_all();
-        scene.first.start_all().await;
-        let mut made = 0;
-        while made < 4000 && make_circles(&scene, &scene.member().await, 1000).await {
-            made += 1000;
-        }
-        // A stream takes 7 KiB, by the measure that handoffs are refused by.
-        assert!(
-            made * (7 << 10) <= 16 * MIB,
-            "K52: replicas with 16 MiB of memory took {made} circles"
-        );
-    });
-}
-
-#[test]
-#[should_panic(expected = "K52: a home with 8 MiB of memory keeps 12288 records")]
-fn one_users_chains_cannot_outgrow_their_homes_memory() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let home = scene.home("home").await;
-        *home.memory_bytes.lock() = [Some(8 * MIB); 3];
-        home.crash_all();
-        home.start_all().await;
-        let (user, wire, mut groups) = (scene.resident(&home).await, scene.wire(None), Vec::new());
-        for salt in 0..12 {
-            // The user plays the owner, the server and the tenure of a group that they make up.
-            let (key, id) = (&user.key, user.id);
-            let charter =
-                Charter { version: RECORD_VERSION, owner: id, server: id, salt: [salt; 16] };
-            let genesis = Genesis::sign(key.sign(charter), id, key);
-            let mut chain = Chain::found(genesis).unwrap();
-            let group = chain.group();
-            let _ = user
-                .group
-                .client()
-                .restore(GroupState::from_chain(chain.clone(), &[]))
-                .snapshot()
-                .await;
-            for _ in 1..1024 {
-                let record = Record::owner(key.sign(chain.owner_change(id)), key);
-                chain = chain.appended(&[record]).unwrap();
-            }
-            wire.call(
-                (&home, 0),
-                &Request::Witness { group, chain: chain.part(0, None), statement: None },
-            )
-            .await;
-            groups.push(group);
-        }
-        sleep(seconds(5)).await;
-        home.crash_all();
-        home.start_all().await;
-        let mut kept = 0;
-        for group in groups {
-            if let Frame::Chain(part) =
-                wire.call((&home, 0), &Request::Chain { group, known: 0, last: None }).await
-            {
-                kept += part.records.len() as u64;
-            }
-        }
-        // A record takes 1 KiB, by the measure that handoffs are refused by.
-        assert!(kept << 10 <= 8 * MIB, "K52: a home with 8 MiB of memory keeps {kept} records");
-    });
 }
 
 #[test]

@@ -25,7 +25,7 @@ async fn scene(directory: &str, sizes: [u64; 3]) -> Scene {
     Scene::on(world, first, Policy::Full).await
 }
 
-fn is_full<T>(result: &Result<T, Error>) -> bool {
+pub fn is_full<T>(result: &Result<T, Error>) -> bool {
     match result {
         Err(Error::OutcomeUnknown { cause, .. }) => matches!(**cause, Error::Full { .. }),
         result => matches!(result, Err(Error::Full { .. })),

@@ -18,6 +18,7 @@ mod false_sources;
 mod former_authority;
 mod full_disks;
 mod greed;
+mod growth;
 mod guards;
 mod handoff_times;
 mod handoffs;

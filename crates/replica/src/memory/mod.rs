@@ -1,25 +1,31 @@
-//! Keeps handoffs from taking more memory than the smallest of a server's replicas has.
+//! Keeps what a server stores from taking more memory than the smallest of its replicas has.
 //!
 //! As with the disk, room is judged before a command is proposed and never in the machine. So all
 //! replicas apply the same commands alike, whatever their memory, and so does a later start.
+
+mod bookings;
+mod directory;
+mod groups;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use guildhall_flow::{CALL_LIMIT, UPKEEP_PERIOD};
+use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_machine::{TenureId, footprint};
 use guildhall_protocol::Problem;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
+use self::bookings::Bookings;
+pub use self::bookings::MemoryBooking;
 use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
 use crate::shard_state::ShardState;
+use crate::{Admission, Load};
 
 /// A copy is refused once all groups together take this part of the memory. A checkpoint keeps an
 /// older version of them and encodes another, and the groups that are served need room to grow.
-const GROUPS_DIVISOR: u64 = 4;
+const COPIES_DIVISOR: u64 = 4;
 /// The requests that carry copies may take this part, and each is held in about three forms.
 const REQUESTS_DIVISOR: u64 = 32;
 
@@ -27,9 +33,11 @@ pub struct Memory {
     logs: Vec<Arc<ShardState>>,
     /// Each replica's memory. One that has not said yet is taken to have as much as this one.
     replica_bytes: Vec<AtomicU64>,
-    /// The most that the commands which were let in here, and are not applied yet, can add.
-    booked_bytes: Mutex<u64>,
-    landed: Notify,
+    admission: Admission,
+    copies: Bookings,
+    groups: Bookings,
+    /// By their length.
+    chains: [Bookings; 3],
     requests: Arc<Mutex<Requests>>,
 }
 
@@ -38,16 +46,6 @@ pub struct Memory {
 struct Requests {
     bytes: u64,
     by_copy: BTreeMap<TenureId, u64>,
-}
-
-/// Room for a command, held until it has been applied.
-pub struct MemoryBooking<'a>(&'a Memory, u64);
-
-impl Drop for MemoryBooking<'_> {
-    fn drop(&mut self) {
-        *self.0.booked_bytes.lock() -= self.1;
-        self.0.landed.notify_waiters();
-    }
 }
 
 /// Counts a request's bytes until it is dropped.
@@ -63,11 +61,16 @@ impl Drop for HeldRequest {
 }
 
 impl Memory {
-    pub(crate) fn new(logs: Vec<Arc<ShardState>>) -> Self {
+    pub(crate) fn new(logs: Vec<Arc<ShardState>>, admission: Admission) -> Self {
         let (own, replicas) = (logs[0].host.memory_bytes, &logs[0].config.replicas);
         let replica_bytes = replicas.iter().map(|_| AtomicU64::new(own)).collect();
-        let (booked_bytes, landed, requests) = Default::default();
-        Self { logs, replica_bytes, booked_bytes, landed, requests }
+        let (copies, groups, chains, requests) = Default::default();
+        Self { logs, replica_bytes, admission, copies, groups, chains, requests }
+    }
+
+    fn refuse(&self, load: Load) -> Problem {
+        self.admission.note_refusal(load);
+        Problem::Full
     }
 
     fn least_bytes(&self) -> u64 {
@@ -76,12 +79,12 @@ impl Memory {
 
     /// The footprint of all groups at which copies are refused.
     pub fn limit_bytes(&self) -> u64 {
-        self.least_bytes() / GROUPS_DIVISOR
+        self.least_bytes() / COPIES_DIVISOR
     }
 
     /// The footprint of all groups, copies included.
     pub fn held_bytes(&self) -> u64 {
-        self.logs.iter().map(|log| log.footprint()).sum()
+        self.logs.iter().map(|log| log.footprint().of_groups()).sum()
     }
 
     fn room(&self) -> Option<u64> {
@@ -99,23 +102,10 @@ impl Memory {
         self.room().is_some_and(|room| bytes <= room - room % step)
     }
 
-    /// Lets in a command that adds at most `bytes`. A refusal does not depend on their number.
+    /// Lets in a command that adds at most `bytes` to a copy. A refusal does not depend on their number.
     pub async fn book(&self, bytes: u64) -> Result<MemoryBooking<'_>, Problem> {
-        let turn = async {
-            loop {
-                let (landed, room) = (self.landed.notified(), self.room().ok_or(Problem::Full)?);
-                {
-                    // Three replicas let commands in at once.
-                    let booked = &mut *self.booked_bytes.lock();
-                    if *booked == 0 || *booked + bytes <= room / 3 {
-                        *booked += bytes;
-                        return Ok(MemoryBooking(self, bytes));
-                    }
-                }
-                landed.await;
-            }
-        };
-        timeout(CALL_LIMIT, turn).await.unwrap_or(Err(Problem::Unavailable))
+        // Three replicas let commands in at once.
+        self.copies.book(bytes, || Ok(self.room().ok_or(Problem::Full)? / 3)).await
     }
 
     /// Counts a request that carries a part of `copy`, unless too many bytes of those are here.

@@ -1,0 +1,66 @@
+//! How far the chains and the accounts may grow. Neither is ever dropped.
+//!
+//! Anyone can make up a chain of any length, and honest ones are short. So each [`Length`] has room of
+//! its own, and a user can bring too few groups to fill that of the shorter ones.
+
+use guildhall_machine::Known;
+use guildhall_machine::footprint::{self, Length};
+use guildhall_protocol::Problem;
+
+use super::{Memory, MemoryBooking};
+use crate::Load;
+
+const LONG_CHAINS_BYTES_MAX: u64 = 128 << 20;
+/// The parts of the memory for chains that are not filed, and for accounts.
+const UNFILED_DIVISOR: u64 = 32;
+const ACCOUNTS_DIVISOR: u64 = 16;
+/// With this much memory for each, a user's groups take about a quarter of the room for chains of
+/// medium length. Each of three replicas lets them bring so many.
+const INTRODUCTION_BYTES: u64 = 4 << 20;
+
+impl Memory {
+    fn chains_limit_bytes(&self, length: Length) -> u64 {
+        match length {
+            Length::Short => self.least_bytes() / 8,
+            Length::Medium => self.least_bytes() / 16,
+            Length::Long => (self.least_bytes() / 32).min(LONG_CHAINS_BYTES_MAX),
+        }
+    }
+
+    /// Lets `known` be filed in place of `filed`. One that stays short always is, so that a home
+    /// which is full of chains still keeps what it is told of its groups' handoffs.
+    pub(crate) async fn book_chain(
+        &self,
+        filed: Option<&Known>,
+        known: &Known,
+    ) -> Result<Option<MemoryBooking<'_>>, Problem> {
+        let (length, records) = (Length::of(known), |it: &Known| it.chain.records().len());
+        if filed.is_some_and(|filed| length == Length::Short || records(filed) >= records(known)) {
+            return Ok(None);
+        }
+        let most = || {
+            let held = self.logs.iter().map(|log| log.footprint().of_chains(length)).sum();
+            let room = self.chains_limit_bytes(length).checked_sub(held);
+            // Three replicas let commands in at once.
+            room.map(|room| room / 3).ok_or_else(|| self.refuse(Load::ChainMemory))
+        };
+        self.chains[length as usize].book(footprint::of_known(known), most).await.map(Some)
+    }
+
+    /// What the chains that wait to be filed may take.
+    pub(crate) fn unfiled_limit_bytes(&self) -> u64 {
+        self.least_bytes() / UNFILED_DIVISOR
+    }
+
+    /// How many groups one user may bring to this replica.
+    pub fn introductions_max(&self) -> u32 {
+        (self.least_bytes() / INTRODUCTION_BYTES).clamp(256, 2048) as u32
+    }
+
+    /// Refuses unless there is room for another account.
+    pub fn check_account(&self) -> Result<(), Problem> {
+        let held = footprint::of_accounts(self.logs[0].view().accounts.len());
+        let has_room = held < self.least_bytes() / ACCOUNTS_DIVISOR;
+        has_room.then_some(()).ok_or_else(|| self.refuse(Load::AccountMemory))
+    }
+}

@@ -1,0 +1,224 @@
+//! Nothing that users have a server store outgrows its memory, or takes the room of other groups.
+
+use guildhall_client::{Group, GroupState, Options, View};
+use guildhall_protocol::{
+    Addressed, Chain, Charter, Content, Frame, Genesis, GroupId, Policy, Problem, PublicKey,
+    RECORD_VERSION, Record, Request, StreamId, Verdict,
+};
+
+use crate::full_disks::is_full;
+use crate::harness::*;
+use crate::many_circles::make;
+
+const MIB: u64 = 1 << 20;
+
+async fn shrink(site: &Site, memory_bytes: u64) {
+    *site.memory_bytes.lock() = [Some(memory_bytes); 3];
+    site.crash_all();
+    site.start_all().await;
+}
+
+/// Another owner's group on the scene's server.
+pub async fn other_group(scene: &Scene) -> Group {
+    let founder = scene.device(&key_of("another owner"), Options::default());
+    founder.group.client().found(&scene.first.hint(), "Other", Policy::Full).await.unwrap()
+}
+
+/// Whether all of `entries` are committed. If not, the server is full.
+async fn are_taken(scene: &Scene, entries: Vec<Addressed>) -> bool {
+    let answer = scene.wire(None).call((&scene.first, 0), &scene.wire(None).submit(entries)).await;
+    answer != Frame::Problem(Problem::Full) && {
+        assert!(verdicts(&answer).iter().all(|it| matches!(it, Verdict::Committed(_))));
+        true
+    }
+}
+
+fn circles(wire: &Wire, maker: &User, count: usize) -> Vec<Addressed> {
+    let circle = |_| {
+        let (name, history, profile) = ("new".into(), Policy::Full, <_>::default());
+        let create = Content::Create { name, history, profile };
+        let entry = wire.entry(&maker.key, StreamId::ZERO, create).entry;
+        Addressed { stream: entry.circle(wire.group), entry }
+    };
+    (0..count).map(circle).collect()
+}
+
+#[test]
+fn a_group_cannot_grow_past_its_servers_memory_or_take_that_of_others() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        shrink(&scene.first, 16 * MIB).await;
+        let (other, member) = (other_group(&scene).await, scene.member().await);
+        let mut pests = Vec::new();
+        for _ in 0..4 {
+            pests.push(scene.member().await);
+        }
+        let hidden = pests[0].group.create_circle("hidden", Policy::Full).await.unwrap();
+        // Each key sends all of its requests at once.
+        let (wire, mut made) = (scene.wire(None), 0);
+        for pest in &pests {
+            let requests = (0..40).map(|_| are_taken(&scene, circles(&wire, pest, 25)));
+            let taken = futures::future::join_all(requests).await;
+            made += 25 * taken.into_iter().filter(|it| *it).count() as u64;
+        }
+        assert!((4 * MIB..8 * MIB).contains(&(made * (7 << 10))), "{made} circles");
+        assert!(scene.first.status(0).limits_fired["group_memory"] > 0);
+
+        scene.first.crash_all();
+        scene.first.start_all().await;
+        assert!(is_full(&member.group.create_circle("more", Policy::Full).await));
+        assert!(is_full(&scene.user().group.join(&scene.link, &View::default()).await));
+        for named in [hidden, StreamId([7; 32])] {
+            assert!(is_full(&member.group.write(named, Content::Accept).await));
+            assert!(is_full(&member.group.ban(named, pests[0].id).await));
+        }
+        scene.say("the group still talks").await;
+        other.create_circle("others grow", Policy::Full).await.unwrap();
+        other_group(&scene).await;
+
+        for pest in &pests {
+            scene.owner.ban(scene.stream, pest.id).await.unwrap();
+        }
+        sleep(seconds(360)).await;
+        member.group.create_circle("the room is back", Policy::Full).await.unwrap();
+    });
+}
+
+#[test]
+fn bans_of_nobody_and_last_blocks_count_but_a_removal_is_never_refused() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        shrink(&scene.first, 8 * MIB).await;
+        let (other, wire) = (other_group(&scene).await, scene.wire(None));
+        let (pest, guest) = (scene.member().await, scene.member().await);
+        let own = make(&scene, &pest, 200, &[Content::Offer { user: guest.id }]).await;
+        guest.group.write(own[0], Content::Accept).await.unwrap();
+        let bans = |round: u8| {
+            let user = |at| PublicKey(std::array::from_fn(|byte| [round, at][byte % 2]));
+            (0..100)
+                .map(|at| wire.entry(&pest.key, own[0], Content::Ban { user: user(at) }))
+                .collect()
+        };
+        let mut round = 0;
+        while are_taken(&scene, bans(round)).await {
+            round += 1;
+            assert!(round < 50, "any number of bans is taken");
+        }
+        let (long, mut filled) = (text(&"x".repeat(30_000)), 0);
+        while are_taken(&scene, vec![wire.entry(&pest.key, own[filled], long.clone())]).await {
+            filled += 1;
+            assert!(filled < 100, "any number of last blocks is taken");
+        }
+        other.send_text(other.id().stream(), "others notice nothing").await.unwrap();
+        pest.group.ban(own[0], guest.id).await.unwrap();
+        pest.group.purge(own[0], Vec::from_iter(Some(0..1))).await.unwrap();
+        pest.group.write(own[1], Content::Leave).await.unwrap();
+        scene.owner.ban(scene.stream, key_of("not here").public()).await.unwrap();
+        scene.hand_off("large").await;
+    });
+}
+
+#[test]
+fn foundings_and_accounts_stop_before_the_groups_that_are_here_do() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        shrink(&scene.first, MIB).await;
+        let (hint, mut founded) = (scene.first.hint(), 0);
+        while !is_full(&scene.owner.client().found(&hint, "more", Policy::Full).await) {
+            founded += 1;
+            assert!(founded < 64, "any number of groups is founded");
+        }
+        scene.say("still here").await;
+        let register = async |number: u32| {
+            let (name, home) = (format!("user-{number}"), Some(hint.clone()));
+            let user = scene.device(&key_of(&name), Options { home, ..Options::default() });
+            user.group.client().register(&name).await
+        };
+        for number in 0..256 {
+            register(number).await.unwrap();
+        }
+        sleep(seconds(1)).await;
+        assert!(is_full(&register(256).await));
+        register(0).await.unwrap();
+    });
+}
+
+/// `user` plays the owner, the server and the tenure of a group that they make up, and has their
+/// home learn of it. Then they show it a chain of so many `records`.
+async fn make_up(scene: &Scene, (user, home): (&User, &Site), salt: u8, records: usize) -> GroupId {
+    let (key, id) = (&user.key, user.id);
+    let charter = Charter { version: RECORD_VERSION, owner: id, server: id, salt: [salt; 16] };
+    let mut chain = Chain::found(Genesis::sign(key.sign(charter), id, key)).unwrap();
+    let group = chain.group();
+    let _ =
+        user.group.client().restore(GroupState::from_chain(chain.clone(), &[])).snapshot().await;
+    for _ in 1..records {
+        let record = Record::owner(key.sign(chain.owner_change(id)), key);
+        chain = chain.appended(&[record]).unwrap();
+    }
+    let witness = Request::Witness { group, chain: chain.part(0, None), statement: None };
+    scene.wire(None).call((home, 0), &witness).await;
+    group
+}
+
+async fn records_known(scene: &Scene, home: &Site, groups: &[GroupId]) -> u64 {
+    let mut known = 0;
+    for &group in groups {
+        let request = Request::Chain { group, known: 0, last: None };
+        if let Frame::Chain(part) = scene.wire(None).call((home, 0), &request).await {
+            known += part.records.len() as u64;
+        }
+    }
+    known
+}
+
+#[test]
+fn one_users_chains_cannot_outgrow_their_homes_memory_or_keep_others_out() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        shrink(&home, 8 * MIB).await;
+        let (user, mut groups) = (scene.resident(&home).await, Vec::new());
+        for salt in 0..12 {
+            groups.push(make_up(&scene, (&user, &home), salt, 1024).await);
+        }
+        sleep(seconds(5)).await;
+        // A record counts as 1 KiB. One chain is filed, and one waits in memory.
+        assert_eq!(records_known(&scene, &home, &groups).await, 2 * 1024 + 10);
+        let honest = scene.resident(&home).await;
+        let [short, medium, long] = [
+            make_up(&scene, (&honest, &home), 0, 8).await,
+            make_up(&scene, (&honest, &home), 1, 64).await,
+            make_up(&scene, (&honest, &home), 2, 65).await,
+        ];
+        assert_eq!(records_known(&scene, &home, &[long]).await, 65);
+        home.crash_all();
+        home.start_all().await;
+        assert_eq!(records_known(&scene, &home, &groups).await, 1024 + 11);
+        assert_eq!(records_known(&scene, &home, &[short, medium]).await, 8 + 64);
+    });
+}
+
+#[test]
+fn a_home_that_is_full_of_chains_serves_a_new_group_and_files_an_old_ones_handoff() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        shrink(&home, MIB).await;
+        let (user, mut groups) = (scene.resident(&home).await, Vec::new());
+        scene.join(&user).await;
+        for salt in 0..40 {
+            groups.push(make_up(&scene, (&user, &home), salt, 1).await);
+        }
+        let other = other_group(&scene).await;
+        let link = other.invite(&[other.id().stream()], seconds(600), None).await.unwrap();
+        user.group.client().join(&link, &View::default()).await.unwrap();
+        assert_eq!(records_known(&scene, &home, &[other.id()]).await, 1);
+        let _second = scene.hand_off("second").await;
+        sleep(seconds(30)).await;
+        home.crash_all();
+        home.start_all().await;
+        assert!(records_known(&scene, &home, &groups).await < 40);
+        assert_eq!(records_known(&scene, &home, &[scene.owner.id()]).await, 2);
+    });
+}
